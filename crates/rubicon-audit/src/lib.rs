@@ -1,0 +1,1 @@
+//! The `rubicon-audit` crate.

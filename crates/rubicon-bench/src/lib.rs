@@ -1,0 +1,1 @@
+//! The `rubicon-bench` crate.

@@ -1,0 +1,1 @@
+//! The `rubicon-client` crate.

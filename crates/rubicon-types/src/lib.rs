@@ -1,0 +1,1 @@
+//! The `rubicon-types` crate.
