@@ -1,0 +1,1 @@
+//! One module per subcommand, each with an `Arguments` struct and a `run` function.
