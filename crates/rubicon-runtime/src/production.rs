@@ -1,0 +1,131 @@
+//! The tokio backend and the entry points of a production process.
+
+use std::future::Future;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use commonware_runtime::Runner;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::pool::Pool;
+use crate::{Priority, Runtime};
+
+/// The commonware context of a production process.
+pub type TokioContext = commonware_runtime::tokio::Context;
+
+/// Gives a background thread about a third of the CPU share of a critical one.
+const BACKGROUND_NICE_INCREMENT: i32 = 5;
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+
+/// Thread counts of a process.
+#[derive(Clone, Copy, Debug)]
+pub struct RuntimeConfig {
+    /// Threads that poll async tasks.
+    pub worker_thread_count: usize,
+    /// Maximum compute threads per [`Priority`]. They start on demand.
+    pub compute_thread_count: usize,
+}
+
+impl Default for RuntimeConfig {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            worker_thread_count: core_count.min(2),
+            compute_thread_count: core_count,
+        }
+    }
+}
+
+/// Runs `main` on a new tokio runtime and cancels the remaining tasks when it returns.
+///
+/// # Errors
+///
+/// Returns an error if the operating system refuses the runtime's resources.
+pub fn run<F: Future>(
+    config: RuntimeConfig,
+    main: impl FnOnce(Runtime) -> F,
+) -> std::io::Result<F::Output> {
+    let executor = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.worker_thread_count.max(1))
+        .enable_all()
+        .build()?;
+    let output =
+        executor.block_on(async { main(Runtime::for_tokio(config.compute_thread_count)).await });
+    executor.shutdown_background();
+    Ok(output)
+}
+
+/// Like [`run`], and also provides a commonware context that stores its files in
+/// `storage_directory`. `tokio::spawn` works inside it.
+///
+/// Commonware syncs the whole file system at start, so processes that need no context use [`run`].
+pub fn run_with_context<F: Future>(
+    config: RuntimeConfig,
+    storage_directory: &Path,
+    main: impl FnOnce(TokioContext, Runtime) -> F,
+) -> F::Output {
+    let runner_config = commonware_runtime::tokio::Config::new()
+        .with_worker_threads(config.worker_thread_count.max(1))
+        .with_storage_directory(storage_directory);
+    commonware_runtime::tokio::Runner::new(runner_config).start(|context| async move {
+        main(context, Runtime::for_tokio(config.compute_thread_count)).await
+    })
+}
+
+pub(crate) struct TokioBackend {
+    handle: tokio::runtime::Handle,
+    started_at: Instant,
+    critical_pool: Arc<Pool>,
+    background_pool: Arc<Pool>,
+    pub(crate) blocking_pool: Arc<Pool>,
+    pub(crate) compute_thread_count: usize,
+}
+
+impl TokioBackend {
+    pub(crate) fn new(compute_thread_count: usize) -> Self {
+        let compute_thread_count = compute_thread_count.max(1);
+        Self {
+            handle: tokio::runtime::Handle::current(),
+            started_at: Instant::now(),
+            critical_pool: Pool::new("critical", compute_thread_count, 0),
+            background_pool: Pool::new(
+                "background",
+                compute_thread_count,
+                BACKGROUND_NICE_INCREMENT,
+            ),
+            blocking_pool: Pool::new("blocking", MAX_BLOCKING_THREAD_COUNT, 0),
+            compute_thread_count,
+        }
+    }
+
+    pub(crate) fn read_monotonic_clock_us(&self) -> u64 {
+        self.started_at.elapsed().as_micros() as u64
+    }
+
+    pub(crate) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let _guard = self.handle.enter();
+        tokio::time::sleep(duration).boxed()
+    }
+
+    pub(crate) fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.handle.spawn(future);
+    }
+
+    pub(crate) fn get_pool(&self, priority: Priority) -> &Arc<Pool> {
+        match priority {
+            Priority::Critical => &self.critical_pool,
+            Priority::Background => &self.background_pool,
+        }
+    }
+}
+
+pub(crate) fn read_wall_clock_us() -> u64 {
+    convert_to_unix_us(SystemTime::now())
+}
+
+pub(crate) fn convert_to_unix_us(time: SystemTime) -> u64 {
+    let since_epoch = time.duration_since(SystemTime::UNIX_EPOCH);
+    since_epoch.unwrap_or_default().as_micros() as u64
+}

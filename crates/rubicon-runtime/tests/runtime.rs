@@ -1,0 +1,82 @@
+//! Behaviour of the production and simulated runtimes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rubicon_runtime::{Priority, Runtime, SimulatedProcess, simulate};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Starts a counter from a parent task that ends immediately.
+fn spawn_counter(runtime: &Runtime) -> Arc<AtomicU64> {
+    let counter = Arc::new(AtomicU64::new(0));
+    let (task_runtime, task_counter) = (runtime.clone(), counter.clone());
+    runtime.spawn("parent", async move {
+        task_runtime.clone().spawn("counter", async move {
+            loop {
+                task_runtime.sleep(Duration::from_millis(95)).await;
+                task_counter.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+    });
+    counter
+}
+
+#[test]
+fn pause_and_kill_affect_only_their_process() {
+    simulate(1, |context| async move {
+        let observer = SimulatedProcess::start(&context).runtime();
+        let process = SimulatedProcess::start(&context);
+        let counter = spawn_counter(&process.runtime());
+        observer.sleep(SECOND).await;
+        assert_eq!(counter.load(Ordering::Relaxed), 10);
+        process.set_paused(true);
+        observer.sleep(SECOND).await;
+        assert_eq!(counter.load(Ordering::Relaxed), 10);
+        process.set_paused(false);
+        observer.sleep(SECOND).await;
+        assert_eq!(counter.load(Ordering::Relaxed), 21);
+        process.kill();
+        observer.sleep(SECOND).await;
+        assert_eq!(counter.load(Ordering::Relaxed), 21);
+        assert_eq!(Arc::strong_count(&counter), 1, "tasks are dropped");
+    });
+}
+
+#[test]
+fn sleep_until_follows_the_skewed_clock() {
+    simulate(1, |context| async move {
+        let observer = SimulatedProcess::start(&context).runtime();
+        let process = SimulatedProcess::start(&context);
+        process.set_clock_offset_ms(-300);
+        let deadline_ms = observer.now_ms() + 1000;
+        process.runtime().sleep_until_ms(deadline_ms).await;
+        assert_eq!(observer.now_ms(), deadline_ms + 300);
+    });
+}
+
+#[test]
+fn seed_determines_the_execution() {
+    let run_seed = |seed| {
+        simulate(seed, |context| async move {
+            let runtime = SimulatedProcess::start(&context).runtime();
+            runtime.compute(Priority::Critical, || ()).await;
+            (runtime.now_us(), runtime.random_u64())
+        })
+    };
+    assert_eq!(run_seed(1), run_seed(1));
+    assert_ne!(run_seed(1), run_seed(2));
+}
+
+#[tokio::test]
+async fn critical_work_does_not_wait_for_background_work() {
+    let runtime = Runtime::for_tokio(1);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let background = runtime.compute(Priority::Background, move || receiver.recv().unwrap());
+    let critical = runtime.compute(Priority::Critical, move || sender.send(7).unwrap());
+    critical.await;
+    assert_eq!(background.await, 7);
+    let never = runtime.timeout(Duration::from_millis(1), std::future::pending::<()>());
+    assert_eq!(never.await, None);
+}
