@@ -1,1 +1,3 @@
-//! The `rubicon-client` crate.
+//! The Rubicon Pay API definition and its Rust SDK.
+
+pub mod proto;
