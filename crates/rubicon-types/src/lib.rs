@@ -1,1 +1,50 @@
-//! The `rubicon-types` crate.
+//! Identifiers, messages, headers and proofs of the Rubicon chain, with their canonical encodings.
+//!
+//! Payments and slices have a hand-written, zero-copy layout. Everything else is encoded with
+//! [Borsh](https://borsh.io). This crate has no I/O, clock or async code.
+
+mod address;
+mod encoding;
+mod genesis;
+mod hash;
+mod header;
+mod keys;
+mod limits;
+pub mod merkle;
+mod outcome;
+mod payment;
+mod position;
+mod shard;
+mod slice;
+mod topology;
+mod trace;
+mod transfer;
+
+pub use address::{Address, AddressError};
+pub use encoding::{ByteReader, DecodeError, decode, encode};
+pub use genesis::{
+    GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard, ValidatorKeys, VoteScheme,
+};
+pub use hash::Hash;
+pub use header::Header;
+pub use keys::{
+    PublicKey, SecretKey, Signature, SignatureCheck, derive_account_key, verify_signatures,
+};
+pub use limits::Limits;
+pub use outcome::Outcome;
+pub use payment::{
+    Action, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
+    PaymentContent, Recipient, SignedPayment, decode_payments, encode_payments, verify_payments,
+};
+pub use position::{ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey};
+pub use shard::{MAX_SHARDS, ShardId, ShardSet};
+pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};
+pub use topology::{NodeEntry, NodeId, Role, Topology};
+pub use trace::{BlockTrace, TraceEvent, TraceReader, TraceWriter, TracedMessage, TracedSource};
+pub use transfer::{FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, Transfer, TransferKind};
+
+/// The block interval. Ticks are the multiples of this value on the wall clock.
+pub const TICK_MS: u64 = 600;
+
+/// The maximum number of blocks that a shard may build beyond its last final block.
+pub const MAX_UNFINALIZED_BLOCKS: usize = 4;

@@ -1,0 +1,82 @@
+//! Account addresses and their checksummed text form.
+
+use std::{fmt, str::FromStr};
+
+use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::{PublicKey, ShardId};
+
+const PREFIX: Hrp = Hrp::parse_unchecked("rub");
+
+/// An account's Ed25519 public key. The text form is Bech32m with the prefix `rub`.
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+#[repr(transparent)]
+pub struct Address(pub [u8; 32]);
+
+/// Text is not a valid address.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid address: {0}")]
+pub struct AddressError(&'static str);
+
+impl Address {
+    /// The account's shard: its first four bytes, little-endian, modulo `shard_count`.
+    #[inline]
+    pub fn shard(&self, shard_count: u8) -> ShardId {
+        let prefix = u32::from_le_bytes(*self.0.first_chunk().expect("an address has 32 bytes"));
+        ShardId((prefix % u32::from(shard_count)) as u8)
+    }
+}
+
+impl From<PublicKey> for Address {
+    fn from(key: PublicKey) -> Self {
+        Self(key.0)
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        bech32::encode_lower_to_fmt::<Bech32m, _>(formatter, PREFIX, &self.0)
+            .map_err(|_| fmt::Error)
+    }
+}
+
+impl fmt::Debug for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for Address {
+    type Err = AddressError;
+
+    fn from_str(text: &str) -> Result<Self, AddressError> {
+        let parsed = CheckedHrpstring::new::<Bech32m>(text)
+            .map_err(|_| AddressError("the Bech32m checksum does not match; check for a typo"))?;
+        if parsed.hrp() != PREFIX {
+            return Err(AddressError("expected the prefix rub1"));
+        }
+        let bytes: Vec<u8> = parsed.byte_iter().collect();
+        bytes
+            .try_into()
+            .map(Self)
+            .map_err(|_| AddressError("expected a 32-byte key"))
+    }
+}
+
+impl Serialize for Address {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Address {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <String as Deserialize>::deserialize(deserializer)?
+            .parse()
+            .map_err(de::Error::custom)
+    }
+}

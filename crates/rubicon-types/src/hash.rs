@@ -1,0 +1,62 @@
+//! BLAKE3 digests.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// A BLAKE3 digest, written as 64 hexadecimal digits.
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[repr(transparent)]
+pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Hash {
+    /// The all-zero value: the parent of a genesis block and the root of an empty tree.
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// Hashes `bytes`.
+    #[inline]
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+
+    /// Hashes the Borsh encoding of `(domain, value)`.
+    pub fn of_value<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Self {
+        Self::of(&crate::encode(&(domain, value)))
+    }
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(&self.0[..6]))
+    }
+}
+
+impl FromStr for Hash {
+    type Err = crate::DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text)
+            .map(Self)
+            .map_err(|error| crate::DecodeError(format!("expected 64 hexadecimal digits: {error}")))
+    }
+}

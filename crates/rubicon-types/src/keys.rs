@@ -1,0 +1,153 @@
+//! Ed25519 keys and signatures under the ZIP-215 rules, so batch and single checks agree.
+//!
+//! A signature covers `varint(namespace length) || namespace || message`.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{DecodeExt, Encode};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Hash};
+
+/// An Ed25519 public key, written as hexadecimal.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+/// An Ed25519 signature, written as hexadecimal.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
+
+/// An expanded Ed25519 signing key.
+#[derive(Clone)]
+pub struct SecretKey(signing::SigningKey);
+
+impl SecretKey {
+    /// Expands an RFC 8032 seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(decode_fixed(seed))
+    }
+
+    /// Draws a key from a generator seeded by the operating system.
+    pub fn generate() -> Self {
+        Self::from_seed(&rand::random())
+    }
+
+    /// The RFC 8032 seed.
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.encode()[..].try_into().expect("a seed has 32 bytes")
+    }
+
+    /// The matching public key.
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(
+            self.0.verifying_key()[..]
+                .try_into()
+                .expect("a key has 32 bytes"),
+        )
+    }
+
+    /// The account that this key controls.
+    pub fn address(&self) -> Address {
+        self.public_key().into()
+    }
+
+    /// Signs `message` under `namespace`.
+    pub fn sign(&self, namespace: &[u8], message: &[u8]) -> Signature {
+        Signature(
+            self.0.sign(namespace, message)[..]
+                .try_into()
+                .expect("a signature has 64 bytes"),
+        )
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SecretKey({})", self.address())
+    }
+}
+
+impl PublicKey {
+    /// Whether `signature` is this key's signature of `message` under `namespace`.
+    #[must_use]
+    pub fn verify(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
+        decode_fixed::<signing::VerifyingKey>(&self.0).verify(
+            namespace,
+            message,
+            &decode_fixed(&signature.0),
+        )
+    }
+}
+
+/// The key of funded account `index` on a test chain. Anyone who knows `seed` can derive it.
+pub fn derive_account_key(seed: u64, index: u64) -> SecretKey {
+    SecretKey::from_seed(&Hash::of_value("rubicon/test-account", &(seed, index)).0)
+}
+
+/// One entry of [`verify_signatures`].
+#[derive(Clone, Copy, Debug)]
+pub struct SignatureCheck<'a> {
+    /// The signer.
+    pub public_key: PublicKey,
+    /// The signed message, without the namespace.
+    pub message: &'a [u8],
+    /// The signature to check.
+    pub signature: Signature,
+}
+
+/// Whether every signature is valid. An empty batch is valid.
+#[must_use]
+pub fn verify_signatures<'a>(
+    namespace: &[u8],
+    checks: impl IntoIterator<Item = SignatureCheck<'a>>,
+) -> bool {
+    let items: Vec<(signing::VerifyingKey, &[u8], signing::Signature)> = checks
+        .into_iter()
+        .map(|check| {
+            (
+                decode_fixed(&check.public_key.0),
+                check.message,
+                decode_fixed(&check.signature.0),
+            )
+        })
+        .collect();
+    match items.as_slice() {
+        [] => true,
+        [(key, message, signature)] => key.verify(namespace, message, signature),
+        // The weights must be unpredictable to whoever assembled the batch. They do not affect the verdict.
+        _ => signing::VerifyingKey::verify_batch(
+            &mut rand::rng(),
+            &items,
+            |_, (public_key, message, signature)| BatchEntry {
+                namespace,
+                message,
+                public_key,
+                signature,
+            },
+            &commonware_parallel::Sequential,
+        ),
+    }
+}
+
+/// The library's key and signature types accept any bytes of the right length.
+fn decode_fixed<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(commonware_codec::Copying(bytes)).expect("the length matches the type")
+}
