@@ -1,1 +1,31 @@
-//! The `rubicon-store` crate.
+//! Durable storage for one process: a segmented append-only log, snapshots, and pruning.
+//!
+//! Call order: [`Store::open`], then [`Store::register_pruner`] for every user of the log, then
+//! any mix of [`Store::append`], [`Store::sync`] and [`Store::read`].
+//!
+//! - A record is durable once a [`Store::sync`] that was called after its append has succeeded.
+//! - After a crash, the recovered records are a prefix of the appended ones that includes every
+//!   durable record.
+//! - Damage never prevents opening. A damaged record is absent or fails at [`Store::read`].
+//! - After an I/O error, every later sync fails.
+//!
+//! `docs/storage.md` describes the file formats.
+
+mod disk;
+mod error;
+mod file_name;
+mod pruning;
+mod queue;
+mod record;
+mod recovery;
+mod snapshot;
+mod store;
+mod writer;
+
+pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk};
+pub use error::{Result, StoreError};
+pub use pruning::Pruner;
+pub use record::{Location, MAX_RECORD_BYTES, RecordKey};
+pub use recovery::Damage;
+pub use snapshot::{MASTER_SNAPSHOT_SHARD, SnapshotReader};
+pub use store::{Store, StoreConfig};

@@ -1,0 +1,66 @@
+//! The file operations that the store needs, with a real and a simulated implementation.
+
+mod file;
+mod memory;
+
+use std::{io, ops::Range, sync::Arc, time::Duration};
+
+pub use file::FileDisk;
+pub use memory::MemoryDisk;
+
+/// One flat directory. Changes to its entries are durable only after [`Disk::sync_directory`].
+pub trait Disk: Send + Sync + 'static {
+    /// Returns the names of all files, in any order.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+
+    /// Creates an empty file, replacing any file with the same name.
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Opens an existing file. The handle stays valid after the file is removed.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Renames a file atomically, replacing any file named `new_name`.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+
+    /// Removes a file.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    /// Makes all earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+
+    /// Returns whether operations block the calling thread. If not, the store starts no thread.
+    fn is_blocking(&self) -> bool;
+
+    /// Returns the simulated duration of the next sync, which the store waits on its runtime.
+    fn sample_sync_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+/// An open file. Changes are durable only after [`DiskFile::sync`].
+pub trait DiskFile: Send + Sync {
+    /// Returns the file's length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+
+    /// Reads `length` bytes at `offset`, or fewer if the file ends first.
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// Writes all of `bytes` at `offset`.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Shortens the file to `length` bytes.
+    fn truncate(&self, length: u64) -> io::Result<()>;
+
+    /// Makes the file's content and length durable.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Starts writing `range` to the device, so that a later sync has less to do.
+    fn start_writeback(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Waits until the device has accepted `range`. This does not make the range durable.
+    fn wait_for_writeback(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+}

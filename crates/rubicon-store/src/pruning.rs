@@ -1,0 +1,167 @@
+//! Keeps the log within its budget, with the consent of every user of the log.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rubicon_runtime::Runtime;
+use tokio::sync::{Notify, watch};
+
+use crate::{
+    Result,
+    error::IoContext,
+    recovery::Segment,
+    store::Shared,
+};
+
+/// A request is made at a random share of the budget from this range, in percent, so that
+/// processes with the same write rate do not take their snapshots at the same time.
+const TRIGGER_PERCENT: std::ops::Range<u64> = 70..95;
+/// A request asks to shrink the log to this share of the budget, in percent.
+const TARGET_PERCENT: u64 = 40;
+/// The pause after each deletion, which keeps the file system's journal commits small.
+const DELETION_INTERVAL: Duration = Duration::from_millis(20);
+
+/// One user's right to keep log segments. Dropping it keeps them until the store is reopened.
+pub struct Pruner {
+    pruning: Arc<Pruning>,
+    index: usize,
+    requests: watch::Receiver<u64>,
+}
+
+impl Pruner {
+    /// Waits for a request that this method has not returned yet, and returns its segment number.
+    ///
+    /// The holder should make all segments below that number unnecessary (write a snapshot, copy
+    /// records forward), sync, and call [`Pruner::release`]. Cancel safe.
+    pub async fn wait_for_request(&mut self) -> u64 {
+        // `self.pruning` owns the sender, so the channel cannot close.
+        let _ = self.requests.changed().await;
+        *self.requests.borrow_and_update()
+    }
+
+    /// States that the holder no longer needs any segment below `segment`.
+    ///
+    /// `segment` may be lower or higher than the request. A segment is deleted once it is below
+    /// the latest request and below every pruner's highest release.
+    pub fn release(&self, segment: u64) {
+        let mut state = self.pruning.state.lock();
+        let holder = &mut state.holders[self.index];
+        holder.released_segment = holder.released_segment.max(segment);
+        self.pruning.deleter_wakeup.notify_one();
+    }
+}
+
+struct Holder {
+    name: String,
+    released_segment: u64,
+    requests: watch::Sender<u64>,
+}
+
+struct PruningState {
+    holders: Vec<Holder>,
+    requested_segment: u64,
+    /// The segment that the writer has open. It and later ones are never deleted.
+    written_segment: u64,
+    trigger_percent: u64,
+}
+
+/// The requests and releases of one store.
+pub(crate) struct Pruning {
+    state: Mutex<PruningState>,
+    budget_bytes: u64,
+    pub deleter_wakeup: Notify,
+}
+
+fn select_trigger_percent(random_value: u64) -> u64 {
+    TRIGGER_PERCENT.start + random_value % (TRIGGER_PERCENT.end - TRIGGER_PERCENT.start)
+}
+
+impl Pruning {
+    pub fn new(budget_bytes: u64, random_value: u64) -> Self {
+        let state = PruningState {
+            holders: Vec::new(),
+            requested_segment: 0,
+            written_segment: 0,
+            trigger_percent: select_trigger_percent(random_value),
+        };
+        Self { state: Mutex::new(state), budget_bytes, deleter_wakeup: Notify::new() }
+    }
+
+    pub fn register_pruner(self: &Arc<Self>, name: String) -> Pruner {
+        let mut state = self.state.lock();
+        let (sender, mut requests) = watch::channel(state.requested_segment);
+        if state.requested_segment > 0 {
+            requests.mark_changed();
+        }
+        state.holders.push(Holder { name, released_segment: 0, requests: sender });
+        Pruner { pruning: self.clone(), index: state.holders.len() - 1, requests }
+    }
+
+    pub fn set_written_segment(&self, segment: u64) {
+        self.state.lock().written_segment = segment;
+        self.deleter_wakeup.notify_one();
+    }
+
+    /// Makes a request if the segments that the previous one left have reached the trigger.
+    pub fn handle_rotation(&self, segments: &BTreeMap<u64, Segment>, random_value: u64) {
+        let mut state = self.state.lock();
+        let mut total_bytes = 0;
+        let mut first_kept_segment = 0;
+        for (&number, segment) in segments.range(state.requested_segment..).rev() {
+            total_bytes += segment.length_bytes;
+            if total_bytes <= self.budget_bytes / 100 * TARGET_PERCENT {
+                first_kept_segment = number;
+            }
+        }
+        if total_bytes <= self.budget_bytes / 100 * state.trigger_percent {
+            return;
+        }
+        let previous_request = std::mem::replace(&mut state.requested_segment, first_kept_segment);
+        state.trigger_percent = select_trigger_percent(random_value);
+        tracing::info!(below_segment = first_kept_segment, "requesting log pruning");
+        for holder in &state.holders {
+            if holder.released_segment < previous_request {
+                let (pruner, segment) = (&holder.name, holder.released_segment);
+                tracing::warn!(pruner, segment, "pruner keeps the log over its budget");
+            }
+            holder.requests.send_replace(first_kept_segment);
+        }
+    }
+
+    /// Returns the segment number below which all segments can be deleted.
+    fn get_deletion_limit(&self) -> u64 {
+        let state = self.state.lock();
+        let released = state.holders.iter().map(|holder| holder.released_segment).min();
+        released.unwrap_or(0).min(state.requested_segment).min(state.written_segment)
+    }
+}
+
+/// Deletes released segments, oldest first, until the store stops.
+pub(crate) async fn run_deleter(shared: Arc<Shared>, runtime: Runtime) {
+    while shared.queue.lock().check_writable().is_ok() {
+        let limit = shared.pruning.get_deletion_limit();
+        let segment = {
+            let mut queue = shared.queue.lock();
+            let oldest = queue.segments.first_entry().filter(|entry| *entry.key() < limit);
+            oldest.map(|entry| entry.remove())
+        };
+        let Some(segment) = segment else {
+            shared.pruning.deleter_wakeup.notified().await;
+            continue;
+        };
+        let deletion = shared.run_io(move |shared| delete_segment(shared, segment));
+        if let Err(error) = deletion.await {
+            shared.fail(error);
+        }
+        runtime.sleep(DELETION_INTERVAL).await;
+    }
+}
+
+/// Syncs each deletion, so that a crash cannot leave a gap between segments.
+fn delete_segment(shared: &Shared, segment: Segment) -> Result<()> {
+    let name = segment.id.to_file_name();
+    shared.remove_file(&name)?;
+    shared.disk.sync_directory().with_context("sync the directory of", &name)?;
+    metrics::counter!("rubicon_store_pruned_bytes_total").increment(segment.length_bytes);
+    Ok(())
+}
