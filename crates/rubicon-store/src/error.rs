@@ -14,11 +14,19 @@ pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 #[allow(missing_docs)] // The messages describe the variants and their fields.
 pub enum StoreError {
     #[error("cannot {operation} {file_name}: {cause}")]
-    Io { operation: &'static str, file_name: String, cause: Arc<io::Error> },
+    Io {
+        operation: &'static str,
+        file_name: String,
+        cause: Arc<io::Error>,
+    },
     #[error("directory {directory} is locked by another process")]
     Locked { directory: String },
     #[error("{file_name} belongs to chain {actual}, expected chain {expected}")]
-    WrongChain { file_name: String, expected: Hash, actual: Hash },
+    WrongChain {
+        file_name: String,
+        expected: Hash,
+        actual: Hash,
+    },
     #[error("{file_name} has an unsupported format version")]
     UnsupportedVersion { file_name: String },
     #[error("log segment {segment} has been pruned")]
@@ -32,7 +40,10 @@ pub enum StoreError {
     #[error("record of kind {kind} with {length_bytes} bytes has a reserved kind or is too large")]
     InvalidRecord { kind: u8, length_bytes: usize },
     #[error("{pending_bytes} bytes are waiting for the disk, over the limit of {limit_bytes}")]
-    Overloaded { pending_bytes: u64, limit_bytes: u64 },
+    Overloaded {
+        pending_bytes: u64,
+        limit_bytes: u64,
+    },
     #[error("store is read-only or closed")]
     NotWritable,
 }

@@ -10,7 +10,10 @@ const FORMAT_VERSION: &str = "v1";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FileName {
     Segment(SegmentId),
-    Snapshot { shard: u8, height: u64 },
+    Snapshot {
+        shard: u8,
+        height: u64,
+    },
     /// A snapshot that is being written. Recovery deletes it.
     PartialSnapshot,
 }
@@ -22,7 +25,9 @@ impl FileName {
         if let ["log" | "snapshot", version, _, _] = parts[..]
             && version != FORMAT_VERSION
         {
-            return Err(StoreError::UnsupportedVersion { file_name: name.to_owned() });
+            return Err(StoreError::UnsupportedVersion {
+                file_name: name.to_owned(),
+            });
         }
         Ok(Self::parse_parts(&parts).filter(|parsed| parsed.to_string() == name))
     }
@@ -33,9 +38,10 @@ impl FileName {
                 number: number.parse().ok()?,
                 salt: u64::from_str_radix(salt, 16).ok()?,
             })),
-            ["snapshot", _, shard, height] => {
-                Some(Self::Snapshot { shard: shard.parse().ok()?, height: height.parse().ok()? })
-            }
+            ["snapshot", _, shard, height] => Some(Self::Snapshot {
+                shard: shard.parse().ok()?,
+                height: height.parse().ok()?,
+            }),
             ["snapshot", "partial"] => Some(Self::PartialSnapshot),
             _ => None,
         }
@@ -49,7 +55,10 @@ impl fmt::Display for FileName {
                 write!(formatter, "log.{FORMAT_VERSION}.{number:012}.{salt:016x}")
             }
             Self::Snapshot { shard, height } => {
-                write!(formatter, "snapshot.{FORMAT_VERSION}.{shard:03}.{height:012}")
+                write!(
+                    formatter,
+                    "snapshot.{FORMAT_VERSION}.{shard:03}.{height:012}"
+                )
             }
             Self::PartialSnapshot => write!(formatter, "snapshot.partial"),
         }

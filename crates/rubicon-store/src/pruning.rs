@@ -6,12 +6,7 @@ use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
-use crate::{
-    Result,
-    error::IoContext,
-    recovery::Segment,
-    store::Shared,
-};
+use crate::{Result, error::IoContext, recovery::Segment, store::Shared};
 
 /// A request is made at a random share of the budget from this range, in percent, so that
 /// processes with the same write rate do not take their snapshots at the same time.
@@ -84,7 +79,11 @@ impl Pruning {
             written_segment: 0,
             trigger_percent: select_trigger_percent(random_value),
         };
-        Self { state: Mutex::new(state), budget_bytes, deleter_wakeup: Notify::new() }
+        Self {
+            state: Mutex::new(state),
+            budget_bytes,
+            deleter_wakeup: Notify::new(),
+        }
     }
 
     pub fn register_pruner(self: &Arc<Self>, name: String) -> Pruner {
@@ -93,8 +92,16 @@ impl Pruning {
         if state.requested_segment > 0 {
             requests.mark_changed();
         }
-        state.holders.push(Holder { name, released_segment: 0, requests: sender });
-        Pruner { pruning: self.clone(), index: state.holders.len() - 1, requests }
+        state.holders.push(Holder {
+            name,
+            released_segment: 0,
+            requests: sender,
+        });
+        Pruner {
+            pruning: self.clone(),
+            index: state.holders.len() - 1,
+            requests,
+        }
     }
 
     pub fn set_written_segment(&self, segment: u64) {
@@ -131,8 +138,15 @@ impl Pruning {
     /// Returns the segment number below which all segments can be deleted.
     fn get_deletion_limit(&self) -> u64 {
         let state = self.state.lock();
-        let released = state.holders.iter().map(|holder| holder.released_segment).min();
-        released.unwrap_or(0).min(state.requested_segment).min(state.written_segment)
+        let released = state
+            .holders
+            .iter()
+            .map(|holder| holder.released_segment)
+            .min();
+        released
+            .unwrap_or(0)
+            .min(state.requested_segment)
+            .min(state.written_segment)
     }
 }
 
@@ -142,7 +156,10 @@ pub(crate) async fn run_deleter(shared: Arc<Shared>, runtime: Runtime) {
         let limit = shared.pruning.get_deletion_limit();
         let segment = {
             let mut queue = shared.queue.lock();
-            let oldest = queue.segments.first_entry().filter(|entry| *entry.key() < limit);
+            let oldest = queue
+                .segments
+                .first_entry()
+                .filter(|entry| *entry.key() < limit);
             oldest.map(|entry| entry.remove())
         };
         let Some(segment) = segment else {
@@ -161,7 +178,10 @@ pub(crate) async fn run_deleter(shared: Arc<Shared>, runtime: Runtime) {
 fn delete_segment(shared: &Shared, segment: Segment) -> Result<()> {
     let name = segment.id.to_file_name();
     shared.remove_file(&name)?;
-    shared.disk.sync_directory().with_context("sync the directory of", &name)?;
+    shared
+        .disk
+        .sync_directory()
+        .with_context("sync the directory of", &name)?;
     metrics::counter!("rubicon_store_pruned_bytes_total").increment(segment.length_bytes);
     Ok(())
 }

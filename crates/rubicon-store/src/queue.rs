@@ -60,11 +60,15 @@ impl WriteQueue {
     }
 
     pub fn get_first_segment(&self) -> u64 {
-        self.segments.first_key_value().map_or(0, |(&number, _)| number)
+        self.segments
+            .first_key_value()
+            .map_or(0, |(&number, _)| number)
     }
 
     pub fn get_current_segment(&self) -> u64 {
-        self.segments.last_key_value().map_or(0, |(&number, _)| number)
+        self.segments
+            .last_key_value()
+            .map_or(0, |(&number, _)| number)
     }
 
     pub fn check_writable(&self) -> Result<()> {
@@ -77,8 +81,17 @@ impl WriteQueue {
             Some((&number, segment))
                 if segment.length_bytes >= self.segment_bytes && self.stop_reason.is_none() =>
             {
-                let id = SegmentId { number: number + 1, salt: create_salt() };
-                self.segments.insert(id.number, Segment { id, length_bytes: 0 });
+                let id = SegmentId {
+                    number: number + 1,
+                    salt: create_salt(),
+                };
+                self.segments.insert(
+                    id.number,
+                    Segment {
+                        id,
+                        length_bytes: 0,
+                    },
+                );
                 true
             }
             _ => false,
@@ -101,22 +114,32 @@ impl WriteQueue {
 
     fn enqueue(&mut self, key: RecordKey, payload: Bytes) -> Location {
         let length_bytes = payload.len() as u32;
-        let mut location =
-            Location { segment: self.get_current_segment(), offset: u32::MAX, length_bytes };
+        let mut location = Location {
+            segment: self.get_current_segment(),
+            offset: u32::MAX,
+            length_bytes,
+        };
         if self.stop_reason.is_none()
             && let Some(segment) = self.segments.get_mut(&location.segment)
         {
             location.offset = segment.length_bytes as u32;
             segment.length_bytes += location.get_encoded_length() as u64;
             self.pending_bytes += location.get_encoded_length() as u64;
-            self.records.push_back(PendingRecord { key, location, payload });
+            self.records.push_back(PendingRecord {
+                key,
+                location,
+                payload,
+            });
         }
         location
     }
 
     /// Returns the payload at `location` if it has not been written yet.
     pub fn find_pending_payload(&self, location: Location) -> Option<Bytes> {
-        let index = self.records.binary_search_by_key(&location, |record| record.location).ok()?;
+        let index = self
+            .records
+            .binary_search_by_key(&location, |record| record.location)
+            .ok()?;
         Some(self.records[index].payload.clone())
     }
 

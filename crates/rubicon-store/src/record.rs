@@ -19,7 +19,9 @@ pub(crate) const INDEX_KIND: u8 = 254;
 pub(crate) const SYNC_MARKER_KIND: u8 = 255;
 
 /// What a record holds. The store does not interpret keys, and they need not be unique.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct RecordKey {
     /// The record type: 0-15 for consensus, 16-31 for replicas. The store reserves 254 and 255.
     pub kind: u8,
@@ -33,7 +35,12 @@ pub struct RecordKey {
 
 impl RecordKey {
     pub(crate) fn new_internal(kind: u8, height: u64, chain_id: Hash) -> Self {
-        Self { kind, shard: 0, height, hash: chain_id }
+        Self {
+            kind,
+            shard: 0,
+            height,
+            hash: chain_id,
+        }
     }
 
     pub(crate) fn is_internal(&self) -> bool {
@@ -42,7 +49,9 @@ impl RecordKey {
 }
 
 /// Where a record is in the log. Locations are ordered like the appends that returned them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Location {
     /// The segment number.
     pub segment: u64,
@@ -103,7 +112,9 @@ impl SegmentId {
         };
         let mut bytes = [0; HEADER_BYTES];
         let (fields, checksum) = bytes.split_at_mut(HEADER_BYTES - CHECKSUM_BYTES);
-        header.serialize(&mut &mut *fields).expect("the header fields have a fixed length");
+        header
+            .serialize(&mut &mut *fields)
+            .expect("the header fields have a fixed length");
         checksum.copy_from_slice(&self.compute_checksum(offset, fields).to_le_bytes());
         bytes
     }
@@ -117,13 +128,25 @@ impl SegmentId {
         {
             return None;
         }
-        let RecordHeader { key, length_bytes, payload_checksum, .. } =
-            borsh::from_slice(fields).ok()?;
+        let RecordHeader {
+            key,
+            length_bytes,
+            payload_checksum,
+            ..
+        } = borsh::from_slice(fields).ok()?;
         let is_intact = remainder
             .get(..length_bytes as usize)
             .is_some_and(|payload| self.compute_checksum(offset, payload) == payload_checksum);
-        let location = Location { segment: self.number, offset, length_bytes };
-        Some(DecodedRecord { key, location, is_intact })
+        let location = Location {
+            segment: self.number,
+            offset,
+            length_bytes,
+        };
+        Some(DecodedRecord {
+            key,
+            location,
+            is_intact,
+        })
     }
 }
 

@@ -58,7 +58,10 @@ pub(crate) struct Recovery {
 pub(crate) fn recover_store(disk: &dyn Disk, chain_id: Hash) -> Result<Recovery> {
     let mut recovery = Recovery::default();
     let mut segment_ids = BTreeMap::new();
-    for name in disk.list_files().with_context("list", "the store directory")? {
+    for name in disk
+        .list_files()
+        .with_context("list", "the store directory")?
+    {
         match FileName::parse(&name)? {
             Some(FileName::Segment(id)) => drop(segment_ids.insert(id.number, id)),
             Some(FileName::Snapshot { shard, height }) => {
@@ -93,13 +96,23 @@ impl Recovery {
         let name = id.to_file_name();
         let file = disk.open_file(&name).with_context("open", &name)?;
         // Offsets have 32 bits, so a file has no record beyond that limit.
-        let length_bytes = file.get_length().with_context("stat", &name)?.min(u32::MAX.into());
+        let length_bytes = file
+            .get_length()
+            .with_context("stat", &name)?
+            .min(u32::MAX.into());
         if let Some((&previous, _)) = self.segments.last_key_value()
             && previous + 1 != id.number
         {
-            self.damage.push(Damage::MissingSegments(previous + 1..id.number));
+            self.damage
+                .push(Damage::MissingSegments(previous + 1..id.number));
         }
-        let reader = SegmentReader { file: &*file, name, id, length_bytes, chain_id };
+        let reader = SegmentReader {
+            file: &*file,
+            name,
+            id,
+            length_bytes,
+            chain_id,
+        };
         let mut segment = Segment { id, length_bytes };
         if !is_last && let Some(index) = reader.read_index()? {
             self.records.extend(index.records);
@@ -108,10 +121,15 @@ impl Recovery {
             if is_last {
                 segment.length_bytes = scan.cut_torn_tail().unwrap_or(length_bytes);
             } else {
-                self.damage.push(Damage::MissingIndex { segment: id.number });
+                self.damage
+                    .push(Damage::MissingIndex { segment: id.number });
             }
-            let to_damage = |offsets| Damage::InvalidBytes { segment: id.number, offsets };
-            self.damage.extend(scan.invalid_ranges.into_iter().map(to_damage));
+            let to_damage = |offsets| Damage::InvalidBytes {
+                segment: id.number,
+                offsets,
+            };
+            self.damage
+                .extend(scan.invalid_ranges.into_iter().map(to_damage));
             self.records.extend(scan.records);
         }
         self.segments.insert(id.number, segment);
@@ -130,7 +148,9 @@ struct SegmentReader<'a> {
 impl SegmentReader<'_> {
     fn read_to_end(&self, offset: u64) -> Result<Vec<u8>> {
         let length = self.length_bytes.saturating_sub(offset) as usize;
-        self.file.read_at(offset, length).with_context("read", &self.name)
+        self.file
+            .read_at(offset, length)
+            .with_context("read", &self.name)
     }
 
     fn check_chain(&self, internal_key: &RecordKey) -> Result<()> {
@@ -146,7 +166,8 @@ impl SegmentReader<'_> {
 
     /// Returns `None` if the segment does not end with a valid index record.
     fn read_index(&self) -> Result<Option<SegmentIndex>> {
-        let trailer = self.read_to_end(self.length_bytes.saturating_sub(size_of::<u32>() as u64))?;
+        let trailer =
+            self.read_to_end(self.length_bytes.saturating_sub(size_of::<u32>() as u64))?;
         let Ok(offset) = borsh::from_slice::<u32>(&trailer) else {
             return Ok(None);
         };
@@ -167,7 +188,9 @@ impl SegmentReader<'_> {
         let mut offset = 0;
         while offset < bytes.len() {
             let record = self.id.decode_record(offset as u32, &bytes[offset..]);
-            let length = record.as_ref().map_or(1, |record| record.location.get_encoded_length());
+            let length = record
+                .as_ref()
+                .map_or(1, |record| record.location.get_encoded_length());
             let end = bytes.len().min(offset + length);
             match record.filter(|record| record.is_intact) {
                 Some(record) if record.key.is_internal() => {
@@ -203,12 +226,16 @@ impl Scan {
 
     /// Drops everything from the first invalid byte that was not synced, and returns its offset.
     fn cut_torn_tail(&mut self) -> Option<u64> {
-        let index = self.invalid_ranges.iter().position(|range| range.end > self.synced_bytes)?;
+        let index = self
+            .invalid_ranges
+            .iter()
+            .position(|range| range.end > self.synced_bytes)?;
         let tail_offset = self.invalid_ranges[index].start.max(self.synced_bytes);
         self.invalid_ranges[index].end = tail_offset;
         self.invalid_ranges.truncate(index + 1);
         self.invalid_ranges.retain(|range| !range.is_empty());
-        self.records.retain(|(_, location)| u64::from(location.offset) < tail_offset);
+        self.records
+            .retain(|(_, location)| u64::from(location.offset) < tail_offset);
         Some(tail_offset)
     }
 }

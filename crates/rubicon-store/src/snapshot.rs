@@ -48,7 +48,10 @@ impl Store {
     /// Returns the heights of the shard's snapshots, in ascending order.
     pub fn list_snapshots(&self, shard: u8) -> Vec<u64> {
         let snapshots = self.shared.snapshots.lock();
-        snapshots.range((shard, 0)..=(shard, u64::MAX)).map(|&(_, height)| height).collect()
+        snapshots
+            .range((shard, 0)..=(shard, u64::MAX))
+            .map(|&(_, height)| height)
+            .collect()
     }
 
     /// Returns a snapshot's payload after verifying its checksum.
@@ -57,11 +60,16 @@ impl Store {
     ///
     /// Returns [`StoreError::SnapshotNotFound`] or [`StoreError::SnapshotDamaged`].
     pub async fn read_snapshot(&self, shard: u8, height: u64) -> Result<Bytes> {
-        let SnapshotReader { file, name, length_bytes, .. } =
-            self.open_snapshot(shard, height).await?;
+        let SnapshotReader {
+            file,
+            name,
+            length_bytes,
+            ..
+        } = self.open_snapshot(shard, height).await?;
         let read = move |shared: &Shared| {
             let payload_length = length_bytes as usize;
-            let mut payload = shared.read_file(&*file, &name, 0, payload_length + CHECKSUM_BYTES)?;
+            let mut payload =
+                shared.read_file(&*file, &name, 0, payload_length + CHECKSUM_BYTES)?;
             let checksum = payload.split_off(payload_length.min(payload.len()));
             let mut hasher = create_hasher(shared, shard, height);
             hasher.update(&payload);
@@ -88,7 +96,12 @@ impl Store {
             let file = file.ok_or(StoreError::SnapshotNotFound { shard, height })?;
             let file_bytes = file.get_length().with_context("stat", &name)?;
             let length_bytes = file_bytes.saturating_sub(CHECKSUM_BYTES as u64);
-            Ok(SnapshotReader { shared: store, file, name, length_bytes })
+            Ok(SnapshotReader {
+                shared: store,
+                file,
+                name,
+                length_bytes,
+            })
         };
         self.shared.run_io(open).await
     }
@@ -99,7 +112,9 @@ impl Store {
         let delete = move |shared: &Shared| {
             shared.snapshots.lock().remove(&(shard, height));
             let name = FileName::Snapshot { shard, height }.to_string();
-            shared.remove_file(&name).map_err(|error| shared.fail(error))
+            shared
+                .remove_file(&name)
+                .map_err(|error| shared.fail(error))
         };
         self.shared.run_io(delete).await
     }
@@ -130,13 +145,15 @@ impl SnapshotReader {
         let offset = offset.min(self.length_bytes);
         let length = (self.length_bytes - offset).min(length as u64) as usize;
         let (file, name) = (self.file.clone(), self.name.clone());
-        self.shared.run_io(move |shared| shared.read_file(&*file, &name, offset, length)).await
+        self.shared
+            .run_io(move |shared| shared.read_file(&*file, &name, offset, length))
+            .await
     }
 }
 
 fn create_hasher(shared: &Shared, shard: u8, height: u64) -> Xxh3 {
     let mut hasher = Xxh3::new();
-    hasher.update(shared.chain_id.as_ref());
+    hasher.update(&shared.chain_id.0);
     hasher.update(&[shard]);
     hasher.update(&height.to_le_bytes());
     hasher
@@ -151,7 +168,10 @@ fn write_snapshot_file(
 ) -> Result<Result<()>> {
     let partial_name = FileName::PartialSnapshot.to_string();
     let name = FileName::Snapshot { shard, height }.to_string();
-    let file = shared.disk.create_file(&partial_name).with_context("create", &name)?;
+    let file = shared
+        .disk
+        .create_file(&partial_name)
+        .with_context("create", &name)?;
     let mut writer = PacedWriter {
         file: &*file,
         hasher: create_hasher(shared, shard, height),
@@ -165,16 +185,26 @@ fn write_snapshot_file(
     let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, &mut writer);
     let payload_result = write_payload(&mut buffered).and_then(|()| buffered.flush());
     drop(buffered);
-    writer.disk_error.map_or(Ok(()), Err).with_context("write", &name)?;
+    writer
+        .disk_error
+        .map_or(Ok(()), Err)
+        .with_context("write", &name)?;
     if payload_result.is_err() {
         shared.remove_file(&partial_name)?;
         return Ok(payload_result.with_context("encode", &name));
     }
     let checksum = writer.hasher.digest().to_le_bytes();
-    file.write_at(writer.written_bytes, &checksum).with_context("write", &name)?;
+    file.write_at(writer.written_bytes, &checksum)
+        .with_context("write", &name)?;
     file.sync().with_context("sync", &name)?;
-    shared.disk.rename_file(&partial_name, &name).with_context("rename", &name)?;
-    shared.disk.sync_directory().with_context("sync the directory of", &name)?;
+    shared
+        .disk
+        .rename_file(&partial_name, &name)
+        .with_context("rename", &name)?;
+    shared
+        .disk
+        .sync_directory()
+        .with_context("sync the directory of", &name)?;
     shared.snapshots.lock().insert((shard, height));
     metrics::counter!("rubicon_store_snapshot_bytes_total").increment(writer.written_bytes);
     Ok(Ok(()))
@@ -209,7 +239,8 @@ impl PacedWriter<'_> {
 impl Write for PacedWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let chunk = &bytes[..bytes.len().min(CHUNK_BYTES)];
-        self.write_chunk(chunk).map_err(|error| self.disk_error.insert(error).kind())?;
+        self.write_chunk(chunk)
+            .map_err(|error| self.disk_error.insert(error).kind())?;
         Ok(chunk.len())
     }
 

@@ -38,7 +38,11 @@ pub struct StoreConfig {
 
 impl Default for StoreConfig {
     fn default() -> Self {
-        Self { budget_bytes: 1 << 30, max_pending_bytes: 2 << 30, snapshot_bytes_per_s: 64 << 20 }
+        Self {
+            budget_bytes: 1 << 30,
+            max_pending_bytes: 2 << 30,
+            snapshot_bytes_per_s: 64 << 20,
+        }
     }
 }
 
@@ -108,7 +112,10 @@ impl Store {
         } else {
             runtime.spawn("store_writer", writer);
         }
-        runtime.spawn("store_deleter", run_deleter(shared.clone(), runtime.clone()));
+        runtime.spawn(
+            "store_deleter",
+            run_deleter(shared.clone(), runtime.clone()),
+        );
         Ok((store, records))
     }
 
@@ -150,7 +157,13 @@ impl Store {
             failure: watch::Sender::new(None),
             damage: recovery.damage,
         });
-        (Self { _stop_guard: Arc::new(StopGuard(shared.clone())), shared }, recovery.records)
+        (
+            Self {
+                _stop_guard: Arc::new(StopGuard(shared.clone())),
+                shared,
+            },
+            recovery.records,
+        )
     }
 
     /// Queues a record, which is then written in the background. Never blocks.
@@ -166,7 +179,9 @@ impl Store {
         let draw_random_value = || shared.runtime.as_ref().map_or(0, Runtime::random_u64);
         let mut queue = shared.queue.lock();
         if queue.rotate_if_full(draw_random_value) {
-            shared.pruning.handle_rotation(&queue.segments, draw_random_value());
+            shared
+                .pruning
+                .handle_rotation(&queue.segments, draw_random_value());
         }
         let location = queue.push_record(key, payload);
         drop(queue);
@@ -176,12 +191,18 @@ impl Store {
 
     fn check_record(&self, key: RecordKey, length_bytes: usize) -> Result<()> {
         if key.is_internal() || length_bytes > MAX_RECORD_BYTES {
-            return Err(StoreError::InvalidRecord { kind: key.kind, length_bytes });
+            return Err(StoreError::InvalidRecord {
+                kind: key.kind,
+                length_bytes,
+            });
         }
         let (pending_bytes, limit_bytes) =
             (self.pending_bytes(), self.shared.config.max_pending_bytes);
         if pending_bytes > limit_bytes {
-            return Err(StoreError::Overloaded { pending_bytes, limit_bytes });
+            return Err(StoreError::Overloaded {
+                pending_bytes,
+                limit_bytes,
+            });
         }
         Ok(())
     }
@@ -215,10 +236,16 @@ impl Store {
                 }
                 let end = u64::from(location.offset) + location.get_encoded_length() as u64;
                 let segment = queue.segments.get(&location.segment);
-                segment.filter(|segment| end <= segment.length_bytes).map(|segment| segment.id)
+                segment
+                    .filter(|segment| end <= segment.length_bytes)
+                    .map(|segment| segment.id)
             };
             match segment_id {
-                Some(id) => shared.run_io(move |shared| shared.read_record(id, location)).await,
+                Some(id) => {
+                    shared
+                        .run_io(move |shared| shared.read_record(id, location))
+                        .await
+                }
                 None => Err(shared.classify_unreadable_record(location)),
             }
         }
@@ -232,7 +259,13 @@ impl Store {
 
     /// Returns the size of the log.
     pub fn get_log_bytes(&self) -> u64 {
-        self.shared.queue.lock().segments.values().map(|segment| segment.length_bytes).sum()
+        self.shared
+            .queue
+            .lock()
+            .segments
+            .values()
+            .map(|segment| segment.length_bytes)
+            .sum()
     }
 
     /// Returns the number of the last segment. Later appends go to it or to a higher one.
@@ -301,7 +334,9 @@ impl Shared {
     ) -> BoxFuture<'static, T> {
         let shared = self.clone();
         match self.runtime.clone().filter(|_| self.disk.is_blocking()) {
-            Some(runtime) => async move { runtime.run_blocking(move || operation(&shared)).await }.boxed(),
+            Some(runtime) => {
+                async move { runtime.run_blocking(move || operation(&shared)).await }.boxed()
+            }
             None => async move { operation(&shared) }.boxed(),
         }
     }
@@ -344,10 +379,15 @@ impl Shared {
     fn read_record(&self, id: SegmentId, location: Location) -> Result<Bytes> {
         let name = id.to_file_name();
         let bytes = match self.open_file(&name)? {
-            Some(file) => {
-                self.read_file(&*file, &name, location.offset.into(), location.get_encoded_length())?
+            Some(file) => self.read_file(
+                &*file,
+                &name,
+                location.offset.into(),
+                location.get_encoded_length(),
+            )?,
+            None if self.runtime.is_none() => {
+                return Err(StoreError::Pruned { segment: id.number });
             }
-            None if self.runtime.is_none() => return Err(StoreError::Pruned { segment: id.number }),
             None => Bytes::new(),
         };
         match id.decode_record(location.offset, &bytes) {
@@ -360,7 +400,9 @@ impl Shared {
 
     fn classify_unreadable_record(&self, location: Location) -> StoreError {
         if location.segment < self.queue.lock().get_first_segment() {
-            return StoreError::Pruned { segment: location.segment };
+            return StoreError::Pruned {
+                segment: location.segment,
+            };
         }
         tracing::error!(?location, "log record is damaged");
         metrics::counter!("rubicon_store_damage_total").increment(1);

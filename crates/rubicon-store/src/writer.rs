@@ -48,7 +48,8 @@ impl SegmentWriter {
     fn create(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
         let name = id.to_file_name();
         let file = disk.create_file(&name).with_context("create", &name)?;
-        disk.sync_directory().with_context("sync the directory of", &name)?;
+        disk.sync_directory()
+            .with_context("sync the directory of", &name)?;
         Ok(Self::new(id, file, 0))
     }
 
@@ -69,25 +70,38 @@ impl SegmentWriter {
         let marker = RecordKey::new_internal(SYNC_MARKER_KIND, writer.written_bytes, chain_id);
         writer.write_record(marker, &[])?;
         writer.sync()?;
-        let segment = Segment { id: writer.id, length_bytes: writer.written_bytes };
+        let segment = Segment {
+            id: writer.id,
+            length_bytes: writer.written_bytes,
+        };
         recovery.segments.insert(writer.id.number, segment);
         Ok(writer)
     }
 
-    fn reopen(disk: &dyn Disk, segment: Segment, records: &[(RecordKey, Location)]) -> Result<Self> {
+    fn reopen(
+        disk: &dyn Disk,
+        segment: Segment,
+        records: &[(RecordKey, Location)],
+    ) -> Result<Self> {
         let name = segment.id.to_file_name();
         let file = disk.open_file(&name).with_context("open", &name)?;
         let file_bytes = file.get_length().with_context("stat", &name)?;
         if file_bytes > segment.length_bytes {
             let cut_bytes = file_bytes - segment.length_bytes;
-            tracing::warn!(file_name = name, cut_bytes, "cutting the torn tail of the log");
-            file.truncate(segment.length_bytes).with_context("truncate", &name)?;
+            tracing::warn!(
+                file_name = name,
+                cut_bytes,
+                "cutting the torn tail of the log"
+            );
+            file.truncate(segment.length_bytes)
+                .with_context("truncate", &name)?;
         }
         let mut writer = Self::new(segment.id, file, segment.length_bytes);
         let start = records.partition_point(|(_, location)| location.segment < segment.id.number);
         writer.records = records[start..].to_vec();
         writer.sync()?;
-        disk.sync_directory().with_context("sync the directory of", &name)?;
+        disk.sync_directory()
+            .with_context("sync the directory of", &name)?;
         Ok(writer)
     }
 
@@ -99,22 +113,34 @@ impl SegmentWriter {
         let offset = self.get_next_offset();
         if !key.is_internal() {
             let length_bytes = payload.len() as u32;
-            self.records.push((key, Location { segment: self.id.number, offset, length_bytes }));
+            self.records.push((
+                key,
+                Location {
+                    segment: self.id.number,
+                    offset,
+                    length_bytes,
+                },
+            ));
         }
-        self.buffer.extend_from_slice(&self.id.encode_header(offset, key, payload));
+        self.buffer
+            .extend_from_slice(&self.id.encode_header(offset, key, payload));
         if self.buffer.len() + payload.len() <= WRITE_BUFFER_BYTES {
             self.buffer.extend_from_slice(payload);
             return Ok(());
         }
         self.flush_buffer()?;
-        self.file.write_at(self.written_bytes, payload).with_context("write", &self.name)?;
+        self.file
+            .write_at(self.written_bytes, payload)
+            .with_context("write", &self.name)?;
         self.written_bytes += payload.len() as u64;
         self.start_writeback()
     }
 
     fn flush_buffer(&mut self) -> Result<()> {
         if !self.buffer.is_empty() {
-            self.file.write_at(self.written_bytes, &self.buffer).with_context("write", &self.name)?;
+            self.file
+                .write_at(self.written_bytes, &self.buffer)
+                .with_context("write", &self.name)?;
             self.written_bytes += self.buffer.len() as u64;
             self.buffer.clear();
         }
@@ -124,7 +150,9 @@ impl SegmentWriter {
     fn start_writeback(&mut self) -> Result<()> {
         let end = self.written_bytes / WRITEBACK_STEP_BYTES * WRITEBACK_STEP_BYTES;
         if end > self.writeback_bytes {
-            self.file.start_writeback(self.writeback_bytes..end).with_context("write", &self.name)?;
+            self.file
+                .start_writeback(self.writeback_bytes..end)
+                .with_context("write", &self.name)?;
             self.writeback_bytes = end;
         }
         Ok(())
@@ -138,7 +166,10 @@ impl SegmentWriter {
 
     fn seal(&mut self, chain_id: Hash) -> Result<()> {
         let records = std::mem::take(&mut self.records);
-        let index = SegmentIndex { records, index_offset: self.get_next_offset() };
+        let index = SegmentIndex {
+            records,
+            index_offset: self.get_next_offset(),
+        };
         let payload = borsh::to_vec(&index).with_context("encode the index of", &self.name)?;
         self.write_record(RecordKey::new_internal(INDEX_KIND, 0, chain_id), &payload)?;
         self.sync()
@@ -186,14 +217,14 @@ async fn write_batch(
     if !batch.needs_sync {
         return segment.start_writeback();
     }
-    let start_us = runtime.now_us();
+    let start_us = runtime.monotonic_us();
     shared.wait_for_simulated_sync().await;
     segment.sync()?;
     let mut queue = shared.queue.lock();
     queue.push_sync_marker(segment.id.number, segment.written_bytes);
     queue.complete_sync(&batch);
     drop(queue);
-    let elapsed_s = runtime.now_us().saturating_sub(start_us) as f64 / 1e6;
+    let elapsed_s = runtime.monotonic_us().saturating_sub(start_us) as f64 / 1e6;
     metrics::histogram!("rubicon_store_sync_seconds").record(elapsed_s);
     Ok(())
 }

@@ -29,7 +29,10 @@ impl FileDisk {
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         let name = directory.as_ref().display().to_string();
         create_directory_durably(directory.as_ref()).with_context("create", &name)?;
-        let disk = Self { is_writable: true, ..Self::open_read_only(directory)? };
+        let disk = Self {
+            is_writable: true,
+            ..Self::open_read_only(directory)?
+        };
         match disk.directory.try_lock() {
             Ok(()) => Ok(disk),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory: name }),
@@ -43,7 +46,11 @@ impl FileDisk {
     pub fn open_read_only(directory: impl AsRef<Path>) -> Result<Self> {
         let path = directory.as_ref().to_owned();
         let directory = File::open(&path).with_context("open", &path.display().to_string())?;
-        Ok(Self { path, directory, is_writable: false })
+        Ok(Self {
+            path,
+            directory,
+            is_writable: false,
+        })
     }
 
     fn get_writable_path(&self, name: &str) -> io::Result<PathBuf> {
@@ -57,7 +64,10 @@ impl FileDisk {
 /// Creates `path` and its missing ancestors, and syncs the directory that lists each of them.
 fn create_directory_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    let missing_count = path
+        .ancestors()
+        .take_while(|ancestor| !ancestor.exists())
+        .count();
     fs::create_dir_all(&path)?;
     for parent in path.ancestors().skip(1).take(missing_count) {
         File::open(parent)?.sync_all()?;
@@ -74,13 +84,23 @@ impl Disk for FileDisk {
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.get_writable_path(name)?;
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .open(path)?;
         Ok(Arc::new(file))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.path.join(name);
-        Ok(Arc::new(File::options().read(true).write(self.is_writable).open(path)?))
+        Ok(Arc::new(
+            File::options()
+                .read(true)
+                .write(self.is_writable)
+                .open(path)?,
+        ))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -158,5 +178,9 @@ fn sync_file_range(file: &File, range: std::ops::Range<u64>, flags: u32) -> io::
     }
     let error = io::Error::last_os_error();
     // Writeback is only a hint, and some sandboxed kernels do not implement it.
-    if error.kind() == io::ErrorKind::Unsupported { Ok(()) } else { Err(error) }
+    if error.kind() == io::ErrorKind::Unsupported {
+        Ok(())
+    } else {
+        Err(error)
+    }
 }

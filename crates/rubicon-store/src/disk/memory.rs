@@ -52,7 +52,9 @@ impl MemoryDisk {
             capacity_bytes: None,
             sync_delay: Duration::ZERO..=Duration::ZERO,
         };
-        Self { state: Arc::new(Mutex::new(state)) }
+        Self {
+            state: Arc::new(Mutex::new(state)),
+        }
     }
 
     /// Simulates a process restart: unsynced writes survive, open handles become invalid, and
@@ -83,7 +85,9 @@ impl MemoryDisk {
         for (name, inode) in &state.directory {
             let mut inode = inode.lock().clone();
             inode.sync();
-            fork_state.directory.insert(name.clone(), Arc::new(Mutex::new(inode)));
+            fork_state
+                .directory
+                .insert(name.clone(), Arc::new(Mutex::new(inode)));
         }
         fork_state.directory_versions = vec![fork_state.directory.clone()];
         fork_state.sync_delay = state.sync_delay.clone();
@@ -120,8 +124,11 @@ impl MemoryDisk {
     /// Inverts one random bit of a random non-empty file. Returns its file name and byte offset.
     pub fn flip_random_bit(&self) -> Option<(String, u64)> {
         let state = &mut *self.state.lock();
-        let files: Vec<_> =
-            state.directory.iter().filter(|(_, inode)| !inode.lock().content.is_empty()).collect();
+        let files: Vec<_> = state
+            .directory
+            .iter()
+            .filter(|(_, inode)| !inode.lock().content.is_empty())
+            .collect();
         let (name, inode) = files.get(state.rng.random_range(0..files.len().max(1)))?;
         let mut inode = inode.lock();
         let offset = state.rng.random_range(0..inode.content.len());
@@ -155,14 +162,18 @@ impl DiskState {
     }
 
     fn count_used_bytes(&self) -> u64 {
-        self.directory.values().map(|inode| inode.lock().content.len() as u64).sum()
+        self.directory
+            .values()
+            .map(|inode| inode.lock().content.len() as u64)
+            .sum()
     }
 }
 
 impl Inode {
     fn sync(&mut self) {
         self.durable_content.truncate(self.clean_length);
-        self.durable_content.extend_from_slice(&self.content[self.clean_length..]);
+        self.durable_content
+            .extend_from_slice(&self.content[self.clean_length..]);
         self.clean_length = self.content.len();
     }
 
@@ -197,8 +208,16 @@ impl Disk for MemoryDisk {
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let state = self.state.lock();
-        let inode = state.directory.get(name).ok_or(io::ErrorKind::NotFound)?.clone();
-        Ok(Arc::new(MemoryFile { disk: self.clone(), inode, generation: state.generation }))
+        let inode = state
+            .directory
+            .get(name)
+            .ok_or(io::ErrorKind::NotFound)?
+            .clone();
+        Ok(Arc::new(MemoryFile {
+            disk: self.clone(),
+            inode,
+            generation: state.generation,
+        }))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -243,7 +262,9 @@ impl MemoryFile {
     fn begin_operation(&self) -> io::Result<MutexGuard<'_, DiskState>> {
         let mut state = self.disk.state.lock();
         if state.generation != self.generation {
-            return Err(io::Error::other("file was opened before the last simulated restart"));
+            return Err(io::Error::other(
+                "file was opened before the last simulated restart",
+            ));
         }
         state.begin_operation()?;
         Ok(state)
@@ -265,7 +286,9 @@ impl DiskFile for MemoryFile {
         let state = self.begin_operation()?;
         let (start, end) = (offset as usize, offset as usize + bytes.len());
         let growth_bytes = (end as u64).saturating_sub(self.get_length()?);
-        if state.capacity_bytes.is_some_and(|limit| state.count_used_bytes() + growth_bytes > limit)
+        if state
+            .capacity_bytes
+            .is_some_and(|limit| state.count_used_bytes() + growth_bytes > limit)
         {
             return Err(io::ErrorKind::StorageFull.into());
         }
