@@ -16,6 +16,7 @@ mod payment;
 mod position;
 mod shard;
 mod slice;
+mod test_accounts;
 mod topology;
 mod trace;
 mod transfer;
@@ -39,6 +40,7 @@ pub use payment::{
 pub use position::{ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey};
 pub use shard::{MAX_SHARDS, ShardId, ShardSet};
 pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};
+pub use test_accounts::{TestAccounts, TestSigner};
 pub use topology::{NodeEntry, NodeId, Role, Topology};
 pub use trace::{BlockTrace, TraceEvent, TraceReader, TraceWriter, TracedMessage, TracedSource};
 pub use transfer::{FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, Transfer, TransferKind};
