@@ -181,6 +181,16 @@ impl SignedPayment {
         })
     }
 
+    /// Reads the sender of an encoded payment without validating or hashing it, for routing.
+    #[inline]
+    pub fn peek_sender(bytes: &[u8]) -> Option<Address> {
+        bytes
+            .get(SENDER_OFFSET..)?
+            .first_chunk()
+            .copied()
+            .map(Address)
+    }
+
     /// The encoding, signature included.
     #[inline]
     pub fn as_bytes(&self) -> &Bytes {

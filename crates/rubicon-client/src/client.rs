@@ -1,0 +1,259 @@
+//! Connecting to a chain, and choosing the server for each call.
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use rubicon_types::{Genesis, Hash, ShardId};
+use tonic::Code;
+
+use crate::{
+    ClientError, RoutingReceiver,
+    proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
+    routing::{Bounds, Routing, wait_for_summary},
+    server::Server,
+};
+
+/// The API URL of a default devnet.
+pub const DEFAULT_API_URL: &str = "http://127.0.0.1:7700";
+
+/// How long a read tries before it fails.
+pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A connection to one chain. Clones share their connections and routing.
+///
+/// A client either sends everything to one gateway ([`connect`](Self::connect)), or goes straight
+/// to the collators and follows owner changes ([`connect_direct`](Self::connect_direct)). Every
+/// method works in both modes, and must be called inside a Tokio runtime.
+#[derive(Clone, Debug)]
+pub struct Client(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    chain_info: ChainInfo,
+    genesis: Arc<Genesis>,
+    chain_id: Hash,
+    /// Set unless the client is direct.
+    gateway: Option<Arc<Server>>,
+    collators: Vec<Arc<Server>>,
+    indexers: Vec<Arc<Server>>,
+    routing: OnceLock<Routing>,
+    /// The highest master height in any result that this client has returned.
+    observed_master_height: AtomicU64,
+}
+
+/// Where a shard's payments go during one ownership term.
+#[derive(Debug)]
+pub(crate) struct Route {
+    pub server: Arc<Server>,
+    /// `None` for a gateway.
+    term: Option<(ShardId, u64)>,
+}
+
+impl Client {
+    /// Connects to the gateway at `url`, and sends every call through it.
+    pub async fn connect(url: &str) -> Result<Self, ClientError> {
+        let gateway = Arc::new(Server::new(url)?);
+        Self::build(fetch_chain_info(&gateway).await?, Some(gateway))
+    }
+
+    /// Learns the deployment from whichever of `urls` (gateways or collators) answers first, and
+    /// then talks straight to the collators and indexers.
+    pub async fn connect_direct(urls: &[impl AsRef<str>]) -> Result<Self, ClientError> {
+        if urls.is_empty() {
+            return Err(ClientError::new(Code::InvalidArgument, "urls is empty"));
+        }
+        let attempts = urls.iter().map(|url| {
+            let server = Server::new(url.as_ref());
+            Box::pin(async move { fetch_chain_info(&server?).await })
+        });
+        Self::from_chain_info(futures::future::select_ok(attempts).await?.0)
+    }
+
+    /// Creates a direct client without contacting any server.
+    pub fn from_chain_info(chain_info: ChainInfo) -> Result<Self, ClientError> {
+        Self::build(chain_info, None)
+    }
+
+    fn build(chain_info: ChainInfo, gateway: Option<Arc<Server>>) -> Result<Self, ClientError> {
+        let genesis = Genesis::from_json(chain_info.genesis_json.as_bytes())
+            .map_err(ClientError::from_response)?;
+        let (collators, indexers) = match &gateway {
+            Some(gateway) => (Vec::new(), vec![gateway.clone()]),
+            None if chain_info.collator_urls.len() != genesis.collators.len() => {
+                return Err(ClientError::from_response(format!(
+                    "collator_urls has {} entries; the genesis has {} collators",
+                    chain_info.collator_urls.len(),
+                    genesis.collators.len()
+                )));
+            }
+            None => (
+                create_servers(&chain_info.collator_urls)?,
+                create_servers(&chain_info.indexer_urls)?,
+            ),
+        };
+        Ok(Self(Arc::new(Shared {
+            chain_id: genesis.compute_chain_id(),
+            genesis: Arc::new(genesis),
+            chain_info,
+            gateway,
+            collators,
+            indexers,
+            routing: OnceLock::new(),
+            observed_master_height: AtomicU64::new(0),
+        })))
+    }
+
+    /// The genesis that the server reported. Compare [`chain_id`](Self::chain_id) with a trusted value.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.0.genesis
+    }
+
+    /// The hash of the genesis.
+    pub fn chain_id(&self) -> &Hash {
+        &self.0.chain_id
+    }
+
+    /// The genesis and the deployment's API URLs.
+    pub fn chain_info(&self) -> &ChainInfo {
+        &self.0.chain_info
+    }
+
+    /// The number of shards.
+    pub fn shard_count(&self) -> u8 {
+        self.0.genesis.shard_count()
+    }
+
+    /// Subscribes to the final master state: each shard's owner, height and backlog.
+    pub fn watch_routing(&self) -> RoutingReceiver {
+        let routing = self.0.routing.get_or_init(|| {
+            let bounds = Bounds {
+                shard_count: self.0.genesis.shards.len(),
+                collator_count: self.0.genesis.collators.len(),
+            };
+            Routing::start(self.list_master_sources(), bounds)
+        });
+        routing.receiver.clone()
+    }
+
+    /// The newest master summary. It covers every result that this client has returned.
+    pub async fn get_summary(&self) -> Result<Arc<MasterSummary>, ClientError> {
+        let minimum_height = self.0.observed_master_height.load(Ordering::Relaxed);
+        let mut receiver = self.watch_routing();
+        let summary = wait_for_summary(&mut receiver, |summary| {
+            summary.master_height >= minimum_height
+        });
+        tokio::time::timeout(READ_TIMEOUT, summary)
+            .await
+            .map_err(|_| {
+                let message = format!(
+                    "no collator reported master height {minimum_height} or later within {READ_TIMEOUT:?}"
+                );
+                ClientError::new(Code::Unavailable, message)
+            })
+    }
+
+    /// Converts a shard index from a request, checking its range.
+    pub fn parse_shard(&self, index: u32) -> Result<ShardId, ClientError> {
+        match u8::try_from(index) {
+            Ok(shard) if shard < self.shard_count() => Ok(ShardId(shard)),
+            _ => Err(ClientError::new(
+                Code::InvalidArgument,
+                format!("shard is {index}; expected 0 to {}", self.shard_count() - 1),
+            )),
+        }
+    }
+
+    pub(crate) fn is_direct(&self) -> bool {
+        self.0.gateway.is_none()
+    }
+
+    pub(crate) fn observe_master_height(&self, master_height: u64) {
+        self.0
+            .observed_master_height
+            .fetch_max(master_height, Ordering::Relaxed);
+    }
+
+    pub(crate) fn list_master_sources(&self) -> &[Arc<Server>] {
+        match &self.0.gateway {
+            Some(gateway) => std::slice::from_ref(gateway),
+            None => &self.0.collators,
+        }
+    }
+
+    pub(crate) fn list_history_servers(&self) -> Result<&[Arc<Server>], ClientError> {
+        match self.0.indexers.as_slice() {
+            [] => Err(ClientError::new(
+                Code::Unimplemented,
+                "history needs an indexer, and this deployment has none",
+            )),
+            servers => Ok(servers),
+        }
+    }
+
+    /// The servers that hold `shard`, the owner first.
+    pub(crate) fn list_shard_servers(&self, shard: ShardId) -> Vec<Arc<Server>> {
+        if let Some(gateway) = &self.0.gateway {
+            return vec![gateway.clone()];
+        }
+        let summary = self.watch_routing().borrow().clone();
+        let owner = summary.map(|summary| summary.shards[shard.index()].owner);
+        let mut collators = self.0.genesis.shards[shard.index()].collators.clone();
+        collators.sort_by_key(|&index| Some(u32::from(index)) != owner);
+        collators
+            .into_iter()
+            .map(|index| self.0.collators[usize::from(index)].clone())
+            .collect()
+    }
+
+    /// Waits until the owner of `shard` is known.
+    pub(crate) async fn resolve_route(&self, shard: ShardId) -> Route {
+        if let Some(gateway) = &self.0.gateway {
+            return Route {
+                server: gateway.clone(),
+                term: None,
+            };
+        }
+        let summary = wait_for_summary(&mut self.watch_routing(), |_| true).await;
+        let entry = &summary.shards[shard.index()];
+        Route {
+            server: self.0.collators[entry.owner as usize].clone(),
+            term: Some((shard, entry.term)),
+        }
+    }
+
+    /// Completes when the ownership term of `route` has ended.
+    pub(crate) async fn wait_for_route_change(&self, route: &Route) {
+        let Some((shard, term)) = route.term else {
+            return std::future::pending().await;
+        };
+        wait_for_summary(&mut self.watch_routing(), |summary| {
+            summary.shards[shard.index()].term != term
+        })
+        .await;
+    }
+}
+
+fn create_servers(urls: &[String]) -> Result<Vec<Arc<Server>>, ClientError> {
+    urls.iter()
+        .map(|url| Server::new(url).map(Arc::new))
+        .collect()
+}
+
+async fn fetch_chain_info(server: &Server) -> Result<ChainInfo, ClientError> {
+    let mut stub = server.get_call_stub();
+    let call = stub.get_chain_info(GetChainInfoRequest {});
+    let reason = match tokio::time::timeout(READ_TIMEOUT, call).await {
+        Ok(Ok(response)) => return Ok(response.into_inner()),
+        Ok(Err(status)) => ClientError::from(status).message,
+        Err(_) => format!("no response within {READ_TIMEOUT:?}"),
+    };
+    Err(ClientError::new(
+        Code::Unavailable,
+        format!("cannot reach the API at {}: {reason}", server.url),
+    ))
+}

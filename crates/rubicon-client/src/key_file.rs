@@ -1,0 +1,80 @@
+//! Account key files: JSON with the Ed25519 seed, readable only by their owner.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use rubicon_types::{Address, Hash, SecretKey};
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct KeyFile {
+    format_version: u32,
+    address: Address,
+    /// 32 bytes in hexadecimal.
+    seed: Hash,
+}
+
+/// A key file cannot be read or created.
+#[derive(Debug, thiserror::Error)]
+#[error("key file {}: {reason}", path.display())]
+pub struct KeyFileError {
+    path: PathBuf,
+    reason: String,
+}
+
+/// Durably writes `key` to a new file with mode 0600. Never overwrites a file.
+pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), KeyFileError> {
+    let contents = KeyFile {
+        format_version: FORMAT_VERSION,
+        address: key.address(),
+        seed: Hash(key.to_seed()),
+    };
+    let write = || -> io::Result<()> {
+        let mut file = (File::options().write(true).create_new(true).mode(0o600)).open(path)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(&contents)?)?;
+        file.sync_all()?;
+        let absolute_path = std::path::absolute(path)?;
+        File::open(absolute_path.parent().unwrap_or(&absolute_path))?.sync_all()
+    };
+    write().map_err(|error| KeyFileError {
+        path: path.to_owned(),
+        reason: match error.kind() {
+            io::ErrorKind::AlreadyExists => "already exists, and is never overwritten".to_owned(),
+            _ => error.to_string(),
+        },
+    })
+}
+
+/// Reads a file that [`write_key_file`] wrote.
+pub fn read_key_file(path: &Path) -> Result<SecretKey, KeyFileError> {
+    let describe = |reason: String| KeyFileError {
+        path: path.to_owned(),
+        reason,
+    };
+    let file = File::open(path).map_err(|error| describe(error.to_string()))?;
+    let contents: KeyFile = serde_json::from_reader(io::BufReader::new(file))
+        .map_err(|error| describe(format!("expected the JSON of `rubicon keygen`: {error}")))?;
+    if contents.format_version != FORMAT_VERSION {
+        return Err(describe(format!(
+            "format_version is {}; expected {FORMAT_VERSION}",
+            contents.format_version
+        )));
+    }
+    let key = SecretKey::from_seed(&contents.seed.0);
+    match key.address() == contents.address {
+        true => Ok(key),
+        false => Err(describe("seed does not match address".to_owned())),
+    }
+}
+
+/// Whether users other than the owner have access to the file at `path`.
+pub fn is_key_file_exposed(path: &Path) -> bool {
+    path.metadata()
+        .is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0)
+}

@@ -1,0 +1,85 @@
+//! Naming a payment in a request, and reading its result.
+
+use bytes::Bytes;
+use rubicon_types::{Address, Hash, SignedPayment};
+use tonic::Code;
+
+use crate::{
+    ClientError,
+    proto::{PaymentLocator, PaymentResult, PaymentStatus, Reason, payment_locator::Hint},
+};
+
+impl PaymentLocator {
+    /// Names a payment by id. With `sender`, only one shard has to be asked.
+    pub fn from_id(id: &Hash, sender: Option<&Address>) -> Self {
+        Self {
+            id: Bytes::copy_from_slice(&id.0),
+            hint: sender.map(|sender| Hint::Sender(Bytes::copy_from_slice(&sender.0))),
+        }
+    }
+
+    /// Names a payment by its bytes, which also lets a server report it as expired or superseded.
+    pub fn from_payment(payment: &SignedPayment) -> Self {
+        Self {
+            id: Bytes::copy_from_slice(&payment.id().0),
+            hint: Some(Hint::Payment(payment.as_bytes().clone())),
+        }
+    }
+}
+
+impl PaymentStatus {
+    /// Whether final blocks decide this status.
+    pub fn is_final(self) -> bool {
+        matches!(
+            self,
+            Self::Debited | Self::Settled | Self::Failed | Self::Expired | Self::Superseded
+        )
+    }
+
+    /// The lower-case name, as in JSON.
+    pub fn to_name(self) -> String {
+        let name = self.as_str_name().trim_start_matches("PAYMENT_STATUS_");
+        name.to_lowercase()
+    }
+}
+
+impl Reason {
+    /// The lower-case name, as in JSON.
+    pub fn to_name(self) -> String {
+        self.as_str_name()
+            .trim_start_matches("REASON_")
+            .to_lowercase()
+    }
+}
+
+impl PaymentResult {
+    /// A refusal that no resend can change.
+    pub fn from_refusal(reason: Reason) -> Self {
+        Self {
+            status: PaymentStatus::Refused.into(),
+            reason: reason.into(),
+            ..Self::default()
+        }
+    }
+
+    /// Whether this is a refusal after which the same bytes may be accepted.
+    pub fn is_retryable_refusal(&self) -> bool {
+        self.status() == PaymentStatus::Refused
+            && !matches!(
+                self.reason(),
+                Reason::Malformed | Reason::WrongChain | Reason::WrongShard | Reason::BadSignature
+            )
+    }
+
+    pub(crate) fn get_latest_master_height(&self) -> u64 {
+        self.master_height.max(self.settled_master_height)
+    }
+}
+
+/// Converts the 32-byte request field `name`.
+pub fn parse_field(name: &str, bytes: &[u8]) -> Result<[u8; 32], ClientError> {
+    bytes.try_into().map_err(|_| {
+        let message = format!("{name} has {} bytes; expected 32", bytes.len());
+        ClientError::new(Code::InvalidArgument, message)
+    })
+}

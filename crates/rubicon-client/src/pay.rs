@@ -1,0 +1,194 @@
+//! Sending one payment and waiting for its result.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use rubicon_types::{Action, Address, PaymentContent, Recipient, SecretKey, SignedPayment};
+use tonic::Code;
+
+use crate::{
+    Client, ClientError,
+    proto::{PaymentResult, PaymentStatus, SubmitPaymentRequest, WaitLevel},
+    server::Backoff,
+};
+
+const MIN_RESEND_DELAY: Duration = Duration::from_millis(50);
+
+/// The wall clock, in the unit of `expires_at_ms`.
+pub fn get_unix_time_ms() -> u64 {
+    let elapsed = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    elapsed.as_millis() as u64
+}
+
+/// The settings of [`Client::execute_action`].
+#[derive(Clone, Debug)]
+pub struct PayOptions {
+    /// `None` draws a random reference, so that two equal payments never share an id.
+    pub reference: Option<Vec<u8>>,
+    /// How far a successful payment must get.
+    pub wait_level: WaitLevel,
+    /// How long to try. A payment expires after half to three quarters of this, so that the
+    /// result is final unless the chain is down.
+    pub timeout: Duration,
+}
+
+impl Default for PayOptions {
+    fn default() -> Self {
+        Self {
+            reference: None,
+            wait_level: WaitLevel::Settled,
+            timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+/// A payment that was sent, and the last answer about it.
+#[derive(Clone, Debug)]
+pub struct SentPayment {
+    /// The payment. Resending it is always safe.
+    pub payment: SignedPayment,
+    /// The result. Unless its status is final, the payment may still execute.
+    pub result: PaymentResult,
+}
+
+impl Client {
+    /// Pays `amount` to `recipient` with the default [`PayOptions`].
+    pub async fn pay(
+        &self,
+        key: &SecretKey,
+        recipient: Address,
+        amount: u64,
+    ) -> Result<SentPayment, ClientError> {
+        let action = Action::Transfers(vec![Recipient {
+            address: recipient,
+            amount,
+        }]);
+        self.execute_action(key, action, &PayOptions::default(), |_| {})
+            .await
+    }
+
+    /// Signs `action` with the account's next sequence number, sends it and waits for the result.
+    ///
+    /// If a concurrent payment takes the sequence number, a replacement is signed, but only after
+    /// a final block has superseded the original. `on_signed` sees each payment before it is sent.
+    /// An error means that nothing was executed or can be.
+    pub async fn execute_action(
+        &self,
+        key: &SecretKey,
+        action: Action,
+        options: &PayOptions,
+        mut on_signed: impl FnMut(&SignedPayment),
+    ) -> Result<SentPayment, ClientError> {
+        let deadline = tokio::time::Instant::now() + options.timeout;
+        let mut content = PaymentContent {
+            sender: key.address(),
+            sequence: 0,
+            allow_gaps: false,
+            expires_at_ms: 0,
+            reference: (options.reference.clone())
+                .unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()).into_bytes()),
+            action,
+        };
+        loop {
+            content.sequence = content
+                .sequence
+                .max(self.get_next_sequence(&content.sender).await?);
+            let timeout = deadline.saturating_duration_since(tokio::time::Instant::now());
+            // The random expiry also separates equal payments that carry the same reference.
+            let lifetime = timeout.mul_f64(rand::random_range(0.5..0.75));
+            let lifetime_ms =
+                (lifetime.as_millis() as u64).min(self.genesis().max_payment_lifetime_ms / 2);
+            content.expires_at_ms = get_unix_time_ms() + lifetime_ms;
+            let payment = content.sign(self.chain_id(), key)?;
+            on_signed(&payment);
+            let result = self
+                .submit_until_final(&payment, options.wait_level, timeout)
+                .await;
+            if result.status() != PaymentStatus::Superseded
+                || tokio::time::Instant::now() >= deadline
+            {
+                return Ok(SentPayment { payment, result });
+            }
+            content.sequence += 1;
+        }
+    }
+
+    /// The next sequence number of `sender`. Fails if the account does not exist.
+    pub async fn get_next_sequence(&self, sender: &Address) -> Result<u64, ClientError> {
+        let account = self.get_account(sender, false).await?;
+        if !account.exists {
+            let message =
+                format!("account {sender} does not exist; it must receive a payment first");
+            return Err(ClientError::new(Code::NotFound, message));
+        }
+        Ok(account.next_sequence)
+    }
+
+    /// Sends `payment` until its result is final or a resend cannot help. After `timeout`, returns
+    /// the last answer, or the status `UNKNOWN`.
+    pub async fn submit_until_final(
+        &self,
+        payment: &SignedPayment,
+        wait_level: WaitLevel,
+        timeout: Duration,
+    ) -> PaymentResult {
+        let mut result = PaymentResult {
+            id: Bytes::copy_from_slice(&payment.id().0),
+            shard: payment.sender().shard(self.shard_count()).0.into(),
+            ..PaymentResult::default()
+        };
+        let resend = async {
+            loop {
+                if let Ok(answer) = self.submit_payment(payment, wait_level).await {
+                    result = answer;
+                }
+                let is_finished = match result.status() {
+                    PaymentStatus::Refused => !result.is_retryable_refusal(),
+                    PaymentStatus::Debited => wait_level == WaitLevel::Debited,
+                    status => status.is_final() || status == PaymentStatus::Pruned,
+                };
+                if is_finished {
+                    break;
+                }
+                let delay = Duration::from_millis(result.retry_after_ms.into());
+                tokio::time::sleep(delay.max(MIN_RESEND_DELAY)).await;
+            }
+        };
+        let _ = tokio::time::timeout(timeout, resend).await;
+        result
+    }
+
+    /// Sends `payment` and returns its first result, which may be a refusal.
+    ///
+    /// It follows owner changes and reconnects without limit, so call it under a timeout.
+    pub async fn submit_payment(
+        &self,
+        payment: &SignedPayment,
+        wait_level: WaitLevel,
+    ) -> Result<PaymentResult, ClientError> {
+        let request = SubmitPaymentRequest {
+            chain_id: Bytes::copy_from_slice(&self.chain_id().0),
+            wait_level: wait_level.into(),
+            payment: payment.as_bytes().clone(),
+        };
+        let mut backoff = Backoff::default();
+        loop {
+            let shard = payment.sender().shard(self.shard_count());
+            let route = self.resolve_route(shard).await;
+            let mut stub = route.server.get_stream_stub();
+            let response = tokio::select! {
+                response = stub.submit_payment(request.clone()) => response,
+                () = self.wait_for_route_change(&route) => continue,
+            };
+            match response.map_err(ClientError::from) {
+                Ok(response) => {
+                    let result = response.into_inner();
+                    self.observe_master_height(result.get_latest_master_height());
+                    return Ok(result);
+                }
+                Err(error) if error.is_retryable() => backoff.wait().await,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! Reads, each tried on every server that may have the answer.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use rubicon_types::{Address, ShardId, SignedPayment};
+use tonic::{Code, Response, Status};
+
+use crate::{
+    Client, ClientError, READ_TIMEOUT,
+    locator::parse_field,
+    proto::{
+        GetAccountRequest, GetAccountResponse, GetMasterBlockRequest, GetMasterBlockResponse,
+        GetReceiptRequest, GetStatementRequest, GetStatusRequest, GetTraceRequest, PaymentLocator,
+        PaymentResult, PaymentStatus, PaymentTrace, Receipt, StatementPage, payment_locator::Hint,
+    },
+    server::{Backoff, Server, Stub},
+};
+
+/// How long a read waits for one server before it also asks the next.
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// How long a status read waits for an indexer, without which it still has an answer.
+const INDEXER_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Client {
+    /// Reads an account from final state that reflects every result this client has returned.
+    pub async fn get_account(
+        &self,
+        address: &Address,
+        include_proof: bool,
+    ) -> Result<GetAccountResponse, ClientError> {
+        let shard = address.shard(self.shard_count());
+        let minimum_height = match self.is_direct() {
+            true => self.get_summary().await?.shards[shard.index()].height,
+            false => 0,
+        };
+        let request = &GetAccountRequest {
+            address: Bytes::copy_from_slice(&address.0),
+            include_proof,
+        };
+        call_any(&self.list_shard_servers(shard), |mut stub| async move {
+            let mut backoff = Backoff::default();
+            loop {
+                let response = stub.get_account(request.clone()).await?;
+                if response.get_ref().height >= minimum_height {
+                    return Ok(response);
+                }
+                backoff.wait().await;
+            }
+        })
+        .await
+    }
+
+    /// Returns what is known about a payment now, from its shard or else from an indexer.
+    pub async fn get_status(&self, locator: &PaymentLocator) -> Result<PaymentResult, ClientError> {
+        let shard = self.locate_shard(locator)?;
+        let result = match shard {
+            _ if !self.is_direct() => self.ask_shard(ShardId(0), locator).await?,
+            Some(shard) => {
+                let recent = self.ask_shard(shard, locator).await;
+                match &recent {
+                    Ok(result) if is_known(result) => recent?,
+                    _ => self.ask_indexer(locator).await.map_or(recent, Ok)?,
+                }
+            }
+            None => match self.ask_indexer(locator).await {
+                // The indexer may lag, so the shard has the last word on a payment in flight.
+                Some(indexed) if indexed.status() == PaymentStatus::Debited => {
+                    match self
+                        .ask_shard(self.parse_shard(indexed.shard)?, locator)
+                        .await
+                    {
+                        Ok(recent) if recent.status().is_final() => recent,
+                        _ => indexed,
+                    }
+                }
+                Some(indexed) => indexed,
+                None => self.ask_every_shard(locator).await?,
+            },
+        };
+        self.observe_master_height(result.get_latest_master_height());
+        Ok(result)
+    }
+
+    /// Fetches the proof of an executed payment's result. See [`Verifier`](crate::Verifier).
+    pub async fn get_receipt(&self, locator: &PaymentLocator) -> Result<Receipt, ClientError> {
+        let shard = match self.locate_shard(locator)? {
+            Some(shard) => shard,
+            None if self.is_direct() => self.parse_shard(self.get_status(locator).await?.shard)?,
+            None => ShardId(0),
+        };
+        call_any(&self.list_shard_servers(shard), |mut stub| async move {
+            let locator = Some(locator.clone());
+            stub.get_receipt(GetReceiptRequest { locator }).await
+        })
+        .await
+    }
+
+    /// Fetches the final master block at `height`, or the newest.
+    pub async fn get_master_block(
+        &self,
+        height: Option<u64>,
+    ) -> Result<GetMasterBlockResponse, ClientError> {
+        call_any(self.list_master_sources(), |mut stub| async move {
+            stub.get_master_block(GetMasterBlockRequest { height })
+                .await
+        })
+        .await
+    }
+
+    /// Follows a payment through every credit, forward and bounce. Needs an indexer.
+    pub async fn get_trace(&self, request: &GetTraceRequest) -> Result<PaymentTrace, ClientError> {
+        call_any(self.list_history_servers()?, |mut stub| async move {
+            stub.get_trace(request.clone()).await
+        })
+        .await
+    }
+
+    /// Reads one page of an account's statement. Needs an indexer.
+    pub async fn get_statement(
+        &self,
+        request: &GetStatementRequest,
+    ) -> Result<StatementPage, ClientError> {
+        call_any(self.list_history_servers()?, |mut stub| async move {
+            stub.get_statement(request.clone()).await
+        })
+        .await
+    }
+
+    fn locate_shard(&self, locator: &PaymentLocator) -> Result<Option<ShardId>, ClientError> {
+        let sender = match &locator.hint {
+            None => return parse_field("id", &locator.id).map(|_| None),
+            Some(Hint::Shard(index)) => return self.parse_shard(*index).map(Some),
+            Some(Hint::Sender(bytes)) => Address(parse_field("sender", bytes)?),
+            Some(Hint::Payment(bytes)) => {
+                SignedPayment::decode(self.chain_id(), bytes.clone())?.sender()
+            }
+        };
+        Ok(Some(sender.shard(self.shard_count())))
+    }
+
+    async fn ask_shard(
+        &self,
+        shard: ShardId,
+        locator: &PaymentLocator,
+    ) -> Result<PaymentResult, ClientError> {
+        let mut locator = locator.clone();
+        if self.is_direct() {
+            locator.hint.get_or_insert(Hint::Shard(shard.0.into()));
+        }
+        ask_status(&self.list_shard_servers(shard), &locator).await
+    }
+
+    /// Returns the indexer's answer if it is final.
+    async fn ask_indexer(&self, locator: &PaymentLocator) -> Option<PaymentResult> {
+        let call = ask_status(self.list_history_servers().ok()?, locator);
+        let result = tokio::time::timeout(INDEXER_STATUS_TIMEOUT, call).await;
+        result
+            .ok()?
+            .ok()
+            .filter(|result| result.status().is_final())
+    }
+
+    /// A payment is unknown only if every shard says so.
+    async fn ask_every_shard(
+        &self,
+        locator: &PaymentLocator,
+    ) -> Result<PaymentResult, ClientError> {
+        let mut answers: FuturesUnordered<_> = (0..self.shard_count())
+            .map(|shard| self.ask_shard(ShardId(shard), locator))
+            .collect();
+        let mut fallback = Ok(PaymentResult {
+            id: locator.id.clone(),
+            ..PaymentResult::default()
+        });
+        while let Some(answer) = answers.next().await {
+            match (answer, &mut fallback) {
+                (Ok(result), _) if is_known(&result) => return Ok(result),
+                (Ok(result), Ok(unknown)) => {
+                    unknown.master_height = unknown.master_height.max(result.master_height);
+                    unknown.status = unknown.status.max(result.status);
+                }
+                (Ok(_), Err(_)) => {}
+                (Err(error), _) => fallback = Err(error),
+            }
+        }
+        fallback
+    }
+}
+
+fn is_known(result: &PaymentResult) -> bool {
+    !matches!(
+        result.status(),
+        PaymentStatus::Unknown | PaymentStatus::Pruned
+    )
+}
+
+async fn ask_status(
+    servers: &[Arc<Server>],
+    locator: &PaymentLocator,
+) -> Result<PaymentResult, ClientError> {
+    call_any(servers, |mut stub| async move {
+        let locator = Some(locator.clone());
+        stub.get_status(GetStatusRequest { locator }).await
+    })
+    .await
+}
+
+/// Asks `servers` in order, hedging, and repeats retryable failures until [`READ_TIMEOUT`].
+async fn call_any<T, F: Future<Output = Result<Response<T>, Status>>>(
+    servers: &[Arc<Server>],
+    call: impl Fn(Stub) -> F,
+) -> Result<T, ClientError> {
+    let mut last_error = None;
+    let call_until_answered = async {
+        let mut backoff = Backoff::default();
+        loop {
+            match call_hedged(servers, &call).await {
+                // Retrying against a limit would only add load.
+                Err(error) if error.is_retryable() && error.code != Code::ResourceExhausted => {
+                    last_error = Some(error);
+                }
+                outcome => return outcome,
+            }
+            backoff.wait().await;
+        }
+    };
+    let outcome = tokio::time::timeout(READ_TIMEOUT, call_until_answered).await;
+    outcome.unwrap_or_else(|_| {
+        let cause = last_error.map_or("no response".to_owned(), |error| error.message);
+        let url = servers.first().map_or("", |server| &server.url);
+        let message = format!("{url} did not answer within {READ_TIMEOUT:?}: {cause}");
+        Err(ClientError::new(Code::Unavailable, message))
+    })
+}
+
+/// Returns the first success. Of the errors, a definite one is preferred to a retryable one.
+async fn call_hedged<T, F: Future<Output = Result<Response<T>, Status>>>(
+    servers: &[Arc<Server>],
+    call: &impl Fn(Stub) -> F,
+) -> Result<T, ClientError> {
+    let mut remaining = servers.iter();
+    let mut calls = FuturesUnordered::new();
+    let mut failure: Option<ClientError> = None;
+    loop {
+        calls.extend(remaining.next().map(|server| call(server.get_call_stub())));
+        if calls.is_empty() {
+            break;
+        }
+        match tokio::time::timeout(HEDGE_DELAY, calls.next()).await {
+            Ok(Some(Ok(response))) => return Ok(response.into_inner()),
+            Ok(Some(Err(status))) if failure.as_ref().is_none_or(ClientError::is_retryable) => {
+                failure = Some(status.into());
+            }
+            // A definite error stands once the remaining servers have been silent for the delay.
+            Err(_)
+                if remaining.len() == 0
+                    && failure.as_ref().is_some_and(|error| !error.is_retryable()) =>
+            {
+                break;
+            }
+            _ => {}
+        }
+    }
+    Err(failure.unwrap_or_else(|| ClientError::new(Code::Unavailable, "no server is known")))
+}

@@ -1,0 +1,95 @@
+//! Connections to one API server.
+
+use std::{sync::OnceLock, time::Duration};
+
+use tonic::{
+    Code,
+    transport::{Channel, ClientTlsConfig, Endpoint},
+};
+
+use crate::{
+    ClientError,
+    proto::{MAX_RESPONSE_BYTES, rubicon_client::RubiconClient},
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(8);
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// Far above the stream window, so that an unread stream cannot stall its neighbours.
+const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+const MAX_FRAME_BYTES: u32 = 1 << 20;
+
+pub(crate) type Stub = RubiconClient<Channel>;
+
+/// An API server. Connections are opened on first use and reopened after a failure.
+#[derive(Debug)]
+pub(crate) struct Server {
+    pub url: String,
+    endpoint: Endpoint,
+    call_stub: OnceLock<Stub>,
+    stream_stub: OnceLock<Stub>,
+}
+
+impl Server {
+    pub fn new(url: &str) -> Result<Self, ClientError> {
+        let describe = |reason: &dyn std::fmt::Display| {
+            ClientError::new(
+                Code::InvalidArgument,
+                format!("invalid API URL {url:?}: {reason}"),
+            )
+        };
+        let endpoint = Endpoint::from_shared(url.to_owned()).map_err(|error| describe(&error))?;
+        let endpoint = match endpoint.uri().scheme_str() {
+            Some("http") => endpoint,
+            Some("https") => endpoint
+                .tls_config(ClientTlsConfig::new().with_native_roots())
+                .map_err(|error| describe(&error))?,
+            _ => return Err(describe(&"expected the scheme http:// or https://")),
+        };
+        Ok(Self {
+            url: url.to_owned(),
+            endpoint: endpoint
+                .connect_timeout(CONNECT_TIMEOUT)
+                .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
+                .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+                .initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                .max_frame_size(MAX_FRAME_BYTES),
+            call_stub: OnceLock::new(),
+            stream_stub: OnceLock::new(),
+        })
+    }
+
+    /// The shared connection for small calls, which must not queue behind bulk data.
+    pub fn get_call_stub(&self) -> Stub {
+        self.call_stub.get_or_init(|| self.open_stub()).clone()
+    }
+
+    /// The shared connection for submissions.
+    pub fn get_stream_stub(&self) -> Stub {
+        self.stream_stub.get_or_init(|| self.open_stub()).clone()
+    }
+
+    /// A new connection.
+    pub fn open_stub(&self) -> Stub {
+        RubiconClient::new(self.endpoint.connect_lazy())
+            .max_decoding_message_size(MAX_RESPONSE_BYTES)
+    }
+}
+
+/// Exponential delays between attempts, short enough to notice a restarted server at once.
+#[derive(Debug, Default)]
+pub(crate) struct Backoff {
+    failure_count: u32,
+}
+
+impl Backoff {
+    const MAX_DELAY_MS: u64 = 100;
+
+    pub async fn wait(&mut self) {
+        let delay_ms = (1 << self.failure_count.min(7)).min(Self::MAX_DELAY_MS);
+        self.failure_count = self.failure_count.saturating_add(1);
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+    }
+}
