@@ -1,1 +1,33 @@
-//! The `rubicon-master` crate.
+//! The master chain's rules: which shard blocks are final, who owns each shard, and which
+//! destinations are congested. This crate has no I/O, clock or async code.
+//!
+//! 1. Each verifier signs a shard header with a [`VoteSigner`].
+//! 2. The shard's owner turns a quorum of votes into a [`Certificate`] with a [`VoteCollector`].
+//! 3. The master leader keeps verified certificates in a [`Mempool`], which says when to propose
+//!    a [`MasterBlock`] and what goes in it.
+//! 4. A validator accepts the proposal if [`MasterState::apply`] and [`Committees::verify_block`]
+//!    succeed. A follower of final blocks needs only the former.
+//! 5. Collators derive [`Congestion`] from the final [`MasterState`].
+
+mod block;
+mod bls;
+mod collector;
+mod committees;
+mod congestion;
+mod live_time;
+mod mempool;
+mod ownership;
+mod readiness;
+mod state;
+mod vote;
+
+pub use block::{BlockSummary, FinalMasterBlock, FinalityProof, HeaderProof, MasterBlock};
+pub use collector::VoteCollector;
+pub use committees::{CertificateError, Committees, compute_quorum};
+pub use congestion::{Congested, Congestion, CongestionReason};
+pub use live_time::LiveClock;
+pub use mempool::{Mempool, PROPOSAL_DEADLINE_MS};
+pub use ownership::{Failover, STALE_MASTER_REF_MS};
+pub use readiness::Readiness;
+pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};
+pub use vote::{Certificate, CertifiedHeader, SignerSet, Vote, VoteSigner, derive_validator_keys};

@@ -1,0 +1,153 @@
+//! Master blocks, and proofs that one contains a shard header.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::{Hash, Header, ShardId, merkle};
+
+use crate::{CertifiedHeader, Readiness};
+
+/// Lists newly certified shard blocks. Finalizing it makes them final.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MasterBlock {
+    /// Selects the validator set. Always 0.
+    pub epoch: u32,
+    /// The parent's height plus one. Height 0 is the genesis, whose hash is the chain id.
+    pub height: u64,
+    /// The parent block's hash.
+    pub parent_hash: Hash,
+    /// The leader's clock. Strictly above the parent's.
+    pub time_ms: u64,
+    /// The finalized headers, in ascending (shard, height) order.
+    pub headers: Vec<CertifiedHeader>,
+    /// Standbys' offers, in strictly ascending shard order.
+    pub readiness: Vec<Readiness>,
+    /// [`MasterState::hash`](crate::MasterState::hash) after this block.
+    pub state_hash: Hash,
+}
+
+/// The fixed-size preimage of a master block's hash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockSummary {
+    /// [`MasterBlock::epoch`].
+    pub epoch: u32,
+    /// [`MasterBlock::height`].
+    pub height: u64,
+    /// [`MasterBlock::parent_hash`].
+    pub parent_hash: Hash,
+    /// [`MasterBlock::time_ms`].
+    pub time_ms: u64,
+    /// The number of headers.
+    pub header_count: u32,
+    /// The Merkle root of the headers' hashes.
+    pub headers_root: Hash,
+    /// The hash of the certificates, their times and the readiness statements.
+    pub evidence_hash: Hash,
+    /// [`MasterBlock::state_hash`].
+    pub state_hash: Hash,
+}
+
+impl BlockSummary {
+    /// The master block's hash.
+    pub fn hash(&self) -> Hash {
+        Hash::of_value("rubicon/master-block", self)
+    }
+}
+
+/// Proves that the master block with hash `summary.hash()` contains a header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeaderProof {
+    /// The master block.
+    pub summary: BlockSummary,
+    /// The header's index in [`MasterBlock::headers`].
+    pub index: u32,
+    /// The Merkle path to [`BlockSummary::headers_root`].
+    pub siblings: Vec<Hash>,
+}
+
+impl HeaderProof {
+    /// Whether `header` is in the summarized block. The caller checks that this block is final.
+    #[must_use]
+    pub fn verify(&self, header: &Header) -> bool {
+        merkle::verify_proof(
+            &self.summary.headers_root,
+            self.summary.header_count.into(),
+            self.index.into(),
+            header.hash(),
+            &self.siblings,
+        )
+    }
+}
+
+impl MasterBlock {
+    /// The block's identity. It commits to every field.
+    pub fn hash(&self) -> Hash {
+        self.summarize().hash()
+    }
+
+    /// Computes the preimage of [`hash`](Self::hash).
+    pub fn summarize(&self) -> BlockSummary {
+        self.summarize_with_tree(&self.build_header_tree())
+    }
+
+    /// Proves the header at `index` of [`headers`](Self::headers), if there is one.
+    pub fn prove_header(&self, index: usize) -> Option<HeaderProof> {
+        self.headers.get(index)?;
+        let tree = self.build_header_tree();
+        Some(HeaderProof {
+            summary: self.summarize_with_tree(&tree),
+            index: index as u32,
+            siblings: tree.prove_leaf(index),
+        })
+    }
+
+    /// The headers of `shard` in this block, in ascending height order.
+    pub fn get_shard_headers(&self, shard: ShardId) -> &[CertifiedHeader] {
+        let start = self
+            .headers
+            .partition_point(|entry| entry.header.shard < shard);
+        let count = self.headers[start..].partition_point(|entry| entry.header.shard == shard);
+        &self.headers[start..start + count]
+    }
+
+    fn build_header_tree(&self) -> merkle::Tree {
+        merkle::Tree::new(
+            self.headers
+                .iter()
+                .map(|entry| entry.header.hash())
+                .collect(),
+        )
+    }
+
+    fn summarize_with_tree(&self, tree: &merkle::Tree) -> BlockSummary {
+        let certificates: Vec<_> = self
+            .headers
+            .iter()
+            .map(|entry| (&entry.certificate, entry.certified_at_ms))
+            .collect();
+        BlockSummary {
+            epoch: self.epoch,
+            height: self.height,
+            parent_hash: self.parent_hash,
+            time_ms: self.time_ms,
+            header_count: self.headers.len() as u32,
+            headers_root: tree.root(),
+            evidence_hash: Hash::of_value(
+                "rubicon/master-evidence",
+                &(certificates, &self.readiness),
+            ),
+            state_hash: self.state_hash,
+        }
+    }
+}
+
+/// Consensus's evidence that a master block is final.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalityProof(pub Vec<u8>);
+
+/// A master block with the evidence of its finality.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalMasterBlock {
+    /// The block.
+    pub block: MasterBlock,
+    /// The evidence.
+    pub proof: FinalityProof,
+}

@@ -1,0 +1,253 @@
+//! Each shard's committee, and batch verification of its certificates.
+
+use std::sync::{Arc, OnceLock};
+
+use rubicon_types::{
+    Genesis, GenesisError, Hash, Header, ShardId, Signature, SignatureCheck, VoteScheme,
+    verify_signatures,
+};
+
+use crate::{
+    Certificate, CertifiedHeader, MasterBlock, Readiness, SignerSet, bls,
+    vote::{VOTE_NAMESPACE, VoteMessage, encode_vote_message},
+};
+
+/// The smallest number of votes that is more than two thirds of `member_count`.
+pub const fn compute_quorum(member_count: usize) -> usize {
+    member_count * 2 / 3 + 1
+}
+
+/// A certificate or a readiness statement is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    /// The certificate fails a check that needs no signature verification.
+    #[error("certificate of shard {shard} at height {height} is malformed: {reason}")]
+    Malformed {
+        /// The header's shard.
+        shard: ShardId,
+        /// The header's height.
+        height: u64,
+        /// The failed check.
+        reason: &'static str,
+    },
+    /// A batch gives one verdict; verify its certificates singly to find the invalid ones.
+    #[error("a batch of {certificate_count} certificates has an invalid signature")]
+    InvalidSignature {
+        /// The size of the batch.
+        certificate_count: usize,
+    },
+    /// A readiness statement was not signed by the collator that it names.
+    #[error("readiness of collator {collator} for shard {shard} has an invalid signature")]
+    InvalidReadiness {
+        /// The statement's shard.
+        shard: ShardId,
+        /// The statement's collator index.
+        collator: u16,
+    },
+}
+
+/// Verifies certificates and readiness statements against a genesis. Cheap to clone.
+#[derive(Clone)]
+pub struct Committees(Arc<Inner>);
+
+struct Inner {
+    genesis: Genesis,
+    chain_id: Hash,
+    /// Decompressed at first use, because most processes never need most keys.
+    bls_keys: OnceLock<Option<Vec<bls::PublicKey>>>,
+    committee_sums: Vec<OnceLock<bls::PublicKey>>,
+}
+
+impl Committees {
+    /// Indexes the committees of a validated `genesis`.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self(Arc::new(Inner {
+            genesis: genesis.clone(),
+            chain_id: genesis.compute_chain_id(),
+            bls_keys: OnceLock::new(),
+            committee_sums: genesis.shards.iter().map(|_| OnceLock::new()).collect(),
+        }))
+    }
+
+    /// Checks every validator's proof of possession, without which one validator could forge a
+    /// BLS certificate. Call it once on a genesis from another party; it takes 0.5 ms per validator.
+    pub fn verify_possession(genesis: &Genesis) -> Result<(), GenesisError> {
+        if bls::verify_possession(&genesis.validators) {
+            return Ok(());
+        }
+        let mut validators = genesis.validators.chunks(1);
+        let index = validators.position(|keys| !bls::verify_possession(keys));
+        Err(GenesisError(format!(
+            "validators[{}].bls_proof does not prove possession of bls_key",
+            index.unwrap_or_default()
+        )))
+    }
+
+    /// The chain id.
+    pub fn chain_id(&self) -> Hash {
+        self.0.chain_id
+    }
+
+    /// The validator indexes of `shard`'s committee, ascending. Empty for an unknown shard.
+    pub fn get_members(&self, shard: ShardId) -> &[u16] {
+        let entry = self.0.genesis.shards.get(shard.index());
+        entry.map_or(&[], |entry| &entry.committee)
+    }
+
+    /// Verifies `headers` as one batch.
+    pub fn verify_certificates<'a>(
+        &self,
+        headers: impl IntoIterator<Item = &'a CertifiedHeader>,
+    ) -> Result<(), CertificateError> {
+        let headers: Vec<_> = headers.into_iter().collect();
+        let messages: Vec<_> = headers
+            .iter()
+            .map(|certified| self.encode_message(&certified.header))
+            .collect();
+        let (mut ed25519_checks, mut bls_checks) = (Vec::new(), Vec::new());
+        for (certified, message) in headers.iter().zip(&messages) {
+            let Header { shard, height, .. } = certified.header;
+            let malformed = |reason| CertificateError::Malformed {
+                shard,
+                height,
+                reason,
+            };
+            self.check_shape(shard, &certified.certificate)
+                .map_err(malformed)?;
+            match &certified.certificate {
+                Certificate::Ed25519 {
+                    signers,
+                    signatures,
+                } => ed25519_checks.extend(signers.iter().zip(signatures).map(
+                    |(index, signature)| {
+                        self.create_ed25519_check(shard, index, message, *signature)
+                    },
+                )),
+                Certificate::Bls { signers, signature } => bls_checks.push(bls::Check {
+                    key: self
+                        .sum_signer_keys(shard, signers)
+                        .ok_or(malformed("the genesis has an invalid bls_key"))?,
+                    message,
+                    signature: bls::Signature::uncompress(signature)
+                        .map_err(|_| malformed("the signature is not a curve point"))?,
+                }),
+            }
+        }
+        if verify_signatures(VOTE_NAMESPACE, ed25519_checks) && bls::verify_batch(&bls_checks) {
+            return Ok(());
+        }
+        Err(CertificateError::InvalidSignature {
+            certificate_count: headers.len(),
+        })
+    }
+
+    /// Returns the members of `headers` that have a valid certificate, in their order.
+    pub fn retain_valid(&self, mut headers: Vec<CertifiedHeader>) -> Vec<CertifiedHeader> {
+        if self.verify_certificates(&headers).is_err() {
+            headers.retain(|certified| self.verify_certificates([certified]).is_ok());
+        }
+        headers
+    }
+
+    /// Checks that `readiness` was signed by the collator that it names.
+    pub fn verify_readiness(&self, readiness: &Readiness) -> Result<(), CertificateError> {
+        let Readiness {
+            shard, collator, ..
+        } = *readiness;
+        match self.0.genesis.collators.get(usize::from(collator)) {
+            Some(key) if readiness.verify(&self.0.chain_id, key) => Ok(()),
+            _ => Err(CertificateError::InvalidReadiness { shard, collator }),
+        }
+    }
+
+    /// Verifies every signature in `block`. Call [`MasterState::apply`](crate::MasterState::apply)
+    /// first, which bounds their number.
+    pub fn verify_block(&self, block: &MasterBlock) -> Result<(), CertificateError> {
+        for readiness in &block.readiness {
+            self.verify_readiness(readiness)?;
+        }
+        self.verify_certificates(&block.headers)
+    }
+
+    pub(crate) fn vote_scheme(&self) -> VoteScheme {
+        self.0.genesis.vote_scheme
+    }
+
+    pub(crate) fn encode_message(&self, header: &Header) -> VoteMessage {
+        encode_vote_message(&self.0.chain_id, &header.hash())
+    }
+
+    pub(crate) fn create_ed25519_check<'a>(
+        &self,
+        shard: ShardId,
+        member_index: usize,
+        message: &'a VoteMessage,
+        signature: Signature,
+    ) -> SignatureCheck<'a> {
+        let validator = usize::from(self.get_members(shard)[member_index]);
+        SignatureCheck {
+            public_key: self.0.genesis.validators[validator].signing_key,
+            message,
+            signature,
+        }
+    }
+
+    /// Sums the keys of a non-empty `signers`, by subtracting the absent keys when they are fewer.
+    pub(crate) fn sum_signer_keys(
+        &self,
+        shard: ShardId,
+        signers: &SignerSet,
+    ) -> Option<bls::PublicKey> {
+        let keys = self.get_bls_keys()?;
+        let members = self.get_members(shard);
+        let select_keys = |is_selected: &dyn Fn(usize) -> bool| -> Vec<_> {
+            (0..members.len())
+                .filter(|&index| is_selected(index))
+                .map(|index| keys[usize::from(members[index])])
+                .collect()
+        };
+        if signers.iter().count() * 2 <= members.len() {
+            return Some(bls::sum_keys(&select_keys(&|index| {
+                signers.contains(index)
+            })));
+        }
+        let total = self.0.committee_sums[shard.index()]
+            .get_or_init(|| bls::sum_keys(&select_keys(&|_| true)));
+        Some(bls::subtract_keys(
+            total,
+            &select_keys(&|index| !signers.contains(index)),
+        ))
+    }
+
+    fn get_bls_keys(&self) -> Option<&[bls::PublicKey]> {
+        let decompress = || {
+            let validators = self.0.genesis.validators.iter();
+            validators
+                .map(|keys| bls::PublicKey::key_validate(&keys.bls_key).ok())
+                .collect()
+        };
+        self.0.bls_keys.get_or_init(decompress).as_deref()
+    }
+
+    fn check_shape(&self, shard: ShardId, certificate: &Certificate) -> Result<(), &'static str> {
+        let member_count = self.get_members(shard).len();
+        if member_count == 0 {
+            return Err("the shard does not exist");
+        }
+        if !certificate.signers().is_canonical(member_count) {
+            return Err("the signer bitmap does not match the committee size");
+        }
+        let signer_count = certificate.signers().iter().count();
+        if signer_count < compute_quorum(member_count) {
+            return Err("the signers are not more than two thirds of the committee");
+        }
+        match (certificate, self.vote_scheme()) {
+            (Certificate::Ed25519 { signatures, .. }, VoteScheme::Ed25519) => (signatures.len()
+                == signer_count)
+                .then_some(())
+                .ok_or("the signature count differs from the signer count"),
+            (Certificate::Bls { .. }, VoteScheme::Bls) => Ok(()),
+            _ => Err("the scheme differs from the genesis vote_scheme"),
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! Certificates and readiness statements that wait for a master block.
+
+use std::collections::BTreeMap;
+
+use rubicon_types::{Genesis, Hash, Header, ShardId, TICK_MS};
+
+use crate::{
+    CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState, Readiness, ShardEntry,
+    state::check_extension,
+};
+
+/// How long after a tick the leader waits for the certificates of running shards.
+pub const PROPOSAL_DEADLINE_MS: u64 = 150;
+
+/// The time between blocks of one tick while further stragglers are expected.
+const FOLLOW_UP_INTERVAL_MS: u64 = 80;
+
+/// The minimum time between any two blocks.
+const MIN_BLOCK_INTERVAL_MS: u64 = 20;
+
+/// How long a validator holds a certificate before it refuses proposals that omit its shard.
+const INCLUSION_TIMEOUT_MS: u64 = TICK_MS;
+
+/// The limit on one shard's pending certificates. Those at the lowest heights are kept.
+const MAX_PENDING_PER_SHARD: usize = 32;
+
+/// Decides when the leader proposes and what, and which proposals a validator refuses.
+///
+/// It holds only verified items: check [`needs_certificate`](Self::needs_certificate), verify with
+/// [`Committees`](crate::Committees), then insert. Call [`prune`](Self::prune) with each final
+/// state. A `parent` argument is the state after the proposal's parent, which need not be final.
+#[derive(Clone, Debug)]
+pub struct Mempool {
+    shards: Vec<PendingShard>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct PendingShard {
+    final_height: u64,
+    /// Keyed by (height, header hash).
+    certificates: BTreeMap<(u64, Hash), PendingCertificate>,
+    /// Each collator's latest statement.
+    readiness: BTreeMap<u16, Readiness>,
+}
+
+#[derive(Clone, Debug)]
+struct PendingCertificate {
+    certified: CertifiedHeader,
+    received_at_ms: u64,
+}
+
+impl Mempool {
+    /// Creates an empty pool.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            shards: vec![PendingShard::default(); genesis.shards.len()],
+        }
+    }
+
+    /// Whether a certificate for `header` is neither held nor obsolete, and so worth verifying.
+    pub fn needs_certificate(&self, header: &Header) -> bool {
+        self.shards.get(header.shard.index()).is_some_and(|shard| {
+            header.height > shard.final_height
+                && !shard
+                    .certificates
+                    .contains_key(&(header.height, header.hash()))
+        })
+    }
+
+    /// Whether exactly this certificate is held, so that a voter need not verify it again.
+    pub fn contains(&self, certified: &CertifiedHeader) -> bool {
+        let header = &certified.header;
+        self.shards
+            .get(header.shard.index())
+            .and_then(|shard| shard.certificates.get(&(header.height, header.hash())))
+            .is_some_and(|pending| pending.certified.certificate == certified.certificate)
+    }
+
+    /// Adds a verified certificate. Returns whether it was needed.
+    pub fn insert_certificate(&mut self, certified: CertifiedHeader, now_ms: u64) -> bool {
+        if !self.needs_certificate(&certified.header) {
+            return false;
+        }
+        let certificates = &mut self.shards[certified.header.shard.index()].certificates;
+        let key = (certified.header.height, certified.header.hash());
+        certificates.insert(
+            key,
+            PendingCertificate {
+                certified,
+                received_at_ms: now_ms,
+            },
+        );
+        if certificates.len() > MAX_PENDING_PER_SHARD {
+            certificates.pop_last();
+        }
+        true
+    }
+
+    /// Adds a verified statement, unless a newer one from its collator is held.
+    pub fn insert_readiness(&mut self, readiness: Readiness) {
+        let Some(shard) = self.shards.get_mut(readiness.shard.index()) else {
+            return;
+        };
+        let get_rank = |entry: &Readiness| (entry.term, entry.complete_master_height, entry.height);
+        let held = shard.readiness.get(&readiness.collator);
+        if held.is_none_or(|held| get_rank(held) < get_rank(&readiness)) {
+            shard.readiness.insert(readiness.collator, readiness);
+        }
+    }
+
+    /// Drops what `final_state` has made obsolete.
+    pub fn prune(&mut self, final_state: &MasterState) {
+        for (shard, entry) in self.shards.iter_mut().zip(&final_state.shards) {
+            shard.final_height = entry.header.height;
+            shard
+                .certificates
+                .retain(|&(height, _), _| height > entry.header.height);
+            shard
+                .readiness
+                .retain(|_, readiness| readiness.term >= entry.term);
+        }
+    }
+
+    /// The time at which to propose the child of `parent`; at or before `now_ms` means now.
+    /// Ask again after each insertion and when that time comes.
+    pub fn get_proposal_time_ms(&self, parent: &MasterState, now_ms: u64) -> u64 {
+        let latest_ms = now_ms.max(parent.time_ms);
+        let tick_ms = latest_ms - latest_ms % TICK_MS;
+        let (mut has_headers, mut is_complete) = (false, true);
+        for (shard, entry) in self.shards.iter().zip(&parent.shards) {
+            let pending_tip = shard.select_chain(entry, parent.height).pop();
+            has_headers |= pending_tip.is_some();
+            let tip = pending_tip.map_or(&entry.header, |pending| &pending.certified.header);
+            // A shard that has missed two ticks has stopped, and the leader does not wait for it.
+            is_complete &=
+                !(tick_ms.saturating_sub(2 * TICK_MS)..tick_ms).contains(&tip.chain_time_ms);
+        }
+        let scheduled_ms = match (has_headers, parent.time_ms < tick_ms) {
+            (true, _) if is_complete => tick_ms,
+            (_, true) => tick_ms + PROPOSAL_DEADLINE_MS,
+            (true, false) => parent.time_ms + FOLLOW_UP_INTERVAL_MS,
+            (false, false) => tick_ms + TICK_MS + PROPOSAL_DEADLINE_MS,
+        };
+        let failover_ms = self
+            .find_failover_time_ms(parent)
+            .max(parent.time_ms + FOLLOW_UP_INTERVAL_MS);
+        scheduled_ms
+            .min(failover_ms)
+            .max(parent.time_ms + MIN_BLOCK_INTERVAL_MS)
+    }
+
+    /// Builds the child of `parent`, and the state after it.
+    pub fn build_block(
+        &self,
+        genesis: &Genesis,
+        parent: &MasterState,
+        now_ms: u64,
+    ) -> (MasterBlock, MasterState) {
+        let (mut headers, mut readiness) = (Vec::new(), Vec::new());
+        for (shard, entry) in self.shards.iter().zip(&parent.shards) {
+            let chain = shard.select_chain(entry, parent.height);
+            headers.extend(chain.into_iter().map(|pending| pending.certified.clone()));
+            let has_effect = |statement: &&Readiness| {
+                let Readiness {
+                    collator,
+                    shard,
+                    term,
+                    height,
+                    complete_master_height,
+                    ..
+                } = **statement;
+                term == entry.term
+                    && complete_master_height <= parent.height
+                    && parent.accepts_readiness(
+                        genesis,
+                        collator,
+                        shard,
+                        height,
+                        complete_master_height,
+                    )
+            };
+            readiness.extend(shard.readiness.values().find(has_effect).cloned());
+        }
+        parent
+            .build_block(genesis, now_ms, headers, readiness)
+            .expect("select_chain applies the transition's checks")
+    }
+
+    /// The inclusion duty: returns a shard that `block` omits although a certificate that extends
+    /// it has been held for a tick. The validator then refuses `block`.
+    pub fn find_omitted_shard(
+        &self,
+        parent: &MasterState,
+        block: &MasterBlock,
+        now_ms: u64,
+    ) -> Option<ShardId> {
+        let mut shards = (0..)
+            .map(ShardId)
+            .zip(self.shards.iter().zip(&parent.shards));
+        shards.find_map(|(shard, (pending, entry))| {
+            let is_omitted = block.get_shard_headers(shard).is_empty()
+                && pending
+                    .list_children(&entry.header, entry.header_hash, parent.height)
+                    .any(|(_, child)| now_ms >= child.received_at_ms + INCLUSION_TIMEOUT_MS);
+            is_omitted.then_some(shard)
+        })
+    }
+
+    /// Every pending certificate, for forwarding to a new leader.
+    pub fn list_certificates(&self) -> impl Iterator<Item = &CertifiedHeader> {
+        let pending = self
+            .shards
+            .iter()
+            .flat_map(|shard| shard.certificates.values());
+        pending.map(|pending| &pending.certified)
+    }
+
+    /// The wall-clock time at which the first ownership timeout expires.
+    fn find_failover_time_ms(&self, parent: &MasterState) -> u64 {
+        let deadline_ms = parent
+            .shards
+            .iter()
+            .map(|entry| entry.failover.deadline_ms())
+            .min();
+        parent.time_ms
+            + deadline_ms
+                .unwrap_or(0)
+                .saturating_sub(parent.clock.now_ms())
+    }
+}
+
+impl PendingShard {
+    /// The longest chain of certificates that extends `entry`.
+    fn select_chain(&self, entry: &ShardEntry, master_height: u64) -> Vec<&PendingCertificate> {
+        let mut chain =
+            self.find_longest_reversed_chain(&entry.header, entry.header_hash, master_height);
+        chain.reverse();
+        chain.truncate(MAX_HEADERS_PER_SHARD);
+        chain
+    }
+
+    /// The certificates form a tree, so this visits each at most once.
+    fn find_longest_reversed_chain(
+        &self,
+        tip: &Header,
+        tip_hash: Hash,
+        master_height: u64,
+    ) -> Vec<&PendingCertificate> {
+        self.list_children(tip, tip_hash, master_height)
+            .map(|(hash, child)| {
+                let mut chain =
+                    self.find_longest_reversed_chain(&child.certified.header, hash, master_height);
+                chain.push(child);
+                chain
+            })
+            .max_by_key(|chain| (chain.len(), chain[0].certified.header.chain_time_ms))
+            .unwrap_or_default()
+    }
+
+    fn list_children<'a>(
+        &'a self,
+        tip: &Header,
+        tip_hash: Hash,
+        master_height: u64,
+    ) -> impl Iterator<Item = (Hash, &'a PendingCertificate)> {
+        let height = tip.height + 1;
+        self.certificates
+            .range((height, Hash::ZERO)..=(height, Hash([u8::MAX; 32])))
+            .filter(move |(_, child)| {
+                check_extension(tip, &tip_hash, &child.certified.header, master_height).is_ok()
+            })
+            .map(|(&(_, hash), child)| (hash, child))
+    }
+}

@@ -1,0 +1,317 @@
+//! The master state and its transition function.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::{Address, Genesis, Hash, Header, ShardId, ShardSet};
+
+use crate::{
+    CertifiedHeader, Failover, LiveClock, MasterBlock, Readiness, congestion,
+    ownership::OUTAGE_GAP_MS,
+};
+
+/// The maximum number of one shard's headers in a master block.
+pub const MAX_HEADERS_PER_SHARD: usize = 8;
+
+/// What the master chain knows about one shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardEntry {
+    /// The last final header.
+    pub header: Header,
+    /// The hash of `header`.
+    pub header_hash: Hash,
+    /// The master height that finalized `header`.
+    pub finalized_at: u64,
+    /// The owner's index into [`Genesis::collators`].
+    pub owner: u16,
+    /// The number of ownership changes so far.
+    pub term: u64,
+    /// The ownership timers.
+    pub failover: Failover,
+}
+
+/// The result of applying the master blocks up to `height`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MasterState {
+    /// The last block's height.
+    pub height: u64,
+    /// The last block's hash; the chain id at height 0.
+    pub block_hash: Hash,
+    /// The last block's time; 0 at height 0.
+    pub time_ms: u64,
+    /// The live time.
+    pub clock: LiveClock,
+    /// The shards, indexed by [`ShardId`].
+    pub shards: Vec<ShardEntry>,
+    /// The accounts that forward into a congested destination, each with its target.
+    pub congested_forwarders: BTreeMap<Address, Address>,
+}
+
+/// A master block does not follow from a state.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransitionError {
+    /// The block's own fields are wrong.
+    #[error("master block {height} is invalid: {reason}")]
+    InvalidBlock {
+        /// The block's height.
+        height: u64,
+        /// The failed check, with its values.
+        reason: String,
+    },
+    /// A header does not extend its shard.
+    #[error("header of shard {shard} at height {height} is invalid: {reason}")]
+    InvalidHeader {
+        /// The header's shard.
+        shard: ShardId,
+        /// The header's height.
+        height: u64,
+        /// The failed check, with its values.
+        reason: String,
+    },
+}
+
+impl MasterState {
+    /// The state at height 0 of a validated `genesis`.
+    pub fn genesis(genesis: &Genesis) -> Self {
+        let create_entry = |shard: ShardId| {
+            let header = genesis.get_header(shard);
+            ShardEntry {
+                header_hash: header.hash(),
+                header,
+                finalized_at: 0,
+                owner: genesis.shards[shard.index()].collators[0],
+                term: 0,
+                failover: Failover::default(),
+            }
+        };
+        Self {
+            height: 0,
+            block_hash: genesis.compute_chain_id(),
+            time_ms: 0,
+            clock: LiveClock::default(),
+            shards: ShardSet::all(genesis.shard_count())
+                .iter()
+                .map(create_entry)
+                .collect(),
+            congested_forwarders: BTreeMap::new(),
+        }
+    }
+
+    /// Commits to every field but `block_hash`, which itself commits to this hash. To verify a
+    /// state from a peer, use [`is_result_of`](Self::is_result_of).
+    pub fn hash(&self) -> Hash {
+        let Self {
+            height,
+            block_hash: _,
+            time_ms,
+            clock,
+            shards,
+            congested_forwarders,
+        } = self;
+        Hash::of_value(
+            "rubicon/master-state",
+            &(height, time_ms, clock, shards, congested_forwarders),
+        )
+    }
+
+    /// Whether this is the state after `block`.
+    pub fn is_result_of(&self, block: &MasterBlock) -> bool {
+        self.hash() == block.state_hash && self.block_hash == block.hash()
+    }
+
+    /// The oldest master height whose slices some shard may still read.
+    pub fn retain_from_master_height(&self) -> u64 {
+        let heights = self
+            .shards
+            .iter()
+            .map(|entry| entry.header.retain_from_master_height);
+        heights.min().unwrap_or(0)
+    }
+
+    /// Returns the state after `block`. It verifies no signature and reads no clock: a voter also
+    /// calls [`Committees::verify_block`](crate::Committees::verify_block) and checks `time_ms`.
+    pub fn apply(&self, genesis: &Genesis, block: &MasterBlock) -> Result<Self, TransitionError> {
+        let mut next = self.compute_transition(genesis, block)?;
+        let state_hash = next.hash();
+        if state_hash != block.state_hash {
+            return Err(TransitionError::InvalidBlock {
+                height: block.height,
+                reason: format!("state_hash is {}; expected {state_hash}", block.state_hash),
+            });
+        }
+        next.block_hash = block.hash();
+        Ok(next)
+    }
+
+    /// Builds the next block and the state after it. Its time is `now_ms`, or just above the parent's.
+    pub fn build_block(
+        &self,
+        genesis: &Genesis,
+        now_ms: u64,
+        headers: Vec<CertifiedHeader>,
+        readiness: Vec<Readiness>,
+    ) -> Result<(MasterBlock, Self), TransitionError> {
+        let mut block = MasterBlock {
+            epoch: 0,
+            height: self.height + 1,
+            parent_hash: self.block_hash,
+            time_ms: now_ms.max(self.time_ms.saturating_add(1)),
+            headers,
+            readiness,
+            state_hash: Hash::ZERO,
+        };
+        let mut next = self.compute_transition(genesis, &block)?;
+        block.state_hash = next.hash();
+        next.block_hash = block.hash();
+        Ok((block, next))
+    }
+
+    /// Whether a [`Readiness`] with these values, for the current term, would have an effect.
+    pub fn accepts_readiness(
+        &self,
+        genesis: &Genesis,
+        collator: u16,
+        shard: ShardId,
+        height: u64,
+        complete_master_height: u64,
+    ) -> bool {
+        self.shards.get(shard.index()).is_some_and(|entry| {
+            let collators = &genesis.shards[shard.index()].collators;
+            entry
+                .evaluate_readiness(
+                    collators,
+                    &self.clock,
+                    collator,
+                    height,
+                    complete_master_height,
+                )
+                .is_some()
+        })
+    }
+
+    fn compute_transition(
+        &self,
+        genesis: &Genesis,
+        block: &MasterBlock,
+    ) -> Result<Self, TransitionError> {
+        self.check_block(block)
+            .map_err(|reason| TransitionError::InvalidBlock {
+                height: block.height,
+                reason,
+            })?;
+        let gap_ms = block.time_ms - self.time_ms;
+        let mut next = Self {
+            height: block.height,
+            time_ms: block.time_ms,
+            ..self.clone()
+        };
+        next.clock.advance(block.height, gap_ms);
+        for (shard, entry) in (0..).map(ShardId).zip(&mut next.shards) {
+            for CertifiedHeader { header, .. } in block.get_shard_headers(shard) {
+                check_extension(&entry.header, &entry.header_hash, header, self.height).map_err(
+                    |reason| TransitionError::InvalidHeader {
+                        shard,
+                        height: header.height,
+                        reason,
+                    },
+                )?;
+                entry.header = header.clone();
+                entry.header_hash = header.hash();
+                entry.finalized_at = block.height;
+                entry.record_progress(next.clock.now_ms());
+            }
+            if gap_ms >= OUTAGE_GAP_MS {
+                entry.record_outage(next.clock.now_ms());
+            }
+            let readiness = block.readiness.iter().find(|readiness| {
+                readiness.shard == shard && readiness.complete_master_height <= self.height
+            });
+            entry.update_owner(
+                &genesis.shards[shard.index()].collators,
+                &next.clock,
+                readiness,
+            );
+        }
+        next.congested_forwarders = congestion::find_congested_forwarders(&next);
+        Ok(next)
+    }
+
+    fn check_block(&self, block: &MasterBlock) -> Result<(), String> {
+        let MasterBlock {
+            epoch,
+            height,
+            parent_hash,
+            time_ms,
+            headers,
+            readiness,
+            ..
+        } = block;
+        if (*epoch, *height, *parent_hash) != (0, self.height + 1, self.block_hash) {
+            return Err(format!(
+                "epoch {epoch} and parent {parent_hash} do not follow block {} at height {} in epoch 0",
+                self.block_hash, self.height
+            ));
+        }
+        if *time_ms <= self.time_ms {
+            return Err(format!(
+                "time_ms {time_ms} is not above the parent's {}",
+                self.time_ms
+            ));
+        }
+        let header_shards = headers.iter().map(|entry| entry.header.shard);
+        let readiness_shards = readiness.iter().map(|readiness| readiness.shard);
+        if !header_shards.clone().is_sorted()
+            || !readiness_shards
+                .clone()
+                .is_sorted_by(|left, right| left < right)
+        {
+            return Err("headers or readiness statements are not in ascending shard order".into());
+        }
+        if let Some(shard) = header_shards
+            .chain(readiness_shards)
+            .find(|shard| shard.index() >= self.shards.len())
+        {
+            return Err(format!(
+                "shard {shard} is not below the shard count {}",
+                self.shards.len()
+            ));
+        }
+        let mut runs = headers.chunk_by(|left, right| left.header.shard == right.header.shard);
+        match runs.find(|run| run.len() > MAX_HEADERS_PER_SHARD) {
+            Some(run) => Err(format!(
+                "shard {} has {} headers; the limit is {MAX_HEADERS_PER_SHARD}",
+                run[0].header.shard,
+                run.len()
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Checks that `header` may follow `parent` in the child of the master block at `master_height`.
+pub(crate) fn check_extension(
+    parent: &Header,
+    parent_hash: &Hash,
+    header: &Header,
+    master_height: u64,
+) -> Result<(), String> {
+    if (header.epoch, header.height, header.parent_hash) != (0, parent.height + 1, *parent_hash) {
+        return Err(format!(
+            "epoch {} and parent {} do not follow the tip {parent_hash} at height {} in epoch 0",
+            header.epoch, header.parent_hash, parent.height
+        ));
+    }
+    if header.chain_time_ms <= parent.chain_time_ms {
+        return Err(format!(
+            "chain_time_ms {} is not above the parent's {}",
+            header.chain_time_ms, parent.chain_time_ms
+        ));
+    }
+    if !(parent.master_ref..=master_height).contains(&header.master_ref) {
+        return Err(format!(
+            "master_ref {} is outside {}..={master_height}",
+            header.master_ref, parent.master_ref
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! Shard votes and certificates. A vote signs `chain id || header hash`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::{
+    Genesis, Hash, Header, SecretKey, Signature, ValidatorKeys, VoteScheme, merkle,
+};
+
+use crate::bls;
+
+pub(crate) const VOTE_NAMESPACE: &[u8] = b"rubicon/shard-vote";
+
+pub(crate) type VoteMessage = [u8; 64];
+
+pub(crate) fn encode_vote_message(chain_id: &Hash, header_hash: &Hash) -> VoteMessage {
+    merkle::join_pair(chain_id, header_hash)
+}
+
+/// A validator's statement that it has re-executed and stored a shard block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Vote {
+    /// A vote under [`VoteScheme::Ed25519`].
+    Ed25519(Signature),
+    /// A vote under [`VoteScheme::Bls`]. It is uncompressed, which saves the collector a square root.
+    Bls([u8; 96]),
+}
+
+/// A bitmap of indexes into a shard's committee, least significant bit first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignerSet(pub Vec<u8>);
+
+impl SignerSet {
+    /// The set of `indexes`, which must be below `committee_size`.
+    pub fn new(committee_size: usize, indexes: impl IntoIterator<Item = usize>) -> Self {
+        let mut bytes = vec![0; committee_size.div_ceil(8)];
+        for index in indexes {
+            bytes[index / 8] |= 1 << (index % 8);
+        }
+        Self(bytes)
+    }
+
+    /// Whether committee member `index` signed.
+    pub fn contains(&self, index: usize) -> bool {
+        self.0
+            .get(index / 8)
+            .is_some_and(|byte| (byte >> (index % 8)) & 1 == 1)
+    }
+
+    /// The signers' indexes in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = usize> {
+        (0..self.0.len() * 8).filter(|&index| self.contains(index))
+    }
+
+    /// Whether this is the canonical encoding of a subset of `committee_size` members.
+    pub(crate) fn is_canonical(&self, committee_size: usize) -> bool {
+        self.0.len() == committee_size.div_ceil(8)
+            && !(committee_size..self.0.len() * 8).any(|index| self.contains(index))
+    }
+}
+
+/// Votes for one header from more than two thirds of its shard's committee.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Certificate {
+    /// A certificate under [`VoteScheme::Ed25519`].
+    Ed25519 {
+        /// The voters.
+        signers: SignerSet,
+        /// One signature per voter, in committee order.
+        signatures: Vec<Signature>,
+    },
+    /// A certificate under [`VoteScheme::Bls`].
+    Bls {
+        /// The voters.
+        signers: SignerSet,
+        /// The compressed sum of their signatures.
+        signature: [u8; 48],
+    },
+}
+
+impl Certificate {
+    /// The voters, as indexes into the committee.
+    pub fn signers(&self) -> &SignerSet {
+        match self {
+            Self::Ed25519 { signers, .. } | Self::Bls { signers, .. } => signers,
+        }
+    }
+
+    /// The voters' validator indexes, given the shard's `committee`.
+    pub fn list_validators(&self, committee: &[u16]) -> Vec<u16> {
+        self.signers()
+            .iter()
+            .filter_map(|index| committee.get(index).copied())
+            .collect()
+    }
+}
+
+/// A shard header with its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedHeader {
+    /// The header.
+    pub header: Header,
+    /// The votes for it.
+    pub certificate: Certificate,
+    /// The owner's clock when the quorum was complete. Unsigned, and used only in reports.
+    pub certified_at_ms: u64,
+}
+
+/// Derives the public keys of the validator whose secret is `key`. Its BLS key derives from `key`.
+pub fn derive_validator_keys(key: &SecretKey) -> ValidatorKeys {
+    let bls_key = bls::derive_secret_key(&key.to_seed());
+    ValidatorKeys {
+        signing_key: key.public_key(),
+        bls_key: bls_key.sk_to_pk().compress(),
+        bls_proof: bls::prove_possession(&bls_key).compress(),
+    }
+}
+
+/// Signs one validator's shard votes.
+#[derive(Clone)]
+pub struct VoteSigner {
+    chain_id: Hash,
+    key: VoteKey,
+}
+
+#[derive(Clone)]
+enum VoteKey {
+    Ed25519(Box<SecretKey>),
+    Bls(bls::SecretKey),
+}
+
+impl VoteSigner {
+    /// Creates the signer of the validator whose secret is `key`.
+    pub fn new(genesis: &Genesis, key: &SecretKey) -> Self {
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            key: match genesis.vote_scheme {
+                VoteScheme::Ed25519 => VoteKey::Ed25519(Box::new(key.clone())),
+                VoteScheme::Bls => VoteKey::Bls(bls::derive_secret_key(&key.to_seed())),
+            },
+        }
+    }
+
+    /// Votes for `header`. The caller must have re-executed the block and stored it durably.
+    pub fn sign(&self, header: &Header) -> Vote {
+        let message = encode_vote_message(&self.chain_id, &header.hash());
+        match &self.key {
+            VoteKey::Ed25519(key) => Vote::Ed25519(key.sign(VOTE_NAMESPACE, &message)),
+            VoteKey::Bls(key) => Vote::Bls(bls::sign(key, &message).serialize()),
+        }
+    }
+}
