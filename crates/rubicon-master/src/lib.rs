@@ -14,6 +14,7 @@ mod bls;
 mod collector;
 mod committees;
 mod congestion;
+mod finality;
 mod live_time;
 mod mempool;
 mod ownership;
@@ -25,6 +26,9 @@ pub use block::{BlockSummary, FinalMasterBlock, FinalityProof, HeaderProof, Mast
 pub use collector::VoteCollector;
 pub use committees::{CertificateError, Committees, compute_quorum};
 pub use congestion::{Congested, Congestion, CongestionReason};
+pub use finality::{
+    Finality, FinalityError, FinalityVerifier, Proposal, QuorumCertificate, VoteSubject,
+};
 pub use live_time::LiveClock;
 pub use mempool::{Mempool, PROPOSAL_DEADLINE_MS};
 pub use ownership::{Failover, STALE_MASTER_REF_MS};
