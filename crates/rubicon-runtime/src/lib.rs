@@ -74,7 +74,7 @@ impl Runtime {
     /// Returns a monotonic clock in microseconds. Only differences between values are meaningful.
     pub fn monotonic_us(&self) -> u64 {
         match &self.backend {
-            Backend::Tokio(backend) => backend.read_monotonic_clock_us(),
+            Backend::Tokio(_) => production::read_monotonic_clock_us(),
             Backend::Simulated(backend) => backend.read_monotonic_clock_us(),
         }
     }

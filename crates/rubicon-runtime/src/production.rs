@@ -2,7 +2,7 @@
 
 use std::future::Future;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use commonware_runtime::Runner;
@@ -76,7 +76,6 @@ pub fn run_with_context<F: Future>(
 
 pub(crate) struct TokioBackend {
     handle: tokio::runtime::Handle,
-    started_at: Instant,
     critical_pool: Arc<Pool>,
     background_pool: Arc<Pool>,
     pub(crate) blocking_pool: Arc<Pool>,
@@ -88,7 +87,6 @@ impl TokioBackend {
         let compute_thread_count = compute_thread_count.max(1);
         Self {
             handle: tokio::runtime::Handle::current(),
-            started_at: Instant::now(),
             critical_pool: Pool::new("critical", compute_thread_count, 0),
             background_pool: Pool::new(
                 "background",
@@ -98,10 +96,6 @@ impl TokioBackend {
             blocking_pool: Pool::new("blocking", MAX_BLOCKING_THREAD_COUNT, 0),
             compute_thread_count,
         }
-    }
-
-    pub(crate) fn read_monotonic_clock_us(&self) -> u64 {
-        self.started_at.elapsed().as_micros() as u64
     }
 
     pub(crate) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -119,6 +113,11 @@ impl TokioBackend {
             Priority::Background => &self.background_pool,
         }
     }
+}
+
+pub(crate) fn read_monotonic_clock_us() -> u64 {
+    static STARTED_AT: LazyLock<Instant> = LazyLock::new(Instant::now);
+    STARTED_AT.elapsed().as_micros() as u64
 }
 
 pub(crate) fn read_wall_clock_us() -> u64 {

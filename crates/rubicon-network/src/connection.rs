@@ -1,0 +1,219 @@
+//! One connection: reading, coalesced writing and detection of a silent peer.
+//!
+//! Every record starts with a [`RecordHeader`]. A record with data asks for a reply if nothing has
+//! arrived for [`PING_INTERVAL_US`], and any record counts as that reply. An idle connection
+//! therefore has no traffic and no timer.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::endpoint::Endpoint;
+use crate::frame::{FrameDecoder, FrameEncoder};
+use crate::link::Link;
+use crate::transport::{RecordReader, RecordStream, RecordWriter};
+
+const PING_INTERVAL_US: u64 = 1_000_000;
+/// After this long without a reply the peer is reported unreachable.
+const REPLY_TIMEOUT_US: u64 = 700_000;
+/// After this long without a reply, or with a blocked write, the connection is closed. Redialing
+/// recovers from a partition sooner than TCP's exponential retransmission back-off.
+const CLOSE_TIMEOUT_US: u64 = 3_500_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Dialed,
+    Accepted,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RecordHeader {
+    is_reply_requested: bool,
+    /// The sender's incarnation, in its first record only.
+    incarnation: Option<u64>,
+}
+
+pub(crate) struct Connection {
+    pub(crate) direction: Direction,
+    state: Mutex<ConnectionState>,
+    writer_signal: Notify,
+    ping_signal: Notify,
+    close_signal: Notify,
+}
+
+#[derive(Default)]
+struct ConnectionState {
+    peer_incarnation: Option<u64>,
+    next_ping_at_us: u64,
+    /// The send time of the oldest ping since the last received record.
+    unanswered_since_us: Option<u64>,
+    is_reply_due: bool,
+}
+
+impl Connection {
+    pub(crate) fn new(direction: Direction) -> Arc<Self> {
+        Arc::new(Self {
+            direction,
+            state: Mutex::default(),
+            writer_signal: Notify::new(),
+            ping_signal: Notify::new(),
+            close_signal: Notify::new(),
+        })
+    }
+
+    pub(crate) fn wake_writer(&self) {
+        self.writer_signal.notify_one();
+    }
+
+    pub(crate) fn close(&self) {
+        self.close_signal.notify_one();
+    }
+
+    pub(crate) fn has_other_incarnation(&self, incarnation: u64) -> bool {
+        let peer_incarnation = self.state.lock().peer_incarnation;
+        peer_incarnation.is_some_and(|known| known != incarnation)
+    }
+
+    /// Serves the connection until it ends, and returns the reason.
+    pub(crate) async fn run(
+        self: &Arc<Self>,
+        endpoint: &Arc<Endpoint>,
+        link: &Link,
+        stream: RecordStream,
+    ) -> io::Error {
+        tokio::select! {
+            biased;
+            () = self.close_signal.notified() => io::Error::other("replaced by a newer connection"),
+            Err(error) = self.run_reader(endpoint, link, stream.reader) => error,
+            Err(error) = self.run_writer(endpoint, link, stream.writer) => error,
+            error = self.run_watchdog(endpoint, link) => error,
+        }
+    }
+
+    async fn run_reader(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        link: &Link,
+        mut reader: Box<dyn RecordReader>,
+    ) -> io::Result<Infallible> {
+        let mut decoder = FrameDecoder::new(link.lane);
+        let received_bytes = metrics::counter!("rubicon_network_received_bytes_total");
+        loop {
+            let record = reader.read_record().await?;
+            received_bytes.increment(record.len() as u64);
+            let mut input = &record[..];
+            let header = RecordHeader::deserialize(&mut input)?;
+            let is_partitioned = endpoint.is_partitioned();
+            if !is_partitioned {
+                self.handle_header(endpoint, link, &header);
+            }
+            while let Some(frame) = decoder.decode_frame(&mut input)? {
+                if !is_partitioned {
+                    endpoint.handle_frame(link.peer_id, frame);
+                }
+            }
+        }
+    }
+
+    fn handle_header(&self, endpoint: &Endpoint, link: &Link, header: &RecordHeader) {
+        let mut state = self.state.lock();
+        state.next_ping_at_us = endpoint.runtime.monotonic_us() + PING_INTERVAL_US;
+        state.unanswered_since_us = None;
+        state.is_reply_due |= header.is_reply_requested;
+        state.peer_incarnation = header.incarnation.or(state.peer_incarnation);
+        drop(state);
+        if header.is_reply_requested {
+            self.wake_writer();
+        }
+        let peer = link.get_peer(endpoint);
+        peer.mark_reachable();
+        if let Some(incarnation) = header.incarnation {
+            peer.close_other_incarnations(incarnation);
+        }
+    }
+
+    async fn run_writer(
+        self: &Arc<Self>,
+        endpoint: &Endpoint,
+        link: &Link,
+        mut writer: Box<dyn RecordWriter>,
+    ) -> io::Result<Infallible> {
+        let mut encoder = FrameEncoder::default();
+        let mut incarnation = Some(endpoint.incarnation);
+        let sent_bytes = metrics::counter!("rubicon_network_sent_bytes_total");
+        loop {
+            let now_us = endpoint.runtime.monotonic_us();
+            let Some(record) = self.build_record(link, &mut encoder, incarnation, now_us) else {
+                self.writer_signal.notified().await;
+                continue;
+            };
+            incarnation = None;
+            sent_bytes.increment(record.len() as u64);
+            let timeout = Duration::from_micros(CLOSE_TIMEOUT_US);
+            let result = endpoint
+                .runtime
+                .timeout(timeout, writer.write_record(record))
+                .await;
+            result.ok_or_else(|| create_timeout_error("write"))??;
+        }
+    }
+
+    /// Returns the next record, or `None` if there is neither data nor a reply to send.
+    fn build_record(
+        self: &Arc<Self>,
+        link: &Link,
+        encoder: &mut FrameEncoder,
+        incarnation: Option<u64>,
+        now_us: u64,
+    ) -> Option<Vec<u8>> {
+        let header = RecordHeader {
+            is_reply_requested: now_us >= self.state.lock().next_ping_at_us,
+            incarnation,
+        };
+        let mut record = rubicon_types::encode(&header);
+        let header_length = record.len();
+        encoder.fill_record(&mut record, || link.dequeue(self, now_us));
+        let mut state = self.state.lock();
+        if !std::mem::take(&mut state.is_reply_due) && record.len() == header_length {
+            return None;
+        }
+        if header.is_reply_requested {
+            state.next_ping_at_us = now_us + PING_INTERVAL_US;
+            state.unanswered_since_us.get_or_insert(now_us);
+            self.ping_signal.notify_one();
+        }
+        Some(record)
+    }
+
+    async fn run_watchdog(&self, endpoint: &Endpoint, link: &Link) -> io::Error {
+        loop {
+            let Some(since_us) = self.state.lock().unanswered_since_us else {
+                self.ping_signal.notified().await;
+                continue;
+            };
+            let now_us = endpoint.runtime.monotonic_us();
+            let silence_us = now_us - since_us;
+            if silence_us >= CLOSE_TIMEOUT_US {
+                return create_timeout_error("ping");
+            }
+            if silence_us >= REPLY_TIMEOUT_US {
+                link.get_peer(endpoint).mark_unreachable(now_us);
+            }
+            let delay_us = REPLY_TIMEOUT_US - silence_us % REPLY_TIMEOUT_US;
+            endpoint
+                .runtime
+                .sleep(Duration::from_micros(delay_us))
+                .await;
+        }
+    }
+}
+
+fn create_timeout_error(operation: &str) -> io::Error {
+    let message = format!("{operation} timed out after {CLOSE_TIMEOUT_US} us");
+    io::Error::new(io::ErrorKind::TimedOut, message)
+}

@@ -1,0 +1,272 @@
+//! Peers and links. A link is the send queue, connections and pending requests of one peer and lane.
+//!
+//! A link dials only while it has something to send. It holds at most one dialed and one accepted
+//! connection, reads from both and writes to the older, so simultaneous dials need no tie-break.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rubicon_types::{NodeId, PublicKey};
+use tokio::sync::oneshot;
+
+use crate::connection::{Connection, Direction};
+use crate::endpoint::{Endpoint, count_dropped_message};
+use crate::frame::Frame;
+use crate::transport::RecordStream;
+use crate::{Lane, RequestError};
+
+const DIAL_INTERVAL_US: u64 = 200_000;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a peer counts as unreachable after a failure, unless it is heard from.
+const UNREACHABLE_DURATION_US: u64 = 2_000_000;
+/// Queued frames older than this are dropped after a failed dial.
+const MAX_DISCONNECTED_AGE_US: u64 = 1_000_000;
+/// Queued frames older than this are dropped instead of written.
+const MAX_CONNECTED_AGE_US: u64 = 10_000_000;
+const MAX_QUEUED_FRAMES: usize = 1 << 16;
+
+type ResponseSender = oneshot::Sender<Result<Bytes, RequestError>>;
+
+pub(crate) struct Peer {
+    pub(crate) public_key: PublicKey,
+    links: [Arc<Link>; 2],
+    unreachable_until_us: AtomicU64,
+}
+
+impl Peer {
+    pub(crate) fn new(id: NodeId, public_key: PublicKey) -> Self {
+        let create_link = |lane| {
+            Arc::new(Link {
+                peer_id: id,
+                lane,
+                state: Mutex::default(),
+            })
+        };
+        Self {
+            public_key,
+            links: [Lane::Control, Lane::Bulk].map(create_link),
+            unreachable_until_us: AtomicU64::new(0),
+        }
+    }
+
+    pub(crate) fn get_link(&self, lane: Lane) -> &Arc<Link> {
+        &self.links[lane as usize]
+    }
+
+    pub(crate) fn is_reachable(&self, now_us: u64) -> bool {
+        now_us >= self.unreachable_until_us.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn mark_reachable(&self) {
+        self.unreachable_until_us.store(0, Ordering::Relaxed);
+    }
+
+    pub(crate) fn mark_unreachable(&self, now_us: u64) {
+        self.unreachable_until_us
+            .store(now_us + UNREACHABLE_DURATION_US, Ordering::Relaxed);
+    }
+
+    /// Closes the connections to any incarnation of this peer other than `incarnation`.
+    pub(crate) fn close_other_incarnations(&self, incarnation: u64) {
+        for link in &self.links {
+            let mut state = link.state.lock();
+            state.close_connections(|connection| connection.has_other_incarnation(incarnation));
+        }
+    }
+}
+
+pub(crate) struct Link {
+    pub(crate) peer_id: NodeId,
+    pub(crate) lane: Lane,
+    state: Mutex<LinkState>,
+}
+
+#[derive(Default)]
+struct LinkState {
+    /// Frames with their enqueue times.
+    queue: VecDeque<(u64, Frame)>,
+    queued_bytes: usize,
+    /// Oldest first. The first one drains `queue`.
+    connections: Vec<Arc<Connection>>,
+    pending_requests: BTreeMap<u64, ResponseSender>,
+    is_dialing: bool,
+    next_dial_at_us: u64,
+}
+
+impl LinkState {
+    fn pop_frame(&mut self) -> Option<Frame> {
+        let (_, frame) = self.queue.pop_front()?;
+        self.queued_bytes -= frame.get_encoded_length();
+        Some(frame)
+    }
+
+    fn drop_oldest_frame(&mut self, reason: &'static str) {
+        self.pop_frame();
+        count_dropped_message(reason);
+    }
+
+    fn drop_frames_older_than(&mut self, now_us: u64, max_age_us: u64) {
+        while self
+            .queue
+            .front()
+            .is_some_and(|(queued_at_us, _)| queued_at_us + max_age_us < now_us)
+        {
+            self.drop_oldest_frame("stale");
+        }
+    }
+
+    /// Closes the matching connections. Pending requests then fail, as their frames may be lost.
+    fn close_connections(&mut self, is_match: impl Fn(&Arc<Connection>) -> bool) {
+        for connection in self
+            .connections
+            .extract_if(.., |connection| is_match(connection))
+        {
+            connection.close();
+            self.pending_requests.clear();
+        }
+        if let Some(connection) = self.connections.first() {
+            connection.wake_writer();
+        }
+    }
+}
+
+impl Link {
+    pub(crate) fn get_peer<'a>(&self, endpoint: &'a Endpoint) -> &'a Peer {
+        endpoint
+            .get_peer(self.peer_id)
+            .expect("a link belongs to a peer")
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        !self.state.lock().connections.is_empty()
+    }
+
+    pub(crate) fn insert_request(&self, request_id: u64, sender: ResponseSender) {
+        self.state
+            .lock()
+            .pending_requests
+            .insert(request_id, sender);
+    }
+
+    pub(crate) fn remove_request(&self, request_id: u64) -> Option<ResponseSender> {
+        self.state.lock().pending_requests.remove(&request_id)
+    }
+
+    /// Queues `frame`, dropping the oldest frames if the queue is full.
+    pub(crate) fn enqueue(self: &Arc<Self>, endpoint: &Arc<Endpoint>, frame: Frame) {
+        let now_us = endpoint.runtime.monotonic_us();
+        let mut state = self.state.lock();
+        state.queued_bytes += frame.get_encoded_length();
+        state.queue.push_back((now_us, frame));
+        while state.queued_bytes > 2 * self.lane.get_max_message_bytes()
+            || state.queue.len() > MAX_QUEUED_FRAMES
+        {
+            state.drop_oldest_frame("send_queue_full");
+        }
+        if let Some(connection) = state.connections.first() {
+            return connection.wake_writer();
+        }
+        drop(state);
+        self.connect(endpoint);
+    }
+
+    /// Returns the next frame to write, if `connection` is the one that drains the queue.
+    pub(crate) fn dequeue(&self, connection: &Arc<Connection>, now_us: u64) -> Option<Frame> {
+        let mut state = self.state.lock();
+        if !Arc::ptr_eq(state.connections.first()?, connection) {
+            return None;
+        }
+        state.drop_frames_older_than(now_us, MAX_CONNECTED_AGE_US);
+        state.pop_frame()
+    }
+
+    /// Starts dialing unless the link is connected or dialing already.
+    pub(crate) fn connect(self: &Arc<Self>, endpoint: &Arc<Endpoint>) {
+        let mut state = self.state.lock();
+        if state.is_dialing || !state.connections.is_empty() {
+            return;
+        }
+        state.is_dialing = true;
+        drop(state);
+        let task = Arc::clone(self).run_dialer(Arc::clone(endpoint));
+        endpoint.runtime.spawn("network_dialer", task);
+    }
+
+    /// Dials until the link is connected or its queue is empty.
+    async fn run_dialer(self: Arc<Self>, endpoint: Arc<Endpoint>) {
+        let runtime = &endpoint.runtime;
+        loop {
+            let next_dial_at_us = self.state.lock().next_dial_at_us;
+            if let delay_us @ 1.. = next_dial_at_us.saturating_sub(runtime.monotonic_us()) {
+                runtime.sleep(Duration::from_micros(delay_us)).await;
+            }
+            self.state.lock().next_dial_at_us = runtime.monotonic_us() + DIAL_INTERVAL_US;
+            if !self.is_connected() && !endpoint.is_partitioned() {
+                self.dial(&endpoint).await;
+            }
+            let now_us = runtime.monotonic_us();
+            let mut state = self.state.lock();
+            if state.connections.is_empty() {
+                self.get_peer(&endpoint).mark_unreachable(now_us);
+                state.pending_requests.clear();
+                state.drop_frames_older_than(now_us, MAX_DISCONNECTED_AGE_US);
+            }
+            if !state.connections.is_empty() || state.queue.is_empty() {
+                state.is_dialing = false;
+                return;
+            }
+        }
+    }
+
+    async fn dial(self: &Arc<Self>, endpoint: &Arc<Endpoint>) {
+        let (peer, lane) = (self.peer_id, self.lane);
+        let attempt = endpoint.dialer.dial(peer, lane);
+        match endpoint.runtime.timeout(DIAL_TIMEOUT, attempt).await {
+            Some(Ok(stream)) => self.add_connection(endpoint, Direction::Dialed, stream),
+            Some(Err(error)) => tracing::debug!(%peer, ?lane, %error, "dial failed"),
+            None => tracing::debug!(%peer, ?lane, "dial timed out"),
+        }
+    }
+
+    /// Starts a connection, which replaces any earlier one in the same direction.
+    pub(crate) fn add_connection(
+        self: &Arc<Self>,
+        endpoint: &Arc<Endpoint>,
+        direction: Direction,
+        stream: RecordStream,
+    ) {
+        let connection = Connection::new(direction);
+        let mut state = self.state.lock();
+        state.close_connections(|other| other.direction == direction);
+        state.connections.push(Arc::clone(&connection));
+        drop(state);
+        self.get_peer(endpoint).mark_reachable();
+        metrics::counter!("rubicon_network_connections_total").increment(1);
+
+        let (link, task_endpoint) = (Arc::clone(self), Arc::clone(endpoint));
+        endpoint.runtime.spawn("network_connection", async move {
+            let error = connection.run(&task_endpoint, &link, stream).await;
+            tracing::debug!(peer = %link.peer_id, lane = ?link.lane, %error, "connection closed");
+            link.remove_connection(&task_endpoint, &connection);
+        });
+    }
+
+    fn remove_connection(self: &Arc<Self>, endpoint: &Arc<Endpoint>, connection: &Arc<Connection>) {
+        let mut state = self.state.lock();
+        let was_last = matches!(&state.connections[..], [only] if Arc::ptr_eq(only, connection));
+        state.close_connections(|other| Arc::ptr_eq(other, connection));
+        let has_frames = !state.queue.is_empty();
+        drop(state);
+        if was_last {
+            self.get_peer(endpoint)
+                .mark_unreachable(endpoint.runtime.monotonic_us());
+        }
+        if has_frames {
+            self.connect(endpoint);
+        }
+    }
+}

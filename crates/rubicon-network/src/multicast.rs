@@ -1,0 +1,321 @@
+//! Multicast through a two-level relay tree.
+//!
+//! The sorted recipients form about `sqrt(n)` fixed groups, so a process connects to few others.
+//! The origin sends each message to one relay per group, in rotation, and tries the next member if
+//! the acknowledgement fails or is late. The origin's signature covers the recipients, a timestamp
+//! and the payload: a relay can withhold a message but cannot alter, redirect or replay it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use rubicon_types::{Hash, NodeId, Signature};
+
+use crate::endpoint::{Endpoint, count_dropped_message};
+use crate::frame::{Frame, FrameKind};
+use crate::inbox::Responder;
+use crate::{Channel, Lane};
+
+const SIGNATURE_NAMESPACE: &[u8] = b"rubicon/multicast/1";
+const MAX_DIRECT_RECIPIENTS: usize = 12;
+/// The acknowledgement timeout, in addition to the observed latency and the transmission time.
+const BASE_ACK_TIMEOUT_US: u64 = 60_000;
+const MAX_ACK_LATENCY_US: u64 = 500_000;
+/// The uplink rate assumed when estimating transmission time: 50 MB/s.
+const UPLINK_BYTES_PER_US: u64 = 50;
+/// Bounds the extra traffic when the origin's own uplink is what delays acknowledgements.
+const MAX_CONCURRENT_RELAYS: usize = 4;
+/// How long a relay that timed out is avoided.
+const SUSPICION_DURATION_US: u64 = 10_000_000;
+/// Envelopes whose timestamp differs from the local clock by more than this are dropped.
+const MAX_CLOCK_DIFFERENCE_US: u64 = 30_000_000;
+const MAX_REMEMBERED_PER_ORIGIN: usize = 256;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Envelope {
+    origin: NodeId,
+    /// Strictly increasing per origin, so it also identifies the message.
+    timestamp_us: u64,
+    recipients: Vec<NodeId>,
+}
+
+impl Envelope {
+    fn encode_signed_content(&self, chain_id: Hash, channel: Channel, payload: &[u8]) -> Vec<u8> {
+        rubicon_types::encode(&(chain_id, channel, self, Hash::of(payload)))
+    }
+
+    fn list_groups(&self) -> impl Iterator<Item = &[NodeId]> {
+        self.recipients.chunks(self.recipients.len().isqrt() + 1)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct MulticastState {
+    sender: Mutex<SenderState>,
+    /// The newest delivered timestamps of each origin.
+    delivered: Mutex<BTreeMap<NodeId, BTreeSet<u64>>>,
+}
+
+#[derive(Default)]
+struct SenderState {
+    last_timestamp_us: u64,
+    /// A moving average per lane, without the estimated transmission time.
+    ack_latency_us: [u64; 2],
+    suspected_until_us: BTreeMap<NodeId, u64>,
+}
+
+impl MulticastState {
+    /// Records a message. Returns `false` if it was, or may have been, delivered before.
+    fn record_delivery(&self, envelope: &Envelope) -> bool {
+        let mut delivered = self.delivered.lock();
+        let timestamps = delivered.entry(envelope.origin).or_default();
+        let is_new = timestamps.insert(envelope.timestamp_us);
+        if timestamps.len() > MAX_REMEMBERED_PER_ORIGIN {
+            return timestamps.pop_first() != Some(envelope.timestamp_us);
+        }
+        is_new
+    }
+}
+
+pub(crate) fn send_multicast(
+    endpoint: &Arc<Endpoint>,
+    recipients: &[NodeId],
+    channel: Channel,
+    payload: Bytes,
+) {
+    let mut recipients: BTreeSet<NodeId> = recipients.iter().copied().collect();
+    recipients.retain(|id| endpoint.get_peer(*id).is_some());
+    let message = Frame::new(FrameKind::Message, channel, payload);
+    if recipients.remove(&endpoint.identity.local_id) {
+        endpoint.send_frame(endpoint.identity.local_id, message.clone());
+    }
+    if recipients.len() <= MAX_DIRECT_RECIPIENTS || message.is_oversized() {
+        for recipient in recipients {
+            endpoint.send_frame(recipient, message.clone());
+        }
+        return;
+    }
+    let (envelope, frame) = sign_message(endpoint, recipients.into_iter().collect(), message);
+    let total_bytes = frame.get_encoded_length() * envelope.list_groups().count();
+    let transmission_us = total_bytes as u64 / UPLINK_BYTES_PER_US;
+    let task_endpoint = Arc::clone(endpoint);
+    endpoint.runtime.spawn("network_multicast", async move {
+        let groups = envelope.list_groups();
+        let sends =
+            groups.map(|group| send_to_group(&task_endpoint, group, &frame, transmission_us));
+        futures::future::join_all(sends).await;
+    });
+}
+
+fn sign_message(endpoint: &Endpoint, recipients: Vec<NodeId>, message: Frame) -> (Envelope, Frame) {
+    let identity = &endpoint.identity;
+    let now_us = endpoint.runtime.now_us();
+    let mut sender = endpoint.multicast.sender.lock();
+    // After a large backward step of the clock, follow it rather than stay in the future.
+    let is_ahead = sender.last_timestamp_us > now_us + MAX_CLOCK_DIFFERENCE_US;
+    let floor_us = if is_ahead {
+        0
+    } else {
+        sender.last_timestamp_us + 1
+    };
+    sender.last_timestamp_us = now_us.max(floor_us);
+    let envelope = Envelope {
+        origin: identity.local_id,
+        timestamp_us: sender.last_timestamp_us,
+        recipients,
+    };
+    drop(sender);
+    let content =
+        envelope.encode_signed_content(identity.chain_id, message.channel, &message.payload);
+    let signature = identity.secret_key.sign(SIGNATURE_NAMESPACE, &content);
+    let frame = Frame {
+        kind: FrameKind::Relay,
+        prefix: rubicon_types::encode(&(&envelope, signature)).into(),
+        ..message
+    };
+    (envelope, frame)
+}
+
+/// Tries the members of `group` as relays until one acknowledges.
+async fn send_to_group(
+    endpoint: &Arc<Endpoint>,
+    group: &[NodeId],
+    frame: &Frame,
+    transmission_us: u64,
+) {
+    let (runtime, lane) = (&endpoint.runtime, frame.channel.lane);
+    let mut attempts = FuturesUnordered::new();
+    for relay in rank_relays(endpoint, group, lane) {
+        let sent_at_us = runtime.monotonic_us();
+        let ack = endpoint.send_request(relay, frame.clone());
+        attempts.push(ack.map(move |result| (result.is_ok(), relay, sent_at_us)));
+        let latency_us = endpoint.multicast.sender.lock().ack_latency_us[lane as usize];
+        let timeout_us =
+            (BASE_ACK_TIMEOUT_US + 2 * latency_us + transmission_us) * attempts.len() as u64;
+        let outcome = runtime
+            .timeout(Duration::from_micros(timeout_us), attempts.next())
+            .await;
+
+        let now_us = runtime.monotonic_us();
+        let mut sender = endpoint.multicast.sender.lock();
+        match outcome.flatten() {
+            Some((true, relay, sent_at_us)) => {
+                let sample_us = (now_us - sent_at_us).saturating_sub(transmission_us);
+                let average_us = &mut sender.ack_latency_us[lane as usize];
+                *average_us = (*average_us * 15 + sample_us.min(MAX_ACK_LATENCY_US)) / 16;
+                sender.suspected_until_us.remove(&relay);
+                return;
+            }
+            Some((false, ..)) => {}
+            None => drop(
+                sender
+                    .suspected_until_us
+                    .insert(relay, now_us + SUSPICION_DURATION_US),
+            ),
+        }
+        metrics::counter!("rubicon_network_relay_failures_total").increment(1);
+        if attempts.len() >= MAX_CONCURRENT_RELAYS {
+            return;
+        }
+    }
+}
+
+/// Orders `group` from the best relay to the worst, starting at a random member.
+fn rank_relays(endpoint: &Arc<Endpoint>, group: &[NodeId], lane: Lane) -> Vec<NodeId> {
+    let now_us = endpoint.runtime.monotonic_us();
+    let mut relays = group.to_vec();
+    relays.rotate_left(endpoint.runtime.random_u64() as usize % group.len());
+    // Connecting ahead of need lets a new or recovered member become a relay.
+    if let Some(peer) = endpoint.get_peer(relays[0]) {
+        peer.get_link(lane).connect(endpoint);
+    }
+    let sender = endpoint.multicast.sender.lock();
+    relays.sort_by_cached_key(|relay| {
+        let is_suspected = sender
+            .suspected_until_us
+            .get(relay)
+            .is_some_and(|until_us| now_us < *until_us);
+        endpoint.get_peer(*relay).map(|peer| {
+            (
+                !peer.is_reachable(now_us),
+                !peer.get_link(lane).is_connected(),
+                is_suspected,
+            )
+        })
+    });
+    relays
+}
+
+/// Verifies and delivers a [`FrameKind::Relay`] or [`FrameKind::Forward`] frame.
+pub(crate) fn handle_frame(endpoint: &Arc<Endpoint>, sender: NodeId, frame: Frame) {
+    let responder =
+        (frame.kind == FrameKind::Relay).then(|| Responder::new(endpoint, sender, &frame));
+    let Some((envelope, payload)) = verify_frame(endpoint, sender, &frame) else {
+        tracing::debug!(%sender, channel = ?frame.channel, "invalid multicast envelope");
+        return count_dropped_message("invalid_multicast");
+    };
+    if let Some(responder) = responder {
+        let local_id = endpoint.identity.local_id;
+        let group = envelope
+            .list_groups()
+            .find(|group| group.contains(&local_id));
+        for member in group
+            .unwrap_or_default()
+            .iter()
+            .filter(|id| **id != local_id)
+        {
+            let forward = Frame::new(FrameKind::Forward, frame.channel, frame.payload.clone());
+            endpoint.send_frame(*member, forward);
+        }
+        responder.respond(Bytes::new());
+    }
+    if endpoint.multicast.record_delivery(&envelope) {
+        endpoint.deliver_message(envelope.origin, frame.channel, payload);
+    }
+}
+
+fn verify_frame(endpoint: &Endpoint, sender: NodeId, frame: &Frame) -> Option<(Envelope, Bytes)> {
+    let mut input = &frame.payload[..];
+    let (envelope, signature) = <(Envelope, Signature)>::deserialize(&mut input).ok()?;
+    let payload = frame.payload.slice(frame.payload.len() - input.len()..);
+    let is_acceptable = (frame.kind == FrameKind::Forward || sender == envelope.origin)
+        && envelope.timestamp_us.abs_diff(endpoint.runtime.now_us()) <= MAX_CLOCK_DIFFERENCE_US
+        && envelope.recipients.is_sorted_by(|left, right| left < right)
+        && envelope.recipients.contains(&endpoint.identity.local_id);
+    let public_key = endpoint
+        .get_peer(envelope.origin)
+        .filter(|_| is_acceptable)?
+        .public_key;
+    let content =
+        envelope.encode_signed_content(endpoint.identity.chain_id, frame.channel, &payload);
+    let is_valid = public_key.verify(SIGNATURE_NAMESPACE, &content, &signature);
+    is_valid.then_some((envelope, payload))
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_runtime::{SimulatedProcess, simulate};
+
+    use super::*;
+    use crate::simulated::Fabric;
+
+    const CHANNEL: Channel = Channel {
+        id: 1,
+        lane: Lane::Bulk,
+    };
+
+    #[test]
+    fn relay_cannot_alter_redirect_or_replay() {
+        simulate(1, |context| async move {
+            let runtime = SimulatedProcess::start(&context).runtime();
+            let fabric = Fabric::new(4);
+            let [origin, recipient, outsider] =
+                [0, 2, 3].map(|id| fabric.start_node(&runtime, NodeId(id)));
+            let (mut inbox, mut outsider_inbox) =
+                (recipient.register(CHANNEL), outsider.register(CHANNEL));
+            let create_body = || {
+                let message = Frame::new(FrameKind::Message, CHANNEL, Bytes::from_static(b"batch"));
+                let (_, frame) =
+                    sign_message(&origin.endpoint, vec![NodeId(1), NodeId(2)], message);
+                [frame.prefix, frame.payload].concat()
+            };
+            let forward = |target: &crate::Network, body: &[u8]| {
+                let frame = Frame::new(FrameKind::Forward, CHANNEL, Bytes::copy_from_slice(body));
+                handle_frame(&target.endpoint, NodeId(1), frame);
+            };
+
+            let (body, delayed_body) = (create_body(), create_body());
+            for index in 0..body.len() {
+                let mut altered = body.clone();
+                altered[index] ^= 1;
+                forward(&recipient, &altered);
+                forward(&recipient, &body[..index]);
+            }
+            assert_eq!(inbox.try_recv(), None);
+            forward(&outsider, &body);
+            assert_eq!(outsider_inbox.try_recv(), None);
+
+            forward(&recipient, &body);
+            assert_eq!(
+                inbox.try_recv(),
+                Some((NodeId(0), Bytes::from_static(b"batch")))
+            );
+            for _ in 0..=MAX_REMEMBERED_PER_ORIGIN {
+                forward(&recipient, &body);
+                assert_eq!(inbox.try_recv(), None);
+                forward(&recipient, &create_body());
+                assert!(inbox.try_recv().is_some());
+            }
+            runtime.sleep(Duration::from_secs(31)).await;
+            let restarted = fabric.start_node(&runtime, NodeId(2));
+            let mut inbox = restarted.register(CHANNEL);
+            forward(&restarted, &delayed_body);
+            assert_eq!(inbox.try_recv(), None);
+        });
+    }
+}

@@ -1,0 +1,240 @@
+//! The TCP transport. On the wire a record is `length: u32 || AES-256-GCM ciphertext || tag`,
+//! with a counter per direction as the nonce.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::aead::{Aad, LessSafeKey, Nonce};
+use bytes::Buf;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rubicon_runtime::Runtime;
+use rubicon_types::{NodeId, Topology};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinHandle;
+
+use crate::connection::Direction;
+use crate::endpoint::Endpoint;
+use crate::handshake::{Authenticator, SessionKeys};
+use crate::transport::{
+    Dialer, MAX_RECORD_BYTES, RECORD_TRAILER_BYTES, RecordReader, RecordStream, RecordWriter,
+    create_invalid_data_error,
+};
+use crate::{Identity, Lane};
+
+/// Shorter than the kernel's first SYN retransmission, so a healed partition is noticed sooner.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Beyond this count the oldest inbound handshake is cancelled.
+const MAX_PENDING_HANDSHAKES: usize = 512;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const LISTEN_BACKLOG: u32 = 2048;
+const READ_BUFFER_BYTES: usize = 4 << 10;
+
+pub(crate) async fn bind_listener(listen_address: &str) -> io::Result<TcpListener> {
+    let bind = async {
+        let mut addresses = tokio::net::lookup_host(listen_address).await?;
+        let address = addresses.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()?
+        } else {
+            TcpSocket::new_v6()?
+        };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind.await.map_err(|error: io::Error| {
+        io::Error::new(
+            error.kind(),
+            format!("cannot listen on {listen_address}: {error}"),
+        )
+    })
+}
+
+pub(crate) fn start_endpoint(
+    runtime: &Runtime,
+    identity: Identity,
+    topology: &Topology,
+    listener: TcpListener,
+) -> io::Result<Arc<Endpoint>> {
+    let public_keys: Vec<_> = topology.nodes.iter().map(|node| node.public_key).collect();
+    let transport = Arc::new(TcpTransport {
+        authenticator: Authenticator::new(&identity, public_keys.clone())?,
+        addresses: topology
+            .nodes
+            .iter()
+            .map(|node| node.peer_address.clone())
+            .collect(),
+    });
+    let endpoint = Endpoint::new(runtime, identity, &public_keys, transport.clone(), None);
+    runtime.spawn(
+        "network_listener",
+        run_listener(Arc::clone(&endpoint), transport, listener),
+    );
+    Ok(endpoint)
+}
+
+struct TcpTransport {
+    authenticator: Authenticator,
+    addresses: Vec<String>,
+}
+
+impl Dialer for TcpTransport {
+    fn dial(&self, peer: NodeId, lane: Lane) -> BoxFuture<'_, io::Result<RecordStream>> {
+        async move {
+            let mut socket = connect_socket(&self.addresses[peer.index()]).await?;
+            configure_socket(&socket)?;
+            let keys = self
+                .authenticator
+                .authenticate_as_dialer(&mut socket, peer, lane)
+                .await?;
+            Ok(create_stream(socket, keys))
+        }
+        .boxed()
+    }
+}
+
+async fn connect_socket(host_and_port: &str) -> io::Result<TcpStream> {
+    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+    for address in tokio::net::lookup_host(host_and_port).await? {
+        match tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => last_error = error,
+            Err(elapsed) => last_error = elapsed.into(),
+        }
+    }
+    Err(last_error)
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    // Keeps unsent data in the link's queue, where it can expire, rather than in the kernel.
+    // Failure is tolerated because some sandboxed kernels lack the option.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(4 * MAX_RECORD_BYTES as u32);
+    socket.set_nodelay(true)
+}
+
+async fn run_listener(
+    endpoint: Arc<Endpoint>,
+    transport: Arc<TcpTransport>,
+    listener: TcpListener,
+) {
+    let mut handshakes = VecDeque::<JoinHandle<()>>::new();
+    loop {
+        let (socket, address) = match listener.accept().await {
+            Ok(_) if endpoint.is_partitioned() => continue,
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if handshakes.len() >= MAX_PENDING_HANDSHAKES
+            && let Some(oldest) = handshakes.pop_front()
+        {
+            oldest.abort();
+        }
+        let (endpoint, transport) = (Arc::clone(&endpoint), Arc::clone(&transport));
+        handshakes.push_back(tokio::spawn(async move {
+            if let Err(error) = accept_connection(&endpoint, &transport, socket).await {
+                metrics::counter!("rubicon_network_failed_handshakes_total").increment(1);
+                tracing::debug!(%address, %error, "inbound handshake failed");
+            }
+        }));
+    }
+}
+
+async fn accept_connection(
+    endpoint: &Arc<Endpoint>,
+    transport: &TcpTransport,
+    mut socket: TcpStream,
+) -> io::Result<()> {
+    configure_socket(&socket)?;
+    let handshake = transport
+        .authenticator
+        .authenticate_as_listener(&mut socket);
+    let (hello, keys) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    if let Some(peer) = endpoint.get_peer(hello.dialer) {
+        let stream = create_stream(socket, keys);
+        peer.get_link(hello.lane)
+            .add_connection(endpoint, Direction::Accepted, stream);
+    }
+    Ok(())
+}
+
+fn create_stream(socket: TcpStream, keys: SessionKeys) -> RecordStream {
+    let (read_half, write_half) = socket.into_split();
+    RecordStream {
+        reader: Box::new(EncryptedHalf {
+            socket: BufReader::with_capacity(READ_BUFFER_BYTES, read_half),
+            key: keys.receive_key,
+            record_count: 0,
+        }),
+        writer: Box::new(EncryptedHalf {
+            socket: write_half,
+            key: keys.send_key,
+            record_count: 0,
+        }),
+    }
+}
+
+struct EncryptedHalf<S> {
+    socket: S,
+    key: LessSafeKey,
+    record_count: u128,
+}
+
+impl<S> EncryptedHalf<S> {
+    fn take_nonce(&mut self) -> Nonce {
+        self.record_count += 1;
+        let counter = self.record_count.to_le_bytes();
+        Nonce::assume_unique_for_key(*counter.first_chunk().expect("a nonce has 12 bytes"))
+    }
+}
+
+impl RecordReader for EncryptedHalf<BufReader<OwnedReadHalf>> {
+    fn read_record(&mut self) -> BoxFuture<'_, io::Result<Vec<u8>>> {
+        async move {
+            let length = self.socket.read_u32_le().await? as usize;
+            if length > MAX_RECORD_BYTES + RECORD_TRAILER_BYTES {
+                return Err(create_invalid_data_error(format!(
+                    "record of {length} bytes exceeds the limit of {MAX_RECORD_BYTES} bytes"
+                )));
+            }
+            let mut record = vec![0; length];
+            self.socket.read_exact(&mut record).await?;
+            let nonce = self.take_nonce();
+            let plaintext = self.key.open_in_place(nonce, Aad::empty(), &mut record);
+            let plaintext =
+                plaintext.map_err(|_| create_invalid_data_error("record has an invalid tag"))?;
+            let plaintext_length = plaintext.len();
+            record.truncate(plaintext_length);
+            Ok(record)
+        }
+        .boxed()
+    }
+}
+
+impl RecordWriter for EncryptedHalf<OwnedWriteHalf> {
+    fn write_record(&mut self, mut record: Vec<u8>) -> BoxFuture<'_, io::Result<()>> {
+        async move {
+            let nonce = self.take_nonce();
+            let result = self
+                .key
+                .seal_in_place_append_tag(nonce, Aad::empty(), &mut record);
+            result.map_err(|_| io::Error::other("cannot encrypt a record"))?;
+            let length = (record.len() as u32).to_le_bytes();
+            self.socket
+                .write_all_buf(&mut Buf::chain(&length[..], &record[..]))
+                .await
+        }
+        .boxed()
+    }
+}

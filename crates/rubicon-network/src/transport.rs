@@ -1,0 +1,38 @@
+//! The interface between the network logic and TCP or the simulated fabric.
+
+use std::io;
+
+use futures::future::BoxFuture;
+use rubicon_types::NodeId;
+
+use crate::Lane;
+
+/// The maximum length of a record, the unit of encryption and of one socket write.
+pub(crate) const MAX_RECORD_BYTES: usize = 128 << 10;
+
+/// Spare capacity that lets a transport append to a record without reallocating.
+pub(crate) const RECORD_TRAILER_BYTES: usize = 16;
+
+/// Opens authenticated connections.
+pub(crate) trait Dialer: Send + Sync {
+    fn dial(&self, peer: NodeId, lane: Lane) -> BoxFuture<'_, io::Result<RecordStream>>;
+}
+
+/// A reliable, ordered, authenticated stream of records in each direction.
+pub(crate) struct RecordStream {
+    pub(crate) reader: Box<dyn RecordReader>,
+    pub(crate) writer: Box<dyn RecordWriter>,
+}
+
+pub(crate) trait RecordReader: Send {
+    /// Returns the next record. The end of the stream is an error.
+    fn read_record(&mut self) -> BoxFuture<'_, io::Result<Vec<u8>>>;
+}
+
+pub(crate) trait RecordWriter: Send {
+    fn write_record(&mut self, record: Vec<u8>) -> BoxFuture<'_, io::Result<()>>;
+}
+
+pub(crate) fn create_invalid_data_error(message: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.to_string())
+}
