@@ -1,0 +1,517 @@
+//! Replays one shard's blocks.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use rubicon_types::{
+    Address, BlockTrace, DecodeError, Genesis, GenesisShard, Hash, Header, Limits, Message,
+    Outcome, QueueKey, ShardId, SignedPayment, TraceEvent, TracedMessage, TracedSource, Transfer,
+    encode_payments, verify_payments,
+};
+
+use crate::{
+    AuditConfig, Entry, ShardPosition, ShardSummary,
+    ViolationKind::{self, Balance, Commitment, HeaderChain, Malformed},
+    answers::{AnswerChecker, PaymentKey},
+    ledger::Ledger,
+    outbox::{EmittedMessage, MessageTotals, Outbox},
+    position::{PositionChecker, PositionTable},
+    schedule::ScheduleChecker,
+    violation::{Violations, check},
+};
+
+/// Smaller signature batches cost more per signature, so payments are collected across blocks.
+const SIGNATURE_BATCH_SIZE: usize = 1024;
+
+/// What the replay of one block has collected so far.
+struct BlockReplay<'a> {
+    trace: &'a BlockTrace,
+    externals: Vec<(u32, SignedPayment, u8)>,
+    internal_count: u32,
+    emitted: Vec<EmittedMessage<'a>>,
+}
+
+pub(crate) struct ShardAuditor {
+    shard: ShardId,
+    shard_count: u8,
+    chain_id: Hash,
+    opening: GenesisShard,
+    limits: Limits,
+    /// The last block's header, and the master block that finalized it.
+    parent: Header,
+    parent_master_height: u64,
+    ledger: Ledger,
+    schedule: ScheduleChecker,
+    position: PositionChecker,
+    positions: Arc<PositionTable>,
+    outbox: Outbox,
+    answers: AnswerChecker,
+    signature_check_interval: u64,
+    unverified_payments: Vec<SignedPayment>,
+    /// The executed messages by source shard.
+    inbound: Vec<MessageTotals>,
+    /// By master height: the chain time of the first block that executed one of its messages.
+    first_execution_ms: HashMap<u64, u64>,
+    external_count: u64,
+    fees: u128,
+    violations: Violations,
+}
+
+impl ShardAuditor {
+    pub fn new(
+        genesis: &Genesis,
+        chain_id: Hash,
+        shard: ShardId,
+        positions: Arc<PositionTable>,
+        config: &AuditConfig,
+    ) -> Self {
+        let shard_count = genesis.shard_count();
+        let max_retained_count = config.max_in_flight_count / usize::from(shard_count);
+        Self {
+            shard,
+            shard_count,
+            chain_id,
+            opening: genesis.shards[shard.index()].clone(),
+            limits: genesis.limits.clone(),
+            parent: genesis.get_header(shard),
+            parent_master_height: 0,
+            ledger: Ledger::new(genesis),
+            schedule: ScheduleChecker::default(),
+            position: PositionChecker::default(),
+            outbox: Outbox::new(shard_count, positions.clone(), max_retained_count),
+            positions,
+            answers: AnswerChecker::new(shard_count, config),
+            signature_check_interval: config.signature_check_interval,
+            unverified_payments: Vec::new(),
+            inbound: vec![MessageTotals::default(); shard_count.into()],
+            first_execution_ms: HashMap::default(),
+            external_count: 0,
+            fees: 0,
+            violations: Violations::new(shard),
+        }
+    }
+
+    pub fn add_entry(&mut self, entry: Entry) {
+        match entry {
+            Entry::OpeningBalances(balances) => self.add_opening_balances(&balances),
+            Entry::Block {
+                master_height,
+                trace,
+            } => match BlockTrace::decode(trace) {
+                Ok(trace) => self.add_block(master_height, trace),
+                Err(error) => self
+                    .violations
+                    .add(Malformed, format_args!("next trace: {error}")),
+            },
+            Entry::Answers(answers) => {
+                for answer in &answers {
+                    self.check_membership(Malformed, &answer.sender);
+                    self.answers.add_answer(answer, &mut self.violations);
+                }
+            }
+            Entry::Balances(balances) => {
+                for (address, balance) in balances {
+                    let expected = self.ledger.get_account(&address).balance;
+                    check!(
+                        self.violations,
+                        Balance,
+                        balance == expected,
+                        "the balance of {address} was reported as {balance}; expected {expected}"
+                    );
+                }
+            }
+        }
+    }
+
+    fn check_membership(&mut self, kind: ViolationKind, account: &Address) {
+        let shard = account.shard(self.shard_count);
+        if shard != self.shard {
+            self.violations.add(
+                kind,
+                format_args!("account {account} belongs to shard {shard}"),
+            );
+        }
+    }
+
+    fn add_opening_balances(&mut self, balances: &[(Address, u64)]) {
+        for (address, balance) in balances {
+            self.check_membership(Balance, address);
+            check!(
+                self.violations,
+                Balance,
+                self.answers.blocks.is_empty() && self.ledger.create_account(*address, *balance),
+                "the opening balance of {address} is repeated or follows a block"
+            );
+        }
+    }
+
+    fn check_opening_state(&mut self) {
+        let (ledger, opening) = (&self.ledger, &self.opening);
+        let (count, supply) = (ledger.count_accounts(), ledger.sum_balances());
+        self.violations.check_equal(
+            Balance,
+            "opening account count",
+            count,
+            opening.account_count,
+        );
+        self.violations
+            .check_equal(Balance, "opening supply", supply, opening.supply.into());
+    }
+
+    fn add_block(&mut self, master_height: u64, trace: BlockTrace) {
+        if self.answers.blocks.is_empty() {
+            self.check_opening_state();
+        }
+        let header = &trace.header;
+        self.violations.height = header.height;
+        self.check_header_chain(master_height, header);
+        self.answers
+            .start_block(master_height, header.chain_time_ms, &mut self.violations);
+        let mut replay = BlockReplay {
+            trace: &trace,
+            externals: Vec::new(),
+            internal_count: 0,
+            emitted: Vec::new(),
+        };
+        if let Err(error) = self.replay_events(&mut replay) {
+            self.violations.add(Malformed, format_args!("{error}"));
+        }
+        self.schedule
+            .finish_block(&self.parent, header, &mut self.violations);
+        self.position
+            .finish_block(header, &trace.position, &mut self.violations);
+        self.outbox
+            .add_block(header, master_height, &replay.emitted, &mut self.violations);
+        self.check_totals(&replay);
+        self.check_externals(header, replay.externals);
+        let (shard, height, position) = (self.shard, header.height, trace.position);
+        self.positions.update_position(ShardPosition {
+            shard,
+            height,
+            position,
+        });
+        (self.parent, self.parent_master_height) = (trace.header, master_height);
+    }
+
+    fn check_header_chain(&mut self, master_height: u64, header: &Header) {
+        let (parent, violations) = (&self.parent, &mut self.violations);
+        violations.check_equal(HeaderChain, "shard", header.shard, self.shard);
+        violations.check_equal(HeaderChain, "epoch", header.epoch, parent.epoch);
+        violations.check_equal(
+            HeaderChain,
+            "height",
+            header.height,
+            parent.height.wrapping_add(1),
+        );
+        violations.check_equal(
+            HeaderChain,
+            "parent_hash",
+            header.parent_hash,
+            parent.hash(),
+        );
+        check!(
+            violations,
+            HeaderChain,
+            header.chain_time_ms > parent.chain_time_ms,
+            "chain_time_ms is {}; the parent's is {}",
+            header.chain_time_ms,
+            parent.chain_time_ms
+        );
+        check!(
+            violations,
+            HeaderChain,
+            header.master_ref >= parent.master_ref,
+            "master_ref is {}; the parent's is {}",
+            header.master_ref,
+            parent.master_ref
+        );
+        check!(
+            violations,
+            Finality,
+            master_height > header.master_ref && master_height >= self.parent_master_height,
+            "the block is final at master height {master_height}; its master_ref is {}, \
+             and its parent is final at {}",
+            header.master_ref,
+            self.parent_master_height
+        );
+    }
+
+    fn replay_events(&mut self, replay: &mut BlockReplay<'_>) -> Result<(), DecodeError> {
+        for event in replay.trace.events() {
+            match event? {
+                TraceEvent::Group => self.schedule.start_group(),
+                TraceEvent::Slot(account) => {
+                    self.check_membership(ViolationKind::Slot, &account);
+                    self.schedule.start_slot(account, &mut self.violations);
+                }
+                TraceEvent::Message(message) => self.replay_message(replay, &message)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_message<'a>(
+        &mut self,
+        replay: &mut BlockReplay<'a>,
+        traced: &TracedMessage<'a>,
+    ) -> Result<(), DecodeError> {
+        let emitted_count = traced.emitted().count();
+        let Some(account) =
+            self.schedule
+                .check_message(traced, emitted_count, &mut self.violations)
+        else {
+            return Ok(());
+        };
+        let mut payment_key = None;
+        let outcome = match traced.source {
+            TracedSource::External { input_index, bytes } => {
+                let bytes = replay.trace.bytes.slice_ref(bytes);
+                let payment = SignedPayment::decode(&self.chain_id, bytes)?;
+                let outcome = self.replay_payment(&replay.trace.header, account, &payment);
+                payment_key = Some(PaymentKey::new(payment.id(), payment.expires_at_ms()));
+                replay
+                    .externals
+                    .push((input_index, payment, traced.outcome));
+                outcome
+            }
+            TracedSource::Internal {
+                key,
+                emitted_lt,
+                payload,
+            } => {
+                replay.internal_count += 1;
+                let message = Message {
+                    destination: account,
+                    lt: emitted_lt,
+                    payload,
+                };
+                self.replay_transfer(replay.trace, key, &message)?
+            }
+        };
+        self.compare_result(account, traced, outcome);
+        for message in traced.emitted() {
+            let amount = Transfer::decode(message.payload)?.amount;
+            replay.emitted.push(EmittedMessage {
+                message,
+                amount,
+                payment: payment_key,
+            });
+        }
+        Ok(())
+    }
+
+    fn replay_payment(
+        &mut self,
+        header: &Header,
+        account: Address,
+        payment: &SignedPayment,
+    ) -> Outcome {
+        check!(
+            self.violations,
+            Slot,
+            payment.sender() == account,
+            "payment {} of {} is in the slot of {account}",
+            payment.id(),
+            payment.sender()
+        );
+        let outcome = self.ledger.apply_payment(payment, header.chain_time_ms);
+        if outcome.consumes_sequence() {
+            self.answers
+                .add_execution(payment, outcome, &mut self.violations);
+        }
+        outcome
+    }
+
+    fn replay_transfer(
+        &mut self,
+        trace: &BlockTrace,
+        key: QueueKey,
+        message: &Message<'_>,
+    ) -> Result<Outcome, DecodeError> {
+        let (account, header) = (message.destination, &trace.header);
+        check!(
+            self.violations,
+            Finality,
+            key.master_height <= header.master_ref,
+            "account {account} ran {key:?}, which is beyond master_ref {}",
+            header.master_ref
+        );
+        self.position
+            .check_execution(&account, key, &trace.position, &mut self.violations);
+        let totals = self.inbound.get_mut(key.source_shard.index());
+        *totals.ok_or_else(|| DecodeError(format!("{key:?} names an unknown shard")))? +=
+            MessageTotals::from_message(key, message);
+        self.first_execution_ms
+            .entry(key.master_height)
+            .or_insert(header.chain_time_ms);
+        Ok(self
+            .ledger
+            .apply_transfer(account, &Transfer::decode(message.payload)?))
+    }
+
+    /// Compares a traced message with the ledger's outcome and emitted messages.
+    fn compare_result(&mut self, account: Address, traced: &TracedMessage<'_>, expected: Outcome) {
+        let lt = traced.lt;
+        if traced.outcome != u8::from(expected) {
+            let actual = Outcome::try_from(traced.outcome);
+            let involves = |outcome| expected == outcome || actual.as_ref() == Ok(&outcome);
+            let kind = if involves(Outcome::Expired) {
+                ViolationKind::Expiry
+            } else if involves(Outcome::StaleSequence) || involves(Outcome::SequenceGap) {
+                ViolationKind::Sequence
+            } else {
+                ViolationKind::Execution
+            };
+            let name = format!("the outcome of account {account} at lt {lt}");
+            return self
+                .violations
+                .check_equal(kind, &name, actual, Ok(expected));
+        }
+        let actual = traced.emitted().map(|message| {
+            let transfer = Transfer::decode(message.payload).ok();
+            (message.lt.wrapping_sub(lt), message.destination, transfer)
+        });
+        let emitted = &self.ledger.emitted;
+        let expected = (1..)
+            .zip(emitted)
+            .map(|(offset, &(to, transfer))| (offset, to, Some(transfer)));
+        check!(
+            self.violations,
+            Execution,
+            actual.eq(expected),
+            "account {account} emitted the wrong messages at lt {lt}; expected {emitted:?}"
+        );
+    }
+
+    fn check_totals(&mut self, replay: &BlockReplay<'_>) {
+        let BlockTrace {
+            header, position, ..
+        } = replay.trace;
+        let (violations, ledger) = (&mut self.violations, &mut self.ledger);
+        violations.check_equal(
+            Commitment,
+            "fees",
+            header.fees,
+            std::mem::take(&mut ledger.fees),
+        );
+        violations.check_equal(
+            Commitment,
+            "account_count",
+            header.account_count,
+            ledger.count_accounts(),
+        );
+        violations.check_equal(
+            Commitment,
+            "internal_count",
+            header.internal_count,
+            replay.internal_count,
+        );
+        violations.check_equal(
+            Commitment,
+            "position_hash",
+            header.position_hash,
+            position.hash(),
+        );
+        let (range_count, limit) = (position.open_ranges.len(), self.limits.max_open_ranges);
+        check!(
+            violations,
+            Limit,
+            range_count <= limit as usize,
+            "{range_count} ranges are open; max_open_ranges is {limit}"
+        );
+        self.fees += u128::from(header.fees);
+    }
+
+    fn check_externals(&mut self, header: &Header, mut externals: Vec<(u32, SignedPayment, u8)>) {
+        let violations = &mut self.violations;
+        externals.sort_unstable_by_key(|(input_index, ..)| *input_index);
+        check!(
+            violations,
+            Commitment,
+            externals
+                .iter()
+                .map(|(input_index, ..)| *input_index)
+                .eq(0..header.external_count),
+            "the {} externals are not one each of the {} inputs",
+            externals.len(),
+            header.external_count
+        );
+        let payments: Vec<_> = externals
+            .into_iter()
+            .map(|(_, payment, _)| payment)
+            .collect();
+        let encoded: Bytes = encode_payments(&payments);
+        violations.check_equal(
+            Commitment,
+            "externals_hash",
+            header.externals_hash,
+            Hash::of(&encoded),
+        );
+        let limit = self.limits.max_external_bytes;
+        check!(
+            violations,
+            Limit,
+            encoded.len() as u64 <= limit,
+            "the externals have {} bytes; max_external_bytes is {limit}",
+            encoded.len()
+        );
+        for payment in payments {
+            self.external_count += 1;
+            if self
+                .external_count
+                .is_multiple_of(self.signature_check_interval)
+            {
+                self.unverified_payments.push(payment);
+            }
+        }
+        // A payment keeps its whole trace in memory, so none waits for long.
+        if self.unverified_payments.len() >= SIGNATURE_BATCH_SIZE || header.height.is_multiple_of(4)
+        {
+            self.verify_signatures();
+        }
+    }
+
+    fn verify_signatures(&mut self) {
+        if !verify_payments(&self.unverified_payments) {
+            for payment in &self.unverified_payments {
+                check!(
+                    self.violations,
+                    Signature,
+                    verify_payments([payment]),
+                    "payment {} in one of the last 4 blocks has an invalid signature",
+                    payment.id()
+                );
+            }
+        }
+        self.unverified_payments.clear();
+    }
+
+    pub fn finish(mut self) -> ShardSummary {
+        if self.answers.blocks.is_empty() {
+            self.check_opening_state();
+        }
+        self.verify_signatures();
+        let outbound = self.outbox.finish(|key| self.answers.is_settled(key));
+        self.answers.finish(&self.ledger, &mut self.violations);
+        let (shard, height, position) = (self.shard, self.parent.height, self.position.position);
+        ShardSummary {
+            chain_id: self.chain_id,
+            end: ShardPosition {
+                shard,
+                height,
+                position,
+            },
+            external_count: self.external_count,
+            answer_count: self.answers.answer_count,
+            unverified_answer_count: self.answers.unverified_count,
+            balances: self.ledger.sum_balances(),
+            fees: self.fees,
+            inbound: self.inbound,
+            outbound,
+            blocks: self.answers.blocks,
+            first_execution_ms: self.first_execution_ms.into_iter().collect(),
+            violations: self.violations,
+        }
+    }
+}
