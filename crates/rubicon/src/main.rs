@@ -12,10 +12,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Rubicon Pay: a sharded payment chain.
 #[derive(Parser)]
 #[command(name = "rubicon", version)]
-enum Command {}
+enum Command {
+    /// Check a benchmark's record against the chain's promises.
+    Audit(commands::audit::Arguments),
+}
 
 fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Audit(arguments) => commands::audit::run(arguments),
+    }
 }
 
 fn main() -> ExitCode {

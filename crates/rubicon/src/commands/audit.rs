@@ -45,6 +45,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             report.violation_count
         );
     }
-    anyhow::ensure!(report.violation_count == 0, "the audit found {} violations", report.violation_count);
+    anyhow::ensure!(
+        report.violation_count == 0,
+        "the audit found {} violations",
+        report.violation_count
+    );
     Ok(())
 }

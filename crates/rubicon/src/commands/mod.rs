@@ -1,1 +1,2 @@
 //! One module per subcommand, each with an `Arguments` struct and a `run` function.
+pub mod audit;
