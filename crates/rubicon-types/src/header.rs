@@ -45,6 +45,8 @@ pub struct Header {
     pub state_root: Hash,
     /// The hash of the processing position after this block.
     pub position_hash: Hash,
+    /// The BLAKE3 hash of the commit record's body: every outcome and account change.
+    pub record_hash: Hash,
     /// The Merkle root of the non-empty outgoing slices.
     pub diff_root: Hash,
     /// The shards with a non-empty outgoing slice.

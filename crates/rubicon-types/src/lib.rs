@@ -16,6 +16,7 @@ mod payment;
 mod position;
 mod shard;
 mod slice;
+pub mod state_tree;
 mod test_accounts;
 mod topology;
 mod trace;
@@ -37,7 +38,9 @@ pub use payment::{
     Action, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
     PaymentContent, Recipient, SignedPayment, decode_payments, encode_payments, verify_payments,
 };
-pub use position::{ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey};
+pub use position::{
+    CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey,
+};
 pub use shard::{MAX_SHARDS, ShardId, ShardSet};
 pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};
 pub use test_accounts::{TestAccounts, TestSigner};

@@ -3,24 +3,59 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// Limits on one shard block. A work unit is about one microsecond of one core.
+/// Limits on one shard block.
+///
+/// A work unit is about 100 ns of one core, the time of one execution round. The planner checks a
+/// limit before each step, so one step may exceed it, and no value can stop a shard's queue.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
+    /// The total work of a block. The inbound queue gets what the externals leave.
+    pub max_block_work: u64,
     /// The total declared work of a block's externals.
     pub max_external_work: u64,
     /// The total encoded size of a block's externals.
     pub max_external_bytes: u64,
+    /// Charged to the block, but not to the account, for each internal message. It covers
+    /// loading, hashing and storing, and bounds the number of messages in a block.
+    pub message_overhead_work: u64,
+    /// The declared work that one account may take in queue order before it opens a range.
+    pub account_quota_work: u64,
+    /// The declared work of one account's internal messages. It bounds the longest slot.
+    pub max_account_work: u64,
+    /// The work that reading the queue leaves to the open ranges, if there are any.
+    pub reserved_range_work: u64,
     /// The number of open ranges in the processing position.
     pub max_open_ranges: u32,
+    /// The messages in the segments that the reader opens, and again in those that the ranges
+    /// open. It bounds the part of the inbound queue that a block needs in memory.
+    pub max_scanned_messages: u64,
+    /// The number of slots in an execution group. The default gives one group per block, which
+    /// is the fastest shape (`journal/planner.md`).
+    pub max_group_slots: u32,
+    /// The declared work of one slot. The rest of an account's messages go to later groups.
+    pub max_slot_work: u64,
+}
+
+impl Limits {
+    /// The number of work units in one microsecond of one core.
+    pub const WORK_PER_US: u64 = 10;
 }
 
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            max_external_work: 600_000,
+            max_block_work: 10_000_000,
+            max_external_work: 5_000_000,
             max_external_bytes: 24 << 20,
+            message_overhead_work: 25,
+            account_quota_work: 20_000,
+            max_account_work: 720_000,
+            reserved_range_work: 2_500_000,
             max_open_ranges: 4096,
+            max_scanned_messages: 750_000,
+            max_group_slots: 1_000_000,
+            max_slot_work: 10_000_000,
         }
     }
 }

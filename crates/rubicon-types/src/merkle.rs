@@ -5,7 +5,7 @@
 
 use blake3::{IncrementCounter, platform::Platform};
 
-use crate::Hash;
+use crate::{Hash, Header};
 
 const BLAKE3_IV: [u32; 8] = [
     0x6A09_E667,
@@ -23,13 +23,15 @@ const CHUNK_END_AND_ROOT: u8 = 2 | 8;
 /// Computes `BLAKE3(block)` for each block, many per SIMD call.
 ///
 /// `hash_many` is outside the library's stable API, so a test compares it with `blake3::hash`.
-pub fn hash_blocks(blocks: &[[u8; 64]]) -> Vec<Hash> {
+/// `N` must be a multiple of 64, at most 1,024.
+pub fn hash_blocks<const N: usize>(blocks: &[[u8; N]]) -> Vec<Hash> {
+    const { assert!(N > 0 && N.is_multiple_of(64) && N <= 1024) };
     const LANE_COUNT: usize = 64;
     let platform = Platform::detect();
     let mut hashes = Vec::with_capacity(blocks.len());
     let mut output = [0; 32 * LANE_COUNT];
     for chunk in blocks.chunks(LANE_COUNT) {
-        let inputs: [&[u8; 64]; LANE_COUNT] =
+        let inputs: [&[u8; N]; LANE_COUNT] =
             std::array::from_fn(|index| &chunk[index.min(chunk.len() - 1)]);
         let output = &mut output[..32 * chunk.len()];
         platform.hash_many(
@@ -54,6 +56,34 @@ pub fn join_pair(left: &Hash, right: &Hash) -> [u8; 64] {
     block[..32].copy_from_slice(&left.0);
     block[32..].copy_from_slice(&right.0);
     block
+}
+
+/// The block whose hash is an external's leaf under
+/// [`Header::outcomes_root`](crate::Header::outcomes_root): `id:32 outcome:u8`, padded with zeros.
+#[inline]
+pub fn encode_outcome_leaf(id: &Hash, outcome: u8) -> [u8; 64] {
+    let mut block = join_pair(id, &Hash::ZERO);
+    block[32] = outcome;
+    block
+}
+
+/// Whether `siblings` prove that the external `id` at `index` of the block with `header` had `outcome`.
+#[must_use]
+pub fn verify_outcome(
+    header: &Header,
+    index: u32,
+    id: &Hash,
+    outcome: u8,
+    siblings: &[Hash],
+) -> bool {
+    let leaf = Hash::of(&encode_outcome_leaf(id, outcome));
+    verify_proof(
+        &header.outcomes_root,
+        header.external_count.into(),
+        index.into(),
+        leaf,
+        siblings,
+    )
 }
 
 /// A tree with all of its levels, for making proofs.

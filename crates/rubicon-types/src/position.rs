@@ -115,6 +115,18 @@ pub struct ForwardingEdge {
     pub to: Address,
 }
 
+/// An account whose backlog exceeds what it can execute in about one block.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct CongestedAccount {
+    /// The account.
+    pub account: Address,
+    /// The number of new transfers to it that all shards together should admit per tick. It
+    /// steers the backlog towards three blocks, which keeps the account busy and its delay short.
+    pub admit_count: u32,
+}
+
 /// The bounded summary of a position that a header publishes, for settlement and back-pressure.
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -131,8 +143,11 @@ pub struct Progress {
     pub backlog_count: u64,
     /// Whether the shard as a whole is overloaded.
     pub is_shard_congested: bool,
-    /// Accounts to which new payments are refused, at most [`Self::MAX_LISTED`], ascending.
-    pub congested_accounts: Vec<Address>,
+    /// If `is_shard_congested`: the number of new transfers into the shard that all shards
+    /// together should admit per tick.
+    pub shard_admit_count: u32,
+    /// Accounts to which new payments are limited, at most [`Self::MAX_LISTED`], ascending.
+    pub congested_accounts: Vec<CongestedAccount>,
     /// The block's heaviest forwarding edges, at most [`Self::MAX_LISTED`].
     pub forwarding_edges: Vec<ForwardingEdge>,
 }

@@ -103,6 +103,14 @@ impl Slice {
         .expect("the framing was validated")
     }
 
+    /// The destination of the message at `index`, which must be below [`len`](Self::len).
+    #[inline]
+    pub fn get_destination(&self, index: usize) -> &[u8; 32] {
+        self.bytes[self.offsets[index] as usize..]
+            .first_chunk()
+            .expect("the framing was validated")
+    }
+
     /// The messages in order.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Message<'_>> {
         (0..self.len()).map(|index| self.get_message(index))
