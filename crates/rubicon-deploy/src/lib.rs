@@ -1,1 +1,35 @@
-//! The `rubicon-deploy` crate.
+//! Creates a deployment's files and supervises its processes. Every function here may block.
+//!
+//! [`create_deployment`] turns a [`ChainSpec`] and a [`HostList`] into a [`Deployment`] directory.
+//! A [`Supervisor`] runs one host's processes. [`LocalCluster`] does both on one machine, on free
+//! loopback ports.
+
+mod admin;
+mod committees;
+mod config;
+mod deployment;
+mod files;
+mod generate;
+mod hosts;
+mod keys;
+mod local;
+mod opening_state;
+mod ports;
+mod process;
+mod spec;
+mod supervisor;
+mod usage;
+
+pub use admin::{AdminClient, FaultSettings, NodeStatus, ReplicaStatus, SliceFault};
+pub use committees::CommitteeRisk;
+pub use config::{LogFormat, NodeConfig, NodeSetup, RoleKind, TlsFiles};
+pub use deployment::Deployment;
+pub use files::measure_directory_bytes;
+pub use generate::{OutputOptions, create_deployment};
+pub use hosts::{Host, HostList};
+pub use keys::{KeySource, create_node_key};
+pub use local::{LocalCluster, LocalOptions};
+pub use opening_state::read_balances_file;
+pub use spec::ChainSpec;
+pub use supervisor::{Supervisor, SupervisorEvent, SupervisorOptions};
+pub use usage::ProcessUsage;

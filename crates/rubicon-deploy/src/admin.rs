@@ -1,0 +1,124 @@
+//! The bodies of the admin endpoints, and a client for them.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rubicon_types::{Hash, ShardId, ShardSet};
+use serde::{Deserialize, Serialize};
+
+use crate::ProcessUsage;
+
+/// The body of `GET /status`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    /// The process's name in the topology.
+    pub name: String,
+    /// The chain id.
+    pub chain_id: Hash,
+    /// Whether the process has caught up, and so `GET /ready` succeeds.
+    pub is_ready: bool,
+    /// The last final master height.
+    pub master_height: u64,
+    /// The master leader's validator index, if known.
+    pub master_leader: Option<u16>,
+    /// Each shard's owner, as a collator index. Empty on a process without the master chain.
+    pub shard_owners: Vec<u16>,
+    /// The shards whose state the process holds.
+    pub shards: Vec<ReplicaStatus>,
+    /// This incarnation's CPU time and memory.
+    pub usage: ProcessUsage,
+    /// The size of the data directory.
+    pub disk_bytes: u64,
+}
+
+/// One shard on one process.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplicaStatus {
+    /// The shard.
+    pub shard: ShardId,
+    /// Whether the replica has caught up with the master chain.
+    pub is_synced: bool,
+    /// The ownership term, while this process owns the shard.
+    pub owner_term: Option<u64>,
+    /// The last final height that the replica has applied.
+    pub final_height: u64,
+}
+
+/// The body of `POST /faults`. It replaces the previous settings; the default clears them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FaultSettings {
+    /// Cuts the process off from its peers.
+    pub partitioned: bool,
+    /// Withholds inbound slices.
+    pub slices: SliceFault,
+}
+
+/// A fault in the delivery of slices to one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case")]
+pub enum SliceFault {
+    /// Slices are delivered.
+    #[default]
+    None,
+    /// Deliveries are held until the fault ends, and then released newest first.
+    Delay {
+        /// The destination.
+        shard: ShardId,
+        /// The sources.
+        from_shards: ShardSet,
+    },
+    /// Deliveries are discarded.
+    Drop {
+        /// The destination.
+        shard: ShardId,
+        /// The sources.
+        from_shards: ShardSet,
+    },
+}
+
+/// A blocking client. Each `admin_address` is a `host:port` from the topology.
+#[derive(Clone, Debug)]
+pub struct AdminClient(ureq::Agent);
+
+impl AdminClient {
+    /// Creates a client whose requests fail after `timeout`.
+    pub fn new(timeout: Duration) -> Self {
+        let config = ureq::Agent::config_builder()
+            .timeout_global(Some(timeout))
+            .proxy(None)
+            .max_idle_connections(0);
+        Self(config.build().into())
+    }
+
+    /// Calls `GET /status`.
+    pub fn get_status(&self, admin_address: &str) -> Result<NodeStatus> {
+        let url = format!("http://{admin_address}/status");
+        let request = || -> Result<_> {
+            Ok(serde_json::from_slice(
+                &self.0.get(&url).call()?.body_mut().read_to_vec()?,
+            )?)
+        };
+        request().with_context(|| format!("GET {url} failed"))
+    }
+
+    /// Whether `GET /ready` succeeds.
+    pub fn is_ready(&self, admin_address: &str) -> bool {
+        self.0
+            .get(format!("http://{admin_address}/ready"))
+            .call()
+            .is_ok()
+    }
+
+    /// Calls `POST /faults`.
+    pub fn set_faults(&self, admin_address: &str, settings: &FaultSettings) -> Result<()> {
+        let url = format!("http://{admin_address}/faults");
+        let request = self.0.post(&url).content_type("application/json");
+        request
+            .send(serde_json::to_vec(settings)?)
+            .with_context(|| format!("POST {url} failed"))?;
+        Ok(())
+    }
+}

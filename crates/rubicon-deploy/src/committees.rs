@@ -1,0 +1,98 @@
+//! Assigns validators to shards and shards to verifier processes, and quantifies the risk.
+
+use std::cmp::Reverse;
+
+use rubicon_master::compute_quorum;
+use rubicon_types::{Hash, ShardId, ShardSet};
+
+use crate::ChainSpec;
+
+/// Draws each shard's committee from the validators with the fewest shards so far, so their
+/// shard counts differ by at most one. By symmetry, each committee alone is a uniform sample.
+pub(crate) fn draw_committees(spec: &ChainSpec) -> Vec<Vec<u16>> {
+    let mut shard_counts = vec![0u8; spec.validator_count.into()];
+    let draw_committee = |shard: u8| {
+        let mut members: Vec<u16> = (0..spec.validator_count).collect();
+        members.sort_by_cached_key(|&validator| {
+            let rank = Hash::of_value("rubicon/committee", &(spec.seed, shard, validator));
+            (shard_counts[usize::from(validator)], rank)
+        });
+        members.truncate(spec.get_committee_size().into());
+        members.sort_unstable();
+        members
+            .iter()
+            .for_each(|&validator| shard_counts[usize::from(validator)] += 1);
+        members
+    };
+    (0..spec.shard_count).map(draw_committee).collect()
+}
+
+/// Gives each of `validator`'s shards, heaviest first, to its least loaded process. Process 0
+/// also runs consensus, so it loses ties.
+pub(crate) fn split_shards(
+    spec: &ChainSpec,
+    committees: &[Vec<u16>],
+    validator: u16,
+) -> Vec<ShardSet> {
+    let get_weight = |shard: &ShardId| {
+        spec.shard_weights
+            .get(shard.index())
+            .map_or(1, |&weight| u128::from(weight))
+    };
+    let mut shards: Vec<_> = ShardSet::all(spec.shard_count).iter().collect();
+    shards.retain(|shard| committees[shard.index()].contains(&validator));
+    shards.sort_by_key(|shard| Reverse(get_weight(shard)));
+    let mut processes = vec![(0, ShardSet::default()); spec.verifiers_per_validator.into()];
+    for shard in shards {
+        let least_loaded = processes.iter_mut().rev().min_by_key(|(load, _)| *load);
+        let (load, assigned) = least_loaded.expect("a validator has at least one process");
+        *load += get_weight(&shard);
+        assigned.insert(shard);
+    }
+    processes
+        .into_iter()
+        .map(|(_, assigned)| assigned)
+        .collect()
+}
+
+/// Upper bounds on the probability that at least one shard is affected by validators that are
+/// faulty independently of the committee draw.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct CommitteeRisk {
+    /// The faulty validators are a quorum of a committee: if Byzantine, they can certify any block.
+    pub capture_probability: f64,
+    /// The other validators are not a quorum of a committee: if the faulty are down, the shard halts.
+    pub halt_probability: f64,
+}
+
+impl CommitteeRisk {
+    /// The union bound over the shards of `spec`, with `faulty_count` faulty validators.
+    pub fn compute(spec: &ChainSpec, faulty_count: u16) -> Self {
+        let (total, faulty) = (usize::from(spec.validator_count), usize::from(faulty_count));
+        let size = usize::from(spec.get_committee_size());
+        let compute_tail = |minimum: usize| {
+            let probability = (minimum..=size)
+                .map(|count| {
+                    let ways = log_binomial(faulty, count)
+                        + log_binomial(total.saturating_sub(faulty), size - count);
+                    (ways - log_binomial(total, size)).exp()
+                })
+                .sum::<f64>();
+            (probability * f64::from(spec.shard_count)).min(1.0)
+        };
+        let quorum = compute_quorum(size);
+        Self {
+            capture_probability: compute_tail(quorum),
+            halt_probability: compute_tail(size + 1 - quorum),
+        }
+    }
+}
+
+fn log_binomial(total: usize, chosen: usize) -> f64 {
+    if chosen > total {
+        return f64::NEG_INFINITY;
+    }
+    (0..chosen)
+        .map(|index| ((total - index) as f64 / (index + 1) as f64).ln())
+        .sum()
+}

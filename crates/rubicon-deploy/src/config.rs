@@ -1,0 +1,259 @@
+//! One process's configuration file.
+
+use std::{
+    fmt, fs,
+    net::SocketAddr,
+    num::{NonZeroU64, NonZeroUsize},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use rubicon_types::{Genesis, NodeEntry, NodeId, Role, SecretKey, ShardId, Topology};
+use serde::{Deserialize, Serialize};
+
+use crate::{deployment, files, keys};
+
+/// A role without its parameters. Its text form is the subcommand that runs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoleKind {
+    /// [`Role::Collator`].
+    Collator,
+    /// [`Role::Verifier`].
+    Verifier,
+    /// [`Role::Gateway`].
+    Gateway,
+    /// [`Role::Indexer`].
+    Indexer,
+}
+
+impl From<Role> for RoleKind {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Collator { .. } => Self::Collator,
+            Role::Verifier { .. } => Self::Verifier,
+            Role::Gateway => Self::Gateway,
+            Role::Indexer => Self::Indexer,
+        }
+    }
+}
+
+impl fmt::Display for RoleKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Collator => "collator",
+            Self::Verifier => "verifier",
+            Self::Gateway => "gateway",
+            Self::Indexer => "indexer",
+        })
+    }
+}
+
+/// The format of the log on standard error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    /// One line of text per event.
+    #[default]
+    Text,
+    /// One JSON object per event.
+    Json,
+}
+
+/// The PEM files with which the client API is served over TLS.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The certificate chain.
+    pub certificate_file: PathBuf,
+    /// The private key.
+    pub key_file: PathBuf,
+}
+
+/// The contents of a `config.toml`. Relative paths in the file are relative to the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// This process's name in the topology.
+    pub name: String,
+    /// Must match the topology.
+    pub role: RoleKind,
+    /// The chain's genesis.
+    pub genesis_file: PathBuf,
+    /// The deployment's topology.
+    pub topology_file: PathBuf,
+    /// This process's secret key. It must have mode 0600.
+    pub key_file: PathBuf,
+    /// A verifier's validator key. Defaults to `key_file`.
+    pub validator_key_file: Option<PathBuf>,
+    /// Where the process keeps its log and snapshots.
+    pub data_directory: PathBuf,
+    /// The shards' opening snapshots. A process without them syncs from its peers.
+    pub genesis_state_directory: Option<PathBuf>,
+    /// Accepts peers. Defaults to loopback and the topology's port.
+    pub peer_listen_address: Option<SocketAddr>,
+    /// Serves status and metrics, without authentication. Defaults to loopback and the topology's port.
+    pub admin_listen_address: Option<SocketAddr>,
+    /// Serves the client API. Defaults to loopback and the topology's port.
+    pub api_listen_address: Option<SocketAddr>,
+    /// Threads for async tasks. Defaults to the runtime's choice for the machine.
+    pub worker_thread_count: Option<NonZeroUsize>,
+    /// Threads for signatures and execution. Defaults to the number of cores.
+    pub compute_thread_count: Option<NonZeroUsize>,
+    /// The size to which the log is pruned. See [`disk_budget_bytes`](Self::disk_budget_bytes).
+    pub disk_budget_mib: Option<NonZeroU64>,
+    /// The log format.
+    #[serde(default)]
+    pub log_format: LogFormat,
+    /// Serves `POST /faults`. A chain that is not a test chain refuses this setting.
+    #[serde(default)]
+    pub enable_fault_hooks: bool,
+    /// Serves the client API over TLS.
+    pub api_tls: Option<TlsFiles>,
+    /// The gateway's limits, which the gateway parses.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub gateway: toml::Table,
+}
+
+impl NodeConfig {
+    /// Reads the file at `path` and resolves its relative paths.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = files::read_toml(path)?;
+        let required = [
+            &mut config.genesis_file,
+            &mut config.topology_file,
+            &mut config.key_file,
+            &mut config.data_directory,
+        ];
+        let optional = config
+            .validator_key_file
+            .iter_mut()
+            .chain(&mut config.genesis_state_directory);
+        let tls = config
+            .api_tls
+            .iter_mut()
+            .flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        for configured_path in required.into_iter().chain(optional).chain(tls) {
+            *configured_path = files::get_parent(path).join(&configured_path);
+        }
+        Ok(config)
+    }
+
+    /// The log's budget: by default 3 GiB for a verifier and 384 MiB for any other role.
+    pub fn disk_budget_bytes(&self) -> u64 {
+        let default_mib = if self.role == RoleKind::Verifier {
+            3072
+        } else {
+            384
+        };
+        self.disk_budget_mib
+            .map_or(default_mib, u64::from)
+            .saturating_mul(1 << 20)
+    }
+
+    /// Reads `shard`'s opening snapshot, if this machine has it. The caller verifies it.
+    pub fn read_genesis_state(&self, shard: ShardId) -> Option<Vec<u8>> {
+        fs::read(deployment::get_snapshot_path(
+            self.genesis_state_directory.as_ref()?,
+            shard,
+        ))
+        .ok()
+    }
+}
+
+/// A configuration with the files that it names, checked against each other.
+#[derive(Clone, Debug)]
+pub struct NodeSetup {
+    /// The configuration.
+    pub config: NodeConfig,
+    /// The genesis.
+    pub genesis: Genesis,
+    /// The topology.
+    pub topology: Topology,
+    /// This process's index in `topology`.
+    pub node_id: NodeId,
+    /// The network identity, and a collator's signing key.
+    pub key: SecretKey,
+    /// A verifier's key for shard votes and master consensus.
+    pub validator_key: Option<SecretKey>,
+    /// The address for peers.
+    pub peer_listen_address: SocketAddr,
+    /// The address for the admin endpoints.
+    pub admin_listen_address: SocketAddr,
+    /// The address for the client API. Verifiers have none.
+    pub api_listen_address: Option<SocketAddr>,
+}
+
+impl NodeSetup {
+    /// Loads the configuration at `path` for a process that runs as `role`.
+    pub fn load(path: &Path, role: RoleKind) -> Result<Self> {
+        let config = NodeConfig::load(path)?;
+        Self::resolve(config, role).with_context(|| format!("in {}", path.display()))
+    }
+
+    /// This process's entry in the topology.
+    pub fn entry(&self) -> &NodeEntry {
+        &self.topology.nodes[self.node_id.index()]
+    }
+
+    fn resolve(config: NodeConfig, role: RoleKind) -> Result<Self> {
+        let genesis = deployment::read_genesis(&config.genesis_file).context("genesis_file")?;
+        let topology =
+            deployment::read_topology(&config.topology_file, &genesis).context("topology_file")?;
+        let name = &config.name;
+        let Some((node_id, entry)) = topology.iter().find(|(_, entry)| entry.name == *name) else {
+            bail!("name: the topology has no process {name:?}");
+        };
+        let topology_role = RoleKind::from(entry.role);
+        ensure!(
+            config.role == role && topology_role == role,
+            "role is {}, and {topology_role} in the topology, but the command is `rubicon {role}`",
+            config.role
+        );
+        ensure!(
+            genesis.is_test_chain || !config.enable_fault_hooks,
+            "enable_fault_hooks is true, but the genesis is not that of a test chain"
+        );
+        let key = keys::read_node_key(&config.key_file, &entry.public_key).context("key_file")?;
+        let validator_key = match entry.role {
+            Role::Verifier { validator, .. } => {
+                let path = config
+                    .validator_key_file
+                    .as_ref()
+                    .unwrap_or(&config.key_file);
+                let public_key = &genesis.validators[usize::from(validator)].signing_key;
+                Some(keys::read_node_key(path, public_key).context("validator_key_file")?)
+            }
+            _ => None,
+        };
+        let resolve_api = |url: &String| resolve_listen_address(config.api_listen_address, url);
+        Ok(Self {
+            peer_listen_address: resolve_listen_address(
+                config.peer_listen_address,
+                &entry.peer_address,
+            )?,
+            admin_listen_address: resolve_listen_address(
+                config.admin_listen_address,
+                &entry.admin_address,
+            )?,
+            api_listen_address: entry.api_url.as_ref().map(resolve_api).transpose()?,
+            config,
+            genesis,
+            topology,
+            node_id,
+            key,
+            validator_key,
+        })
+    }
+}
+
+fn resolve_listen_address(configured: Option<SocketAddr>, advertised: &str) -> Result<SocketAddr> {
+    let port = advertised
+        .rsplit_once(':')
+        .and_then(|(_, port)| port.parse().ok());
+    configured
+        .or(port.map(|port| SocketAddr::from(([127, 0, 0, 1], port))))
+        .with_context(|| {
+            format!("the topology's address {advertised} has no port; set the listen address")
+        })
+}

@@ -1,0 +1,99 @@
+//! File operations whose errors name the path.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufWriter, Write},
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use serde::{Serialize, de::DeserializeOwned};
+
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text(path)?).with_context(|| format!("{} is invalid", path.display()))
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_text(path)?)
+        .with_context(|| format!("{} is invalid", path.display()))
+}
+
+pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    let text = toml::to_string(value)?;
+    write_atomically(path, |writer| writer.write_all(text.as_bytes()))
+}
+
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let text = serde_json::to_string_pretty(value)?;
+    write_atomically(path, |writer| writeln!(writer, "{text}"))
+}
+
+/// Replaces `path` so that, even after a power loss, it has either its old or its new contents.
+pub(crate) fn write_atomically(
+    path: &Path,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> Result<()> {
+    let replace = || {
+        fs::create_dir_all(get_parent(path))?;
+        let temporary_path = path.with_added_extension("partial");
+        let mut writer = BufWriter::with_capacity(1 << 20, File::create(&temporary_path)?);
+        write(&mut writer)?;
+        writer.into_inner()?.sync_data()?;
+        fs::rename(temporary_path, path)
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub(crate) fn create_directory(path: &Path) -> Result<()> {
+    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+}
+
+pub(crate) fn get_parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(Path::new(""))
+}
+
+pub(crate) fn remove_directory(path: &Path) -> Result<()> {
+    ignore_missing(fs::remove_dir_all(path))
+        .with_context(|| format!("cannot remove {}", path.display()))
+}
+
+/// Copies a tree in name order, skipping files that their owner deletes meanwhile.
+pub(crate) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::create_dir_all(destination)?;
+    let mut entries = fs::read_dir(source)?.collect::<io::Result<Vec<_>>>()?;
+    entries.sort_by_key(fs::DirEntry::file_name);
+    for entry in entries {
+        let (source, destination) = (entry.path(), destination.join(entry.file_name()));
+        ignore_missing(match source.is_dir() {
+            true => copy_directory(&source, &destination),
+            false => fs::copy(source, destination).map(drop),
+        })?;
+    }
+    Ok(())
+}
+
+/// The total length of the files under `directory`. Unreadable entries count as empty.
+pub fn measure_directory_bytes(directory: &Path) -> u64 {
+    let measure_entry = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => measure_directory_bytes(&entry.path()),
+        Ok(metadata) => metadata.len(),
+        Err(_) => 0,
+    };
+    fs::read_dir(directory)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(measure_entry)
+        .sum()
+}
+
+fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}

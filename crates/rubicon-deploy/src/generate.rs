@@ -1,0 +1,385 @@
+//! Generates a deployment directory.
+
+use std::{
+    net::SocketAddr,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use rubicon_master::Committees;
+use rubicon_types::{
+    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, NodeEntry, NodeId, Role, ShardSet, Topology,
+};
+
+use crate::{
+    ChainSpec, Deployment, Host, HostList, KeySource, LogFormat, NodeConfig, RoleKind, committees,
+    deployment::{self, GENESIS_FILE, GENESIS_STATE_DIRECTORY, HostFile, TOPOLOGY_FILE},
+    files, hosts,
+    keys::{self, NodeKey},
+    opening_state::{self, OpeningState},
+    ports::{self, NodePorts},
+};
+
+/// Selects the files that [`create_deployment`] writes.
+#[derive(Clone, Debug, Default)]
+pub struct OutputOptions {
+    /// Writes only this host's configurations, keys and snapshots.
+    pub only_host: Option<String>,
+    /// A genesis from an earlier run with the same parameters. With `only_host`, it supplies the
+    /// state roots of the other shards, which saves building them. The result must equal it.
+    pub expected_genesis_file: Option<PathBuf>,
+    /// Sets [`NodeConfig::enable_fault_hooks`].
+    pub enable_fault_hooks: bool,
+}
+
+struct PlannedNode {
+    name: String,
+    role: Role,
+    host_index: usize,
+    ports: NodePorts,
+    key: NodeKey,
+}
+
+/// Writes a new deployment to `directory`. Unless the keys are [`KeySource::Random`], the files
+/// depend only on the arguments, so each host can generate its own copy.
+pub fn create_deployment(
+    spec: &ChainSpec,
+    hosts: &HostList,
+    options: &OutputOptions,
+    directory: &Path,
+) -> Result<Deployment> {
+    spec.validate()?;
+    ensure!(
+        !Deployment::exists(directory),
+        "{} already holds a chain",
+        directory.display()
+    );
+    ensure!(
+        spec.keys == KeySource::Seed || !options.enable_fault_hooks,
+        "fault hooks require a test chain"
+    );
+    ensure!(
+        spec.keys != KeySource::Random || options.only_host.is_none(),
+        "random keys would be lost for the other hosts"
+    );
+    let is_host_selected = |host: &Host| {
+        options
+            .only_host
+            .as_ref()
+            .is_none_or(|name| host.name == *name)
+    };
+    ensure!(
+        hosts.hosts.iter().any(is_host_selected),
+        "the host list has no host {}",
+        options.only_host.as_deref().unwrap_or("at all")
+    );
+    let committees = committees::draw_committees(spec);
+    let nodes = plan_nodes(spec, hosts, &committees)?;
+    let mut deployment = Deployment {
+        directory: directory.to_owned(),
+        genesis: create_genesis(spec, &nodes, committees),
+        topology: create_topology(hosts, &nodes),
+    };
+    deployment::check_topology(&deployment.topology, &deployment.genesis)?;
+    Committees::verify_possession(&deployment.genesis)?;
+    let selected: Vec<NodeId> = (deployment.topology.iter().map(|(id, _)| id))
+        .filter(|id| is_host_selected(&hosts.hosts[nodes[id.index()].host_index]))
+        .collect();
+    add_opening_states(&mut deployment, spec, options, &selected)?;
+    selected
+        .par_iter()
+        .try_for_each(|&id| write_node(&deployment, hosts, options, &nodes, id))?;
+    for (index, host) in hosts
+        .hosts
+        .iter()
+        .enumerate()
+        .filter(|(_, host)| is_host_selected(host))
+    {
+        let names = nodes
+            .iter()
+            .filter(|node| node.host_index == index)
+            .map(|node| node.name.clone());
+        files::write_toml(
+            &deployment.get_host_path(&host.name),
+            &HostFile {
+                nodes: names.collect(),
+            },
+        )?;
+    }
+    files::write_json(&directory.join(TOPOLOGY_FILE), &deployment.topology)?;
+    files::write_json(&directory.join(GENESIS_FILE), &deployment.genesis)?;
+    Ok(deployment)
+}
+
+/// Lists collators in index order, then each validator's verifiers, then gateways and indexers.
+fn list_roles(spec: &ChainSpec, committees: &[Vec<u16>]) -> Vec<(String, Role)> {
+    let collators = (0..spec.get_collator_count())
+        .map(|index| (format!("collator-{index}"), Role::Collator { index }));
+    let verifiers = (0..spec.validator_count).flat_map(|validator| {
+        let processes = committees::split_shards(spec, committees, validator)
+            .into_iter()
+            .enumerate();
+        processes.map(move |(index, shards)| {
+            let role = Role::Verifier {
+                validator,
+                shards,
+                runs_consensus: index == 0,
+            };
+            (format!("verifier-{validator}-{index}"), role)
+        })
+    });
+    let gateways = (0..spec.gateway_count).map(|index| (format!("gateway-{index}"), Role::Gateway));
+    let indexers = (0..spec.indexer_count).map(|index| (format!("indexer-{index}"), Role::Indexer));
+    collators
+        .chain(verifiers)
+        .chain(gateways)
+        .chain(indexers)
+        .collect()
+}
+
+fn plan_nodes(
+    spec: &ChainSpec,
+    hosts: &HostList,
+    committees: &[Vec<u16>],
+) -> Result<Vec<PlannedNode>> {
+    let roles = list_roles(spec, committees);
+    let kinds: Vec<_> = roles
+        .iter()
+        .map(|(name, role)| (name.as_str(), RoleKind::from(*role)))
+        .collect();
+    let placement = hosts.place_nodes(&kinds)?;
+    let mut allocators: Vec<_> = hosts
+        .hosts
+        .iter()
+        .map(|host| ports::SequentialPorts::new(host.first_port))
+        .collect();
+    let keys: Vec<_> = kinds
+        .par_iter()
+        .map(|(name, _)| spec.keys.obtain_key(spec.seed, name))
+        .collect();
+    let plan_node =
+        |(((name, role), host_index), key): (((String, Role), usize), Result<NodeKey>)| {
+            let ports = allocators[host_index].allocate(role.into());
+            let ports = ports.with_context(|| {
+                format!(
+                    "host {}: the ports of {name} exceed 65535",
+                    hosts.hosts[host_index].name
+                )
+            })?;
+            Ok(PlannedNode {
+                name,
+                role,
+                host_index,
+                ports,
+                key: key?,
+            })
+        };
+    roles
+        .into_iter()
+        .zip(placement)
+        .zip(keys)
+        .map(plan_node)
+        .collect()
+}
+
+/// Creates the genesis with empty opening states.
+fn create_genesis(spec: &ChainSpec, nodes: &[PlannedNode], committees: Vec<Vec<u16>>) -> Genesis {
+    let collators = &nodes[..spec.get_collator_count().into()];
+    let standbys = hosts::choose_standbys(
+        &collators
+            .iter()
+            .map(|node| node.host_index)
+            .collect::<Vec<_>>(),
+    );
+    let validators = nodes.iter().filter(|node| {
+        matches!(
+            node.role,
+            Role::Verifier {
+                runs_consensus: true,
+                ..
+            }
+        )
+    });
+    let create_shard = |(index, committee): (usize, Vec<u16>)| GenesisShard {
+        collators: vec![index as u16, standbys[index]],
+        committee,
+        state_root: Default::default(),
+        account_count: 0,
+        supply: 0,
+    };
+    Genesis {
+        format_version: GENESIS_FORMAT_VERSION,
+        name: spec.name.clone(),
+        is_test_chain: spec.keys == KeySource::Seed,
+        fee: spec.fee,
+        max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
+        execution_rounds: spec.execution_rounds,
+        limits: spec.limits.clone(),
+        vote_scheme: spec.get_vote_scheme(),
+        validators: validators.map(|node| node.key.public.clone()).collect(),
+        collators: collators
+            .iter()
+            .map(|node| node.key.public.signing_key)
+            .collect(),
+        shards: committees
+            .into_iter()
+            .enumerate()
+            .map(create_shard)
+            .collect(),
+    }
+}
+
+fn create_topology(hosts: &HostList, nodes: &[PlannedNode]) -> Topology {
+    let create_entry = |node: &PlannedNode| {
+        let mut entry = NodeEntry {
+            name: node.name.clone(),
+            role: node.role,
+            public_key: node.key.public.signing_key,
+            peer_address: String::new(),
+            admin_address: String::new(),
+            api_url: None,
+        };
+        node.ports
+            .advertise(&hosts.hosts[node.host_index], &mut entry);
+        entry
+    };
+    Topology {
+        format_version: Topology::FORMAT_VERSION,
+        nodes: nodes.iter().map(create_entry).collect(),
+    }
+}
+
+/// Writes the snapshots that the `selected` processes need, and completes the genesis.
+fn add_opening_states(
+    deployment: &mut Deployment,
+    spec: &ChainSpec,
+    options: &OutputOptions,
+    selected: &[NodeId],
+) -> Result<()> {
+    let Deployment {
+        directory,
+        genesis,
+        topology,
+    } = deployment;
+    let expected = options
+        .expected_genesis_file
+        .as_deref()
+        .map(deployment::read_genesis)
+        .transpose()?;
+    let written_shards: ShardSet = selected
+        .iter()
+        .flat_map(|&id| topology.list_shards(genesis, id).iter())
+        .collect();
+    let built_shards = if expected.is_some() {
+        written_shards
+    } else {
+        ShardSet::all(spec.shard_count)
+    };
+    let state_directory = directory.join(GENESIS_STATE_DIRECTORY);
+    let states =
+        opening_state::build_opening_states(spec, built_shards, written_shards, &state_directory)?;
+    for (index, (shard, state)) in genesis.shards.iter_mut().zip(states).enumerate() {
+        let known = expected
+            .as_ref()
+            .and_then(|expected| expected.shards.get(index));
+        if let Some(OpeningState {
+            state_root,
+            account_count,
+            supply,
+        }) = state
+        {
+            (shard.state_root, shard.account_count, shard.supply) =
+                (state_root, account_count, supply);
+        } else if let Some(known) = known {
+            (shard.state_root, shard.account_count, shard.supply) =
+                (known.state_root, known.account_count, known.supply);
+        }
+    }
+    ensure!(
+        expected.is_none_or(|expected| expected == *genesis),
+        "these parameters do not produce the expected genesis"
+    );
+    Ok(genesis.validate()?)
+}
+
+fn write_node(
+    deployment: &Deployment,
+    hosts: &HostList,
+    options: &OutputOptions,
+    nodes: &[PlannedNode],
+    id: NodeId,
+) -> Result<()> {
+    let node = &nodes[id.index()];
+    let host = &hosts.hosts[node.host_index];
+    let validator_node = match node.role {
+        Role::Verifier {
+            validator,
+            runs_consensus: false,
+            ..
+        } => deployment.topology.find_consensus_node(validator),
+        _ => None,
+    };
+    let role = RoleKind::from(node.role);
+    let is_sibling = |other: &&PlannedNode| {
+        other.host_index == node.host_index && RoleKind::from(other.role) == role
+    };
+    let root = Path::new("../..");
+    let mut config = NodeConfig {
+        name: node.name.clone(),
+        role,
+        genesis_file: root.join(GENESIS_FILE),
+        topology_file: root.join(TOPOLOGY_FILE),
+        key_file: "key".into(),
+        validator_key_file: validator_node.map(|_| "validator_key".into()),
+        data_directory: "data".into(),
+        genesis_state_directory: Some(root.join(GENESIS_STATE_DIRECTORY)),
+        peer_listen_address: Some(SocketAddr::new(host.get_listen_ip(), node.ports.peer)),
+        admin_listen_address: Some(SocketAddr::new(
+            host.get_admin_listen_ip(),
+            node.ports.admin,
+        )),
+        api_listen_address: node
+            .ports
+            .api
+            .map(|port| SocketAddr::new(host.get_listen_ip(), port)),
+        worker_thread_count: None,
+        compute_thread_count: None,
+        disk_budget_mib: host.disk_budget_mib,
+        log_format: LogFormat::Text,
+        enable_fault_hooks: options.enable_fault_hooks,
+        api_tls: None,
+        gateway: toml::Table::new(),
+    };
+    if let Some(core_count) = host.cores {
+        size_thread_pools(
+            &mut config,
+            core_count.get(),
+            nodes.iter().filter(is_sibling).count(),
+        );
+    }
+    let key_files = [
+        (Some(&config.key_file), Some(id)),
+        (config.validator_key_file.as_ref(), validator_node),
+    ];
+    for (file, key_owner) in key_files {
+        if let Some((file, secret)) =
+            file.zip(key_owner.and_then(|id| nodes[id.index()].key.secret.as_ref()))
+        {
+            keys::store_key(&deployment.get_node_directory(id).join(file), secret)?;
+        }
+    }
+    files::write_toml(&deployment.get_config_path(id), &config)
+}
+
+/// Gives a process twice its share of the cores, because load is uneven across shards.
+/// `sibling_count` counts the host's processes of the same role, this one included.
+fn size_thread_pools(config: &mut NodeConfig, core_count: usize, sibling_count: usize) {
+    let compute_thread_count = (2 * core_count)
+        .div_ceil(sibling_count)
+        .max(2)
+        .min(core_count);
+    config.compute_thread_count = NonZeroUsize::new(compute_thread_count);
+    config.worker_thread_count = NonZeroUsize::new((compute_thread_count / 2).clamp(1, 4));
+}

@@ -1,0 +1,162 @@
+//! The host list, and the placement of processes on it.
+
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    num::{NonZeroU64, NonZeroUsize},
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use crate::{RoleKind, files};
+
+/// The machines of a deployment: a TOML file of `[[host]]` tables.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostList {
+    /// The hosts.
+    #[serde(rename = "host")]
+    pub hosts: Vec<Host>,
+}
+
+/// One machine.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Host {
+    /// The label that `rubicon host` takes.
+    pub name: String,
+    /// The DNS name or IP address that others dial. Defaults to `name`.
+    pub address: Option<String>,
+    /// Where the peer and API ports listen. Defaults to `address` if it is an IP address, else to `0.0.0.0`.
+    pub listen_ip: Option<IpAddr>,
+    /// Where the admin ports listen. Defaults to loopback.
+    pub admin_listen_ip: Option<IpAddr>,
+    /// The gateway's API port; the other ports follow it. Defaults to 7700.
+    pub first_port: Option<u16>,
+    /// Weights the automatic placement and sizes the thread pools.
+    pub cores: Option<NonZeroUsize>,
+    /// Processes placed here by name.
+    pub nodes: Vec<String>,
+    /// The roles that automatic placement may put here. Defaults to all, or to none if `nodes` is set.
+    pub roles: Option<Vec<RoleKind>>,
+    /// The log budget of each process here.
+    pub disk_budget_mib: Option<NonZeroU64>,
+}
+
+impl Host {
+    pub(crate) fn get_listen_ip(&self) -> IpAddr {
+        let literal = self.get_address().parse().ok();
+        self.listen_ip
+            .or(literal)
+            .unwrap_or(Ipv4Addr::UNSPECIFIED.into())
+    }
+
+    pub(crate) fn get_admin_listen_ip(&self) -> IpAddr {
+        self.admin_listen_ip.unwrap_or(Ipv4Addr::LOCALHOST.into())
+    }
+
+    /// The `host:port` that others dial.
+    pub(crate) fn format_address(&self, port: u16) -> String {
+        match self.get_address().parse() {
+            Ok(ip) => SocketAddr::new(ip, port).to_string(),
+            Err(_) => format!("{}:{port}", self.get_address()),
+        }
+    }
+
+    fn get_address(&self) -> &str {
+        self.address.as_ref().unwrap_or(&self.name)
+    }
+
+    fn accepts_role(&self, role: RoleKind) -> bool {
+        self.roles
+            .as_ref()
+            .map_or(self.nodes.is_empty(), |roles| roles.contains(&role))
+    }
+}
+
+impl HostList {
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        files::read_toml(path)
+    }
+
+    /// Returns the host index of each of `nodes`. Unlisted processes go to the eligible host with
+    /// the fewest processes of their role per core, and then the fewest of any role.
+    pub(crate) fn place_nodes(&self, nodes: &[(&str, RoleKind)]) -> Result<Vec<usize>> {
+        self.check_names()?;
+        let mut placement = vec![None; nodes.len()];
+        let mut role_counts = vec![[0u64; 4]; self.hosts.len()];
+        for (host_index, host) in self.hosts.iter().enumerate() {
+            for name in &host.nodes {
+                let index = nodes.iter().position(|(node_name, _)| node_name == name);
+                let index = index.with_context(|| {
+                    format!("host {}: the chain has no process {name:?}", host.name)
+                })?;
+                ensure!(
+                    placement[index].replace(host_index).is_none(),
+                    "process {name} is listed twice"
+                );
+                role_counts[host_index][nodes[index].1 as usize] += 1;
+            }
+        }
+        let place_node = |(&(name, role), listed): (&(&str, RoleKind), Option<usize>)| {
+            if let Some(host_index) = listed {
+                return Ok(host_index);
+            }
+            let get_load = |&index: &usize| {
+                let core_count = self.hosts[index].cores.map_or(1, usize::from) as u64;
+                let counts = role_counts[index];
+                [counts[role as usize], counts.iter().sum()].map(|count| (count << 20) / core_count)
+            };
+            let eligible =
+                (0..self.hosts.len()).filter(|&index| self.hosts[index].accepts_role(role));
+            let host_index = eligible
+                .min_by_key(get_load)
+                .with_context(|| format!("no host lists {name} or accepts the role {role}"))?;
+            role_counts[host_index][role as usize] += 1;
+            Ok(host_index)
+        };
+        nodes.iter().zip(placement).map(place_node).collect()
+    }
+
+    fn check_names(&self) -> Result<()> {
+        let mut names = BTreeSet::new();
+        for Host { name, .. } in &self.hosts {
+            let is_allowed =
+                |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
+            ensure!(
+                !name.is_empty() && name.chars().all(is_allowed),
+                "host name {name:?} must consist of letters, digits, '-', '_' and '.'"
+            );
+            ensure!(names.insert(name), "two hosts are named {name}");
+        }
+        Ok(())
+    }
+}
+
+/// Chooses each collator's standby, given each one's host. The two share a host only if all
+/// collators do. Each collator is standby once, unless one host has over half of them.
+pub(crate) fn choose_standbys(collator_hosts: &[usize]) -> Vec<u16> {
+    let count = collator_hosts.len();
+    let mut order: Vec<usize> = (0..count).collect();
+    order.sort_by_key(|&collator| collator_hosts[collator]);
+    let groups = order.chunk_by(|&left, &right| collator_hosts[left] == collator_hosts[right]);
+    let largest_group = groups.map(<[_]>::len).max().unwrap_or(0);
+    let has_one_host = largest_group == count;
+    let (mut standbys, mut standby_counts) = (vec![0; count], vec![0; count]);
+    for (rank, &owner) in order.iter().enumerate() {
+        // Rotating by the largest group's size leaves every group, if none has over half.
+        let first = rank + if has_one_host { 1 } else { largest_group };
+        let standby = (first..first + count)
+            .map(|rank| order[rank % count])
+            .filter(|&candidate| candidate != owner)
+            .filter(|&candidate| has_one_host || collator_hosts[candidate] != collator_hosts[owner])
+            .min_by_key(|&candidate| standby_counts[candidate])
+            .expect("a chain has at least two collators");
+        standby_counts[standby] += 1;
+        standbys[owner] = standby as u16;
+    }
+    standbys
+}

@@ -1,0 +1,122 @@
+//! The shards' opening accounts and their snapshots.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use rubicon_types::{Address, Hash, ShardId, ShardSet, TestAccounts};
+
+use crate::{ChainSpec, deployment::get_snapshot_path, files};
+
+/// Test addresses derived per task.
+const CHUNK_LENGTH: u64 = 1 << 16;
+
+/// What the genesis records about a shard's opening state.
+pub(crate) struct OpeningState {
+    pub state_root: Hash,
+    pub account_count: u64,
+    pub supply: u64,
+}
+
+/// Reads `address,balance` lines. Blank lines, `#` comments and that header line are skipped.
+pub fn read_balances_file(path: &Path) -> Result<Vec<(Address, u64)>> {
+    let parse_line = |line: &str| -> Result<_> {
+        let (address, balance) = line.split_once(',').context("expected address,balance")?;
+        let balance = balance.trim();
+        Ok((
+            address.trim().parse()?,
+            balance
+                .parse()
+                .with_context(|| format!("invalid balance {balance:?}"))?,
+        ))
+    };
+    let text = files::read_text(path)?;
+    (1..)
+        .zip(text.lines().map(str::trim))
+        .filter(|(_, line)| {
+            !line.is_empty() && !line.starts_with('#') && *line != "address,balance"
+        })
+        .map(|(number, line): (u64, _)| {
+            parse_line(line).with_context(|| format!("{}, line {number}", path.display()))
+        })
+        .collect()
+}
+
+/// Builds the states of `built_shards`, and writes the snapshots of `written_shards` to `directory`.
+pub(crate) fn build_opening_states(
+    spec: &ChainSpec,
+    built_shards: ShardSet,
+    written_shards: ShardSet,
+    directory: &Path,
+) -> Result<Vec<Option<OpeningState>>> {
+    let chunks = derive_test_addresses(spec, built_shards);
+    let test_balance = spec.get_test_account_balance();
+    let build_shard = |shard: ShardId| {
+        let test_addresses = chunks.iter().flat_map(|chunk| &chunk[shard.index()]);
+        let listed = spec
+            .opening_balances
+            .iter()
+            .filter(|(address, _)| address.shard(spec.shard_count) == shard);
+        let mut balances: Vec<_> = test_addresses
+            .map(|&address| (address, test_balance))
+            .chain(listed.copied())
+            .collect();
+        balances.par_sort_unstable_by_key(|&(address, _)| address);
+        for pair in balances.windows(2) {
+            ensure!(
+                pair[0].0 != pair[1].0,
+                "account {} has two opening balances",
+                pair[0].0
+            );
+        }
+        let path = written_shards
+            .contains(shard)
+            .then(|| get_snapshot_path(directory, shard));
+        build_state(shard, &balances, path.as_deref())
+    };
+    (0..spec.shard_count)
+        .into_par_iter()
+        .map(ShardId)
+        .map(|shard| {
+            built_shards
+                .contains(shard)
+                .then(|| build_shard(shard))
+                .transpose()
+        })
+        .collect()
+}
+
+/// Returns chunks of addresses, each split by shard. Shards outside `shards` are left empty.
+fn derive_test_addresses(spec: &ChainSpec, shards: ShardSet) -> Vec<Vec<Vec<Address>>> {
+    let accounts = TestAccounts::new(spec.seed);
+    let account_count = if shards.is_empty() {
+        0
+    } else {
+        spec.test_account_count
+    };
+    let derive_chunk = |chunk_index: u64| {
+        let start = chunk_index * CHUNK_LENGTH;
+        let mut by_shard = vec![Vec::new(); spec.shard_count.into()];
+        for address in accounts.derive_addresses(start..account_count.min(start + CHUNK_LENGTH)) {
+            let shard = address.shard(spec.shard_count);
+            if shards.contains(shard) {
+                by_shard[shard.index()].push(address);
+            }
+        }
+        by_shard.iter_mut().for_each(Vec::shrink_to_fit);
+        by_shard
+    };
+    (0..account_count.div_ceil(CHUNK_LENGTH))
+        .into_par_iter()
+        .map(derive_chunk)
+        .collect()
+}
+
+fn build_state(
+    shard: ShardId,
+    balances: &[(Address, u64)],
+    snapshot_path: Option<&Path>,
+) -> Result<OpeningState> {
+    let _ = (shard, balances, snapshot_path);
+    todo!()
+}

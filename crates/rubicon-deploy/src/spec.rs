@@ -1,0 +1,153 @@
+//! The parameters from which a chain is generated.
+
+use anyhow::{Result, ensure};
+use rubicon_types::{Address, Limits, MAX_SHARDS, VoteScheme};
+
+use crate::KeySource;
+
+/// Up to this committee size, a list of Ed25519 signatures costs less CPU than a BLS aggregate.
+const MAX_ED25519_COMMITTEE_SIZE: u16 = 32;
+
+const MAX_PROCESS_COUNT: usize = 10_000;
+
+/// The limit on the sum of all balances, which leaves headroom for sums in reports and audits.
+pub(crate) const MAX_SUPPLY: u64 = 1 << 63;
+
+/// Everything that determines a genesis and its processes, apart from the hosts.
+#[derive(Clone, Debug)]
+pub struct ChainSpec {
+    /// The chain's label.
+    pub name: String,
+    /// Selects the committees, the test accounts and, under [`KeySource::Seed`], the keys.
+    pub seed: u64,
+    /// 1 to 64.
+    pub shard_count: u8,
+    /// The number of validators.
+    pub validator_count: u16,
+    /// Validators per shard. `None` is all of them.
+    pub committee_size: Option<u16>,
+    /// The processes over which each validator spreads its shards.
+    pub verifiers_per_validator: u16,
+    /// The number of gateways.
+    pub gateway_count: u16,
+    /// The number of indexers.
+    pub indexer_count: u16,
+    /// Each shard's relative load, for spreading shards over verifiers. Empty means equal.
+    pub shard_weights: Vec<u64>,
+    /// `None` selects Ed25519 for committees of up to 32, and BLS above.
+    pub vote_scheme: Option<VoteScheme>,
+    /// The fee per transfer.
+    pub fee: u64,
+    /// Chained hash calls per message.
+    pub execution_rounds: u32,
+    /// The block limits.
+    pub limits: Limits,
+    /// Where the processes' keys come from.
+    pub keys: KeySource,
+    /// The number of funded accounts of `TestAccounts::new(seed)`. Test chains only.
+    pub test_account_count: u64,
+    /// Each test account's balance. `None` divides 2^62 among them.
+    pub test_account_balance: Option<u64>,
+    /// Further funded accounts.
+    pub opening_balances: Vec<(Address, u64)>,
+}
+
+impl ChainSpec {
+    /// A test chain with seed-derived keys, one gateway, one indexer and no accounts.
+    pub fn for_test_chain(seed: u64, shard_count: u8, validator_count: u16) -> Self {
+        Self {
+            name: "test".into(),
+            seed,
+            shard_count,
+            validator_count,
+            committee_size: None,
+            verifiers_per_validator: 1,
+            gateway_count: 1,
+            indexer_count: 1,
+            shard_weights: Vec::new(),
+            vote_scheme: None,
+            fee: 1,
+            execution_rounds: 0,
+            limits: Limits::default(),
+            keys: KeySource::Seed,
+            test_account_count: 0,
+            test_account_balance: None,
+            opening_balances: Vec::new(),
+        }
+    }
+
+    /// The effective committee size.
+    pub fn get_committee_size(&self) -> u16 {
+        self.committee_size.unwrap_or(self.validator_count)
+    }
+
+    /// The effective balance of a test account.
+    pub fn get_test_account_balance(&self) -> u64 {
+        self.test_account_balance
+            .unwrap_or((1 << 62) / self.test_account_count.max(1))
+    }
+
+    /// One collator per shard, and a second for a single shard's standby.
+    pub(crate) fn get_collator_count(&self) -> u16 {
+        u16::from(self.shard_count).max(2)
+    }
+
+    pub(crate) fn get_vote_scheme(&self) -> VoteScheme {
+        self.vote_scheme.unwrap_or(match self.get_committee_size() {
+            ..=MAX_ED25519_COMMITTEE_SIZE => VoteScheme::Ed25519,
+            _ => VoteScheme::Bls,
+        })
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        let Self {
+            shard_count,
+            validator_count,
+            verifiers_per_validator,
+            ..
+        } = *self;
+        let committee_size = self.get_committee_size();
+        ensure!(
+            (1..=MAX_SHARDS).contains(&shard_count),
+            "shards is {shard_count}; expected 1 to {MAX_SHARDS}"
+        );
+        ensure!(validator_count > 0, "validators is 0; expected at least 1");
+        ensure!(
+            (1..=validator_count).contains(&committee_size),
+            "committee_size is {committee_size}; expected 1 to {validator_count}"
+        );
+        ensure!(
+            (1..=u16::from(shard_count)).contains(&verifiers_per_validator),
+            "verifiers_per_validator is {verifiers_per_validator}; expected 1 to the shard count, {shard_count}"
+        );
+        let process_count = usize::from(validator_count) * usize::from(verifiers_per_validator)
+            + usize::from(self.get_collator_count())
+            + usize::from(self.gateway_count)
+            + usize::from(self.indexer_count);
+        ensure!(
+            process_count <= MAX_PROCESS_COUNT,
+            "the chain has {process_count} processes; the limit is {MAX_PROCESS_COUNT}"
+        );
+        let weight_count = self.shard_weights.len();
+        ensure!(
+            weight_count == 0 || weight_count == usize::from(shard_count),
+            "shard_weights has {weight_count} entries; expected {shard_count}"
+        );
+        ensure!(
+            self.test_account_count == 0 || self.keys == KeySource::Seed,
+            "anyone can derive the keys of test accounts, so only a test chain may have them"
+        );
+        let supply = u128::from(self.test_account_count)
+            * u128::from(self.get_test_account_balance())
+            + self
+                .opening_balances
+                .iter()
+                .map(|&(_, balance)| u128::from(balance))
+                .sum::<u128>();
+        ensure!(
+            supply <= MAX_SUPPLY.into(),
+            "the total supply is {supply}; the limit is {MAX_SUPPLY}"
+        );
+        Ok(())
+    }
+}
