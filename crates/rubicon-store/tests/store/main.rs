@@ -1,0 +1,10 @@
+//! Tests of the store through its public API.
+
+mod crash;
+mod damage;
+mod file_disk;
+mod fixture;
+mod format;
+mod log;
+mod pruning;
+mod snapshot;

@@ -1,0 +1,91 @@
+//! Snapshots.
+
+use std::io;
+
+use rubicon_store::{Disk, MemoryDisk, StoreError};
+
+use crate::fixture::*;
+
+#[test]
+fn reader_stays_valid_after_its_snapshot_is_deleted() {
+    run_simulated(1, async |runtime| {
+        let (store, _) = open_store(&runtime, &MemoryDisk::new(1)).unwrap();
+        for height in [20, 0, 1] {
+            write_snapshot(&store, height).await.unwrap();
+        }
+        assert_eq!(
+            (store.list_snapshots(3), store.list_snapshots(4)),
+            (vec![0, 1, 20], vec![])
+        );
+        let (reader, expected) = (store.open_snapshot(3, 1).await.unwrap(), create_payload(1));
+        store.delete_snapshot(3, 1).await.unwrap();
+        store.delete_snapshot(3, 1).await.unwrap();
+        assert_eq!(store.list_snapshots(3), [0, 20]);
+        assert!(matches!(
+            store.read_snapshot(3, 1).await,
+            Err(StoreError::SnapshotNotFound { .. })
+        ));
+        assert_eq!(reader.len(), expected.len() as u64);
+        assert_eq!(reader.read_at(10, 20).await.unwrap(), expected[10..30]);
+        assert_eq!(
+            reader.read_at(300, usize::MAX).await.unwrap(),
+            expected[300..]
+        );
+        assert!(reader.read_at(u64::MAX, 1).await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn flipped_truncated_or_renamed_snapshot_is_refused() {
+    run_simulated(2, async |runtime| {
+        let disk = MemoryDisk::new(2);
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        let name = "snapshot.v1.003.000000000001";
+        let is_damaged = async |height| {
+            matches!(
+                store.read_snapshot(3, height).await,
+                Err(StoreError::SnapshotDamaged { .. })
+            )
+        };
+        for offset in 0..create_payload(1).len() as u64 + 8 {
+            write_snapshot(&store, 1).await.unwrap();
+            flip_bit(&disk, name, offset);
+            assert!(is_damaged(1).await);
+            write_snapshot(&store, 1).await.unwrap();
+            disk.open_file(name).unwrap().truncate(offset).unwrap();
+            assert!(is_damaged(1).await);
+        }
+        write_snapshot(&store, 1).await.unwrap();
+        disk.rename_file(name, "snapshot.v1.003.000000000002")
+            .unwrap();
+        assert!(is_damaged(2).await);
+        store.sync().await.unwrap();
+    });
+}
+
+#[test]
+fn only_a_disk_error_in_a_snapshot_fails_the_store() {
+    run_simulated(3, async |runtime| {
+        let disk = MemoryDisk::new(3);
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        assert!(
+            store
+                .write_snapshot(3, 1, |_| Err(io::Error::other("encoder failed")))
+                .await
+                .is_err()
+        );
+        store.sync().await.unwrap();
+        disk.set_capacity_bytes(Some(disk.get_used_bytes()));
+        assert!(write_snapshot(&store, 1).await.is_err());
+        assert!(store.sync().await.is_err());
+        disk.set_capacity_bytes(None);
+        assert!(
+            open_store(&runtime, &disk)
+                .unwrap()
+                .0
+                .list_snapshots(3)
+                .is_empty()
+        );
+        assert_eq!(disk.list_files().unwrap(), list_segment_files(&disk));
+    });
+}
