@@ -1,1 +1,32 @@
-//! The `rubicon-collator` crate.
+//! The deterministic core of a shard: planning, execution, state and commit records.
+//!
+//! [`Engine::build_block`] is the one function that collators and verifiers share. It plans the
+//! block from the processing position and the [`InboundQueue`], runs the plan through an
+//! [`Executor`], and pushes the result on a [`ShardState`]. A replica that restarts or catches up
+//! uses [`Engine::decode_block`] and [`Engine::apply_block`] instead, which execute nothing.
+//!
+//! The crate has no I/O, clock or async code. `docs/protocol.md` specifies its rules and formats,
+//! and `examples/custom_executor.rs` shows an executor other than payments.
+
+mod block;
+mod diff;
+mod engine;
+mod error;
+mod execution;
+mod executor;
+mod planner;
+mod queue;
+mod record;
+mod state;
+mod trace;
+pub mod varint;
+mod workers;
+
+pub use block::{Block, BlockInputs, Credit};
+pub use engine::Engine;
+pub use error::{BlockError, BuildError, PlanError, SnapshotError};
+pub use executor::{AccountState, Cost, Executor, Outbox, SlotContext};
+pub use planner::BlockPlan;
+pub use queue::{InboundQueue, InboundSlice, Segment};
+pub use record::decode_record_header;
+pub use state::{ShardState, StateSnapshot};

@@ -1,0 +1,162 @@
+//! A block's inputs, the built block, and the hashes that commit to its externals.
+
+use std::{fmt, sync::OnceLock};
+
+use bytes::Bytes;
+use rubicon_types::{Address, Hash, Header, ProcessingPosition, QueueDiff, ShardId, merkle};
+
+use crate::{Executor, diff::CreditIndex};
+
+/// What a block depends on, besides its parent's state and the inbound queue.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BlockInputs<X> {
+    /// The block's tick. It must be above the parent's.
+    pub chain_time_ms: u64,
+    /// The last master height of the inbound queue. It must be at least the parent's.
+    pub master_ref: u64,
+    /// The externals, whose signatures the caller has verified. Each gets an outcome in the block.
+    pub externals: Vec<X>,
+}
+
+/// A message that an external emitted, and where it is in the block's diff.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Credit {
+    /// The destination's shard.
+    pub shard: ShardId,
+    /// The receiving account.
+    pub destination: Address,
+    /// The message's index in the slice for `shard`.
+    pub index_in_slice: u32,
+}
+
+/// A built or decoded block. Its `record` and `externals` suffice to decode it again.
+pub struct Block<E: Executor> {
+    /// The header.
+    pub header: Header,
+    /// The processing position after the block.
+    pub position: ProcessingPosition,
+    /// The externals in input order.
+    pub externals: Vec<E::External>,
+    /// The outcome code of each external.
+    pub outcomes: Vec<u8>,
+    /// The outgoing messages.
+    pub diff: QueueDiff,
+    /// The commit record.
+    pub record: Bytes,
+    pub(crate) credits: CreditIndex,
+    /// Built on the first proof, since most blocks are never asked for one.
+    pub(crate) outcome_tree: OnceLock<merkle::Tree>,
+}
+
+impl<E: Executor> Block<E> {
+    /// The messages that the external at `index` emitted, in order. `index` must be in range.
+    pub fn get_credits(&self, index: usize) -> impl ExactSizeIterator<Item = Credit> + Clone {
+        self.credits
+            .get_locations(index)
+            .iter()
+            .map(|&(shard, index_in_slice)| {
+                let slice = self
+                    .diff
+                    .get_slice(shard)
+                    .expect("a credit's slice is not empty");
+                Credit {
+                    shard,
+                    destination: Address(*slice.get_destination(index_in_slice as usize)),
+                    index_in_slice,
+                }
+            })
+    }
+
+    /// For each external in input order, the messages that it emitted.
+    pub fn list_credits(
+        &self,
+    ) -> impl ExactSizeIterator<Item = impl ExactSizeIterator<Item = Credit> + Clone> {
+        (0..self.externals.len()).map(|index| self.get_credits(index))
+    }
+
+    /// The proof of the outcome of the external at `index`, for [`merkle::verify_outcome`].
+    pub fn prove_outcome(&self, index: usize) -> Vec<Hash> {
+        self.outcome_tree
+            .get_or_init(|| build_outcome_tree::<E>(&self.externals, &self.outcomes))
+            .prove_leaf(index)
+    }
+}
+
+impl<E: Executor> Clone for Block<E> {
+    fn clone(&self) -> Self {
+        Self {
+            header: self.header.clone(),
+            position: self.position.clone(),
+            externals: self.externals.clone(),
+            outcomes: self.outcomes.clone(),
+            diff: self.diff.clone(),
+            record: self.record.clone(),
+            credits: self.credits.clone(),
+            outcome_tree: OnceLock::new(),
+        }
+    }
+}
+
+impl<E: Executor> fmt::Debug for Block<E> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Block")
+            .field("header", &self.header)
+            .finish_non_exhaustive()
+    }
+}
+
+pub(crate) fn build_outcome_tree<E: Executor>(
+    externals: &[E::External],
+    outcomes: &[u8],
+) -> merkle::Tree {
+    let encode_leaf =
+        |(external, &outcome)| merkle::encode_outcome_leaf(&E::get_id(external), outcome);
+    let leaves: Vec<_> = externals.iter().zip(outcomes).map(encode_leaf).collect();
+    merkle::Tree::new(merkle::hash_blocks(&leaves))
+}
+
+pub(crate) fn hash_externals(externals: &[impl AsRef<[u8]>]) -> Hash {
+    let mut hasher = StreamHasher::default();
+    externals
+        .iter()
+        .for_each(|external| hasher.write(external.as_ref()));
+    hasher.finish()
+}
+
+/// Hashes many small writes. BLAKE3 uses all SIMD lanes only on aligned runs of 16 KiB or more.
+pub(crate) struct StreamHasher {
+    hasher: blake3::Hasher,
+    buffer: Vec<u8>,
+}
+
+impl Default for StreamHasher {
+    fn default() -> Self {
+        Self {
+            hasher: blake3::Hasher::new(),
+            buffer: Vec::with_capacity(Self::FLUSH_BYTES + 1024),
+        }
+    }
+}
+
+impl StreamHasher {
+    const FLUSH_BYTES: usize = 32 << 10;
+
+    #[inline]
+    pub fn write(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+        if self.buffer.len() >= Self::FLUSH_BYTES {
+            self.flush();
+        }
+    }
+
+    #[cold]
+    fn flush(&mut self) {
+        self.hasher.update(&self.buffer[..Self::FLUSH_BYTES]);
+        self.buffer.drain(..Self::FLUSH_BYTES);
+    }
+
+    pub fn finish(mut self) -> Hash {
+        Hash(self.hasher.update(&self.buffer).finalize().into())
+    }
+}

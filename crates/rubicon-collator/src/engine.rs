@@ -1,0 +1,373 @@
+//! Builds, decodes, applies and re-plans the blocks of one shard.
+
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use rayon::ThreadPool;
+use rubicon_types::{Hash, Header, Limits, MAX_SHARDS, ProcessingPosition, ShardId};
+
+use crate::{
+    Block, BlockError, BlockInputs, BlockPlan, BuildError, Executor, InboundQueue, ShardState,
+    block::{build_outcome_tree, hash_externals},
+    diff::derive_diff,
+    error::{check_field, check_parent},
+    execution::Execution,
+    planner::{PlanInputs, plan_block},
+    record::{Record, Results, encode_record},
+    trace::encode_trace,
+    workers::Workers,
+};
+
+/// Slots run in parallel if their work beyond the per-message overhead reaches this value (2 ms).
+const MIN_PARALLEL_WORK: u64 = 20_000;
+/// Loading, hashing and sorting run in parallel from this many messages (`journal/block_build.md`).
+const MIN_PARALLEL_MESSAGES: usize = 24_000;
+
+/// The rules of one shard. It holds no state, so one value can serve any number of threads.
+#[derive(Clone, Debug)]
+pub struct Engine<E> {
+    executor: E,
+    shard: ShardId,
+    shard_count: u8,
+    limits: Limits,
+}
+
+impl<E: Executor> Engine<E> {
+    /// Creates the engine of `shard`, which must be below `shard_count`.
+    pub fn new(executor: E, shard: ShardId, shard_count: u8, limits: Limits) -> Self {
+        assert!(
+            shard.0 < shard_count && shard_count <= MAX_SHARDS,
+            "shard {shard} of {shard_count} is out of range"
+        );
+        Self {
+            executor,
+            shard,
+            shard_count,
+            limits,
+        }
+    }
+
+    /// The executor.
+    pub fn executor(&self) -> &E {
+        &self.executor
+    }
+
+    /// The block limits.
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    /// Builds the block after the tip of `state`, and makes it the new tip.
+    ///
+    /// The block's bytes depend only on the state, `inputs` and the queue's messages up to
+    /// `master_ref`; never on `pool`. Signatures are not verified.
+    ///
+    /// # Errors
+    ///
+    /// Fails, without changing `state`, if the inputs break a limit or do not follow the tip, or if
+    /// the plan must read a segment that is not in `queue`.
+    pub fn build_block(
+        &self,
+        state: &mut ShardState<E>,
+        inputs: &BlockInputs<E::External>,
+        queue: &InboundQueue,
+        pool: Option<&ThreadPool>,
+    ) -> Result<Block<E>, BuildError> {
+        let (parent, externals) = (state.tip_header(), &inputs.externals);
+        self.check_inputs(parent, inputs)?;
+        let plan_inputs = self.gather_plan_inputs(
+            parent,
+            state.tip_position(),
+            inputs.master_ref,
+            externals,
+            queue,
+        );
+        let (plan, (externals_hash, owned_externals)) =
+            Workers::new(pool, 2 * externals.len() >= MIN_PARALLEL_MESSAGES).join(
+                || plan_block(&plan_inputs),
+                || (hash_externals(externals), externals.clone()),
+            );
+        let mut plan = plan?;
+        let mut header = Header {
+            epoch: parent.epoch,
+            shard: self.shard,
+            height: parent.height + 1,
+            parent_hash: parent.hash(),
+            chain_time_ms: inputs.chain_time_ms,
+            master_ref: inputs.master_ref,
+            retain_from_master_height: state.tip_position().oldest_master_height(),
+            end_lt: plan.end_lt,
+            external_count: externals.len() as u32,
+            internal_count: plan.internal_count,
+            externals_hash,
+            position_hash: plan.position.hash(),
+            progress: std::mem::take(&mut plan.progress),
+            ..Header::default()
+        };
+
+        let workers = Workers::new(pool, plan.steps.len() >= MIN_PARALLEL_MESSAGES);
+        let mut loaded = state.load_accounts(&plan.accounts, workers);
+        let execution = Execution {
+            executor: &self.executor,
+            plan: &plan,
+            externals,
+            chain_time_ms: inputs.chain_time_ms,
+        };
+        let effects = execution.run(
+            &mut loaded.accounts,
+            Workers::new(pool, self.is_costly(&plan)),
+        );
+        header.fees = effects.fees;
+        header.progress.forwarding_edges = effects.list_forwarding_edges();
+        let results = Results::collect(&plan, externals.len(), effects);
+
+        let hash_plan = || {
+            (
+                plan.compute_groups_hash(),
+                build_outcome_tree::<E>(externals, &results.external_outcomes).root(),
+            )
+        };
+        let (update, ((diff, credits), hashes)) = workers.join(
+            || state.store_accounts(&plan.accounts, loaded, workers),
+            || {
+                workers.join(
+                    || {
+                        derive_diff(
+                            &self.executor,
+                            self.shard_count,
+                            externals,
+                            &results,
+                            workers,
+                        )
+                    },
+                    hash_plan,
+                )
+            },
+        );
+        let body = results.encode_body(header.end_lt, &update.changes);
+        (header.groups_hash, header.outcomes_root) = hashes;
+        (header.state_root, header.account_count) = (update.state_root, update.account_count);
+        (header.diff_root, header.destinations) = (diff.root(), diff.destinations());
+        header.record_hash = Hash::of(&body);
+        state.push_block(header.clone(), plan.position.clone(), update.undo);
+        Ok(Block {
+            record: encode_record(&header, &plan.position, &body),
+            header,
+            position: plan.position,
+            externals: owned_externals,
+            outcomes: results.external_outcomes,
+            diff,
+            credits,
+            outcome_tree: OnceLock::new(),
+        })
+    }
+
+    /// Decodes a commit record and its `externals`, both untrusted, and checks them against the
+    /// header in the record. The caller must check that this header is the one it expects.
+    pub fn decode_block(
+        &self,
+        record: Bytes,
+        externals: Vec<E::External>,
+    ) -> Result<Block<E>, BlockError> {
+        let Record {
+            header,
+            position,
+            results,
+            ..
+        } = Record::decode(&record)?;
+        let height = header.height;
+        check_field("shard", height, header.shard, self.shard)?;
+        check_field(
+            "external_count",
+            height,
+            header.external_count as usize,
+            externals.len(),
+        )?;
+        check_field(
+            "externals_hash",
+            height,
+            header.externals_hash,
+            hash_externals(&externals),
+        )?;
+        let outcomes_root = build_outcome_tree::<E>(&externals, &results.external_outcomes).root();
+        check_field("outcomes_root", height, header.outcomes_root, outcomes_root)?;
+        let (diff, credits) = derive_diff(
+            &self.executor,
+            self.shard_count,
+            &externals,
+            &results,
+            Workers::default(),
+        );
+        check_field("diff_root", height, header.diff_root, diff.root())?;
+        check_field(
+            "destinations",
+            height,
+            header.destinations.0,
+            diff.destinations().0,
+        )?;
+        let outcomes = results.external_outcomes;
+        Ok(Block {
+            header,
+            position,
+            externals,
+            outcomes,
+            diff,
+            record,
+            credits,
+            outcome_tree: OnceLock::new(),
+        })
+    }
+
+    /// Makes `block` the tip of `state` from its recorded account changes, without executing it.
+    /// On an error `state` is unchanged.
+    pub fn apply_block(
+        &self,
+        state: &mut ShardState<E>,
+        block: &Block<E>,
+    ) -> Result<(), BlockError> {
+        self.apply_record(state, &block.record)
+    }
+
+    /// Like [`apply_block`](Self::apply_block), from the commit record alone. It is several times
+    /// faster than decoding the block first, and needs no externals.
+    pub fn apply_record(
+        &self,
+        state: &mut ShardState<E>,
+        record: &Bytes,
+    ) -> Result<(), BlockError> {
+        let Record {
+            header,
+            position,
+            changes,
+            ..
+        } = Record::decode(record)?;
+        check_parent(&header, state.tip_header().hash())?;
+        state.apply_changes(header, position, &changes)
+    }
+
+    /// Derives the plan of `block` again from its parent's position, without executing it, and
+    /// checks it against the block's header.
+    pub fn replan(
+        &self,
+        parent_header: &Header,
+        parent_position: &ProcessingPosition,
+        block: &Block<E>,
+        queue: &InboundQueue,
+    ) -> Result<BlockPlan, BlockError> {
+        let header = &block.header;
+        check_parent(header, parent_header.hash())?;
+        let inputs = self.gather_plan_inputs(
+            parent_header,
+            parent_position,
+            header.master_ref,
+            &block.externals,
+            queue,
+        );
+        let plan = plan_block(&inputs)?;
+        check_field(
+            "groups_hash",
+            header.height,
+            header.groups_hash,
+            plan.compute_groups_hash(),
+        )?;
+        check_field(
+            "position_hash",
+            header.height,
+            header.position_hash,
+            plan.position.hash(),
+        )?;
+        check_field(
+            "internal_count",
+            header.height,
+            header.internal_count,
+            plan.internal_count,
+        )?;
+        Ok(plan)
+    }
+
+    /// Encodes the [`BlockTrace`](rubicon_types::BlockTrace) of `block`, without executing it.
+    pub fn trace_block(
+        &self,
+        parent_header: &Header,
+        parent_position: &ProcessingPosition,
+        block: &Block<E>,
+        queue: &InboundQueue,
+    ) -> Result<Bytes, BlockError> {
+        let plan = self.replan(parent_header, parent_position, block, queue)?;
+        Ok(encode_trace(
+            &self.executor,
+            block,
+            &plan,
+            &Record::decode(&block.record)?.results,
+        ))
+    }
+
+    fn gather_plan_inputs<'a>(
+        &'a self,
+        parent: &'a Header,
+        position: &'a ProcessingPosition,
+        master_ref: u64,
+        externals: &'a [E::External],
+        queue: &'a InboundQueue,
+    ) -> PlanInputs<'a, E> {
+        PlanInputs {
+            executor: &self.executor,
+            limits: &self.limits,
+            parent,
+            position,
+            queue,
+            master_ref,
+            externals,
+        }
+    }
+
+    fn check_inputs(
+        &self,
+        parent: &Header,
+        inputs: &BlockInputs<E::External>,
+    ) -> Result<(), BuildError> {
+        let minimums = [
+            (
+                "chain_time_ms",
+                inputs.chain_time_ms,
+                parent.chain_time_ms.saturating_add(1),
+            ),
+            ("master_ref", inputs.master_ref, parent.master_ref),
+        ];
+        if let Some(&(name, value, minimum)) =
+            minimums.iter().find(|(_, value, minimum)| value < minimum)
+        {
+            return Err(BuildError::InputTooLow {
+                name,
+                value,
+                minimum,
+            });
+        }
+        let (mut work, mut byte_count) = (0u64, 0);
+        for external in &inputs.externals {
+            work = work.saturating_add(self.executor.declare_external(external).work);
+            byte_count += external.as_ref().len() as u64;
+        }
+        let totals = [
+            ("max_external_work", work, self.limits.max_external_work),
+            (
+                "max_external_bytes",
+                byte_count,
+                self.limits.max_external_bytes,
+            ),
+        ];
+        match totals.iter().find(|(_, value, limit)| value > limit) {
+            Some(&(name, value, limit)) => Err(BuildError::LimitExceeded { name, value, limit }),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the slots of `plan` hold enough work to pay for waking other threads.
+    fn is_costly(&self, plan: &BlockPlan) -> bool {
+        let overhead_work = self
+            .limits
+            .message_overhead_work
+            .saturating_mul(plan.steps.len() as u64);
+        plan.sum_work().saturating_sub(overhead_work) >= MIN_PARALLEL_WORK
+    }
+}

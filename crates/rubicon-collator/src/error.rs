@@ -1,0 +1,107 @@
+//! The engine's errors. None of them leaves a change in the state.
+
+use rubicon_types::{Address, DecodeError, Hash};
+
+/// A block cannot be planned.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    /// The plan must read a segment that is not in the queue.
+    #[error("the inbound segment at master height {master_height} is missing")]
+    MissingSegment {
+        /// The segment's master height.
+        master_height: u64,
+    },
+    /// The queue holds fewer messages than an open range counts.
+    #[error("the queue lacks {pending_count} messages of the open range of {account}")]
+    InconsistentRange {
+        /// The range's account.
+        account: Address,
+        /// The number of messages that were not found.
+        pending_count: u64,
+    },
+}
+
+/// A block cannot be built from the given inputs.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BuildError {
+    /// Planning failed.
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    /// An input is below the minimum that the parent block sets.
+    #[error("{name} is {value}; the parent block requires at least {minimum}")]
+    InputTooLow {
+        /// The input's name.
+        name: &'static str,
+        /// The input's value.
+        value: u64,
+        /// The lowest valid value.
+        minimum: u64,
+    },
+    /// The externals exceed a limit.
+    #[error("the externals need {value}, but {name} is {limit}")]
+    LimitExceeded {
+        /// The limit's name.
+        name: &'static str,
+        /// The externals' total.
+        value: u64,
+        /// The limit.
+        limit: u64,
+    },
+}
+
+/// A stored or received block is malformed, or disagrees with its header or parent.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    /// The record is malformed.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    /// Planning failed.
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    /// A computed value differs from the header's.
+    #[error("{field} of block {height} is {expected}, but the computed value is {computed}")]
+    Mismatch {
+        /// The header field.
+        field: &'static str,
+        /// The block's height.
+        height: u64,
+        /// The header's value.
+        expected: String,
+        /// The computed value.
+        computed: String,
+    },
+}
+
+/// A snapshot is malformed or disagrees with the header that it contains.
+pub type SnapshotError = BlockError;
+
+/// Fails unless the `expected` value of a header's `field` equals the `computed` one.
+pub(crate) fn check_field<T: PartialEq + std::fmt::Display>(
+    field: &'static str,
+    height: u64,
+    expected: T,
+    computed: T,
+) -> Result<(), BlockError> {
+    if expected == computed {
+        return Ok(());
+    }
+    Err(BlockError::Mismatch {
+        field,
+        height,
+        expected: expected.to_string(),
+        computed: computed.to_string(),
+    })
+}
+
+/// Fails unless `header` names `parent_hash` as its parent.
+pub(crate) fn check_parent(
+    header: &rubicon_types::Header,
+    parent_hash: Hash,
+) -> Result<(), BlockError> {
+    check_field(
+        "parent_hash",
+        header.height,
+        header.parent_hash,
+        parent_hash,
+    )
+}

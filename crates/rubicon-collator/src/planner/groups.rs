@@ -1,0 +1,237 @@
+//! Packs the buffers into execution groups, and assigns logical times.
+
+use std::{ops::Range, sync::Arc};
+
+use rubicon_types::{Address, Hash, Limits, Message, ProcessingPosition, Progress, QueueKey};
+
+use super::{Planner, buffers::BufferedMessage};
+use crate::{Executor, Segment, block::StreamHasher};
+
+/// Where a planned message is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// At this index of the externals.
+    External(u32),
+    /// At `index` of a `slice` of one of the plan's segments.
+    Internal {
+        segment: u32,
+        slice: u32,
+        index: u32,
+    },
+}
+
+/// One planned message.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Step {
+    pub source: Source,
+    pub lt: u64,
+    pub max_emitted: u8,
+}
+
+/// Consecutive steps of one account.
+#[derive(Clone, Debug)]
+pub(crate) struct Slot {
+    /// The index in [`BlockPlan::accounts`]. It rises within a group.
+    pub account: u32,
+    pub steps: Range<u32>,
+    pub work: u64,
+}
+
+/// The order in which a block runs its messages, and the position after them.
+#[derive(Clone, Debug, Default)]
+pub struct BlockPlan {
+    /// The processing position after the block.
+    pub position: ProcessingPosition,
+    /// An exclusive upper bound on the block's logical times.
+    pub end_lt: u64,
+    /// The number of internal messages.
+    pub internal_count: u32,
+    pub(crate) progress: Progress,
+    pub(crate) accounts: Vec<Address>,
+    pub(crate) steps: Vec<Step>,
+    slots: Vec<Slot>,
+    group_ends: Vec<usize>,
+    segments: Vec<(u64, Arc<Segment>)>,
+}
+
+impl<E: Executor> Planner<'_, E> {
+    pub(super) fn pack_groups(
+        self,
+        externals: Vec<BufferedMessage>,
+        position: ProcessingPosition,
+        progress: Progress,
+    ) -> BlockPlan {
+        let mut messages = self.buffers.internals;
+        let internal_count = messages.len() as u32;
+        messages.extend(externals);
+        let mut plan = BlockPlan {
+            position,
+            progress,
+            end_lt: self.max_lt.saturating_add(1),
+            internal_count,
+            steps: Vec::with_capacity(messages.len()),
+            slots: Vec::with_capacity(self.buffers.addresses.len()),
+            group_ends: Vec::new(),
+            accounts: self.buffers.addresses,
+            segments: self.segments.list,
+        };
+        let (order, buffers) = sort_by_buffer(&messages, plan.accounts.len());
+        plan.fill_groups(&messages, &order, buffers, self.inputs.limits);
+        plan
+    }
+}
+
+/// A stable counting sort. Returns the indexes of `messages` by buffer, and each non-empty
+/// buffer's range in that order.
+fn sort_by_buffer(
+    messages: &[BufferedMessage],
+    buffer_count: usize,
+) -> (Vec<u32>, Vec<Range<u32>>) {
+    let mut ranges = vec![0..0; buffer_count];
+    messages
+        .iter()
+        .for_each(|message| ranges[message.buffer as usize].end += 1);
+    let mut start = 0;
+    for range in &mut ranges {
+        let count = range.end;
+        *range = start..start;
+        start += count;
+    }
+    let mut order = vec![0; messages.len()];
+    for (index, message) in (0..).zip(messages) {
+        let range = &mut ranges[message.buffer as usize];
+        order[range.end as usize] = index;
+        range.end += 1;
+    }
+    ranges.retain(|range| !range.is_empty());
+    (order, ranges)
+}
+
+impl BlockPlan {
+    /// Takes one slot from every buffer in turn until all are empty. A turn starts a new group.
+    fn fill_groups(
+        &mut self,
+        messages: &[BufferedMessage],
+        order: &[u32],
+        mut buffers: Vec<Range<u32>>,
+        limits: &Limits,
+    ) {
+        let get_message = |index: u32| &messages[order[index as usize] as usize];
+        while !buffers.is_empty() {
+            for group in buffers.chunks_mut(limits.max_group_slots.max(1) as usize) {
+                for buffer in group {
+                    let account = get_message(buffer.start).buffer;
+                    let first_step = self.steps.len() as u32;
+                    let mut work = 0;
+                    while work < limits.max_slot_work.max(1)
+                        && let Some(index) = buffer.next()
+                    {
+                        let &BufferedMessage {
+                            source,
+                            max_emitted,
+                            work: message_work,
+                            ..
+                        } = get_message(index);
+                        self.steps.push(Step {
+                            source,
+                            lt: self.end_lt,
+                            max_emitted,
+                        });
+                        self.end_lt = self.end_lt.saturating_add(1 + u64::from(max_emitted));
+                        work += u64::from(message_work);
+                    }
+                    self.slots.push(Slot {
+                        account,
+                        steps: first_step..self.steps.len() as u32,
+                        work,
+                    });
+                }
+                self.group_ends.push(self.slots.len());
+            }
+            buffers.retain(|buffer| !buffer.is_empty());
+        }
+    }
+
+    /// The number of execution groups.
+    pub fn group_count(&self) -> usize {
+        self.group_ends.len()
+    }
+
+    /// The declared work of all messages.
+    pub fn sum_work(&self) -> u64 {
+        self.slots.iter().map(|slot| slot.work).sum()
+    }
+
+    /// The master heights of the segments that planning needed.
+    pub fn list_master_heights(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.segments
+            .iter()
+            .map(|&(master_height, _)| master_height)
+    }
+
+    /// The slots of each group.
+    pub(crate) fn groups(&self) -> impl Iterator<Item = &[Slot]> {
+        let starts = std::iter::once(&0).chain(&self.group_ends);
+        starts
+            .zip(&self.group_ends)
+            .map(|(&start, &end)| &self.slots[start..end])
+    }
+
+    #[inline]
+    pub(crate) fn get_steps(&self, slot: &Slot) -> &[Step] {
+        &self.steps[slot.steps.start as usize..slot.steps.end as usize]
+    }
+
+    #[inline]
+    pub(crate) fn get_message(&self, segment: u32, slice: u32, index: u32) -> Message<'_> {
+        self.segments[segment as usize].1.slices[slice as usize]
+            .slice
+            .get_message(index as usize)
+    }
+
+    #[inline]
+    pub(crate) fn get_key(&self, segment: u32, slice: u32, index: u32) -> QueueKey {
+        let (master_height, segment) = &self.segments[segment as usize];
+        segment.slices[slice as usize].get_key(*master_height, index as usize)
+    }
+
+    /// The value of [`Header::groups_hash`](rubicon_types::Header::groups_hash).
+    pub fn compute_groups_hash(&self) -> Hash {
+        let mut hasher = StreamHasher::default();
+        for group in self.groups() {
+            hasher.write(&[0]);
+            for slot in group {
+                hasher.write(&[1]);
+                hasher.write(&self.accounts[slot.account as usize].0);
+                self.get_steps(slot)
+                    .iter()
+                    .for_each(|step| self.hash_step(step, &mut hasher));
+            }
+        }
+        hasher.write(&self.end_lt.to_le_bytes());
+        hasher.finish()
+    }
+
+    #[inline]
+    fn hash_step(&self, step: &Step, hasher: &mut StreamHasher) {
+        match step.source {
+            Source::External(index) => {
+                let [a, b, c, d] = index.to_le_bytes();
+                hasher.write(&[2, a, b, c, d]);
+            }
+            Source::Internal {
+                segment,
+                slice,
+                index,
+            } => {
+                let key = self.get_key(segment, slice, index);
+                let mut bytes = [3; 22];
+                bytes[1..9].copy_from_slice(&key.master_height.to_le_bytes());
+                bytes[9] = key.source_shard.0;
+                bytes[10..18].copy_from_slice(&key.source_height.to_le_bytes());
+                bytes[18..].copy_from_slice(&key.index_in_slice.to_le_bytes());
+                hasher.write(&bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Reads the queue in key order from `read_to` into the buffers.
+
+use rubicon_types::{OpenRange, QueueKey, Slice};
+
+use super::{Planner, SEARCH_WORK, Source};
+use crate::{Executor, InboundSlice, PlanError};
+
+/// The look-ahead stops at this multiple of the messages that the reader passed.
+const LOOK_AHEAD_BLOCKS: u64 = 4;
+
+/// Where the reader stopped.
+pub(super) struct Reading {
+    pub read_to: QueueKey,
+    /// The messages that it took or skipped.
+    pub passed_count: u64,
+}
+
+/// The messages between `read_to` and the end of the queue.
+pub(super) struct Unread {
+    pub count: u64,
+    /// Whether the look-ahead stopped early, so that `count` is a lower bound.
+    pub is_truncated: bool,
+}
+
+impl<E: Executor> Planner<'_, E> {
+    /// Reads until the queue ends or a limit is reached. It always passes at least one message.
+    pub(super) fn read_queue(&mut self, queue_work: u64) -> Result<Reading, PlanError> {
+        let max_scanned_count = self.inputs.limits.max_scanned_messages;
+        let mut reading = Reading {
+            read_to: self.inputs.position.read_to,
+            passed_count: 0,
+        };
+        while reading.read_to.master_height <= self.inputs.master_ref {
+            let master_height = reading.read_to.master_height;
+            if self.is_reader_exhausted(queue_work) {
+                break;
+            }
+            let Some((segment_index, segment)) =
+                self.segments.open(master_height, max_scanned_count)?
+            else {
+                break;
+            };
+            self.buffers.reserve(segment.count_messages());
+            for (slice_index, inbound, start) in segment.iterate_from(reading.read_to) {
+                let location = (master_height, segment_index, slice_index as u32);
+                let end = self.read_slice(inbound, location, start, queue_work);
+                reading.passed_count += (end - start) as u64;
+                if end < inbound.slice.len() {
+                    reading.read_to = inbound.get_key(master_height, end);
+                    return Ok(reading);
+                }
+            }
+            self.charge(SEARCH_WORK);
+            reading.read_to = QueueKey::start_of(master_height.saturating_add(1));
+        }
+        Ok(reading)
+    }
+
+    /// Reads from index `start`, and returns the index of the first message that stays unread.
+    fn read_slice(
+        &mut self,
+        inbound: &InboundSlice,
+        (master_height, segment, slice): (u64, u32, u32),
+        start: usize,
+        queue_work: u64,
+    ) -> usize {
+        let limits = self.inputs.limits;
+        let quota_work = limits.account_quota_work.min(limits.max_account_work);
+        let mut index = start;
+        let mut previous: Option<(&[u8; 32], u32)> = None;
+        while index < inbound.slice.len() && !self.is_reader_exhausted(queue_work) {
+            let destination = inbound.slice.get_destination(index);
+            let buffer = match previous {
+                Some((address, buffer)) if address == destination => buffer,
+                _ => self.buffers.open(destination),
+            };
+            previous = Some((destination, buffer));
+            let totals = self.buffers[buffer];
+            if let Some(range) = totals.range {
+                let end = find_run_end(&inbound.slice, index);
+                self.ranges[range as usize].0.pending_count += (end - index) as u64;
+                self.charge(SEARCH_WORK);
+                index = end;
+            } else if totals.internal_work >= quota_work
+                && self.ranges.len() < limits.max_open_ranges as usize
+            {
+                let from = inbound.get_key(master_height, index);
+                let account = self.buffers.addresses[buffer as usize];
+                let end = find_run_end(&inbound.slice, index);
+                self.add_range(
+                    OpenRange {
+                        account,
+                        from,
+                        pending_count: (end - index) as u64,
+                    },
+                    buffer,
+                );
+                self.charge(SEARCH_WORK);
+                index = end;
+            } else if self.is_at_cap(buffer) {
+                break;
+            } else {
+                let source = Source::Internal {
+                    segment,
+                    slice,
+                    index: index as u32,
+                };
+                self.take_message(buffer, source, inbound.slice.get_message(index));
+                index += 1;
+            }
+        }
+        index
+    }
+
+    #[inline]
+    fn is_reader_exhausted(&self, queue_work: u64) -> bool {
+        let reserved_work = if self.ranges.is_empty() {
+            0
+        } else {
+            self.inputs.limits.reserved_range_work
+        };
+        self.used_work >= queue_work.saturating_sub(reserved_work).max(1)
+    }
+
+    /// Counts the unread messages by slice lengths, for a bounded distance.
+    pub(super) fn count_unread(&mut self, reading: &Reading) -> Result<Unread, PlanError> {
+        let mut unread = Unread {
+            count: 0,
+            is_truncated: false,
+        };
+        let mut key = reading.read_to;
+        while key.master_height <= self.inputs.master_ref {
+            let opened = match unread.count > LOOK_AHEAD_BLOCKS * reading.passed_count {
+                true => None,
+                false => self
+                    .segments
+                    .open(key.master_height, self.inputs.limits.max_scanned_messages)?,
+            };
+            let Some((_, segment)) = opened else {
+                unread.is_truncated = true;
+                break;
+            };
+            let counts = segment
+                .iterate_from(key)
+                .map(|(_, inbound, start)| inbound.slice.len() - start);
+            unread.count += counts.sum::<usize>() as u64;
+            key = QueueKey::start_of(key.master_height.saturating_add(1));
+        }
+        Ok(unread)
+    }
+}
+
+/// The index after the last message with the same destination as the one at `start`.
+fn find_run_end(slice: &Slice, start: usize) -> usize {
+    let destination = slice.get_destination(start);
+    if start + 1 == slice.len() || slice.get_destination(start + 1) != destination {
+        return start + 1;
+    }
+    slice.find_run(&rubicon_types::Address(*destination)).end
+}

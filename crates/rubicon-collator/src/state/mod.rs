@@ -1,0 +1,366 @@
+//! A shard's state: the final block's, plus a stack of unfinalized blocks with undo logs.
+
+mod accounts;
+mod changes;
+mod index;
+mod pages;
+mod snapshot;
+mod tree;
+
+use std::{collections::VecDeque, fmt};
+
+use rubicon_types::{
+    Address, DecodeError, Header, ProcessingPosition, ShardId,
+    state_tree::{
+        ARITY, AccountProof, LEAF_BYTES, LEAVES_PER_NODE, count_parent_levels, encode_leaf,
+    },
+};
+
+use self::accounts::{Accounts, Changes, Entry, Undo};
+pub use self::snapshot::StateSnapshot;
+use crate::{AccountState, BlockError, Executor, error::check_field, workers::Workers};
+
+/// The accounts, header and position of one shard.
+///
+/// The accounts are always those of the *tip*, the newest block. The engine pushes blocks;
+/// [`finalize_oldest`](Self::finalize_oldest) and [`revert_tip`](Self::revert_tip) remove them
+/// from either end. Reads of the final state go through the undo logs of the pushed blocks.
+pub struct ShardState<E: Executor> {
+    accounts: Accounts<E::Account>,
+    final_header: Header,
+    final_position: ProcessingPosition,
+    pending: VecDeque<PendingBlock<E::Account>>,
+}
+
+#[derive(Clone)]
+struct PendingBlock<A> {
+    header: Header,
+    position: ProcessingPosition,
+    undo: Undo<A>,
+}
+
+/// Copies of the accounts that a plan names, for execution.
+pub(crate) struct LoadedAccounts<A> {
+    pub accounts: Vec<Option<A>>,
+    indexes: Vec<Option<u32>>,
+}
+
+/// The result of storing a block's accounts.
+pub(crate) struct StateUpdate<A> {
+    pub state_root: rubicon_types::Hash,
+    pub account_count: u64,
+    /// The encoded changes, for the commit record.
+    pub changes: Vec<u8>,
+    pub undo: Undo<A>,
+}
+
+impl<E: Executor> ShardState<E> {
+    fn new(
+        accounts: Accounts<E::Account>,
+        final_header: Header,
+        final_position: ProcessingPosition,
+    ) -> Self {
+        Self {
+            accounts,
+            final_header,
+            final_position,
+            pending: VecDeque::new(),
+        }
+    }
+
+    /// The state at height 0 of `shard`. The order of `accounts` determines the state root.
+    ///
+    /// # Panics
+    ///
+    /// Panics if an address occurs twice; [`try_from_genesis_accounts`](Self::try_from_genesis_accounts)
+    /// returns an error instead.
+    pub fn from_genesis_accounts(
+        shard: ShardId,
+        accounts: impl IntoIterator<Item = (Address, E::Account)>,
+    ) -> Self {
+        Self::try_from_genesis_accounts(shard, accounts)
+            .expect("genesis addresses must be distinct")
+    }
+
+    /// The state at height 0 of `shard`. Fails if an address occurs twice.
+    pub fn try_from_genesis_accounts(
+        shard: ShardId,
+        accounts: impl IntoIterator<Item = (Address, E::Account)>,
+    ) -> Result<Self, DecodeError> {
+        let entries = accounts
+            .into_iter()
+            .map(|(address, account)| Entry { address, account });
+        let accounts = Accounts::from_entries(entries).map_err(describe_duplicate)?;
+        let header = Header::genesis(shard, accounts.root(), accounts.entries.len() as u64);
+        Ok(Self::new(accounts, header, ProcessingPosition::default()))
+    }
+
+    /// The header of the newest block.
+    pub fn tip_header(&self) -> &Header {
+        self.pending
+            .back()
+            .map_or(&self.final_header, |block| &block.header)
+    }
+
+    /// The processing position after the newest block.
+    pub fn tip_position(&self) -> &ProcessingPosition {
+        self.pending
+            .back()
+            .map_or(&self.final_position, |block| &block.position)
+    }
+
+    /// The header of the newest final block.
+    pub fn final_header(&self) -> &Header {
+        &self.final_header
+    }
+
+    /// The processing position after the newest final block.
+    pub fn final_position(&self) -> &ProcessingPosition {
+        &self.final_position
+    }
+
+    /// The number of unfinalized blocks.
+    pub fn pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// The headers of the unfinalized blocks, oldest first.
+    pub fn pending_headers(&self) -> impl DoubleEndedIterator<Item = &Header> {
+        self.pending.iter().map(|block| &block.header)
+    }
+
+    /// The account `address` at the tip.
+    pub fn get_account(&self, address: &Address) -> Option<&E::Account> {
+        self.get_account_before(self.pending.len(), self.accounts.find(address)?)
+    }
+
+    /// The account `address` in the final state.
+    pub fn get_final_account(&self, address: &Address) -> Option<&E::Account> {
+        self.get_account_before(0, self.accounts.find(address)?)
+    }
+
+    /// The proof of the account `address` against [`tip_header`](Self::tip_header).
+    pub fn prove_account(&self, address: &Address) -> Option<AccountProof> {
+        self.prove_account_before(self.pending.len(), address, self.tip_header().account_count)
+    }
+
+    /// The proof of the account `address` against [`final_header`](Self::final_header).
+    pub fn prove_final_account(&self, address: &Address) -> Option<AccountProof> {
+        self.prove_account_before(0, address, self.final_header.account_count)
+    }
+
+    /// Drops the newest unfinalized block. Does nothing if there is none.
+    pub fn revert_tip(&mut self) {
+        if let Some(block) = self.pending.pop_back() {
+            self.accounts.revert(block.undo);
+        }
+    }
+
+    /// Makes the oldest unfinalized block final. Does nothing if there is none.
+    pub fn finalize_oldest(&mut self) {
+        if let Some(block) = self.pending.pop_front() {
+            (self.final_header, self.final_position) = (block.header, block.position);
+        }
+    }
+
+    /// The undo logs of the pending blocks from `pending_index` on, oldest first.
+    fn list_undo_logs(&self, pending_index: usize) -> impl Iterator<Item = &Undo<E::Account>> {
+        self.pending.range(pending_index..).map(|block| &block.undo)
+    }
+
+    /// The account at `index` as it was before the pending block at `pending_index`.
+    fn get_account_before(&self, pending_index: usize, index: u32) -> Option<&E::Account> {
+        if self
+            .list_undo_logs(pending_index)
+            .next()
+            .is_some_and(|undo| index as usize >= undo.account_count)
+        {
+            return None;
+        }
+        let previous = self
+            .list_undo_logs(pending_index)
+            .find_map(|undo| find_by_index(&undo.accounts, index));
+        previous.or_else(|| Some(&self.accounts.entries.get(index as usize)?.account))
+    }
+
+    fn prove_account_before(
+        &self,
+        pending_index: usize,
+        address: &Address,
+        account_count: u64,
+    ) -> Option<AccountProof> {
+        let index = self
+            .accounts
+            .find(address)
+            .filter(|&index| u64::from(index) < account_count)?;
+        let sibling_leaf =
+            self.get_account_before(pending_index, index ^ 1)
+                .map_or([0; LEAF_BYTES], |account| {
+                    let mut encoding = Vec::new();
+                    account.write_to(&mut encoding);
+                    encode_leaf(
+                        &self.accounts.entries[index as usize ^ 1].address,
+                        &encoding,
+                    )
+                });
+        // A node that a pending block added is in its undo log as zeros.
+        let get_node = |level: usize, node: u32| {
+            let previous = self
+                .list_undo_logs(pending_index)
+                .find_map(|undo| undo.tree.get_node(level, node));
+            previous
+                .copied()
+                .unwrap_or_else(|| self.accounts.tree.get_node(level, node))
+        };
+        let get_siblings = |level: usize| {
+            let node = index / LEAVES_PER_NODE as u32 / (ARITY as u32).pow(level as u32);
+            let first = node - node % ARITY as u32;
+            std::array::from_fn(|offset| {
+                let sibling = first + offset as u32;
+                get_node(level, sibling + u32::from(sibling >= node))
+            })
+        };
+        let siblings = (0..count_parent_levels(account_count))
+            .map(get_siblings)
+            .collect();
+        Some(AccountProof {
+            index: index.into(),
+            sibling_leaf,
+            siblings,
+        })
+    }
+
+    pub(crate) fn load_accounts(
+        &self,
+        addresses: &[Address],
+        workers: Workers<'_>,
+    ) -> LoadedAccounts<E::Account> {
+        let mut loaded = LoadedAccounts {
+            accounts: vec![None; addresses.len()],
+            indexes: vec![None; addresses.len()],
+        };
+        let chunk_length = workers.get_chunk_length(addresses.len());
+        let outputs = loaded
+            .accounts
+            .chunks_mut(chunk_length)
+            .zip(loaded.indexes.chunks_mut(chunk_length));
+        workers.map(
+            addresses.chunks(chunk_length).zip(outputs).collect(),
+            |(addresses, (accounts, indexes))| {
+                let mut outputs = accounts.iter_mut().zip(indexes);
+                self.accounts.find_all(addresses, |found| {
+                    if let (Some((account, index)), Some(found)) = (outputs.next(), found) {
+                        (*index, *account) = (Some(found.0), Some(found.1.clone()));
+                    }
+                });
+            },
+        );
+        loaded
+    }
+
+    /// Stores the executed accounts. [`push_block`](Self::push_block) must follow.
+    pub(crate) fn store_accounts(
+        &mut self,
+        addresses: &[Address],
+        loaded: LoadedAccounts<E::Account>,
+        workers: Workers<'_>,
+    ) -> StateUpdate<E::Account> {
+        let changes = Changes::select(
+            &self.accounts.entries,
+            addresses,
+            &loaded.indexes,
+            loaded.accounts,
+        );
+        let encoded_changes = changes.encode(&self.accounts.entries);
+        let undo = self
+            .accounts
+            .apply(changes, workers)
+            .expect("a plan's accounts are distinct");
+        let account_count = self.accounts.entries.len() as u64;
+        StateUpdate {
+            state_root: self.accounts.root(),
+            account_count,
+            changes: encoded_changes,
+            undo,
+        }
+    }
+
+    pub(crate) fn push_block(
+        &mut self,
+        header: Header,
+        position: ProcessingPosition,
+        undo: Undo<E::Account>,
+    ) {
+        self.pending.push_back(PendingBlock {
+            header,
+            position,
+            undo,
+        });
+    }
+
+    /// Pushes the block with `header` from its encoded `changes`, if they give its state root.
+    pub(crate) fn apply_changes(
+        &mut self,
+        header: Header,
+        position: ProcessingPosition,
+        changes: &[u8],
+    ) -> Result<(), BlockError> {
+        let changes = Changes::decode(changes, &self.accounts.entries)?;
+        let account_count = (self.accounts.entries.len() + changes.created.len()) as u64;
+        check_field(
+            "account_count",
+            header.height,
+            header.account_count,
+            account_count,
+        )?;
+        let undo = self
+            .accounts
+            .apply(changes, Workers::default())
+            .map_err(describe_duplicate)?;
+        if let Err(error) = check_field(
+            "state_root",
+            header.height,
+            header.state_root,
+            self.accounts.root(),
+        ) {
+            self.accounts.revert(undo);
+            return Err(error);
+        }
+        self.push_block(header, position, undo);
+        Ok(())
+    }
+}
+
+/// Shares the accounts and tree copy-on-write, and copies the index.
+impl<E: Executor> Clone for ShardState<E> {
+    fn clone(&self) -> Self {
+        Self {
+            accounts: self.accounts.clone(),
+            final_header: self.final_header.clone(),
+            final_position: self.final_position.clone(),
+            pending: self.pending.clone(),
+        }
+    }
+}
+
+impl<E: Executor> fmt::Debug for ShardState<E> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ShardState")
+            .field("final_header", &self.final_header)
+            .field("pending_count", &self.pending.len())
+            .finish_non_exhaustive()
+    }
+}
+
+/// The value at `index` in `entries`, which are sorted by index.
+fn find_by_index<T>(entries: &[(u32, T)], index: u32) -> Option<&T> {
+    let position = entries
+        .binary_search_by_key(&index, |&(index, _)| index)
+        .ok()?;
+    Some(&entries[position].1)
+}
+
+fn describe_duplicate(address: Address) -> DecodeError {
+    DecodeError(format!("account {address} occurs twice"))
+}

@@ -1,0 +1,157 @@
+//! The incrementally updated Merkle tree of [`rubicon_types::state_tree`].
+
+use std::hint::black_box;
+
+use rubicon_types::{
+    Hash,
+    merkle::hash_blocks,
+    state_tree::{ARITY, LEAF_BYTES, LEAVES_PER_NODE, count_parent_levels, encode_leaf},
+};
+
+use super::{accounts::Entry, find_by_index, pages::PagedArray};
+use crate::{AccountState, workers::Workers};
+
+/// The size of every node's input.
+const NODE_BYTES: usize = 128;
+/// The nodes hashed per call. Their inputs stay in the first-level cache.
+const BATCH_LENGTH: usize = 64;
+
+/// The nodes that a block overwrote, by level and ascending index.
+#[derive(Clone, Debug, Default)]
+pub(super) struct TreeUndo(Vec<Vec<(u32, Hash)>>);
+
+impl TreeUndo {
+    pub fn get_node(&self, level: usize, index: u32) -> Option<&Hash> {
+        find_by_index(self.0.get(level)?, index)
+    }
+}
+
+/// The nodes by level, from the bottom.
+#[derive(Clone, Debug, Default)]
+pub(super) struct StateTree(Vec<PagedArray<Hash>>);
+
+impl StateTree {
+    pub fn root(&self) -> Hash {
+        self.get_node(self.0.len().saturating_sub(1), 0)
+    }
+
+    /// A node, or zeros if it does not exist.
+    #[inline]
+    pub fn get_node(&self, level: usize, index: u32) -> Hash {
+        self.0
+            .get(level)
+            .and_then(|nodes| nodes.get(index as usize))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Rehashes the paths of the accounts at `changed_indexes`, which must be ascending and
+    /// include every account added since the last update.
+    pub fn update<A: AccountState>(
+        &mut self,
+        entries: &PagedArray<Entry<A>>,
+        changed_indexes: impl Iterator<Item = u32>,
+        workers: Workers<'_>,
+    ) -> TreeUndo {
+        self.resize(entries.len());
+        let mut dirty: Vec<u32> = changed_indexes
+            .map(|index| index / LEAVES_PER_NODE as u32)
+            .collect();
+        let mut undo = TreeUndo::default();
+        for level in 0..self.0.len() {
+            dirty.dedup();
+            let hashes = workers.map_chunks(&dirty, |indexes| match level.checked_sub(1) {
+                None => hash_bottom_nodes(entries, indexes),
+                Some(below) => hash_parent_nodes(&self.0[below], indexes),
+            });
+            let mut overwritten = Vec::with_capacity(dirty.len());
+            self.0[level].update(dirty.iter().copied().zip(hashes), |index, node, hash| {
+                overwritten.push((index, std::mem::replace(node, hash)));
+            });
+            undo.0.push(overwritten);
+            dirty.iter_mut().for_each(|index| *index /= ARITY as u32);
+        }
+        undo
+    }
+
+    /// Reverts the last update, before which there were `account_count` accounts.
+    pub fn revert(&mut self, undo: TreeUndo, account_count: usize) {
+        self.0
+            .iter_mut()
+            .zip(undo.0)
+            .for_each(|(nodes, overwritten)| nodes.assign(overwritten));
+        self.resize(account_count);
+    }
+
+    fn resize(&mut self, account_count: usize) {
+        self.0.resize_with(
+            count_parent_levels(account_count as u64) + 1,
+            PagedArray::default,
+        );
+        let mut node_count = account_count.div_ceil(LEAVES_PER_NODE);
+        for nodes in &mut self.0 {
+            nodes.resize(node_count);
+            node_count = node_count.div_ceil(ARITY);
+        }
+    }
+}
+
+fn hash_bottom_nodes<A: AccountState>(
+    entries: &PagedArray<Entry<A>>,
+    indexes: &[u32],
+) -> Vec<Hash> {
+    let mut encoding = Vec::new();
+    let prefetch = |index: usize| {
+        let get_byte = |leaf: usize| entries[index * LEAVES_PER_NODE + leaf].address.0[0];
+        get_byte(0) ^ get_byte(1)
+    };
+    hash_nodes(indexes, prefetch, |index, input| {
+        for (leaf_index, leaf) in
+            (index * LEAVES_PER_NODE..).zip(input.as_chunks_mut::<LEAF_BYTES>().0)
+        {
+            *leaf = entries.get(leaf_index).map_or([0; LEAF_BYTES], |entry| {
+                encoding.clear();
+                entry.account.write_to(&mut encoding);
+                encode_leaf(&entry.address, &encoding)
+            });
+        }
+    })
+}
+
+/// A page holds whole sets of siblings, and nodes beyond a level's length are zeros.
+fn hash_parent_nodes(children: &PagedArray<Hash>, indexes: &[u32]) -> Vec<Hash> {
+    hash_nodes(
+        indexes,
+        |_| 0,
+        |index, input| {
+            for (child_index, child) in (index * ARITY..).zip(input.as_chunks_mut::<32>().0) {
+                *child = children[child_index].0;
+            }
+        },
+    )
+}
+
+/// Hashes the input that `write_input` gives for each of `indexes`. A batch calls `prefetch` on
+/// all of them first, so that their cache misses overlap.
+#[inline]
+fn hash_nodes(
+    indexes: &[u32],
+    prefetch: impl Fn(usize) -> u8,
+    mut write_input: impl FnMut(usize, &mut [u8; NODE_BYTES]),
+) -> Vec<Hash> {
+    let mut hashes = Vec::with_capacity(indexes.len());
+    let mut inputs = [[0; NODE_BYTES]; BATCH_LENGTH];
+    for batch in indexes.chunks(BATCH_LENGTH) {
+        black_box(
+            batch
+                .iter()
+                .fold(0, |bits, &index| bits ^ prefetch(index as usize)),
+        );
+        batch
+            .iter()
+            .zip(&mut inputs)
+            .for_each(|(&index, input)| write_input(index as usize, input));
+        hashes.extend(hash_blocks(&inputs[..batch.len()]));
+    }
+    hashes
+}
