@@ -14,6 +14,7 @@
 
 mod client;
 mod error;
+pub mod json;
 mod key_file;
 mod locator;
 mod pay;

@@ -1,1 +1,116 @@
-//! The `rubicon-gateway` crate.
+//! The gateway: the client API for all shards, as gRPC and HTTP/JSON on one port.
+//!
+//! It holds no state that matters. Every call is forwarded through a direct
+//! [`Client`](rubicon_client::Client), which follows owner changes and asks the indexer for history.
+
+mod activity;
+mod config;
+mod grpc;
+mod http;
+mod limits;
+mod listener;
+
+use std::{sync::Arc, time::Duration};
+
+use rubicon_client::{
+    Client, ClientError, get_unix_time_ms,
+    proto::{ChainInfo, PaymentLocator, PaymentResult, PaymentStatus, WaitLevel},
+};
+use rubicon_types::SignedPayment;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+
+use crate::{activity::Activity, limits::Limits};
+pub use config::{GatewayConfig, TlsConfig};
+
+/// A gateway is ready while its newest master block is at most this old.
+const MAX_READY_AGE_MS: u64 = 10_000;
+const STATUS_AFTER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A gateway cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    /// The genesis or an API URL is invalid.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// A TLS file is unreadable or invalid.
+    #[error("{0}")]
+    Tls(String),
+}
+
+/// A gateway. Clones share it.
+#[derive(Clone)]
+pub struct Gateway(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    config: GatewayConfig,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+    activity: Activity,
+}
+
+impl Gateway {
+    /// Creates a gateway for the deployment that `chain_info` describes.
+    pub fn new(chain_info: ChainInfo, config: GatewayConfig) -> Result<Self, GatewayError> {
+        let client = Client::from_chain_info(chain_info)?;
+        Ok(Self(Arc::new(Shared {
+            tls: config.tls.as_ref().map(TlsConfig::load).transpose()?,
+            limits: Limits::new(&config),
+            activity: Activity::new(&client),
+            client,
+            config,
+        })))
+    }
+
+    /// Serves the API on `listener` until the future is dropped. Needs a Tokio runtime.
+    pub async fn serve(&self, listener: TcpListener) {
+        let router = http::create_router(self.clone());
+        tokio::join!(
+            listener::serve_connections(self, listener, router),
+            self.0.activity.record_samples(),
+            self.0.limits.forget_idle_clients(),
+        );
+    }
+
+    /// Whether the gateway has seen a recent final master block. Needs a Tokio runtime.
+    pub fn is_ready(&self) -> bool {
+        let summary = self.0.client.watch_routing().borrow().clone();
+        summary.is_some_and(|summary| {
+            get_unix_time_ms().saturating_sub(summary.time_ms) <= MAX_READY_AGE_MS
+        })
+    }
+
+    /// Submits one payment. After the timeout, returns its current status instead of a result.
+    async fn submit_payment(
+        &self,
+        payment: &SignedPayment,
+        wait_level: WaitLevel,
+    ) -> Result<PaymentResult, ClientError> {
+        let client = &self.0.client;
+        metrics::counter!("rubicon_gateway_payments_total").increment(1);
+        let timeout = Duration::from_millis(self.0.config.submit_timeout_ms);
+        let submission = client.submit_payment(payment, wait_level);
+        let locator = PaymentLocator::from_payment(payment);
+        let result = match tokio::time::timeout(timeout, submission).await {
+            Ok(result) => result?,
+            Err(_) => {
+                let status =
+                    tokio::time::timeout(STATUS_AFTER_TIMEOUT, client.get_status(&locator));
+                status
+                    .await
+                    .ok()
+                    .and_then(Result::ok)
+                    .unwrap_or(PaymentResult {
+                        status: PaymentStatus::Unknown.into(),
+                        shard: payment.sender().shard(client.shard_count()).0.into(),
+                        ..PaymentResult::default()
+                    })
+            }
+        };
+        Ok(PaymentResult {
+            id: locator.id,
+            ..result
+        })
+    }
+}

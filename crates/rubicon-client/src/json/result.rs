@@ -1,0 +1,96 @@
+//! Payment results in JSON.
+
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::proto::{PaymentResult, PaymentStatus, Reason};
+
+/// What is known about a payment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct ResultJson {
+    /// The payment id.
+    pub id: String,
+    /// Final: `settled`, `debited` (becomes `settled`), `failed`, `expired`, `superseded`.
+    /// Not final: `pending`, `refused`, `unknown`, `pruned`.
+    pub status: String,
+    /// Whether the amounts left the sender. `false` means that they never will, so a replacement
+    /// is safe. `null` means not decided: resend the same payment, never a replacement.
+    #[schema(required)]
+    pub is_debited: Option<bool>,
+    /// Why the payment was refused or failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// The status and reason in words.
+    pub message: String,
+    /// Present if resending the same payment can help: the delay before doing so.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
+    /// The sender's shard.
+    pub shard: u32,
+    /// The block of `shard` that executed the payment, or else the final height that was read.
+    pub height: u64,
+    /// The master block that made `height` final.
+    pub master_height: u64,
+    /// A master height at which every credit was final.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settled_master_height: Option<u64>,
+}
+
+impl From<&PaymentResult> for ResultJson {
+    fn from(result: &PaymentResult) -> Self {
+        let (status, reason) = (result.status(), result.reason());
+        let is_successful = matches!(status, PaymentStatus::Debited | PaymentStatus::Settled);
+        Self {
+            id: hex::encode(&result.id),
+            status: status.to_name(),
+            is_debited: status.is_final().then_some(is_successful),
+            reason: (reason != Reason::None).then(|| reason.to_name()),
+            message: describe_reason(reason)
+                .unwrap_or(describe_status(status))
+                .to_owned(),
+            retry_after_ms: result
+                .is_retryable_refusal()
+                .then_some(result.retry_after_ms),
+            shard: result.shard,
+            height: result.height,
+            master_height: result.master_height,
+            settled_master_height: (status == PaymentStatus::Settled)
+                .then_some(result.settled_master_height),
+        }
+    }
+}
+
+fn describe_status(status: PaymentStatus) -> &'static str {
+    match status {
+        PaymentStatus::Unknown => "no result is known; the payment may still execute",
+        PaymentStatus::Pending => "accepted, and not yet in a final block",
+        PaymentStatus::Debited => "the debit is final, and the credits will follow",
+        PaymentStatus::Settled => "the debit and every credit are final",
+        PaymentStatus::Failed => "executed without moving the amounts",
+        PaymentStatus::Expired => "expires_at_ms passed before the payment was executed",
+        PaymentStatus::Superseded => "the sequence number went to another payment or was skipped",
+        PaymentStatus::Refused => "this copy was not accepted",
+        PaymentStatus::Pruned => "the outcome is older than the servers remember; ask an indexer",
+    }
+}
+
+fn describe_reason(reason: Reason) -> Option<&'static str> {
+    Some(match reason {
+        Reason::None => return None,
+        Reason::Malformed => "the payment is not well formed",
+        Reason::WrongChain => "chain_id names another chain",
+        Reason::WrongShard => "the sender belongs to another shard",
+        Reason::BadSignature => "the signature does not match the sender and the signed fields",
+        Reason::UnknownSender => "the sender's account does not exist",
+        Reason::LifetimeTooLong => "expires_at_ms is more than max_payment_lifetime_ms ahead",
+        Reason::Expiring => "expires_at_ms has passed, but not yet in final chain time",
+        Reason::SequenceGap => "sequence is above the sender's next, and allow_gaps is not set",
+        Reason::SequencePending => "another payment with this or a higher sequence is pending",
+        Reason::DestinationCongested => "a recipient has a backlog of credits",
+        Reason::Overloaded => "the sender's shard is at capacity",
+        Reason::Unavailable => "the owner of the sender's shard is not reachable",
+        Reason::InsufficientFunds => "the balance is below the amounts plus the fee",
+        Reason::SenderClosed => "the sender's account is closed",
+        Reason::InvalidOperation => "the action is not allowed on this account",
+    })
+}

@@ -1,0 +1,98 @@
+//! The state of the chain in JSON.
+
+use rubicon_types::Hash;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::{Client, proto::MasterSummary};
+
+/// A shard whose newest final block is older than this is stalled.
+const MAX_HEALTHY_AGE_MS: u64 = 5000;
+
+/// The newest final master state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct ChainStatusJson {
+    /// The chain's label.
+    pub name: String,
+    /// The hash of the genesis.
+    #[schema(value_type = String)]
+    pub chain_id: Hash,
+    /// The number of validators.
+    pub validator_count: usize,
+    /// The newest final master block.
+    pub master_height: u64,
+    /// That block's time, in Unix milliseconds.
+    pub time_ms: u64,
+    /// Whether no shard is stalled.
+    pub is_healthy: bool,
+    /// Every shard, in order.
+    pub shards: Vec<ShardStatusJson>,
+}
+
+/// One shard's newest final block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct ShardStatusJson {
+    /// The shard.
+    pub shard: u32,
+    /// The block's height.
+    pub height: u64,
+    /// The time since the block's tick.
+    pub age_ms: u64,
+    /// `ok`, `failover` (a standby owns it), `congested` or `stalled` (`age_ms` is above 5,000).
+    pub state: &'static str,
+    /// The index of the owning collator.
+    pub owner: u32,
+    /// The number of owner changes.
+    pub term: u64,
+    /// The payments in the block.
+    pub payment_count: u32,
+    /// The internal messages in the block.
+    pub internal_count: u32,
+    /// The inbound messages that wait.
+    pub backlog_count: u64,
+    /// The accounts with a backlog.
+    pub open_range_count: u32,
+}
+
+impl ChainStatusJson {
+    /// Describes `summary` as seen at `now_ms`.
+    pub fn new(client: &Client, summary: &MasterSummary, now_ms: u64) -> Self {
+        let genesis = client.genesis();
+        let shards = summary
+            .shards
+            .iter()
+            .zip(&genesis.shards)
+            .map(|(shard, assignment)| {
+                let age_ms = now_ms.saturating_sub(shard.chain_time_ms);
+                ShardStatusJson {
+                    shard: shard.shard,
+                    height: shard.height,
+                    age_ms,
+                    state: match () {
+                        () if age_ms > MAX_HEALTHY_AGE_MS => "stalled",
+                        () if shard.is_congested => "congested",
+                        () if shard.owner != u32::from(assignment.collators[0]) => "failover",
+                        () => "ok",
+                    },
+                    owner: shard.owner,
+                    term: shard.term,
+                    payment_count: shard.external_count,
+                    internal_count: shard.internal_count,
+                    backlog_count: shard.backlog_count,
+                    open_range_count: shard.open_range_count,
+                }
+            });
+        let shards: Vec<_> = shards.collect();
+        Self {
+            name: genesis.name.clone(),
+            chain_id: *client.chain_id(),
+            validator_count: genesis.validators.len(),
+            master_height: summary.master_height,
+            time_ms: summary.time_ms,
+            is_healthy: shards
+                .iter()
+                .all(|shard| shard.age_ms <= MAX_HEALTHY_AGE_MS),
+            shards,
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Recent rates and latencies of the chain, for the live page.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use rubicon_client::{Client, get_unix_time_ms, proto::MasterSummary};
+use rubicon_types::TICK_MS;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+const SAMPLE_INTERVAL_MS: u64 = 2 * TICK_MS;
+/// Five minutes.
+const MAX_SAMPLES: usize = 250;
+
+/// The blocks whose chain time is in one interval of 1.2 s.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, ToSchema)]
+pub(crate) struct Sample {
+    /// The start of the interval, in Unix milliseconds.
+    time_ms: u64,
+    /// Payments executed per second.
+    payments_per_s: f64,
+    /// Payments and internal messages executed per second.
+    messages_per_s: f64,
+    /// The mean time from a block's tick until this gateway knew that it was final.
+    mean_finality_ms: f64,
+    /// The maximum of that time.
+    max_finality_ms: u64,
+    /// The number of blocks seen.
+    block_count: u32,
+}
+
+pub(crate) struct Activity {
+    client: Client,
+    samples: Mutex<VecDeque<Sample>>,
+}
+
+impl Activity {
+    pub fn new(client: &Client) -> Self {
+        Self {
+            client: client.clone(),
+            samples: Mutex::default(),
+        }
+    }
+
+    /// The samples in time order, without the newest, which is incomplete.
+    pub fn list_samples(&self) -> Vec<Sample> {
+        let mut samples = self.samples.lock().clone();
+        samples.pop_back();
+        samples.into()
+    }
+
+    pub async fn record_samples(&self) {
+        let mut receiver = self.client.watch_routing();
+        let mut previous = receiver.borrow_and_update().clone();
+        while receiver.changed().await.is_ok() {
+            let current = receiver.borrow_and_update().clone();
+            if let (Some(previous), Some(current)) = (&previous, &current) {
+                add_blocks(
+                    &mut self.samples.lock(),
+                    previous,
+                    current,
+                    get_unix_time_ms(),
+                );
+            }
+            previous = current;
+        }
+    }
+}
+
+/// A summary shows only each shard's newest block; a skipped block is counted as equal to it.
+fn add_blocks(
+    samples: &mut VecDeque<Sample>,
+    previous: &MasterSummary,
+    current: &MasterSummary,
+    now_ms: u64,
+) {
+    for (before, shard) in previous.shards.iter().zip(&current.shards) {
+        if shard.height <= before.height {
+            continue;
+        }
+        let time_ms = shard.chain_time_ms - shard.chain_time_ms % SAMPLE_INTERVAL_MS;
+        let index = samples.partition_point(|sample| sample.time_ms < time_ms);
+        if samples
+            .get(index)
+            .is_none_or(|sample| sample.time_ms != time_ms)
+        {
+            samples.insert(
+                index,
+                Sample {
+                    time_ms,
+                    ..Sample::default()
+                },
+            );
+        }
+        let sample = &mut samples[index];
+        let weight = (shard.height - before.height) as f64 * 1000.0 / SAMPLE_INTERVAL_MS as f64;
+        let payment_count = f64::from(shard.external_count);
+        sample.payments_per_s += weight * payment_count;
+        sample.messages_per_s += weight * (payment_count + f64::from(shard.internal_count));
+        let finality_ms = now_ms.saturating_sub(shard.chain_time_ms);
+        sample.block_count += 1;
+        sample.mean_finality_ms +=
+            (finality_ms as f64 - sample.mean_finality_ms) / f64::from(sample.block_count);
+        sample.max_finality_ms = sample.max_finality_ms.max(finality_ms);
+    }
+    samples.drain(..samples.len().saturating_sub(MAX_SAMPLES));
+}

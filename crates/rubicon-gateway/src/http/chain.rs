@@ -1,0 +1,150 @@
+//! The endpoints about the chain as a whole.
+
+use axum::{Json, body::Body, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use futures::{StreamExt, TryStreamExt, stream};
+use rubicon_client::{
+    Client, ClientError, Code, get_unix_time_ms,
+    json::{Amount, BlockJson, ChainStatusJson},
+    proto::{ExportBlocksRequest, ExportedBlock},
+};
+use rubicon_types::Hash;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{ApiError, Path, Query};
+use crate::{Gateway, activity::Sample};
+
+/// Converting a large block takes a core for a noticeable time, so few do so at once.
+static CONVERSION_PERMITS: Semaphore = Semaphore::const_new(2);
+
+/// What a client needs in order to sign.
+#[derive(Serialize, ToSchema)]
+pub(super) struct ChainJson {
+    #[schema(value_type = String)]
+    chain_id: Hash,
+    name: String,
+    shard_count: u8,
+    /// The fee per transfer.
+    fee: Amount,
+    /// How far `expires_at_ms` may be ahead of chain time.
+    max_payment_lifetime_ms: u64,
+    /// How long collators know outcomes by id. Older ones come from the indexer.
+    outcome_window_ms: u64,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct ExportQuery {
+    /// The first height; 1 by default.
+    from: u64,
+    /// The last height.
+    to: Option<u64>,
+    /// Whether to keep sending new blocks.
+    follow: bool,
+    /// Whether to leave out `position` and `groups`.
+    headers_only: bool,
+}
+
+/// Returns the chain id and the rules for payments
+#[utoipa::path(get, path = "/v1/chain", tag = "chain", responses((status = 200, description = "The parameters", body = ChainJson)))]
+pub(super) async fn get_chain(State(gateway): State<Gateway>) -> Json<ChainJson> {
+    let client = &gateway.0.client;
+    Json(ChainJson {
+        chain_id: *client.chain_id(),
+        name: client.genesis().name.clone(),
+        shard_count: client.shard_count(),
+        fee: Amount(client.genesis().fee),
+        max_payment_lifetime_ms: client.genesis().max_payment_lifetime_ms,
+        outcome_window_ms: client.chain_info().outcome_window_ms,
+    })
+}
+
+/// Returns the genesis file
+#[utoipa::path(get, path = "/v1/genesis", tag = "chain", responses((status = 200, description = "The file", body = Object)))]
+pub(super) async fn get_genesis(State(gateway): State<Gateway>) -> impl IntoResponse {
+    let genesis = gateway.0.client.chain_info().genesis_json.clone();
+    ([(CONTENT_TYPE, "application/json")], genesis)
+}
+
+/// Returns each shard's height, owner and backlog
+#[utoipa::path(get, path = "/v1/status", tag = "chain", responses(
+    (status = 200, description = "The newest final master state", body = ChainStatusJson),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn get_chain_status(
+    State(gateway): State<Gateway>,
+) -> Result<Json<ChainStatusJson>, ApiError> {
+    let client = &gateway.0.client;
+    let summary = client.get_summary().await?;
+    Ok(Json(ChainStatusJson::new(
+        client,
+        &summary,
+        get_unix_time_ms(),
+    )))
+}
+
+/// Returns the rates and finality times of the last five minutes
+#[utoipa::path(get, path = "/v1/activity", tag = "chain", responses((status = 200, description = "The samples, oldest first", body = Vec<Sample>)))]
+pub(super) async fn get_activity(State(gateway): State<Gateway>) -> Json<Vec<Sample>> {
+    Json(gateway.0.activity.list_samples())
+}
+
+/// Succeeds while the gateway sees the chain advance
+#[utoipa::path(get, path = "/ready", tag = "chain", responses((status = 200, description = "Ready"), (status = 503, description = "Not ready", body = ApiError)))]
+pub(super) async fn check_readiness(
+    State(gateway): State<Gateway>,
+) -> Result<&'static str, ApiError> {
+    match gateway.is_ready() {
+        true => Ok("ready\n"),
+        false => {
+            Err(ClientError::new(Code::Unavailable, "no recent final master block is known").into())
+        }
+    }
+}
+
+/// Streams a shard's final blocks as JSON Lines, without gaps
+#[utoipa::path(get, path = "/v1/shards/{shard}/blocks", tag = "chain", params(("shard" = u32, Path), ExportQuery), responses(
+    (status = 200, description = "One block per line. A failure aborts the response; resume by height", content_type = "application/jsonl", body = BlockJson),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn export_blocks(
+    State(gateway): State<Gateway>,
+    Path(shard): Path<u32>,
+    Query(query): Query<ExportQuery>,
+) -> Result<impl IntoResponse, ApiError> {
+    let client = gateway.0.client.clone();
+    let request = ExportBlocksRequest {
+        shard,
+        from_height: query.from,
+        to_height: query.to,
+        follow: query.follow,
+        headers_only: query.headers_only,
+    };
+    let permit = gateway.0.limits.exports.acquire_permit()?;
+    let mut blocks = permit.attach(client.export_blocks(request).into_stream());
+    // An early failure, such as a pruned height, can still set the status code.
+    let first_block = blocks.try_next().await?;
+    let lines = stream::iter(first_block.map(Ok))
+        .chain(blocks)
+        .and_then(move |block| convert_block(client.clone(), block));
+    Ok((
+        [(CONTENT_TYPE, "application/jsonl")],
+        Body::from_stream(lines),
+    ))
+}
+
+async fn convert_block(client: Client, block: ExportedBlock) -> Result<Vec<u8>, ClientError> {
+    let permit = CONVERSION_PERMITS.acquire().await;
+    let conversion = tokio::task::spawn_blocking(move || {
+        let json = BlockJson::new(client.chain_id(), client.shard_count(), &block)?;
+        let mut line = serde_json::to_vec(&json).expect("a block has only string keys");
+        line.push(b'\n');
+        drop(permit);
+        Ok(line)
+    });
+    conversion
+        .await
+        .map_err(|error| ClientError::new(Code::Internal, error.to_string()))?
+}

@@ -1,0 +1,84 @@
+//! Errors of the HTTP API.
+
+use axum::{
+    Json,
+    extract::rejection::{PathRejection, QueryRejection},
+    http::{HeaderValue, StatusCode, header::RETRY_AFTER},
+    response::{IntoResponse, Response},
+};
+use rubicon_client::{ClientError, Code};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+const RETRY_AFTER_MS: u32 = 1000;
+
+/// A request that produced no answer. It decides nothing about any payment.
+#[derive(Debug, Serialize, ToSchema)]
+pub(crate) struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    /// `invalid_request`, `not_found`, `pruned`, `limit_reached`, `not_served` or `unavailable`.
+    error: &'static str,
+    /// The cause.
+    message: String,
+    /// Present if repeating the request can help: the delay before doing so.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_after_ms: Option<u32>,
+}
+
+impl ApiError {
+    pub fn from_invalid_request(message: impl Into<String>) -> Self {
+        ClientError::new(Code::InvalidArgument, message).into()
+    }
+}
+
+impl From<ClientError> for ApiError {
+    fn from(error: ClientError) -> Self {
+        let (status, name) = match error.code {
+            Code::InvalidArgument => (StatusCode::BAD_REQUEST, "invalid_request"),
+            Code::NotFound => (StatusCode::NOT_FOUND, "not_found"),
+            Code::OutOfRange => (StatusCode::GONE, "pruned"),
+            Code::ResourceExhausted => (StatusCode::TOO_MANY_REQUESTS, "limit_reached"),
+            Code::Unimplemented => (StatusCode::NOT_IMPLEMENTED, "not_served"),
+            _ => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        };
+        Self {
+            status,
+            error: name,
+            retry_after_ms: error.is_retryable().then_some(RETRY_AFTER_MS),
+            message: error.message,
+        }
+    }
+}
+
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        Self::from_invalid_request(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::from_invalid_request(rejection.body_text())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        create_response(self.status, self.retry_after_ms, &self)
+    }
+}
+
+/// Creates a JSON response, with a `Retry-After` header if `retry_after_ms` is set.
+pub(super) fn create_response(
+    status: StatusCode,
+    retry_after_ms: Option<u32>,
+    body: &impl Serialize,
+) -> Response {
+    let mut response = (status, Json(body)).into_response();
+    if let Some(delay_ms) = retry_after_ms {
+        let seconds = HeaderValue::from(delay_ms.div_ceil(1000));
+        response.headers_mut().insert(RETRY_AFTER, seconds);
+    }
+    response
+}

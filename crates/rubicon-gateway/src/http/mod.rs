@@ -1,0 +1,85 @@
+//! The HTTP/JSON API, its OpenAPI document and the live page.
+
+mod accounts;
+mod chain;
+mod error;
+mod payments;
+
+use axum::{
+    Json, Router,
+    extract::{DefaultBodyLimit, FromRequestParts},
+    response::Html,
+    routing::{get, post},
+};
+use rubicon_client::{ClientError, Code};
+use utoipa::OpenApi;
+
+pub(crate) use self::error::ApiError;
+use crate::Gateway;
+
+/// Room for the largest payment with generous white space.
+const MAX_BODY_BYTES: usize = 128 << 10;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Rubicon Pay",
+        description = "Amounts are decimal strings, addresses are Bech32m, and other bytes are hexadecimal."
+    ),
+    paths(
+        payments::submit_payment,
+        payments::get_status,
+        payments::get_trace,
+        accounts::get_account,
+        accounts::get_statement,
+        accounts::watch_account,
+        chain::get_chain,
+        chain::get_genesis,
+        chain::get_chain_status,
+        chain::get_activity,
+        chain::export_blocks,
+        chain::check_readiness,
+    )
+)]
+struct Document;
+
+/// Path parameters, rejected with a JSON error.
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Path), rejection(ApiError))]
+struct Path<T>(T);
+
+/// Query parameters, rejected with a JSON error.
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Query), rejection(ApiError))]
+struct Query<T>(T);
+
+pub(crate) fn create_router(gateway: Gateway) -> Router {
+    Router::new()
+        .route("/", get(Html(include_str!("dashboard.html"))))
+        .route("/openapi.json", get(async || Json(Document::openapi())))
+        .route("/health", get("ok\n"))
+        .route("/ready", get(chain::check_readiness))
+        .route("/v1/payments", post(payments::submit_payment))
+        .route("/v1/payments/{id}", get(payments::get_status))
+        .route("/v1/payments/{id}/trace", get(payments::get_trace))
+        .route("/v1/accounts/{address}", get(accounts::get_account))
+        .route(
+            "/v1/accounts/{address}/statement",
+            get(accounts::get_statement),
+        )
+        .route(
+            "/v1/accounts/{address}/events",
+            get(accounts::watch_account),
+        )
+        .route("/v1/chain", get(chain::get_chain))
+        .route("/v1/genesis", get(chain::get_genesis))
+        .route("/v1/status", get(chain::get_chain_status))
+        .route("/v1/activity", get(chain::get_activity))
+        .route("/v1/shards/{shard}/blocks", get(chain::export_blocks))
+        .fallback(async || {
+            let message = "no such endpoint; see /openapi.json";
+            ApiError::from(ClientError::new(Code::NotFound, message))
+        })
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .with_state(gateway)
+}

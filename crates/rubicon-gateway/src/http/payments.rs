@@ -1,0 +1,168 @@
+//! The endpoints under `/v1/payments`.
+
+use axum::{
+    Json,
+    extract::{State, rejection::BytesRejection},
+    http::StatusCode,
+    response::Response,
+};
+use bytes::Bytes;
+use rubicon_client::{
+    json::{PaymentJson, ResultJson, TraceJson},
+    proto::{GetTraceRequest, PaymentLocator, PaymentResult, PaymentStatus, Reason, WaitLevel},
+};
+use rubicon_types::{Address, Hash, SignedPayment};
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{ApiError, Path, Query, error::create_response};
+use crate::Gateway;
+
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Wait {
+    #[default]
+    Settled,
+    Debited,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SubmitQuery {
+    /// How far a successful payment must get before the response.
+    #[serde(default)]
+    #[param(inline)]
+    wait: Wait,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SenderQuery {
+    /// The payment's sender. With it, only one shard has to be asked.
+    #[param(value_type = Option<String>)]
+    from: Option<Address>,
+}
+
+/// Submits a signed payment and waits for its result
+///
+/// Resending the same body is always safe, and returns the original result.
+#[utoipa::path(post, path = "/v1/payments", tag = "payments", params(SubmitQuery), request_body = PaymentJson, responses(
+    (status = 200, description = "Reached the wait level", body = ResultJson),
+    (status = 400, description = "Refused; a resend cannot help", body = ResultJson),
+    (status = 409, description = "Refused; resend after `retry_after_ms`", body = ResultJson),
+    (status = 410, description = "The outcome is older than the servers remember", body = ResultJson),
+    (status = 413, description = "Refused; the body exceeds 128 KiB", body = ResultJson),
+    (status = 422, description = "Final, and not paid: failed, expired or superseded", body = ResultJson),
+    (status = 429, description = "Refused for load; resend after `retry_after_ms`", body = ResultJson),
+    (status = 504, description = "The wait level was not reached in time; resend", body = ResultJson),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn submit_payment(
+    State(gateway): State<Gateway>,
+    Query(query): Query<SubmitQuery>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response, ApiError> {
+    let (status, parsed) = match body {
+        Ok(body) => (
+            StatusCode::BAD_REQUEST,
+            parse_payment(gateway.0.client.chain_id(), &body),
+        ),
+        Err(rejection) => (
+            rejection.status(),
+            Err((Reason::Malformed, rejection.body_text())),
+        ),
+    };
+    let payment = match parsed {
+        Ok(payment) => payment,
+        Err((reason, message)) => {
+            let refusal = ResultJson {
+                message,
+                ..ResultJson::from(&PaymentResult::from_refusal(reason))
+            };
+            return Ok(create_response(status, None, &refusal));
+        }
+    };
+    let wait_level = match query.wait {
+        Wait::Settled => WaitLevel::Settled,
+        Wait::Debited => WaitLevel::Debited,
+    };
+    let result = gateway.submit_payment(&payment, wait_level).await?;
+    let (status, mut body) = (
+        select_status_code(&result, wait_level),
+        ResultJson::from(&result),
+    );
+    if status == StatusCode::GATEWAY_TIMEOUT {
+        body.retry_after_ms = Some(0);
+    }
+    Ok(create_response(status, body.retry_after_ms, &body))
+}
+
+fn parse_payment(chain_id: &Hash, body: &[u8]) -> Result<SignedPayment, (Reason, String)> {
+    let json: PaymentJson =
+        serde_json::from_slice(body).map_err(|error| (Reason::Malformed, error.to_string()))?;
+    if json.chain_id != *chain_id {
+        let message = format!("chain_id is {}; this chain is {chain_id}", json.chain_id);
+        return Err((Reason::WrongChain, message));
+    }
+    let payment = json
+        .to_payment()
+        .map_err(|error| (Reason::Malformed, error.0))?;
+    match json.id {
+        Some(id) if id != *payment.id() => {
+            let message = format!("id is {id}, but the signed fields hash to {}", payment.id());
+            Err((Reason::BadSignature, message))
+        }
+        _ => Ok(payment),
+    }
+}
+
+fn select_status_code(result: &PaymentResult, wait_level: WaitLevel) -> StatusCode {
+    match result.status() {
+        PaymentStatus::Settled => StatusCode::OK,
+        PaymentStatus::Debited if wait_level == WaitLevel::Debited => StatusCode::OK,
+        PaymentStatus::Debited | PaymentStatus::Pending | PaymentStatus::Unknown => {
+            StatusCode::GATEWAY_TIMEOUT
+        }
+        PaymentStatus::Failed | PaymentStatus::Expired | PaymentStatus::Superseded => {
+            StatusCode::UNPROCESSABLE_ENTITY
+        }
+        PaymentStatus::Pruned => StatusCode::GONE,
+        PaymentStatus::Refused => match result.reason() {
+            Reason::DestinationCongested | Reason::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Reason::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            _ if result.is_retryable_refusal() => StatusCode::CONFLICT,
+            _ => StatusCode::BAD_REQUEST,
+        },
+    }
+}
+
+/// Returns what is known about a payment now
+#[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments", params(("id" = String, Path), SenderQuery), responses(
+    (status = 200, description = "The status, which may be `unknown`", body = ResultJson),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn get_status(
+    State(gateway): State<Gateway>,
+    Path(id): Path<Hash>,
+    Query(query): Query<SenderQuery>,
+) -> Result<Json<ResultJson>, ApiError> {
+    let locator = PaymentLocator::from_id(&id, query.from.as_ref());
+    Ok(Json((&gateway.0.client.get_status(&locator).await?).into()))
+}
+
+/// Follows a payment through every credit, forward and bounce
+#[utoipa::path(get, path = "/v1/payments/{id}/trace", tag = "payments", params(("id" = String, Path)), responses(
+    (status = 200, description = "The trace so far", body = TraceJson),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn get_trace(
+    State(gateway): State<Gateway>,
+    Path(id): Path<Hash>,
+) -> Result<Json<TraceJson>, ApiError> {
+    let request = GetTraceRequest {
+        id: Bytes::copy_from_slice(&id.0),
+    };
+    Ok(Json((&gateway.0.client.get_trace(&request).await?).into()))
+}
