@@ -1,6 +1,9 @@
 //! The `rubicon` command line.
 
+mod batch;
+mod client_arguments;
 mod commands;
+mod send_arguments;
 
 use std::process::ExitCode;
 
@@ -13,12 +16,45 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "rubicon", version)]
 enum Command {
+    /// Create an account key.
+    Keygen(commands::keygen::Arguments),
+    /// Print a key file's address.
+    Address(commands::address::Arguments),
+    /// Pay one recipient or every row of a CSV file, and wait until settled.
+    Pay(commands::pay::Arguments),
+    /// Print a signed payment without sending it.
+    Sign(commands::sign::Arguments),
+    /// Print an account's final balance.
+    Balance(commands::balance::Arguments),
+    /// Show every shard, or one payment by id.
+    Status(commands::status::Arguments),
+    /// Follow a payment through every credit, forward and bounce.
+    Trace(commands::trace::Arguments),
+    /// List an account's debits and credits.
+    Statement(commands::statement::Arguments),
+    /// Send a share of each later credit on to another account.
+    Forward(commands::forward::Arguments),
+    /// Close an account for good, so that later credits bounce.
+    Close(commands::close::Arguments),
+    /// Print a shard's final blocks as JSON Lines.
+    Export(commands::export::Arguments),
     /// Check a benchmark's record against the chain's promises.
     Audit(commands::audit::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Keygen(arguments) => commands::keygen::run(arguments),
+        Command::Address(arguments) => commands::address::run(arguments),
+        Command::Pay(arguments) => commands::pay::run(arguments),
+        Command::Sign(arguments) => commands::sign::run(arguments),
+        Command::Balance(arguments) => commands::balance::run(arguments),
+        Command::Status(arguments) => commands::status::run(arguments),
+        Command::Trace(arguments) => commands::trace::run(arguments),
+        Command::Statement(arguments) => commands::statement::run(arguments),
+        Command::Forward(arguments) => commands::forward::run(arguments),
+        Command::Close(arguments) => commands::close::run(arguments),
+        Command::Export(arguments) => commands::export::run(arguments),
         Command::Audit(arguments) => commands::audit::run(arguments),
     }
 }

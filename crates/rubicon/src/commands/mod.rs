@@ -1,2 +1,13 @@
 //! One module per subcommand, each with an `Arguments` struct and a `run` function.
+pub mod address;
 pub mod audit;
+pub mod balance;
+pub mod close;
+pub mod export;
+pub mod forward;
+pub mod keygen;
+pub mod pay;
+pub mod sign;
+pub mod statement;
+pub mod status;
+pub mod trace;

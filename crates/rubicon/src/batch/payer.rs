@@ -1,0 +1,225 @@
+//! Pays a batch in rounds. A row gets a new payment only after a final block ruled out its last.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use indicatif::ProgressBar;
+use rubicon_client::{
+    Client, StreamOptions, Submission, get_unix_time_ms,
+    json::ResultJson,
+    proto::{PaymentLocator, PaymentResult, PaymentStatus},
+};
+use rubicon_types::{Action, Address, PaymentContent, Recipient, SecretKey, SignedPayment};
+use tokio::time::Instant;
+
+use super::{
+    journal::{Attempt, Journal},
+    rows::Row,
+};
+
+const PAYMENTS_PER_REQUEST: usize = 1024;
+const MAX_UNANSWERED_BYTES: u32 = 16 << 20;
+/// Random, so that equal rows of two concurrent batches do not share a payment id.
+const LIFETIME_MS: std::ops::Range<u64> = 240_000..300_000;
+const MIN_ROUND_DELAY_MS: u32 = 50;
+
+pub struct Payer<'a> {
+    pub client: &'a Client,
+    pub key: &'a SecretKey,
+    pub rows: &'a [Row],
+    pub journal: Journal,
+    pub progress: ProgressBar,
+    /// How long to go on without a row settling.
+    pub timeout: Duration,
+}
+
+/// The answers of a round that were not final.
+#[derive(Default)]
+struct Undecided {
+    last_answer: Option<PaymentResult>,
+    retry_after_ms: u32,
+    pruned_indexes: Vec<usize>,
+}
+
+impl Payer<'_> {
+    /// Returns once every row has settled or failed.
+    pub async fn pay_rows(&mut self) -> Result<()> {
+        let settled = self.select_rows(|status| status == Some(PaymentStatus::Settled));
+        self.progress.set_position(settled.len() as u64);
+        let mut deadline = Instant::now() + self.timeout;
+        let mut is_first_round = true;
+        loop {
+            // A row that failed for lack of funds is tried again by the next run, not in a loop.
+            let unpaid = self.select_rows(|status| match status {
+                None | Some(PaymentStatus::Expired | PaymentStatus::Superseded) => true,
+                Some(status) => status == PaymentStatus::Failed && is_first_round,
+            });
+            is_first_round = false;
+            self.sign_rows(unpaid).await?;
+            let mut indexes = self.select_rows(|status| status == Some(PaymentStatus::Unknown));
+            if indexes.is_empty() {
+                return Ok(());
+            }
+            indexes.sort_by_key(|&index| {
+                self.journal.attempts()[index].map(|attempt| attempt.sequence)
+            });
+            let undecided = self.send_rows(indexes, &mut deadline).await?;
+            self.look_up_rows(&undecided.pruned_indexes).await?;
+            if Instant::now() >= deadline {
+                let answer = ResultJson::from(&undecided.last_answer.unwrap_or_default());
+                bail!("no row settled for {:?}: {}", self.timeout, answer.message);
+            }
+            if undecided.last_answer.is_some() {
+                let delay_ms = undecided.retry_after_ms.max(MIN_ROUND_DELAY_MS);
+                tokio::time::sleep(Duration::from_millis(delay_ms.into())).await;
+            }
+        }
+    }
+
+    fn select_rows(&self, predicate: impl Fn(Option<PaymentStatus>) -> bool) -> Vec<usize> {
+        let attempts = self.journal.attempts();
+        (0..attempts.len())
+            .filter(|&index| predicate(attempts[index].map(|attempt| attempt.status)))
+            .collect()
+    }
+
+    /// Checks the balance, and journals a new sequence number for each of the rows.
+    async fn sign_rows(&mut self, indexes: Vec<usize>) -> Result<()> {
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let (sender, genesis) = (self.key.address(), self.client.genesis());
+        let account = self.client.get_account(&sender, false).await?;
+        let get_cost =
+            |&index: &usize| u128::from(self.rows[index].amount) + u128::from(genesis.fee);
+        let cost: u128 = indexes.iter().map(get_cost).sum();
+        ensure!(
+            cost <= account.balance.into(),
+            "the {} unpaid rows cost {cost} with fees, but the balance of {sender} is {}",
+            indexes.len(),
+            account.balance
+        );
+        let first_sequence = (self.journal.attempts().iter().flatten())
+            .filter(|attempt| attempt.status == PaymentStatus::Unknown)
+            .map(|attempt| attempt.sequence.saturating_add(1))
+            .fold(account.next_sequence, u64::max);
+        let lifetime_ms = rand::random_range(LIFETIME_MS).min(genesis.max_payment_lifetime_ms / 2);
+        self.journal
+            .record_signed(indexes, first_sequence, get_unix_time_ms() + lifetime_ms)
+    }
+
+    /// Sends the rows' payments in order, and journals their results as they arrive.
+    async fn send_rows(
+        &mut self,
+        indexes: Vec<usize>,
+        deadline: &mut Instant,
+    ) -> Result<Undecided> {
+        let (mut sender, mut receiver) = self.client.open_stream(StreamOptions {
+            max_unanswered_bytes: MAX_UNANSWERED_BYTES,
+            ..StreamOptions::default()
+        });
+        let (client, key, rows) = (self.client, self.key, self.rows);
+        let attempts = self.journal.attempts().to_vec();
+        let send_all = async move {
+            for chunk in indexes.chunks(PAYMENTS_PER_REQUEST) {
+                let submissions = chunk.iter().map(|&index| {
+                    let attempt = attempts[index].expect("a selected row has an attempt");
+                    Ok(Submission::new(
+                        index as u64,
+                        &sign_row(client, key, &rows[index], &attempt)?,
+                    ))
+                });
+                sender.send(submissions.collect::<Result<_>>()?).await?;
+                tokio::task::yield_now().await;
+            }
+            Ok(())
+        };
+        let receive_all = async {
+            let mut undecided = Undecided::default();
+            loop {
+                let Ok(results) = tokio::time::timeout_at(*deadline, receiver.recv()).await else {
+                    bail!("no row settled for {:?}", self.timeout);
+                };
+                let Some(results) = results else {
+                    return Ok(undecided);
+                };
+                if self.record_results(results, &mut undecided)? > 0 {
+                    *deadline = Instant::now() + self.timeout;
+                }
+            }
+        };
+        Ok(tokio::try_join!(send_all, receive_all)?.1)
+    }
+
+    /// Returns the number of settled rows.
+    fn record_results(
+        &mut self,
+        results: Vec<PaymentResult>,
+        undecided: &mut Undecided,
+    ) -> Result<usize> {
+        let mut finished: BTreeMap<PaymentStatus, Vec<usize>> = BTreeMap::new();
+        for result in results {
+            let (index, status) = (result.index as usize, result.status());
+            if status.is_final() && status != PaymentStatus::Debited {
+                finished.entry(status).or_default().push(index);
+                continue;
+            }
+            if status == PaymentStatus::Pruned {
+                undecided.pruned_indexes.push(index);
+            }
+            undecided.retry_after_ms = undecided.retry_after_ms.max(result.retry_after_ms);
+            undecided.last_answer.get_or_insert(result);
+        }
+        let settled_count = finished.get(&PaymentStatus::Settled).map_or(0, Vec::len);
+        self.progress.inc(settled_count as u64);
+        for (status, indexes) in finished {
+            self.journal.record_finished(indexes, status)?;
+        }
+        Ok(settled_count)
+    }
+
+    /// Asks the history for outcomes that the collators no longer remember.
+    async fn look_up_rows(&mut self, indexes: &[usize]) -> Result<()> {
+        for chunk in indexes.chunks(PAYMENTS_PER_REQUEST / 8) {
+            let lookups = chunk.iter().map(async |&index| {
+                let attempt = self.journal.attempts()[index].expect("a sent row has an attempt");
+                let payment = sign_row(self.client, self.key, &self.rows[index], &attempt)?;
+                let result = self
+                    .client
+                    .get_status(&PaymentLocator::from_payment(&payment))
+                    .await?;
+                anyhow::Ok(PaymentResult {
+                    index: index as u64,
+                    ..result
+                })
+            });
+            let results = futures::future::try_join_all(lookups).await?;
+            self.record_results(results, &mut Undecided::default())?;
+        }
+        Ok(())
+    }
+}
+
+/// The payment of `row` under `attempt`. With `allow_gaps`, one refused row blocks no other.
+pub fn create_content(sender: Address, row: &Row, attempt: &Attempt) -> PaymentContent {
+    PaymentContent {
+        sender,
+        sequence: attempt.sequence,
+        allow_gaps: true,
+        expires_at_ms: attempt.expires_at_ms,
+        reference: row.reference.clone().into_bytes(),
+        action: Action::Transfers(vec![Recipient {
+            address: row.recipient,
+            amount: row.amount,
+        }]),
+    }
+}
+
+fn sign_row(
+    client: &Client,
+    key: &SecretKey,
+    row: &Row,
+    attempt: &Attempt,
+) -> Result<SignedPayment> {
+    Ok(create_content(key.address(), row, attempt).sign(client.chain_id(), key)?)
+}

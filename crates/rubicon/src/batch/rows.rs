@@ -1,0 +1,299 @@
+//! Reads a payout file as spreadsheets save it. Anything ambiguous is an error, never a guess.
+
+use anyhow::{Result, bail};
+use csv::StringRecord;
+use rubicon_types::{Address, MAX_REFERENCE_BYTES};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+const RECIPIENT_NAMES: &[&str] = &["to", "address", "recipient"];
+const AMOUNT_NAMES: &[&str] = &["amount"];
+const REFERENCE_NAMES: &[&str] = &["reference", "ref", "memo"];
+/// How many title rows may precede the header.
+const MAX_TITLE_ROWS: usize = 20;
+const MAX_REPORTED_ERRORS: usize = 20;
+
+/// One payout.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    /// The row's number in a spreadsheet, from 1.
+    pub number: usize,
+    pub recipient: Address,
+    pub amount: u64,
+    pub reference: String,
+}
+
+/// The index of each column.
+struct Columns {
+    recipient: usize,
+    amount: usize,
+    reference: Option<usize>,
+    count: usize,
+}
+
+/// Parses and checks a whole file. The error lists the invalid rows.
+pub fn parse_rows(bytes: &[u8]) -> Result<Vec<Row>> {
+    let (text, _, _) = encoding_rs::UTF_8.decode(bytes);
+    let (delimiter, columns, first_number) = find_layout(&text)?;
+    let records: Vec<_> = read_records(&text, delimiter)
+        .filter(|(number, record)| *number >= first_number && !is_blank(record))
+        .collect();
+    // A spreadsheet pads every row alike. One longer row has a delimiter in an unquoted value.
+    let padded_count = records.iter().map(|(_, record)| record.len()).min();
+    let max_cell_count = columns.count.max(padded_count.unwrap_or(0));
+    let (mut rows, mut errors) = (Vec::with_capacity(records.len()), Vec::new());
+    for (number, record) in &records {
+        match parse_row(*number, record, &columns, max_cell_count) {
+            Ok(row) => rows.push(row),
+            Err(error) => errors.push(format!("\n  row {number}: {error}")),
+        }
+    }
+    match errors.len() {
+        0 if rows.is_empty() => bail!("the file has no payout rows"),
+        0 => Ok(rows),
+        count => bail!(
+            "{count} of {} rows are invalid, so nothing was sent:{}",
+            records.len(),
+            errors[..count.min(MAX_REPORTED_ERRORS)].concat()
+        ),
+    }
+}
+
+/// The records, each with its row number. The parser skips empty lines, which a spreadsheet counts.
+fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = (usize, StringRecord)> {
+    let reader = csv::ReaderBuilder::new()
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .trim(csv::Trim::All)
+        .from_reader(text.as_bytes());
+    let line_end = if text.contains('\n') { b'\n' } else { b'\r' };
+    let mut number = 0;
+    reader.into_records().map(move |record| {
+        let record = record.expect("a flexible reader of valid UTF-8 in memory cannot fail");
+        let start = record
+            .position()
+            .map_or(0, |position| position.byte() as usize);
+        let bytes = text.as_bytes();
+        let gap_start = bytes[..start]
+            .iter()
+            .rposition(|byte| !b"\r\n".contains(byte));
+        let gap = bytes[gap_start.map_or(0, |index| index + 1)..]
+            .iter()
+            .take_while(|byte| b"\r\n".contains(byte));
+        number += gap.filter(|&&byte| byte == line_end).count() + usize::from(number == 0);
+        (number, record)
+    })
+}
+
+fn is_blank(record: &StringRecord) -> bool {
+    record.iter().all(str::is_empty)
+}
+
+/// Returns the delimiter, the columns and the number of the first data row.
+fn find_layout(text: &str) -> Result<(u8, Columns, usize)> {
+    for delimiter in DELIMITERS {
+        for (number, record) in read_records(text, delimiter).take(MAX_TITLE_ROWS + 1) {
+            if let Some(columns) = parse_header(&record)? {
+                return Ok((delimiter, columns, number + 1));
+            }
+            if record.len() == 2
+                && record[0].parse::<Address>().is_ok()
+                && is_first_row(text, delimiter, number)
+            {
+                let columns = Columns {
+                    recipient: 0,
+                    amount: 1,
+                    reference: None,
+                    count: 2,
+                };
+                return Ok((delimiter, columns, number));
+            }
+            // A payout above the header must not be skipped as a title.
+            if record.len() > 1 && record[0].parse::<Address>().is_ok() {
+                break;
+            }
+        }
+    }
+    bail!(
+        "expected a CSV header row with the columns to, amount and optionally reference, above the first payout"
+    )
+}
+
+fn is_first_row(text: &str, delimiter: u8, number: usize) -> bool {
+    let first = read_records(text, delimiter).find(|(_, record)| !is_blank(record));
+    first.is_some_and(|(first_number, _)| first_number == number)
+}
+
+fn parse_header(record: &StringRecord) -> Result<Option<Columns>> {
+    let find_column = |names: &[&str]| {
+        let is_named = |index: &usize| {
+            names
+                .iter()
+                .any(|name| record[*index].eq_ignore_ascii_case(name))
+        };
+        match (0..record.len()).filter(is_named).collect::<Vec<_>>()[..] {
+            [first, second, ..] => bail!(
+                "the columns {:?} and {:?} mean the same; rename the one to ignore",
+                &record[first],
+                &record[second]
+            ),
+            ref indexes => Ok(indexes.first().copied()),
+        }
+    };
+    let (Some(recipient), Some(amount)) =
+        (find_column(RECIPIENT_NAMES)?, find_column(AMOUNT_NAMES)?)
+    else {
+        return Ok(None);
+    };
+    Ok(Some(Columns {
+        recipient,
+        amount,
+        reference: find_column(REFERENCE_NAMES)?,
+        count: record.len(),
+    }))
+}
+
+fn parse_row(
+    number: usize,
+    record: &StringRecord,
+    columns: &Columns,
+    max_cell_count: usize,
+) -> Result<Row> {
+    if record.len() > max_cell_count
+        || record
+            .iter()
+            .skip(columns.count)
+            .any(|cell| !cell.is_empty())
+    {
+        bail!(
+            "found {} cells, expected {}; quote values that contain the delimiter",
+            record.len(),
+            columns.count
+        );
+    }
+    let get_cell = |index| record.get(index).unwrap_or_default();
+    let recipient = get_cell(columns.recipient);
+    let reference = columns.reference.map_or("", get_cell);
+    if reference.contains(char::REPLACEMENT_CHARACTER) {
+        bail!("reference {reference:?} is not UTF-8; save the file as \"CSV UTF-8\"");
+    }
+    if reference.len() > MAX_REFERENCE_BYTES {
+        bail!(
+            "reference {reference:?} has {} bytes; the limit is {MAX_REFERENCE_BYTES}",
+            reference.len()
+        );
+    }
+    Ok(Row {
+        number,
+        recipient: match recipient.parse() {
+            Ok(address) => address,
+            Err(error) => bail!("{recipient:?}: {error}"),
+        },
+        amount: parse_amount(get_cell(columns.amount))?,
+        reference: reference.to_owned(),
+    })
+}
+
+/// Accepts a zero fraction and digit grouping, except where the separator could be either.
+fn parse_amount(text: &str) -> Result<u64> {
+    let (whole, decimal_mark) = match text.rsplit_once(['.', ',']) {
+        Some((whole, "0" | "00")) => (whole, text[whole.len()..].chars().next()),
+        _ => (text, None),
+    };
+    let separator = whole
+        .chars()
+        .find(|character| ".,' \u{a0}\u{202f}\u{2019}".contains(*character));
+    let groups: Vec<_> = whole
+        .split(|character| Some(character) == separator)
+        .collect();
+    let is_grouping_valid = separator.is_none()
+        || (separator != decimal_mark
+            && (1..=3).contains(&groups[0].len())
+            && groups[1..].iter().all(|group| group.len() == 3));
+    let digits = groups.concat();
+    if matches!(
+        (separator, decimal_mark, groups.len()),
+        (Some('.' | ','), None, 2)
+    ) && is_grouping_valid
+    {
+        bail!("amount {text:?} could be a fraction or {digits}; write it in digits only");
+    }
+    match digits.parse() {
+        Ok(amount) if amount > 0 && is_grouping_valid => Ok(amount),
+        _ => bail!(
+            "amount is {text:?}; expected a whole number of the smallest unit from 1 to {}, in digits only",
+            u64::MAX
+        ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RECIPIENT: Address = Address([7; 32]);
+
+    fn parse_template(template: &str) -> Result<Vec<(usize, u64, String)>> {
+        let rows = parse_rows(template.replace('@', &RECIPIENT.to_string()).as_bytes())?;
+        assert!(rows.iter().all(|row| row.recipient == RECIPIENT));
+        Ok(rows
+            .into_iter()
+            .map(|row| (row.number, row.amount, row.reference))
+            .collect())
+    }
+
+    #[test]
+    fn spreadsheet_layouts_give_the_same_payout() {
+        for (template, number) in [
+            ("to,amount,reference\n@,1500,May", 2),
+            (
+                "\u{feff}Address;Amount;Memo;;\r\n@;1.500,00;May;;\r\n;;;;\r\n",
+                2,
+            ),
+            (
+                "sep=\t\r\nPayouts\r\n\r\n name \t REFERENCE \tamount\tto\r\n\r\nAda\tMay\t1 500\t @ ",
+                6,
+            ),
+            ("to,amount,reference\r\r\"@\",\"1,500.00\",\"May\"\r", 3),
+        ] {
+            let expected = [(number, 1500, "May".to_owned())];
+            assert_eq!(parse_template(template).unwrap(), expected, "{template:?}");
+        }
+        assert_eq!(parse_template("@,5\n@,6").unwrap().len(), 2);
+    }
+
+    #[test]
+    fn utf16_with_byte_order_mark_is_decoded() {
+        let text = format!("\u{feff}to\tamount\treference\r\n{RECIPIENT}\t9\tZoë\r\n");
+        let bytes: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(parse_rows(&bytes).unwrap()[0].reference, "Zoë");
+    }
+
+    #[test]
+    fn ambiguous_or_invalid_files_name_the_cause() {
+        for (template, expected) in [
+            (
+                "to,amount\n@,5\n@,\"1,234\"",
+                "row 3: amount \"1,234\" could be a fraction",
+            ),
+            ("to,amount\n@,1.000", "could be a fraction"),
+            ("to,amount\n@,12.50", "expected a whole number"),
+            ("to,amount\n@,1.2E+15", "expected a whole number"),
+            ("to,amount\n@,-5", "expected a whole number"),
+            ("to,amount\n@,0", "expected a whole number"),
+            ("to,amount\n@,1,000", "found 3 cells"),
+            ("to,amount,reference\n@,5,\n@,1,000,", "found 4 cells"),
+            ("to,amount\n@x,5", "checksum"),
+            ("@x,5\n@,6", "expected a CSV header"),
+            (
+                "@,5,May\nto,amount,reference\n@,6,June",
+                "expected a CSV header",
+            ),
+            ("to,address,amount\n@,@,5", "mean the same"),
+            ("to,amount\n", "no payout rows"),
+        ] {
+            let message = parse_template(template).unwrap_err().to_string();
+            assert!(message.contains(expected), "{template:?}: {message}");
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! `rubicon pay`: pays one recipient, or every row of a CSV file.
+
+use std::path::PathBuf;
+
+use rubicon_types::{Action, Address, Recipient};
+
+use crate::{batch, send_arguments::SendArguments};
+
+/// The arguments of `rubicon pay`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The recipient
+    #[arg(long, value_name = "ADDRESS", required_unless_present = "batch")]
+    to: Option<Address>,
+    /// The amount, in the smallest unit
+    #[arg(long, value_name = "N", required_unless_present = "batch", value_parser = clap::value_parser!(u64).range(1..=u64::MAX))]
+    amount: Option<u64>,
+    /// Up to 32 bytes of text for both statements [default: random]
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+    /// Pay every row of a file with the columns to, amount and optionally reference. A rerun
+    /// resumes from CSV_FILE.journal and pays nobody twice
+    #[arg(long, value_name = "CSV_FILE", conflicts_with_all = ["to", "amount", "reference"])]
+    batch: Option<PathBuf>,
+    /// Where to write each row's result [default: CSV_FILE with the extension .results.csv]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount"])]
+    results: Option<PathBuf>,
+    /// Check the batch and print its rows and total, without connecting or paying
+    #[arg(long, conflicts_with_all = ["to", "amount"])]
+    dry_run: bool,
+    #[command(flatten)]
+    send: SendArguments,
+}
+
+/// Pays and waits until settled.
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match (arguments.batch, arguments.to.zip(arguments.amount)) {
+        (Some(path), _) if arguments.dry_run => batch::print_rows(&path, &arguments.send.output),
+        (Some(path), _) => batch::pay_file(&path, arguments.results, &arguments.send),
+        (None, Some((address, amount))) => {
+            let action = Action::Transfers(vec![Recipient { address, amount }]);
+            arguments.send.send_action(action, arguments.reference)
+        }
+        (None, None) => anyhow::bail!("expected --to and --amount, or --batch"),
+    }
+}

@@ -1,0 +1,60 @@
+//! `rubicon sign`: prints a signed payment without sending it.
+
+use rubicon_client::json::PaymentJson;
+use rubicon_types::{Action, Address, Hash, PaymentContent, Recipient};
+
+use crate::client_arguments::{ApiArguments, KeyArguments, print_json};
+
+/// The arguments of `rubicon sign`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    key: KeyArguments,
+    /// The recipient
+    #[arg(long, value_name = "ADDRESS")]
+    to: Address,
+    /// The amount, in the smallest unit
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=u64::MAX))]
+    amount: u64,
+    /// The sender's next sequence number, as `rubicon balance --json` shows it
+    #[arg(long, value_name = "N")]
+    sequence: u64,
+    /// The last chain time at which the payment may execute, in Unix milliseconds
+    #[arg(long, value_name = "T")]
+    expires_at_ms: u64,
+    /// Also accept a sequence number above the sender's next
+    #[arg(long)]
+    allow_gaps: bool,
+    /// Up to 32 bytes of text for both statements
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+    /// Sign offline for this chain, instead of asking the API for its id
+    #[arg(long, value_name = "HEX")]
+    chain_id: Option<Hash>,
+    #[command(flatten)]
+    api: ApiArguments,
+}
+
+/// Prints the body for `POST /v1/payments`.
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let key = arguments.key.read_key()?;
+    let content = PaymentContent {
+        sender: key.address(),
+        sequence: arguments.sequence,
+        allow_gaps: arguments.allow_gaps,
+        expires_at_ms: arguments.expires_at_ms,
+        reference: arguments.reference.unwrap_or_default().into_bytes(),
+        action: Action::Transfers(vec![Recipient {
+            address: arguments.to,
+            amount: arguments.amount,
+        }]),
+    };
+    let print_signed =
+        |chain_id: &Hash| print_json(&PaymentJson::new(chain_id, &content.sign(chain_id, &key)?));
+    match &arguments.chain_id {
+        Some(chain_id) => print_signed(chain_id),
+        None => arguments
+            .api
+            .run_command(async |client| print_signed(client.chain_id())),
+    }
+}

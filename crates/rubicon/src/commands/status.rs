@@ -1,0 +1,92 @@
+//! `rubicon status`: the state of the chain, or of one payment.
+
+use anyhow::ensure;
+use rubicon_client::{
+    get_unix_time_ms,
+    json::{ChainStatusJson, ResultJson},
+    proto::PaymentLocator,
+};
+use rubicon_types::Hash;
+
+use crate::client_arguments::{ApiArguments, OutputArguments, format_table};
+
+/// The arguments of `rubicon status`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A payment. Without it, every shard is shown, and the exit code is 1 if one is stalled
+    payment_id: Option<Hash>,
+    #[command(flatten)]
+    api: ApiArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+/// Prints the status.
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    arguments.api.run_command(async |client| {
+        if let Some(id) = &arguments.payment_id {
+            let result = client
+                .get_status(&PaymentLocator::from_id(id, None))
+                .await?;
+            return arguments
+                .output
+                .print_value(&(&result).into(), format_result);
+        }
+        let summary = client.get_summary().await?;
+        let status = ChainStatusJson::new(&client, &summary, get_unix_time_ms());
+        let printed = arguments.output.print_value(&status, format_chain);
+        ensure!(status.is_healthy, "a shard is stalled");
+        printed
+    })
+}
+
+/// Describes a result in one line.
+pub fn format_result(result: &ResultJson) -> String {
+    let ResultJson {
+        status,
+        message,
+        height,
+        shard,
+        ..
+    } = result;
+    match result.is_debited {
+        Some(_) => format!("{status}: {message} (block {height} of shard {shard})"),
+        None => format!(
+            "{status}: {message} (master block {})",
+            result.master_height
+        ),
+    }
+}
+
+fn format_chain(status: &ChainStatusJson) -> String {
+    let header = [
+        "SHARD",
+        "STATE",
+        "HEIGHT",
+        "AGE_MS",
+        "OWNER",
+        "PAYMENTS",
+        "BACKLOG",
+        "OPEN_RANGES",
+    ];
+    let rows = status.shards.iter().map(|shard| {
+        [
+            shard.shard.to_string(),
+            shard.state.to_owned(),
+            shard.height.to_string(),
+            shard.age_ms.to_string(),
+            format!("collator-{}", shard.owner),
+            shard.payment_count.to_string(),
+            shard.backlog_count.to_string(),
+            shard.open_range_count.to_string(),
+        ]
+    });
+    format!(
+        "chain {} ({})\nmaster height {}, {} validators\n\n{}",
+        status.name,
+        status.chain_id,
+        status.master_height,
+        status.validator_count,
+        format_table(header, rows)
+    )
+}

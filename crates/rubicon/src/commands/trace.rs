@@ -1,0 +1,51 @@
+//! `rubicon trace`: follows a payment through every credit, forward and bounce.
+
+use rubicon_client::{json::TraceJson, proto::GetTraceRequest};
+use rubicon_types::Hash;
+
+use super::status::format_result;
+use crate::client_arguments::{ApiArguments, OutputArguments, format_table};
+
+/// The arguments of `rubicon trace`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The payment
+    payment_id: Hash,
+    #[command(flatten)]
+    api: ApiArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+/// Prints the trace.
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    arguments.api.run_command(async |client| {
+        let id = arguments.payment_id.0.to_vec().into();
+        let trace = client.get_trace(&GetTraceRequest { id }).await?;
+        arguments.output.print_value(&(&trace).into(), format_trace)
+    })
+}
+
+fn format_trace(trace: &TraceJson) -> String {
+    let header = ["KIND", "ACCOUNT", "AMOUNT", "OUTCOME", "SHARD", "HEIGHT"];
+    let rows = trace.entries.iter().map(|entry| {
+        [
+            entry.kind.clone(),
+            entry.account.unwrap_or_default().to_string(),
+            entry.amount.to_string(),
+            entry.outcome.clone(),
+            entry.shard.to_string(),
+            entry.height.to_string(),
+        ]
+    });
+    let note = if trace.is_complete {
+        ""
+    } else {
+        "More messages are in flight."
+    };
+    format!(
+        "{}\n\n{}\n{note}",
+        format_result(&trace.result),
+        format_table(header, rows)
+    )
+}
