@@ -1,11 +1,16 @@
-//! Back-pressure: the destinations to which collators refuse new payments.
+//! Back-pressure: the destinations to which collators limit new payments.
 //!
 //! Nothing here latches. Each throttle is recomputed from the shards' last final headers, and a
 //! forwarding account is throttled only while a path of forwarding edges leads to a real backlog.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
 
-use rubicon_types::{Address, Genesis, MAX_FORWARD_HOPS, TICK_MS};
+use rubicon_types::{
+    Address, CongestedAccount, Genesis, Header, MAX_FORWARD_HOPS, ShardId, TICK_MS,
+};
 
 use crate::{MasterState, ShardEntry, live_time::MAX_AGE_MS};
 
@@ -57,33 +62,57 @@ pub struct Congestion {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct ShardCongestion {
-    whole_shard: Option<CongestionReason>,
-    accounts: BTreeMap<Address, CongestionReason>,
+    whole_shard: Option<Restriction>,
+    accounts: BTreeMap<Address, Restriction>,
+}
+
+/// A real backlog. Transfers to an account that forwards into it count against it too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Backlog {
+    Shard(ShardId),
+    Account(Address),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Restriction {
+    pub reason: CongestionReason,
+    pub backlog: Backlog,
+    /// The transfers per tick that all shards together may admit.
+    pub admit_count: u32,
 }
 
 impl Congestion {
     /// Indexes `state`.
     pub fn new(genesis: &Genesis, state: &MasterState) -> Self {
-        let mut congestion = Self::from_backlogs(state);
-        for account in state.congested_forwarders.keys() {
-            let shard = &mut congestion.shards[account.shard(genesis.shard_count()).index()];
-            shard
-                .accounts
-                .entry(*account)
-                .or_insert(CongestionReason::ForwardsIntoBacklog);
+        let backlogs = Self::from_backlogs(state);
+        let mut congestion = backlogs.clone();
+        for (account, target) in &state.congested_forwarders {
+            let inherited =
+                iter::successors(Some(target), |hop| state.congested_forwarders.get(hop))
+                    .take(MAX_FORWARD_HOPS.into())
+                    .find_map(|hop| {
+                        backlogs
+                            .list_restrictions(hop)
+                            .min_by_key(|restriction| restriction.admit_count)
+                    });
+            if let Some(restriction) = inherited {
+                let reason = CongestionReason::ForwardsIntoBacklog;
+                let shard = &mut congestion.shards[account.shard(genesis.shard_count()).index()];
+                shard.accounts.entry(*account).or_insert(Restriction {
+                    reason,
+                    ..*restriction
+                });
+            }
         }
         congestion
     }
 
-    /// Fails if new payments to `destination` must be refused.
+    /// Fails if `destination` is congested. A [`Throttle`](crate::Throttle) decides how many
+    /// payments to such a destination are still admitted.
     #[inline]
     pub fn check_destination(&self, destination: &Address) -> Result<(), Congested> {
-        let shard = &self.shards[destination.shard(self.shards.len() as u8).index()];
-        match shard
-            .whole_shard
-            .or_else(|| shard.accounts.get(destination).copied())
-        {
-            Some(reason) => Err(reason.into()),
+        match self.list_restrictions(destination).next() {
+            Some(restriction) => Err(restriction.reason.into()),
             None => Ok(()),
         }
     }
@@ -95,23 +124,65 @@ impl Congestion {
             .all(|shard| shard.whole_shard.is_none() && shard.accounts.is_empty())
     }
 
+    pub(crate) fn shard_count(&self) -> u8 {
+        self.shards.len() as u8
+    }
+
+    #[inline]
+    pub(crate) fn list_restrictions(
+        &self,
+        destination: &Address,
+    ) -> impl Iterator<Item = &Restriction> + use<'_> {
+        let shard = &self.shards[destination.shard(self.shard_count()).index()];
+        shard
+            .whole_shard
+            .iter()
+            .chain(shard.accounts.get(destination))
+    }
+
     fn from_backlogs(state: &MasterState) -> Self {
         let index_shard = |entry: &ShardEntry| {
-            let progress = &entry.header.progress;
+            let Header {
+                shard,
+                master_ref,
+                progress,
+                ..
+            } = &entry.header;
+            let restrict_shard = |reason, admit_count| Restriction {
+                reason,
+                backlog: Backlog::Shard(*shard),
+                admit_count,
+            };
             // A stopped shard's master_ref ages too, so one rule covers both causes.
-            let is_stalled = state
-                .clock
-                .is_older_than(entry.header.master_ref, MAX_AGE_MS);
-            let accounts = progress.congested_accounts.iter();
+            let whole_shard = match state.clock.is_older_than(*master_ref, MAX_AGE_MS) {
+                true => Some(restrict_shard(CongestionReason::ShardStalled, 0)),
+                false => progress.is_shard_congested.then(|| {
+                    restrict_shard(CongestionReason::ShardBacklog, progress.shard_admit_count)
+                }),
+            };
+            let restrict_account = |&CongestedAccount {
+                                        account,
+                                        admit_count,
+                                    }| {
+                let (reason, backlog) =
+                    (CongestionReason::AccountBacklog, Backlog::Account(account));
+                (
+                    account,
+                    Restriction {
+                        reason,
+                        backlog,
+                        admit_count,
+                    },
+                )
+            };
+            let accounts = progress
+                .congested_accounts
+                .iter()
+                .map(restrict_account)
+                .collect();
             ShardCongestion {
-                whole_shard: is_stalled
-                    .then_some(CongestionReason::ShardStalled)
-                    .or(progress
-                        .is_shard_congested
-                        .then_some(CongestionReason::ShardBacklog)),
-                accounts: accounts
-                    .map(|account| (*account, CongestionReason::AccountBacklog))
-                    .collect(),
+                whole_shard,
+                accounts,
             }
         };
         Self {

@@ -7,7 +7,7 @@
 //!    a [`MasterBlock`] and what goes in it.
 //! 4. A validator accepts the proposal if [`MasterState::apply`] and [`Committees::verify_block`]
 //!    succeed. A follower of final blocks needs only the former.
-//! 5. Collators derive [`Congestion`] from the final [`MasterState`].
+//! 5. Collators derive [`Congestion`] from the final [`MasterState`], and enforce it with a [`Throttle`].
 
 mod block;
 mod bls;
@@ -20,6 +20,7 @@ mod mempool;
 mod ownership;
 mod readiness;
 mod state;
+mod throttle;
 mod vote;
 
 pub use block::{BlockSummary, FinalMasterBlock, FinalityProof, HeaderProof, MasterBlock};
@@ -34,4 +35,5 @@ pub use mempool::{Mempool, PROPOSAL_DEADLINE_MS};
 pub use ownership::{Failover, STALE_MASTER_REF_MS};
 pub use readiness::Readiness;
 pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};
+pub use throttle::Throttle;
 pub use vote::{Certificate, CertifiedHeader, SignerSet, Vote, VoteSigner, derive_validator_keys};
