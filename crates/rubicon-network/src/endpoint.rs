@@ -103,8 +103,11 @@ impl Endpoint {
         if frame.is_oversized() {
             let _ = sender.send(Err(RequestError::TooLarge(frame.payload.len())));
         } else if let Some(peer) = self.get_peer(recipient) {
-            peer.get_link(guard.lane)
-                .insert_request(frame.request_id, sender);
+            peer.get_link(guard.lane).insert_request(
+                frame.request_id,
+                self.runtime.monotonic_us(),
+                sender,
+            );
             self.send_frame(recipient, frame);
         }
         async move {

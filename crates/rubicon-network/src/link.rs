@@ -92,7 +92,8 @@ struct LinkState {
     queued_bytes: usize,
     /// Oldest first. The first one drains `queue`.
     connections: Vec<Arc<Connection>>,
-    pending_requests: BTreeMap<u64, ResponseSender>,
+    /// By request id, with their start times.
+    pending_requests: BTreeMap<u64, (u64, ResponseSender)>,
     is_dialing: bool,
     next_dial_at_us: u64,
 }
@@ -145,15 +146,16 @@ impl Link {
         !self.state.lock().connections.is_empty()
     }
 
-    pub(crate) fn insert_request(&self, request_id: u64, sender: ResponseSender) {
+    pub(crate) fn insert_request(&self, request_id: u64, now_us: u64, sender: ResponseSender) {
         self.state
             .lock()
             .pending_requests
-            .insert(request_id, sender);
+            .insert(request_id, (now_us, sender));
     }
 
     pub(crate) fn remove_request(&self, request_id: u64) -> Option<ResponseSender> {
-        self.state.lock().pending_requests.remove(&request_id)
+        let (_, sender) = self.state.lock().pending_requests.remove(&request_id)?;
+        Some(sender)
     }
 
     /// Queues `frame`, dropping the oldest frames if the queue is full.
@@ -196,7 +198,7 @@ impl Link {
         endpoint.runtime.spawn("network_dialer", task);
     }
 
-    /// Dials until the link is connected or its queue is empty.
+    /// Dials until the link is connected or nothing waits for it.
     async fn run_dialer(self: Arc<Self>, endpoint: Arc<Endpoint>) {
         let runtime = &endpoint.runtime;
         loop {
@@ -204,7 +206,8 @@ impl Link {
             if let delay_us @ 1.. = next_dial_at_us.saturating_sub(runtime.monotonic_us()) {
                 runtime.sleep(Duration::from_micros(delay_us)).await;
             }
-            self.state.lock().next_dial_at_us = runtime.monotonic_us() + DIAL_INTERVAL_US;
+            let dialed_at_us = runtime.monotonic_us();
+            self.state.lock().next_dial_at_us = dialed_at_us + DIAL_INTERVAL_US;
             if !self.is_connected() && !endpoint.is_partitioned() {
                 self.dial(&endpoint).await;
             }
@@ -212,10 +215,15 @@ impl Link {
             let mut state = self.state.lock();
             if state.connections.is_empty() {
                 self.get_peer(&endpoint).mark_unreachable(now_us);
-                state.pending_requests.clear();
+                // A request that is newer than this attempt gets an attempt of its own.
+                state
+                    .pending_requests
+                    .retain(|_, (started_at_us, _)| *started_at_us > dialed_at_us);
                 state.drop_frames_older_than(now_us, MAX_DISCONNECTED_AGE_US);
             }
-            if !state.connections.is_empty() || state.queue.is_empty() {
+            if !state.connections.is_empty()
+                || (state.queue.is_empty() && state.pending_requests.is_empty())
+            {
                 state.is_dialing = false;
                 return;
             }

@@ -28,8 +28,6 @@ const BASE_ACK_TIMEOUT_US: u64 = 60_000;
 const MAX_ACK_LATENCY_US: u64 = 500_000;
 /// The uplink rate assumed when estimating transmission time: 50 MB/s.
 const UPLINK_BYTES_PER_US: u64 = 50;
-/// Bounds the extra traffic when the origin's own uplink is what delays acknowledgements.
-const MAX_CONCURRENT_RELAYS: usize = 4;
 /// How long a relay that timed out is avoided.
 const SUSPICION_DURATION_US: u64 = 10_000_000;
 /// Envelopes whose timestamp differs from the local clock by more than this are dropped.
@@ -141,7 +139,8 @@ fn sign_message(endpoint: &Endpoint, recipients: Vec<NodeId>, message: Frame) ->
     (envelope, frame)
 }
 
-/// Tries the members of `group` as relays until one acknowledges.
+/// Tries the members of `group` as relays until one acknowledges. The timeout grows with each
+/// outstanding attempt, which limits duplicates when the origin's own uplink is the bottleneck.
 async fn send_to_group(
     endpoint: &Arc<Endpoint>,
     group: &[NodeId],
@@ -179,9 +178,6 @@ async fn send_to_group(
             ),
         }
         metrics::counter!("rubicon_network_relay_failures_total").increment(1);
-        if attempts.len() >= MAX_CONCURRENT_RELAYS {
-            return;
-        }
     }
 }
 

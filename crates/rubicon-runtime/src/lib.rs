@@ -1,9 +1,10 @@
 //! Clock, tasks, CPU work and randomness for node code.
 //!
 //! Code that uses only a [`Runtime`] and `tokio::sync` channels runs unchanged in production
-//! ([`run`], [`run_with_context`]), in a `#[tokio::test]` ([`Runtime::for_tokio`]) and in the
+//! ([`run`]), in a `#[tokio::test]` ([`Runtime::for_tokio`]) and in the
 //! seeded simulator ([`simulate`], [`SimulatedProcess`]).
 
+mod executor;
 mod pool;
 mod production;
 mod simulated;
@@ -16,7 +17,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use production::TokioBackend;
-pub use production::{RuntimeConfig, TokioContext, run, run_with_context};
+pub use production::{RuntimeConfig, run};
 use simulated::SimulatedBackend;
 pub use simulated::{SIMULATION_START_MS, SimulatedContext, SimulatedProcess, simulate};
 
@@ -124,7 +125,7 @@ impl Runtime {
         tracing::trace!(name, "task spawned");
         match &self.backend {
             Backend::Tokio(backend) => backend.spawn(future),
-            Backend::Simulated(backend) => backend.spawn(future.boxed()),
+            Backend::Simulated(backend) => backend.spawn(future),
         }
     }
 

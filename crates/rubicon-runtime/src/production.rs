@@ -1,19 +1,14 @@
-//! The tokio backend and the entry points of a production process.
+//! The tokio backend and the entry point of a production process.
 
 use std::future::Future;
-use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
-use commonware_runtime::Runner;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use crate::pool::Pool;
 use crate::{Priority, Runtime};
-
-/// The commonware context of a production process.
-pub type TokioContext = commonware_runtime::tokio::Context;
 
 /// Gives a background thread about a third of the CPU share of a critical one.
 const BACKGROUND_NICE_INCREMENT: i32 = 5;
@@ -55,23 +50,6 @@ pub fn run<F: Future>(
         executor.block_on(async { main(Runtime::for_tokio(config.compute_thread_count)).await });
     executor.shutdown_background();
     Ok(output)
-}
-
-/// Like [`run`], and also provides a commonware context that stores its files in
-/// `storage_directory`. `tokio::spawn` works inside it.
-///
-/// Commonware syncs the whole file system at start, so processes that need no context use [`run`].
-pub fn run_with_context<F: Future>(
-    config: RuntimeConfig,
-    storage_directory: &Path,
-    main: impl FnOnce(TokioContext, Runtime) -> F,
-) -> F::Output {
-    let runner_config = commonware_runtime::tokio::Config::new()
-        .with_worker_threads(config.worker_thread_count.max(1))
-        .with_storage_directory(storage_directory);
-    commonware_runtime::tokio::Runner::new(runner_config).start(|context| async move {
-        main(context, Runtime::for_tokio(config.compute_thread_count)).await
-    })
 }
 
 pub(crate) struct TokioBackend {
@@ -121,10 +99,6 @@ pub(crate) fn read_monotonic_clock_us() -> u64 {
 }
 
 pub(crate) fn read_wall_clock_us() -> u64 {
-    convert_to_unix_us(SystemTime::now())
-}
-
-pub(crate) fn convert_to_unix_us(time: SystemTime) -> u64 {
-    let since_epoch = time.duration_since(SystemTime::UNIX_EPOCH);
+    let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH);
     since_epoch.unwrap_or_default().as_micros() as u64
 }

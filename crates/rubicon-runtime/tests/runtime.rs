@@ -80,3 +80,27 @@ async fn critical_work_does_not_wait_for_background_work() {
     let never = runtime.timeout(Duration::from_millis(1), std::future::pending::<()>());
     assert_eq!(never.await, None);
 }
+
+#[test]
+fn watch_receivers_wake_in_a_reproducible_order() {
+    let record_order = || {
+        simulate(1, |context| async move {
+            let runtime = SimulatedProcess::start(&context).runtime();
+            let (sender, receiver) = tokio::sync::watch::channel(());
+            let (order_sender, order) = std::sync::mpsc::channel();
+            for index in 0..20 {
+                let (mut receiver, order_sender) = (receiver.clone(), order_sender.clone());
+                runtime.spawn("receiver", async move {
+                    receiver.changed().await.unwrap();
+                    order_sender.send(index).unwrap();
+                });
+            }
+            runtime.sleep(SECOND).await;
+            sender.send(()).unwrap();
+            runtime.sleep(SECOND).await;
+            order.try_iter().collect::<Vec<_>>()
+        })
+    };
+    assert_eq!(record_order().len(), 20);
+    assert_eq!(record_order(), record_order());
+}
