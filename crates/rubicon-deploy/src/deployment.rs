@@ -109,7 +109,7 @@ pub(crate) fn get_snapshot_path(genesis_state_directory: &Path, shard: ShardId) 
     genesis_state_directory.join(format!("shard-{shard}.snapshot"))
 }
 
-pub(crate) fn read_genesis(path: &Path) -> Result<Genesis> {
+pub fn read_genesis(path: &Path) -> Result<Genesis> {
     Genesis::from_json(files::read_text(path)?.as_bytes())
         .with_context(|| path.display().to_string())
 }

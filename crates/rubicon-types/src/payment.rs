@@ -191,6 +191,15 @@ impl SignedPayment {
             .map(Address)
     }
 
+    /// The same payment as a view of `copy`, which must equal its encoding.
+    pub fn move_to(&self, copy: Bytes) -> Self {
+        assert!(copy == self.bytes, "the copy differs from the payment");
+        Self {
+            bytes: copy,
+            id: self.id,
+        }
+    }
+
     /// The encoding, signature included.
     #[inline]
     pub fn as_bytes(&self) -> &Bytes {

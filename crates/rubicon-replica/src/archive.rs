@@ -1,0 +1,246 @@
+//! One shard's records in the process's log, and their index.
+//!
+//! | Kind | Key | Payload |
+//! |---|---|---|
+//! | 16, batch | batch hash | Concatenated payments |
+//! | 17, block | height, header hash | [`BlockBody`] |
+//! | 18, finality | height, header hash | [`Finality`] |
+//! | 19, slice | height, destination in the hash's first byte | [`ProvenSlice`] |
+//!
+//! A block record is the one commit record of a block; its batches precede it in the log. Only a
+//! finality record makes a block visible, so an abandoned block needs no clean-up. A record that
+//! fails its checksum leaves the index, and is then fetched from peers like any missing one.
+
+use std::collections::BTreeMap;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rubicon_store::{Location, RecordKey, Store, StoreError};
+use rubicon_types::{Hash, ShardId, decode, encode};
+
+use crate::{
+    Finality,
+    batch::Batch,
+    chain::PreparedBlock,
+    protocol::{BlockBody, ProvenSlice},
+};
+
+/// While more than this waits for the disk, batches are not logged early and finality waits.
+pub(crate) const MAX_UNWRITTEN_BYTES: u64 = 128 << 20;
+
+const BATCH_KIND: u8 = 16;
+const BLOCK_KIND: u8 = 17;
+const FINALITY_KIND: u8 = 18;
+const SLICE_KIND: u8 = 19;
+
+/// Kind, height and hash.
+type Key = (u8, u64, Hash);
+
+/// Proof that a block is durable. Only [`Archive::sync_block`] makes one, and only one can be voted for.
+pub(crate) struct StoredBlock<'a>(&'a PreparedBlock);
+
+impl StoredBlock<'_> {
+    pub fn header(&self) -> &rubicon_types::Header {
+        &self.0.block.header
+    }
+}
+
+#[derive(Default)]
+struct Index {
+    locations: BTreeMap<Key, Location>,
+    /// Records below this segment are about to be pruned, and do not count as stored.
+    first_kept_segment: u64,
+}
+
+pub(crate) struct Archive {
+    store: Store,
+    shard: ShardId,
+    index: Mutex<Index>,
+}
+
+impl Archive {
+    pub fn new(store: Store, shard: ShardId, records: &[(RecordKey, Location)]) -> Self {
+        let locations = records
+            .iter()
+            .filter(|(key, _)| {
+                key.shard == shard.0 && (BATCH_KIND..=SLICE_KIND).contains(&key.kind)
+            })
+            .map(|(key, location)| ((key.kind, key.height, key.hash), *location))
+            .collect();
+        Self {
+            store,
+            shard,
+            index: Mutex::new(Index {
+                locations,
+                first_kept_segment: 0,
+            }),
+        }
+    }
+
+    pub fn store_batch(&self, batch: &Batch) {
+        self.append_once((BATCH_KIND, 0, batch.hash), || batch.bytes.clone());
+    }
+
+    /// Appends whichever of the block's records are not yet in the log.
+    pub fn store_block(&self, prepared: &PreparedBlock) {
+        prepared
+            .batches
+            .iter()
+            .for_each(|batch| self.store_batch(batch));
+        self.append_once(
+            (BLOCK_KIND, prepared.block.header.height, prepared.hash),
+            || encode(&prepared.to_body()).into(),
+        );
+    }
+
+    /// Stores the block and starts to sync it, so that a later [`Self::sync_block`] has little to wait for.
+    pub fn start_commit(&self, prepared: &PreparedBlock) {
+        self.store_block(prepared);
+        drop(self.store.sync());
+    }
+
+    /// Stores the block and waits until it is durable.
+    pub async fn sync_block<'a>(
+        &self,
+        prepared: &'a PreparedBlock,
+    ) -> Result<StoredBlock<'a>, StoreError> {
+        self.store_block(prepared);
+        self.store.sync().await?;
+        Ok(StoredBlock(prepared))
+    }
+
+    /// Stores the block as final. No sync is needed: the master chain tells a restarted replica again.
+    pub fn store_final_block(&self, prepared: &PreparedBlock, finality: &Finality) {
+        self.store_block(prepared);
+        self.append_once(
+            (FINALITY_KIND, prepared.block.header.height, prepared.hash),
+            || encode(finality).into(),
+        );
+    }
+
+    pub fn store_slice(&self, height: u64, destination: ShardId, slice: &ProvenSlice) {
+        self.append_once(create_slice_key(height, destination), || {
+            encode(slice).into()
+        });
+    }
+
+    pub async fn read_batch(&self, hash: &Hash) -> Option<Bytes> {
+        self.read_payload((BATCH_KIND, 0, *hash)).await
+    }
+
+    pub async fn read_body(&self, height: u64, hash: Hash) -> Option<BlockBody> {
+        self.read_value((BLOCK_KIND, height, hash)).await
+    }
+
+    pub fn get_final_hash(&self, height: u64) -> Option<Hash> {
+        let index = self.index.lock();
+        let (key, _) = index
+            .locations
+            .range((FINALITY_KIND, height, Hash::ZERO)..)
+            .next()?;
+        ((key.0, key.1) == (FINALITY_KIND, height)).then_some(key.2)
+    }
+
+    /// The hash and finality of the final block at `height`.
+    pub async fn read_finality(&self, height: u64) -> Option<(Hash, Finality)> {
+        let hash = self.get_final_hash(height)?;
+        Some((hash, self.read_value((FINALITY_KIND, height, hash)).await?))
+    }
+
+    pub async fn read_slice(&self, height: u64, destination: ShardId) -> Option<ProvenSlice> {
+        self.read_value(create_slice_key(height, destination)).await
+    }
+
+    /// Whether the slice has a record of its own that the next pruning keeps.
+    pub fn keeps_slice(&self, height: u64, destination: ShardId) -> bool {
+        self.index
+            .lock()
+            .keeps(&create_slice_key(height, destination))
+    }
+
+    /// Whether the next pruning keeps the block with all of its batches.
+    pub async fn keeps_block(&self, height: u64, hash: Hash) -> bool {
+        let Some(body) = self.read_body(height, hash).await else {
+            return false;
+        };
+        let index = self.index.lock();
+        index.keeps(&(BLOCK_KIND, height, hash))
+            && body
+                .batch_hashes
+                .iter()
+                .all(|hash| index.keeps(&(BATCH_KIND, 0, *hash)))
+    }
+
+    /// The stored blocks from `height` upwards, final or not.
+    pub fn list_blocks_from(&self, height: u64) -> Vec<(u64, Hash)> {
+        let index = self.index.lock();
+        let keys = index
+            .locations
+            .range((BLOCK_KIND, height, Hash::ZERO)..(BLOCK_KIND + 1, 0, Hash::ZERO));
+        keys.map(|(key, _)| (key.1, key.2)).collect()
+    }
+
+    /// From now on, storing a record whose copy is below `segment` appends it again.
+    pub fn start_pruning(&self, segment: u64) {
+        self.index.lock().first_kept_segment = segment;
+    }
+
+    /// Forgets the records below the segment of [`Self::start_pruning`].
+    pub fn finish_pruning(&self) {
+        let Index {
+            locations,
+            first_kept_segment,
+        } = &mut *self.index.lock();
+        locations.retain(|_, location| location.segment >= *first_kept_segment);
+    }
+
+    fn append_once(&self, key: Key, get_payload: impl FnOnce() -> Bytes) {
+        let mut index = self.index.lock();
+        if !index.keeps(&key) {
+            let record_key = RecordKey {
+                kind: key.0,
+                shard: self.shard.0,
+                height: key.1,
+                hash: key.2,
+            };
+            index
+                .locations
+                .insert(key, self.store.append(record_key, get_payload()));
+        }
+    }
+
+    async fn read_value<T: BorshDeserialize>(&self, key: Key) -> Option<T> {
+        decode(&self.read_payload(key).await?).ok()
+    }
+
+    async fn read_payload(&self, key: Key) -> Option<Bytes> {
+        let location = *self.index.lock().locations.get(&key)?;
+        let error = match self.store.read(location).await {
+            Ok(payload) => return Some(payload),
+            Err(error) => error,
+        };
+        if !matches!(error, StoreError::Pruned { .. }) {
+            tracing::warn!(shard = self.shard.0, kind = key.0, height = key.1, %error, "unreadable record");
+        }
+        let mut index = self.index.lock();
+        if index.locations.get(&key) == Some(&location) {
+            index.locations.remove(&key);
+        }
+        None
+    }
+}
+
+impl Index {
+    fn keeps(&self, key: &Key) -> bool {
+        self.locations
+            .get(key)
+            .is_some_and(|location| location.segment >= self.first_kept_segment)
+    }
+}
+
+fn create_slice_key(height: u64, destination: ShardId) -> Key {
+    let mut hash = Hash::ZERO;
+    hash.0[0] = destination.0;
+    (SLICE_KIND, height, hash)
+}

@@ -1,0 +1,220 @@
+//! Batches of externals: the unit in which they are streamed, verified and logged before the tick.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use rubicon_runtime::Priority;
+use rubicon_types::{
+    DecodeError, Hash, NodeId, ShardId, SignedPayment, decode_payments, verify_payments,
+};
+use tokio::sync::watch;
+
+use crate::{Duty, archive::MAX_UNWRITTEN_BYTES, protocol::Request, shard::Shard};
+
+/// The maximum number of payments in a batch.
+pub const MAX_BATCH_PAYMENTS: usize = 2048;
+/// The maximum encoded size of a batch.
+pub const MAX_BATCH_BYTES: usize = 1 << 20;
+/// A batch that no final block has used is forgotten after this long, and fetched again if needed.
+const LIVE_DURATION_MS: u64 = 5_000;
+const MAX_LIVE_BYTES: usize = 96 << 20;
+const MAX_LIVE_BATCHES: usize = 4096;
+
+pub(crate) struct Batch {
+    pub hash: Hash,
+    pub bytes: Bytes,
+    pub payments: Vec<SignedPayment>,
+    has_valid_signatures: OnceLock<bool>,
+}
+
+impl Batch {
+    pub fn decode(chain_id: &Hash, bytes: Bytes) -> Result<Arc<Self>, DecodeError> {
+        if bytes.len() > MAX_BATCH_BYTES {
+            return Err(DecodeError(format!(
+                "batch has {} bytes; the limit is {MAX_BATCH_BYTES}",
+                bytes.len()
+            )));
+        }
+        let payments = decode_payments(chain_id, bytes.clone())?;
+        Ok(Arc::new(Self {
+            hash: Hash::of(&bytes),
+            bytes,
+            payments,
+            has_valid_signatures: OnceLock::new(),
+        }))
+    }
+
+    /// Makes a batch of `payments`. Also returns its network message, with which it shares memory.
+    pub fn encode(shard: ShardId, payments: &[SignedPayment]) -> (Arc<Self>, Bytes) {
+        let mut message = Vec::with_capacity(
+            1 + payments
+                .iter()
+                .map(|payment| payment.as_bytes().len())
+                .sum::<usize>(),
+        );
+        message.push(shard.0);
+        payments
+            .iter()
+            .for_each(|payment| message.extend_from_slice(payment.as_bytes()));
+        let message = Bytes::from(message);
+        let bytes = message.slice(1..);
+        let mut rest = bytes.clone();
+        // Each payment was a view of a client's request, which can be far larger.
+        let payments = payments
+            .iter()
+            .map(|payment| payment.move_to(rest.split_to(payment.as_bytes().len())))
+            .collect();
+        (
+            Arc::new(Self {
+                hash: Hash::of(&bytes),
+                bytes,
+                payments,
+                has_valid_signatures: OnceLock::new(),
+            }),
+            message,
+        )
+    }
+
+    /// Verifies the signatures once, however often it is called.
+    pub fn verify_signatures(&self) -> bool {
+        *self
+            .has_valid_signatures
+            .get_or_init(|| verify_payments(&self.payments))
+    }
+
+    pub fn get_verdict(&self) -> Option<bool> {
+        self.has_valid_signatures.get().copied()
+    }
+}
+
+/// The externals of a block.
+pub(crate) fn concatenate_payments(batches: &[Arc<Batch>]) -> Vec<SignedPayment> {
+    let mut payments = Vec::with_capacity(batches.iter().map(|batch| batch.payments.len()).sum());
+    batches
+        .iter()
+        .for_each(|batch| payments.extend_from_slice(&batch.payments));
+    payments
+}
+
+/// The batches in memory that wait for a block or for finality, each with its arrival time.
+#[derive(Default)]
+pub(crate) struct LiveBatches(watch::Sender<BTreeMap<Hash, (Arc<Batch>, u64)>>);
+
+impl LiveBatches {
+    pub fn get(&self, hash: &Hash) -> Option<Arc<Batch>> {
+        self.0.borrow().get(hash).map(|(batch, _)| batch.clone())
+    }
+
+    /// Adds `batch`, unless it is present or the memory limit is reached.
+    fn insert(&self, batch: &Arc<Batch>, now_ms: u64) -> bool {
+        self.0.send_if_modified(|live| {
+            live.retain(|_, (_, arrived_at_ms)| now_ms < *arrived_at_ms + LIVE_DURATION_MS);
+            let live_bytes: usize = live.values().map(|(batch, _)| batch.bytes.len()).sum();
+            let is_accepted = live.len() < MAX_LIVE_BATCHES
+                && live_bytes < MAX_LIVE_BYTES
+                && !live.contains_key(&batch.hash);
+            if is_accepted {
+                live.insert(batch.hash, (batch.clone(), now_ms));
+            }
+            is_accepted
+        })
+    }
+
+    pub fn remove_all(&self, batches: &[Arc<Batch>]) {
+        self.0.send_if_modified(|live| {
+            batches
+                .iter()
+                .for_each(|batch| drop(live.remove(&batch.hash)));
+            false
+        });
+    }
+
+    pub async fn wait_for_all(&self, hashes: &[Hash]) {
+        let _ = self
+            .0
+            .subscribe()
+            .wait_for(|live| hashes.iter().all(|hash| live.contains_key(hash)))
+            .await;
+    }
+}
+
+impl Shard {
+    /// Logs a streamed batch, and on a verifier starts to check its signatures.
+    pub fn accept_batch(self: &Arc<Self>, batch: &Arc<Batch>) {
+        if !self.batches.insert(batch, self.process.runtime.now_ms()) {
+            return;
+        }
+        if self.process.store.pending_bytes() < MAX_UNWRITTEN_BYTES {
+            self.archive.store_batch(batch);
+        }
+        if matches!(self.process.duty, Duty::Verifier { .. }) {
+            let (shard, hash) = (self.clone(), batch.hash);
+            // The job starts at once. It does nothing if the batch became final or expired meanwhile,
+            // so a verifier that is behind the quorum does not fall further behind.
+            drop(self.process.runtime.compute(Priority::Background, move || {
+                shard
+                    .batches
+                    .get(&hash)
+                    .map(|batch| batch.verify_signatures());
+            }));
+        }
+    }
+
+    /// Returns a batch from memory or the log.
+    async fn read_local_batch(&self, hash: &Hash) -> Option<Arc<Batch>> {
+        match self.batches.get(hash) {
+            Some(batch) => Some(batch),
+            None => {
+                Batch::decode(&self.process.chain_id, self.archive.read_batch(hash).await?).ok()
+            }
+        }
+    }
+
+    /// Returns the batches `hashes` in order. Those that are not local come from `peer`.
+    pub async fn collect_batches(
+        &self,
+        hashes: &[Hash],
+        peer: Option<NodeId>,
+    ) -> Option<Vec<Arc<Batch>>> {
+        let mut batches = Vec::with_capacity(hashes.len());
+        let mut total_bytes = 0;
+        for hash in hashes {
+            let batch = self.read_local_batch(hash).await;
+            total_bytes += batch.as_ref().map_or(0, |batch| batch.bytes.len() as u64);
+            if total_bytes > self.process.genesis.limits.max_external_bytes {
+                return None;
+            }
+            batches.push(batch);
+        }
+        let missing: Vec<Hash> = hashes
+            .iter()
+            .zip(&batches)
+            .filter(|(_, batch)| batch.is_none())
+            .map(|(hash, _)| *hash)
+            .collect();
+        let mut fetched = Vec::new().into_iter();
+        if !missing.is_empty() {
+            metrics::counter!("rubicon_batches_fetched_total").increment(missing.len() as u64);
+            let request = Request::Batches {
+                shard: self.id,
+                hashes: missing,
+            };
+            fetched = self
+                .process
+                .request_from::<Vec<Vec<u8>>>(peer?, &request)
+                .await?
+                .into_iter();
+        }
+        let fill_gap = |(batch, hash): (Option<Arc<Batch>>, &Hash)| {
+            batch.or_else(|| {
+                Batch::decode(&self.process.chain_id, fetched.next()?.into())
+                    .ok()
+                    .filter(|batch| batch.hash == *hash)
+            })
+        };
+        batches.into_iter().zip(hashes).map(fill_gap).collect()
+    }
+}

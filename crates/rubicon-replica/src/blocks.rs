@@ -1,0 +1,319 @@
+//! Reading final blocks from memory, the log or peers, and re-planning them.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use rubicon_collator::{Block, BlockError, InboundQueue, PlanError};
+use rubicon_master::CertifiedHeader;
+use rubicon_payments::{Payments, PaymentsEngine};
+use rubicon_runtime::Priority;
+use rubicon_types::{Hash, Header, NodeId, ProcessingPosition};
+
+use crate::{
+    Duty,
+    chain::PreparedBlock,
+    protocol::{BlockBody, BlockResponse, MAX_BLOCK_BATCHES, Request},
+    shard::Shard,
+    slices,
+};
+
+/// How long to look for an old master block or an old block's slices.
+pub(crate) const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
+const BLOCK_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// A collator's blocks are also read by admission and export; a verifier's only for their slices.
+const COLLATOR_RECENT_BLOCKS: usize = 8;
+const VERIFIER_RECENT_BLOCKS: usize = 2;
+const DECODED_BLOCKS: usize = 2;
+
+/// When and where a block became final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Finality {
+    /// The master block that lists the block.
+    pub master_height: u64,
+    /// When the owner had the certificate, on its clock.
+    pub certified_at_ms: u64,
+    /// When this replica learned that the block is final; 0 if it was not following live.
+    pub finalized_at_ms: u64,
+    /// The number of signers in the certificate.
+    pub signer_count: u32,
+}
+
+impl Finality {
+    pub(crate) fn new(
+        master_height: u64,
+        certified: &CertifiedHeader,
+        finalized_at_ms: u64,
+    ) -> Self {
+        Self {
+            master_height,
+            certified_at_ms: certified.certified_at_ms,
+            finalized_at_ms,
+            signer_count: certified.certificate.signers().iter().count() as u32,
+        }
+    }
+}
+
+/// A block that the master chain has made final.
+pub struct FinalBlock {
+    /// The block.
+    pub block: Arc<Block<Payments>>,
+    /// When and where it became final.
+    pub finality: Finality,
+}
+
+impl FinalBlock {
+    pub(crate) fn new(prepared: &PreparedBlock, finality: Finality) -> Arc<Self> {
+        Arc::new(Self {
+            block: prepared.block.clone(),
+            finality,
+        })
+    }
+}
+
+/// A final block cannot be returned.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// Neither this replica nor a reachable peer has the block.
+    #[error("no reachable replica has the block; it has been pruned")]
+    Pruned,
+    /// The block's inbound slices did not arrive in time.
+    #[error("the block's inbound slices are unavailable")]
+    Unavailable,
+    /// Re-planning the block gave other groups than its header commits to.
+    #[error("re-planning the block failed: {0}")]
+    Inconsistent(String),
+}
+
+#[derive(Default)]
+pub(crate) struct BlockCache {
+    recent: Mutex<VecDeque<Arc<FinalBlock>>>,
+    /// The last blocks read from the log. The lock makes the readers of one block's slices decode it once.
+    decoded: tokio::sync::Mutex<VecDeque<Arc<FinalBlock>>>,
+}
+
+fn find_block(blocks: &VecDeque<Arc<FinalBlock>>, height: u64) -> Option<Arc<FinalBlock>> {
+    blocks
+        .iter()
+        .rev()
+        .find(|entry| entry.block.header.height == height)
+        .cloned()
+}
+
+fn push_block(
+    blocks: &mut VecDeque<Arc<FinalBlock>>,
+    block: Arc<FinalBlock>,
+    capacity: usize,
+) -> Option<Arc<FinalBlock>> {
+    blocks.push_back(block);
+    (blocks.len() > capacity)
+        .then(|| blocks.pop_front())
+        .flatten()
+}
+
+impl Shard {
+    pub fn cache_recent_block(&self, block: Arc<FinalBlock>) {
+        let capacity = match self.process.duty {
+            Duty::Collator { .. } => COLLATOR_RECENT_BLOCKS,
+            Duty::Verifier { .. } => VERIFIER_RECENT_BLOCKS,
+        };
+        // Freed after the lock is released.
+        let _evicted = push_block(&mut self.blocks.recent.lock(), block, capacity);
+    }
+
+    pub fn get_recent_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
+        find_block(&self.blocks.recent.lock(), height)
+    }
+
+    /// Returns the final block at `height` from memory or the log.
+    pub async fn read_local_block(self: &Arc<Self>, height: u64) -> Option<Arc<FinalBlock>> {
+        if let Some(block) = self.get_recent_block(height) {
+            return Some(block);
+        }
+        let mut decoded = self.blocks.decoded.lock().await;
+        if let Some(block) = find_block(&decoded, height) {
+            return Some(block);
+        }
+        let (hash, finality) = self.archive.read_finality(height).await?;
+        let block = FinalBlock::new(&*self.read_stored_block(height, hash).await?, finality);
+        push_block(&mut decoded, block.clone(), DECODED_BLOCKS);
+        Some(block)
+    }
+
+    /// Returns the block `hash` from the log, whether it is final or not.
+    pub async fn read_stored_block(
+        self: &Arc<Self>,
+        height: u64,
+        hash: Hash,
+    ) -> Option<Arc<PreparedBlock>> {
+        self.assemble_block(hash, self.archive.read_body(height, hash).await?, None)
+            .await
+    }
+
+    /// Fetches the final block at `height` from `peer`, and checks it against the master chain.
+    /// `known` spares the look-up of the master block.
+    pub async fn fetch_block_from(
+        self: &Arc<Self>,
+        peer: NodeId,
+        height: u64,
+        known: Option<(Hash, Finality)>,
+    ) -> Option<(Arc<PreparedBlock>, Finality)> {
+        let response: BlockResponse = self
+            .process
+            .request_from(
+                peer,
+                &Request::Block {
+                    shard: self.id,
+                    height,
+                },
+            )
+            .await?;
+        let (hash, finality) = match known {
+            Some(known) => known,
+            None => {
+                let certified = self
+                    .find_final_header(response.master_height, height)
+                    .await?;
+                (
+                    certified.header.hash(),
+                    Finality::new(response.master_height, &certified, 0),
+                )
+            }
+        };
+        Some((
+            self.assemble_block(hash, response.body, Some(peer)).await?,
+            finality,
+        ))
+    }
+
+    /// Runs `fetch` against the shard's other holders until one succeeds.
+    pub async fn fetch_from_providers<T, F: Future<Output = Option<T>>>(
+        &self,
+        fetch: impl Fn(NodeId) -> F,
+    ) -> Option<T> {
+        self.process
+            .fetch_hedged(
+                self.process.rank_providers(&self.peers.providers),
+                BLOCK_HEDGE_DELAY,
+                fetch,
+            )
+            .await
+    }
+
+    /// This shard's header at `height`, if master block `master_height` lists it.
+    pub async fn find_final_header(
+        &self,
+        master_height: u64,
+        height: u64,
+    ) -> Option<CertifiedHeader> {
+        let master_block = self
+            .process
+            .master
+            .fetch_block(master_height, HISTORY_TIMEOUT)
+            .await?;
+        let is_match = |certified: &&CertifiedHeader| {
+            certified.header.shard == self.id && certified.header.height == height
+        };
+        master_block.block.headers.iter().find(is_match).cloned()
+    }
+
+    async fn assemble_block(
+        self: &Arc<Self>,
+        hash: Hash,
+        body: BlockBody,
+        peer: Option<NodeId>,
+    ) -> Option<Arc<PreparedBlock>> {
+        if body.batch_hashes.len() > MAX_BLOCK_BATCHES {
+            return None;
+        }
+        let batches = self.collect_batches(&body.batch_hashes, peer).await?;
+        let shard = self.clone();
+        let decode = move || PreparedBlock::decode(&shard.engine, hash, body.record, batches);
+        let result = self
+            .process
+            .runtime
+            .compute(Priority::Critical, decode)
+            .await;
+        result
+            .inspect_err(
+                |error| tracing::warn!(shard = self.id.0, ?peer, %error, "refused a block record"),
+            )
+            .ok()
+    }
+}
+
+/// Returns the final block at `height`, which must not be above the shard's final height.
+pub(crate) async fn read_final_block(
+    shard: &Arc<Shard>,
+    height: u64,
+) -> Result<Arc<FinalBlock>, ReadError> {
+    if let Some(block) = shard.read_local_block(height).await {
+        return Ok(block);
+    }
+    let fetched = shard
+        .fetch_from_providers(|peer| shard.fetch_block_from(peer, height, None))
+        .await;
+    fetched
+        .map(|(prepared, finality)| FinalBlock::new(&prepared, finality))
+        .ok_or(ReadError::Pruned)
+}
+
+/// A function of the parent's header and position, a block and its inbound queue.
+type Replan<T> = fn(
+    &PaymentsEngine,
+    &Header,
+    &ProcessingPosition,
+    &Block<Payments>,
+    &InboundQueue,
+) -> Result<T, BlockError>;
+
+/// Calls `replan` with the final block at `height`, its parent and the segments that its plan reads.
+pub(crate) async fn replan_block<T: Send + 'static>(
+    shard: &Arc<Shard>,
+    height: u64,
+    priority: Priority,
+    replan: Replan<T>,
+) -> Result<(Arc<FinalBlock>, T), ReadError> {
+    let parent = Arc::new(match height.checked_sub(1).ok_or(ReadError::Pruned)? {
+        0 => (
+            shard.process.genesis.get_header(shard.id),
+            ProcessingPosition::default(),
+        ),
+        parent_height => {
+            let parent = read_final_block(shard, parent_height).await?;
+            (parent.block.header.clone(), parent.block.position.clone())
+        }
+    });
+    let final_block = read_final_block(shard, height).await?;
+    let runtime = &shard.process.runtime;
+    let mut queue = shard.inbound.get_view().queue;
+    loop {
+        let arguments = (
+            shard.clone(),
+            parent.clone(),
+            final_block.clone(),
+            queue.clone(),
+        );
+        let job = move || {
+            let (shard, parent, final_block, queue) = arguments;
+            replan(
+                &shard.engine,
+                &parent.0,
+                &parent.1,
+                &final_block.block,
+                &queue,
+            )
+        };
+        let error = match runtime.compute(priority, job).await {
+            Ok(value) => return Ok((final_block, value)),
+            Err(error) => error,
+        };
+        let BlockError::Plan(PlanError::MissingSegment { master_height }) = error else {
+            return Err(ReadError::Inconsistent(error.to_string()));
+        };
+        let segment = runtime
+            .timeout(HISTORY_TIMEOUT, slices::load_segment(shard, master_height))
+            .await;
+        queue.insert(master_height, segment.ok_or(ReadError::Unavailable)?);
+    }
+}

@@ -1,0 +1,49 @@
+//! The fault hook on slice delivery. Only a test chain's admin endpoint can set it.
+
+use std::time::Duration;
+
+use rubicon_types::{ShardId, ShardSet};
+
+use crate::process::Process;
+
+/// Withholds the slices from `sources` to `destination`, wherever they come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SliceFault {
+    /// The shard whose inbound slices are withheld.
+    pub destination: ShardId,
+    /// The shards whose slices are withheld.
+    pub sources: ShardSet,
+    /// Discards deliveries if true. Otherwise holds them, and then releases the newest first.
+    pub discards: bool,
+}
+
+/// Whether a delivery reaches the shard. Waits while the delivery is held.
+pub(crate) async fn pass_delivery(
+    process: &Process,
+    source: ShardId,
+    destination: ShardId,
+    master_height: u64,
+) -> bool {
+    let is_affected =
+        |fault: &SliceFault| fault.destination == destination && fault.sources.contains(source);
+    let fault = process.slice_fault.borrow().filter(is_affected);
+    match fault {
+        None => true,
+        Some(fault) if fault.discards => false,
+        Some(_) => {
+            let _ = process
+                .slice_fault
+                .subscribe()
+                .wait_for(|fault| !fault.as_ref().is_some_and(is_affected))
+                .await;
+            let age = process
+                .master
+                .watch_state()
+                .borrow()
+                .height
+                .saturating_sub(master_height);
+            process.runtime.sleep(Duration::from_millis(age)).await;
+            true
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Choosing the peers to fetch from, and hedged requests to them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use borsh::BorshDeserialize;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use rubicon_types::{Hash, NodeId, Role, ShardId, decode, encode};
+
+use crate::{
+    process::Process,
+    protocol::{REQUEST_CHANNEL, Request},
+};
+
+/// A request still unanswered after this long is also sent to the next peer.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// The pause before starting over when no peer had the data. It bounds the delay once the data arrives.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const SUSPECT_DURATION_MS: u64 = 3_000;
+const MAX_HEDGED_REQUESTS: usize = 3;
+
+/// The processes that hold one shard.
+pub(crate) struct ShardPeers {
+    /// The collator processes with their genesis indexes.
+    pub collators: Vec<(NodeId, u16)>,
+    /// The validator of each verifier process.
+    pub verifiers: BTreeMap<NodeId, u16>,
+    /// Every holder but this process, in the order in which to ask them.
+    pub providers: Vec<NodeId>,
+}
+
+impl ShardPeers {
+    pub fn new(process: &crate::ReplicaConfig, shard: ShardId) -> Self {
+        let (topology, local_id) = (&process.topology, process.network.local_id());
+        let find_collator = |&index: &u16| Some((topology.find_collator(index)?, index));
+        let collators: Vec<_> = process.genesis.shards[shard.index()]
+            .collators
+            .iter()
+            .filter_map(find_collator)
+            .collect();
+        let mut verifiers = topology.list_verifiers(shard);
+        // Rendezvous order by validator: a process asks the same few validators for every source
+        // shard, which keeps its connections and requests few. Its own validator comes first.
+        let local_role = topology.nodes[local_id.index()].role;
+        verifiers.sort_by_cached_key(|&(_, index)| {
+            let is_own =
+                matches!(local_role, Role::Verifier { validator, .. } if validator == index);
+            (
+                !is_own,
+                Hash::of_value("rubicon/provider", &(local_id, index)),
+            )
+        });
+        let providers = verifiers
+            .iter()
+            .chain(&collators)
+            .map(|(node, _)| *node)
+            .filter(|node| *node != local_id)
+            .collect();
+        Self {
+            collators,
+            verifiers: verifiers.into_iter().collect(),
+            providers,
+        }
+    }
+
+    pub fn is_collator(&self, node: NodeId) -> bool {
+        self.collators.iter().any(|(collator, _)| *collator == node)
+    }
+}
+
+/// Peers that recently failed to deliver in time, with the time of the failure.
+#[derive(Default)]
+pub(crate) struct Suspects(Mutex<BTreeMap<NodeId, u64>>);
+
+impl Process {
+    /// Moves `peer` to the end of the provider order for a while.
+    pub fn suspect_peer(&self, peer: NodeId) {
+        self.suspects.0.lock().insert(peer, self.runtime.now_ms());
+    }
+
+    /// Orders `providers` with the suspects last, the most recent one at the very end.
+    pub fn rank_providers(&self, providers: &[NodeId]) -> Vec<NodeId> {
+        let mut ranked = providers.to_vec();
+        ranked.sort_by_cached_key(|peer| self.get_suspicion(*peer));
+        ranked
+    }
+
+    /// The provider that [`Self::rank_providers`] would put first.
+    pub fn choose_provider(
+        &self,
+        providers: impl Iterator<Item = NodeId> + Clone,
+    ) -> Option<NodeId> {
+        let trusted = providers
+            .clone()
+            .find(|peer| self.get_suspicion(*peer) == (false, None));
+        trusted.or_else(|| providers.min_by_key(|peer| self.get_suspicion(*peer)))
+    }
+
+    fn get_suspicion(&self, peer: NodeId) -> (bool, Option<u64>) {
+        let failed_at_ms = self.suspects.0.lock().get(&peer).copied();
+        let recent_failure_ms =
+            failed_at_ms.filter(|at_ms| self.runtime.now_ms() < at_ms + SUSPECT_DURATION_MS);
+        (!self.network.is_reachable(peer), recent_failure_ms)
+    }
+
+    /// Sends one request. Returns `None` if the peer fails, lacks the data or sends garbage.
+    pub async fn request_from<T: BorshDeserialize>(
+        &self,
+        peer: NodeId,
+        request: &Request,
+    ) -> Option<T> {
+        let response = self
+            .network
+            .request(
+                peer,
+                REQUEST_CHANNEL,
+                encode(request).into(),
+                REQUEST_TIMEOUT,
+            )
+            .await;
+        decode::<Option<T>>(&response.ok()?).ok()?
+    }
+
+    /// Runs `fetch` against each of `peers` in turn until one succeeds. The next peer starts when
+    /// one fails, or `hedge_delay` after the previous start.
+    pub async fn fetch_hedged<T, F: Future<Output = Option<T>>>(
+        &self,
+        peers: Vec<NodeId>,
+        hedge_delay: Duration,
+        fetch: impl Fn(NodeId) -> F,
+    ) -> Option<T> {
+        let mut peers = peers.into_iter();
+        let mut in_flight = FuturesUnordered::new();
+        let mut newest_peer = None;
+        loop {
+            if in_flight.len() < MAX_HEDGED_REQUESTS
+                && let Some(peer) = peers.next()
+            {
+                in_flight.push(fetch(peer));
+                newest_peer = Some(peer);
+            }
+            match self.runtime.timeout(hedge_delay, in_flight.next()).await {
+                Some(None) => return None,
+                Some(Some(Some(value))) => return Some(value),
+                Some(Some(None)) => {}
+                None => newest_peer
+                    .take()
+                    .into_iter()
+                    .for_each(|peer| self.suspect_peer(peer)),
+            }
+        }
+    }
+}

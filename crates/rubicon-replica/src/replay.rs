@@ -1,0 +1,228 @@
+//! Offline replay: rebuilds a stored block from its parent state and inputs, and compares the bytes.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
+use rubicon_master::FinalMasterBlock;
+use rubicon_payments::PaymentsState;
+use rubicon_store::{Location, RecordKey, Store};
+use rubicon_types::{Genesis, Hash, Header, ShardId, Slice};
+
+use crate::{
+    GenesisStateLoader, archive::Archive, batch::Batch, chain::PreparedBlock,
+    inbound::get_missing_master_height, recovery::decode_genesis_state, shard::create_engine,
+    snapshot::decode_snapshot,
+};
+
+/// A block cannot be replayed, or the result differs.
+#[derive(Debug, thiserror::Error)]
+pub enum ReplayError {
+    /// No directory has the block, or a block between the nearest snapshot and it.
+    #[error(
+        "block {height} of shard {shard} is not stored as final; it has been pruned or does not exist yet"
+    )]
+    MissingBlock {
+        /// The shard.
+        shard: ShardId,
+        /// The height.
+        height: u64,
+    },
+    /// No directory has a state below the block.
+    #[error("no snapshot or genesis state of shard {0} precedes the block")]
+    MissingState(ShardId),
+    /// No directory has a master block that the plan reads.
+    #[error("master block {0} is not stored")]
+    MissingMasterBlock(u64),
+    /// The engine refused the stored data.
+    #[error("{0}")]
+    Invalid(String),
+    /// The rebuilt block has other bytes.
+    #[error("the rebuilt block {rebuilt} differs from the stored block {stored}")]
+    Mismatch {
+        /// The stored header's hash.
+        stored: Hash,
+        /// The rebuilt header's hash.
+        rebuilt: Hash,
+    },
+}
+
+/// A block that was rebuilt with identical bytes.
+#[derive(Debug)]
+pub struct ReplayReport {
+    /// The block's header.
+    pub header: Header,
+    /// The size of the compared commit record.
+    pub record_bytes: usize,
+}
+
+/// The union of one or more nodes' stores, opened read-only.
+pub struct StoredChain {
+    /// The chain's parameters.
+    pub genesis: Arc<Genesis>,
+    /// Each store with the records that opening it returned.
+    pub stores: Vec<(Store, Vec<(RecordKey, Location)>)>,
+    /// The stored master blocks by height.
+    pub master_blocks: BTreeMap<u64, Arc<FinalMasterBlock>>,
+    /// Provides the state at height 0.
+    pub load_genesis_state: GenesisStateLoader,
+}
+
+impl StoredChain {
+    /// Executes the final block at `height` again, with its slots on `slot_pool`.
+    pub async fn replay_block(
+        &self,
+        shard: ShardId,
+        height: u64,
+        slot_pool: Option<&rayon::ThreadPool>,
+    ) -> Result<ReplayReport, ReplayError> {
+        let engine = create_engine(&self.genesis, shard);
+        let archives = self.open_archives(shard);
+        let stored = self.read_block(&archives, shard, height).await?;
+        let mut state = self.load_state(shard, height).await?;
+        for parent_height in state.final_header().height + 1..height {
+            let parent = self.read_block(&archives, shard, parent_height).await?;
+            engine
+                .apply_block(&mut state, &parent.block)
+                .map_err(|error| ReplayError::Invalid(error.to_string()))?;
+            state.finalize_oldest();
+        }
+        let header = &stored.block.header;
+        let inputs = BlockInputs {
+            chain_time_ms: header.chain_time_ms,
+            master_ref: header.master_ref,
+            externals: stored.block.externals.to_vec(),
+        };
+        let mut queue = InboundQueue::default();
+        let rebuilt = loop {
+            match engine.build_block(&mut state, &inputs, &queue, slot_pool) {
+                Ok(block) => break block,
+                Err(error) => {
+                    let master_height = get_missing_master_height(&error)
+                        .ok_or_else(|| ReplayError::Invalid(error.to_string()))?;
+                    queue.insert(
+                        master_height,
+                        self.read_segment(shard, master_height).await?,
+                    );
+                }
+            }
+        };
+        if rebuilt.record != stored.block.record || rebuilt.diff != stored.block.diff {
+            return Err(ReplayError::Mismatch {
+                stored: stored.hash,
+                rebuilt: rebuilt.header.hash(),
+            });
+        }
+        Ok(ReplayReport {
+            record_bytes: rebuilt.record.len(),
+            header: rebuilt.header,
+        })
+    }
+
+    fn open_archives(&self, shard: ShardId) -> Vec<Archive> {
+        self.stores
+            .iter()
+            .map(|(store, records)| Archive::new(store.clone(), shard, records))
+            .collect()
+    }
+
+    /// The newest state of `shard` below `height`.
+    async fn load_state(&self, shard: ShardId, height: u64) -> Result<PaymentsState, ReplayError> {
+        let snapshots = self.stores.iter().flat_map(|(store, _)| {
+            store
+                .list_snapshots(shard.0)
+                .into_iter()
+                .map(move |height| (height, store))
+        });
+        let chain = match snapshots
+            .filter(|snapshot| snapshot.0 < height)
+            .max_by_key(|snapshot| snapshot.0)
+        {
+            Some((height, store)) => store
+                .read_snapshot(shard.0, height)
+                .await
+                .map_err(|error| error.to_string())
+                .and_then(|bytes| decode_snapshot(&bytes)),
+            None => decode_genesis_state(
+                &self.genesis,
+                shard,
+                &(self.load_genesis_state)(shard).ok_or(ReplayError::MissingState(shard))?,
+            ),
+        };
+        chain.map(|chain| chain.state).map_err(ReplayError::Invalid)
+    }
+
+    async fn read_block(
+        &self,
+        archives: &[Archive],
+        shard: ShardId,
+        height: u64,
+    ) -> Result<Arc<PreparedBlock>, ReplayError> {
+        let (engine, chain_id) = (
+            create_engine(&self.genesis, shard),
+            self.genesis.compute_chain_id(),
+        );
+        let read_from = async |archive: &Archive| {
+            let hash = archive.get_final_hash(height)?;
+            let body = archive.read_body(height, hash).await?;
+            let mut batches = Vec::new();
+            for hash in &body.batch_hashes {
+                batches.push(Batch::decode(&chain_id, archive.read_batch(hash).await?).ok()?);
+            }
+            Some(PreparedBlock::decode(&engine, hash, body.record, batches))
+        };
+        for archive in archives {
+            if let Some(result) = read_from(archive).await {
+                return result.map_err(ReplayError::Invalid);
+            }
+        }
+        Err(ReplayError::MissingBlock { shard, height })
+    }
+
+    async fn read_segment(
+        &self,
+        destination: ShardId,
+        master_height: u64,
+    ) -> Result<Arc<Segment>, ReplayError> {
+        let master_block = self
+            .master_blocks
+            .get(&master_height)
+            .ok_or(ReplayError::MissingMasterBlock(master_height))?;
+        let mut slices = Vec::new();
+        for header in master_block
+            .block
+            .headers
+            .iter()
+            .map(|certified| &certified.header)
+            .filter(|header| header.destinations.contains(destination))
+        {
+            slices.push(InboundSlice {
+                source_shard: header.shard,
+                source_height: header.height,
+                slice: self.read_slice(header, destination).await?,
+            });
+        }
+        Ok(Arc::new(Segment { slices }))
+    }
+
+    async fn read_slice(
+        &self,
+        header: &Header,
+        destination: ShardId,
+    ) -> Result<Slice, ReplayError> {
+        let archives = self.open_archives(header.shard);
+        for archive in &archives {
+            if let Some(slice) = archive.read_slice(header.height, destination).await {
+                return Slice::decode(slice.bytes.into())
+                    .map_err(|error| ReplayError::Invalid(error.to_string()));
+            }
+        }
+        let source = self
+            .read_block(&archives, header.shard, header.height)
+            .await?;
+        let slice = source.block.diff.get_slice(destination).cloned();
+        slice.ok_or(ReplayError::MissingBlock {
+            shard: header.shard,
+            height: header.height,
+        })
+    }
+}

@@ -1,0 +1,183 @@
+//! What a replica must keep, and the snapshots that let it drop the rest.
+//!
+//! Before log segments are pruned, each shard has a snapshot that needs none of them, and has
+//! appended again whatever is still needed from them: its last two final blocks (for the re-plan
+//! at restart), its unfinalized blocks (it may have voted for them), and the outgoing slices that
+//! their destinations may still read.
+
+use std::sync::Arc;
+
+use rubicon_store::{Pruner, StoreError};
+use rubicon_types::{Header, ShardId};
+
+use crate::{
+    blocks::HISTORY_TIMEOUT,
+    peers::RETRY_DELAY,
+    protocol::{ProvenSlice, Request},
+    shard::Shard,
+    snapshot::write_snapshot,
+};
+
+/// A snapshot is due when a restart would apply this many messages per account, plus up to half as
+/// many again so that shards and processes do not all write at once.
+const REPLAY_MESSAGES_PER_ACCOUNT: u64 = 6;
+const MIN_REPLAY_COST: u64 = 200_000;
+
+/// Takes snapshots to bound the restart time, and completes the outgoing slices after a restart or sync.
+pub(crate) async fn run(shard: Arc<Shard>) {
+    // The store reports its own failure, and the process then stops.
+    let _ = futures::try_join!(repair_outbox(&shard), take_snapshots(&shard));
+}
+
+async fn repair_outbox(shard: &Arc<Shard>) -> Result<(), StoreError> {
+    loop {
+        shard.wait_for_status(|status| status.is_synced).await;
+        keep_outgoing_slices(shard).await;
+        shard.outbox_repair.notified().await;
+        // A synced state is on no local disk yet.
+        write_snapshot(shard).await?;
+    }
+}
+
+async fn take_snapshots(shard: &Shard) -> Result<(), StoreError> {
+    loop {
+        let percent = 100 + shard.process.runtime.random_u64() % 50;
+        let account_count = shard.read_master_entry(|entry| entry.header.account_count);
+        let max_replay_cost =
+            MIN_REPLAY_COST.max(account_count * REPLAY_MESSAGES_PER_ACCOUNT) * percent / 100;
+        shard
+            .wait_for_status(|status| {
+                status.is_synced && *shard.replay_cost.lock() > max_replay_cost
+            })
+            .await;
+        write_snapshot(shard).await?;
+    }
+}
+
+/// Releases log segments when the store asks. Shards take turns, which spreads the snapshot writes.
+pub(crate) async fn run_pruner(mut pruner: Pruner, shards: Vec<Arc<Shard>>) {
+    loop {
+        let segment = pruner.wait_for_request().await;
+        for shard in &shards {
+            if prepare_pruning(shard, segment).await.is_err() {
+                return;
+            }
+        }
+        pruner.release(segment);
+        shards
+            .iter()
+            .for_each(|shard| shard.archive.finish_pruning());
+    }
+}
+
+async fn prepare_pruning(shard: &Arc<Shard>, segment: u64) -> Result<(), StoreError> {
+    shard.wait_for_status(|status| status.is_synced).await;
+    shard.archive.start_pruning(segment);
+    let snapshot_height = match shard.process.store.list_snapshots(shard.id.0).last() {
+        Some(&height) if keeps_final_block(shard, height).await => height,
+        _ => write_snapshot(shard).await?,
+    };
+    for (height, hash) in shard
+        .archive
+        .list_blocks_from(snapshot_height.saturating_sub(1))
+    {
+        let is_final_height = height <= shard.final_height();
+        let finality = shard
+            .archive
+            .read_finality(height)
+            .await
+            .filter(|(final_hash, _)| *final_hash == hash);
+        let is_abandoned = is_final_height && finality.is_none();
+        if !is_abandoned
+            && !shard.archive.keeps_block(height, hash).await
+            && let Some(prepared) = shard.read_stored_block(height, hash).await
+        {
+            match finality {
+                Some((_, finality)) => shard.archive.store_final_block(&prepared, &finality),
+                None => shard.archive.store_block(&prepared),
+            }
+        }
+    }
+    keep_outgoing_slices(shard).await;
+    shard.process.store.sync().await
+}
+
+async fn keeps_final_block(shard: &Shard, height: u64) -> bool {
+    match shard.archive.read_finality(height).await {
+        Some((hash, _)) => shard.archive.keeps_block(height, hash).await,
+        None => false,
+    }
+}
+
+/// Gives each outgoing slice that is still needed a record of its own, unless its block stays in the log.
+async fn keep_outgoing_slices(shard: &Arc<Shard>) {
+    let (master, runtime) = (&shard.process.master, &shard.process.runtime);
+    let (final_height, final_master_height) = {
+        let status = shard.status.borrow();
+        (status.final_height, status.final_master_height)
+    };
+    let mut master_height = 1;
+    loop {
+        master_height =
+            master_height.max(master.watch_state().borrow().retain_from_master_height());
+        if master_height > final_master_height {
+            return;
+        }
+        let Some(master_block) = master.fetch_block(master_height, HISTORY_TIMEOUT).await else {
+            runtime.sleep(RETRY_DELAY).await;
+            continue;
+        };
+        let headers = master_block
+            .block
+            .headers
+            .iter()
+            .map(|certified| &certified.header);
+        for header in
+            headers.filter(|header| header.shard == shard.id && header.height <= final_height)
+        {
+            if !keeps_final_block(shard, header.height).await {
+                for destination in header.destinations.iter() {
+                    keep_slice(shard, header, destination, master_height).await;
+                }
+            }
+        }
+        master_height += 1;
+    }
+}
+
+/// Returns once the slice is in a kept record, or its destination no longer needs it.
+async fn keep_slice(shard: &Arc<Shard>, header: &Header, destination: ShardId, master_height: u64) {
+    let process = &shard.process;
+    let is_needed = || {
+        process.master.watch_state().borrow().shards[destination.index()]
+            .header
+            .retain_from_master_height
+            <= master_height
+    };
+    let fetch = async |peer| {
+        let request = Request::Slices {
+            destination,
+            sources: vec![(shard.id, header.height)],
+        };
+        let slice = process
+            .request_from::<Vec<Option<ProvenSlice>>>(peer, &request)
+            .await?
+            .pop()??;
+        slice
+            .clone()
+            .verify(header, destination, peer)
+            .map(|_| slice)
+    };
+    while is_needed() && !shard.archive.keeps_slice(header.height, destination) {
+        let slice = match shard.read_outgoing_slice(header.height, destination).await {
+            Some(slice) => Some(slice),
+            None => shard.fetch_from_providers(&fetch).await,
+        };
+        match slice {
+            Some(slice) => shard
+                .archive
+                .store_slice(header.height, destination, &slice),
+            None => process.runtime.sleep(RETRY_DELAY).await,
+        }
+    }
+}

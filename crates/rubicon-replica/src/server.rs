@@ -1,0 +1,116 @@
+//! Answers peers' requests for batches, final blocks, slices and snapshots.
+
+use std::{sync::Arc, time::Duration};
+
+use rubicon_types::{Hash, ShardId, decode, encode};
+use tokio::sync::Semaphore;
+
+use crate::{
+    process::Process,
+    protocol::{
+        BlockResponse, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, ProvenSlice, REQUEST_CHANNEL,
+        Request,
+    },
+    snapshot,
+};
+
+/// A requester can learn of finality before this process does. Its request waits this long.
+const FINALITY_TIMEOUT_MS: u64 = 400;
+const MAX_REQUESTS_PER_PEER: usize = 256;
+/// A slice response is closed once it is this large. The requester asks again for the rest.
+const SLICE_RESPONSE_BYTES: usize = 8 << 20;
+
+pub(crate) fn start(process: &Arc<Process>) {
+    let (mut requests, process) = (process.network.serve(REQUEST_CHANNEL), process.clone());
+    let permits: Vec<_> = process
+        .topology
+        .nodes
+        .iter()
+        .map(|_| Arc::new(Semaphore::new(MAX_REQUESTS_PER_PEER)))
+        .collect();
+    process.runtime.clone().spawn("server", async move {
+        while let Some((peer, bytes, responder)) = requests.recv().await {
+            let (Ok(request), Ok(permit)) = (
+                decode(&bytes),
+                permits[peer.index()].clone().try_acquire_owned(),
+            ) else {
+                responder.respond(encode(&None::<()>).into());
+                continue;
+            };
+            let task_process = process.clone();
+            process.runtime.spawn("request", async move {
+                responder.respond(answer_request(&task_process, request).await.into());
+                drop(permit);
+            });
+        }
+    });
+}
+
+async fn answer_request(process: &Process, request: Request) -> Vec<u8> {
+    match request {
+        Request::Batches { shard, hashes } => encode(&read_batches(process, shard, &hashes).await),
+        Request::Block { shard, height } => encode(&read_block(process, shard, height).await),
+        Request::Slices {
+            destination,
+            sources,
+        } => encode(&Some(read_slices(process, destination, &sources).await)),
+        Request::Snapshot {
+            shard,
+            height,
+            offset,
+        } => encode(&match process.get_shard(shard) {
+            Some(shard) => snapshot::serve_chunk(&shard, height, offset).await,
+            None => None,
+        }),
+    }
+}
+
+async fn read_batches(process: &Process, shard: ShardId, hashes: &[Hash]) -> Option<Vec<Vec<u8>>> {
+    let shard = process
+        .get_shard(shard)
+        .filter(|_| hashes.len() <= MAX_BLOCK_BATCHES)?;
+    Some(
+        shard
+            .collect_batches(hashes, None)
+            .await?
+            .iter()
+            .map(|batch| batch.bytes.to_vec())
+            .collect(),
+    )
+}
+
+async fn read_block(process: &Process, shard: ShardId, height: u64) -> Option<BlockResponse> {
+    let shard = process.get_shard(shard)?;
+    shard
+        .wait_if_next(height, Duration::from_millis(FINALITY_TIMEOUT_MS))
+        .await;
+    let (hash, finality) = shard.archive.read_finality(height).await?;
+    Some(BlockResponse {
+        master_height: finality.master_height,
+        body: shard.archive.read_body(height, hash).await?,
+    })
+}
+
+async fn read_slices(
+    process: &Process,
+    destination: ShardId,
+    sources: &[(ShardId, u64)],
+) -> Vec<Option<ProvenSlice>> {
+    let deadline_ms = process.runtime.now_ms() + FINALITY_TIMEOUT_MS;
+    let (mut slices, mut total_bytes) = (Vec::new(), 0);
+    for &(source, height) in sources.iter().take(MAX_REQUESTED_SLICES) {
+        let timeout = Duration::from_millis(deadline_ms.saturating_sub(process.runtime.now_ms()));
+        let slice = match process.get_shard(source) {
+            Some(source) if source.wait_if_next(height, timeout).await => {
+                source.read_outgoing_slice(height, destination).await
+            }
+            _ => None,
+        };
+        total_bytes += slice.as_ref().map_or(0, |slice| slice.bytes.len());
+        slices.push(slice);
+        if total_bytes >= SLICE_RESPONSE_BYTES {
+            break;
+        }
+    }
+    slices
+}

@@ -1,0 +1,275 @@
+//! Fetching slices of final blocks: from this process if it holds the source, else from a provider.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use rubicon_collator::{InboundSlice, Segment};
+use rubicon_types::{Header, NodeId, ShardId, Slice};
+
+use crate::{
+    MissingSlice,
+    blocks::HISTORY_TIMEOUT,
+    faults,
+    peers::{HEDGE_DELAY, RETRY_DELAY},
+    protocol::{MAX_REQUESTED_SLICES, ProvenSlice, Request},
+    shard::Shard,
+};
+
+/// How long to wait for a local replica that has built a source block to learn that it is final.
+const LOCAL_FINALITY_TIMEOUT: Duration = Duration::from_millis(100);
+/// The hedge delay grows to this multiple, so that a slow link is not flooded with copies.
+const MAX_HEDGE_FACTOR: u32 = 4;
+
+impl Shard {
+    /// Returns the slice for `destination` of this shard's final block at `height`.
+    pub async fn read_outgoing_slice(
+        self: &Arc<Self>,
+        height: u64,
+        destination: ShardId,
+    ) -> Option<ProvenSlice> {
+        if let Some(slice) = self.archive.read_slice(height, destination).await {
+            return Some(slice);
+        }
+        let diff = &self.read_local_block(height).await?.block.diff;
+        Some(ProvenSlice {
+            proof: diff.prove_slice(destination)?,
+            bytes: diff.get_slice(destination)?.as_bytes().to_vec(),
+        })
+    }
+
+    /// Whether the block at `height` is final here or becomes so soon. A replica that is catching up does not wait.
+    pub async fn wait_if_next(&self, height: u64, timeout: Duration) -> bool {
+        height <= self.final_height().saturating_add(2)
+            && self.wait_for_height(height, timeout).await
+    }
+}
+
+impl ProvenSlice {
+    /// Returns the slice if it is the one for `destination` of the block with `header`.
+    pub(crate) fn verify(
+        self,
+        header: &Header,
+        destination: ShardId,
+        peer: NodeId,
+    ) -> Option<Slice> {
+        if !self.proof.verify(header, destination, &self.bytes) {
+            tracing::warn!(
+                shard = destination.0,
+                source_shard = header.shard.0,
+                source_height = header.height,
+                peer = peer.0,
+                "refused a slice that does not match its header"
+            );
+            return None;
+        }
+        Slice::decode(self.bytes.into()).ok()
+    }
+}
+
+/// Loads the slices that master block `master_height` releases to `shard`. Retries until it has them all.
+pub(crate) async fn load_segment(shard: &Arc<Shard>, master_height: u64) -> Arc<Segment> {
+    let runtime = &shard.process.runtime;
+    let master_block = loop {
+        match shard
+            .process
+            .master
+            .fetch_block(master_height, HISTORY_TIMEOUT)
+            .await
+        {
+            Some(block) => break block,
+            None => runtime.sleep(RETRY_DELAY).await,
+        }
+    };
+    let headers: Vec<&Header> = master_block
+        .block
+        .headers
+        .iter()
+        .map(|certified| &certified.header)
+        .filter(|header| header.destinations.contains(shard.id))
+        .collect();
+    let mut load = SegmentLoad {
+        shard,
+        master_height,
+        slices: vec![None; headers.len()],
+        missing_count: headers.len(),
+        headers,
+        events: FuturesUnordered::new(),
+        busy_peers: BTreeSet::new(),
+    };
+    let mut round = 0;
+    while load.missing_count > 0 {
+        load.start_round(round);
+        round = MAX_HEDGE_FACTOR.min(round + 1);
+        if runtime
+            .timeout(HEDGE_DELAY * round, load.handle_events())
+            .await
+            .is_none()
+        {
+            load.busy_peers
+                .iter()
+                .for_each(|peer| shard.process.suspect_peer(*peer));
+        } else if load.missing_count > 0 && round > 1 {
+            runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+    let create_entry = |(header, slice): (&&Header, Slice)| InboundSlice {
+        source_shard: header.shard,
+        source_height: header.height,
+        slice,
+    };
+    Arc::new(Segment {
+        slices: load
+            .headers
+            .iter()
+            .zip(load.slices.into_iter().flatten())
+            .map(create_entry)
+            .collect(),
+    })
+}
+
+enum Event {
+    /// A provider's answer for the slices at these indexes.
+    Response(NodeId, Vec<usize>, Vec<Option<ProvenSlice>>),
+    /// The verified slice at this index, or `None` if the attempt failed.
+    Delivery(usize, Option<Slice>),
+}
+
+/// The state of [`load_segment`]. Each round asks new providers; earlier requests stay in flight.
+struct SegmentLoad<'a> {
+    shard: &'a Shard,
+    master_height: u64,
+    headers: Vec<&'a Header>,
+    slices: Vec<Option<Slice>>,
+    missing_count: usize,
+    events: FuturesUnordered<BoxFuture<'a, Event>>,
+    busy_peers: BTreeSet<NodeId>,
+}
+
+impl<'a> SegmentLoad<'a> {
+    fn start_round(&mut self, round: u32) {
+        let (process, destination) = (&self.shard.process, self.shard.id);
+        let mut requests: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+        for index in (0..self.headers.len())
+            .rev()
+            .filter(|&index| self.slices[index].is_none())
+        {
+            let header = self.headers[index];
+            if round > 1 {
+                self.shard.inbound.report_missing_slice(MissingSlice {
+                    source_shard: header.shard,
+                    source_height: header.height,
+                    master_height: self.master_height,
+                });
+            }
+            if let Some(source) = process.get_shard(header.shard) {
+                self.deliver_slice(index, read_local_slice(source, header.height, destination));
+                if round == 0 {
+                    continue;
+                }
+            }
+            let providers = process.peers[header.shard.index()]
+                .providers
+                .iter()
+                .copied();
+            if let Some(peer) =
+                process.choose_provider(providers.filter(|peer| !self.busy_peers.contains(peer)))
+            {
+                requests.entry(peer).or_default().push(index);
+            }
+        }
+        for (peer, mut indexes) in requests {
+            indexes.truncate(MAX_REQUESTED_SLICES);
+            let sources = indexes
+                .iter()
+                .map(|&index| (self.headers[index].shard, self.headers[index].height))
+                .collect();
+            let request = Request::Slices {
+                destination,
+                sources,
+            };
+            self.busy_peers.insert(peer);
+            self.events.push(
+                async move {
+                    Event::Response(
+                        peer,
+                        indexes,
+                        process
+                            .request_from(peer, &request)
+                            .await
+                            .unwrap_or_default(),
+                    )
+                }
+                .boxed(),
+            );
+        }
+    }
+
+    /// Returns when the segment is complete, or nothing is in flight.
+    async fn handle_events(&mut self) {
+        while self.missing_count > 0 {
+            match self.events.next().await {
+                Some(Event::Response(peer, indexes, response)) => {
+                    self.handle_response(peer, indexes, response)
+                }
+                Some(Event::Delivery(index, Some(slice))) => {
+                    self.missing_count -= usize::from(self.slices[index].replace(slice).is_none())
+                }
+                Some(Event::Delivery(_, None)) => {}
+                None => return,
+            }
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        peer: NodeId,
+        indexes: Vec<usize>,
+        response: Vec<Option<ProvenSlice>>,
+    ) {
+        self.busy_peers.remove(&peer);
+        let mut response = response.into_iter();
+        for index in indexes {
+            match response
+                .next()
+                .flatten()
+                .and_then(|slice| slice.verify(self.headers[index], self.shard.id, peer))
+            {
+                Some(slice) => self.deliver_slice(index, std::future::ready(Some(slice))),
+                None => self.shard.process.suspect_peer(peer),
+            }
+        }
+    }
+
+    fn deliver_slice(&self, index: usize, read: impl Future<Output = Option<Slice>> + Send + 'a) {
+        let (shard, source, master_height) =
+            (self.shard, self.headers[index].shard, self.master_height);
+        let deliver = async move {
+            let slice = read.await;
+            let is_delivered = slice.is_some()
+                && faults::pass_delivery(&shard.process, source, shard.id, master_height).await;
+            Event::Delivery(index, slice.filter(|_| is_delivered))
+        };
+        self.events.push(deliver.boxed());
+    }
+}
+
+async fn read_local_slice(source: Arc<Shard>, height: u64, destination: ShardId) -> Option<Slice> {
+    if !source.wait_if_next(height, LOCAL_FINALITY_TIMEOUT).await {
+        return None;
+    }
+    match source.get_recent_block(height) {
+        Some(recent) => recent.block.diff.get_slice(destination).cloned(),
+        None => Slice::decode(
+            source
+                .read_outgoing_slice(height, destination)
+                .await?
+                .bytes
+                .into(),
+        )
+        .ok(),
+    }
+}
