@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! genesis.json, topology.json
+//! opening.json, accounts/N.key    a test chain's funded accounts
 //! genesis_state/shard-N.snapshot
 //! hosts/HOST.toml                 the processes of one host
 //! nodes/NAME/{config.toml, key, validator_key, data/, log}
@@ -13,12 +14,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rubicon_types::{Genesis, NodeId, Role, ShardId, ShardSet, Topology};
+use rubicon_types::{
+    Genesis, NodeId, Role, SecretKey, ShardId, ShardSet, Topology, derive_account_key,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::{OpeningAccounts, files, keys};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
+pub(crate) const OPENING_FILE: &str = "opening.json";
 pub(crate) const TOPOLOGY_FILE: &str = "topology.json";
 pub(crate) const GENESIS_STATE_DIRECTORY: &str = "genesis_state";
 
@@ -98,6 +102,26 @@ impl Deployment {
             .iter()
             .find(|entry| entry.role == Role::Gateway)?;
         gateway.api_url.as_deref()
+    }
+
+    /// Reads a test chain's funded accounts.
+    pub fn read_opening_accounts(&self) -> Result<OpeningAccounts> {
+        files::read_json(&self.directory.join(OPENING_FILE))
+    }
+
+    /// The key file of a test chain's account `index`.
+    pub fn get_account_key_path(&self, index: u64) -> PathBuf {
+        self.directory.join("accounts").join(format!("{index}.key"))
+    }
+
+    /// Returns the first `count` keys of [`derive_account_key`], and writes those not yet on disk.
+    pub fn create_account_keys(&self, count: u64) -> Result<Vec<SecretKey>> {
+        let seed = self.read_opening_accounts()?.seed;
+        let create_key = |index| {
+            let key = derive_account_key(seed, index);
+            keys::store_key(&self.get_account_key_path(index), &key).map(|()| key)
+        };
+        (0..count).map(create_key).collect()
     }
 
     pub(crate) fn get_host_path(&self, host: &str) -> PathBuf {

@@ -15,10 +15,12 @@ use rubicon_types::{
 
 use crate::{
     ChainSpec, Deployment, Host, HostList, KeySource, LogFormat, NodeConfig, RoleKind, committees,
-    deployment::{self, GENESIS_FILE, GENESIS_STATE_DIRECTORY, HostFile, TOPOLOGY_FILE},
+    deployment::{
+        self, GENESIS_FILE, GENESIS_STATE_DIRECTORY, HostFile, OPENING_FILE, TOPOLOGY_FILE,
+    },
     files, hosts,
     keys::{self, NodeKey},
-    opening_state::{self, OpeningState},
+    opening_state::{self, OpeningAccounts, OpeningState},
     ports::{self, NodePorts},
 };
 
@@ -107,6 +109,9 @@ pub fn create_deployment(
                 nodes: names.collect(),
             },
         )?;
+    }
+    if deployment.genesis.is_test_chain {
+        files::write_json(&directory.join(OPENING_FILE), &OpeningAccounts::from(spec))?;
     }
     files::write_json(&directory.join(TOPOLOGY_FILE), &deployment.topology)?;
     files::write_json(&directory.join(GENESIS_FILE), &deployment.genesis)?;

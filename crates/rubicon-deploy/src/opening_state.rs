@@ -4,12 +4,39 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use rubicon_payments::{Account, PaymentsState};
 use rubicon_types::{Address, Hash, ShardId, ShardSet, TestAccounts};
+use serde::{Deserialize, Serialize};
 
 use crate::{ChainSpec, deployment::get_snapshot_path, files};
 
 /// Test addresses derived per task.
 const CHUNK_LENGTH: u64 = 1 << 16;
+
+/// The contents of a test chain's `opening.json`, which load generators and audits need.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OpeningAccounts {
+    /// The seed of the [`TestAccounts`].
+    pub seed: u64,
+    /// The number of funded test accounts.
+    pub test_account_count: u64,
+    /// The balance of each.
+    pub test_account_balance: u64,
+    /// The other funded accounts.
+    pub opening_balances: Vec<(Address, u64)>,
+}
+
+impl From<&ChainSpec> for OpeningAccounts {
+    fn from(spec: &ChainSpec) -> Self {
+        Self {
+            seed: spec.seed,
+            test_account_count: spec.test_account_count,
+            test_account_balance: spec.get_test_account_balance(),
+            opening_balances: spec.opening_balances.clone(),
+        }
+    }
+}
 
 /// What the genesis records about a shard's opening state.
 pub(crate) struct OpeningState {
@@ -117,6 +144,16 @@ fn build_state(
     balances: &[(Address, u64)],
     snapshot_path: Option<&Path>,
 ) -> Result<OpeningState> {
-    let _ = (shard, balances, snapshot_path);
-    todo!()
+    let accounts = balances
+        .iter()
+        .map(|&(address, balance)| (address, Account::new(balance)));
+    let state = PaymentsState::from_genesis_accounts(shard, accounts);
+    if let Some(path) = snapshot_path {
+        files::write_atomically(path, |writer| state.capture_snapshot().write_to(writer))?;
+    }
+    Ok(OpeningState {
+        state_root: state.final_header().state_root,
+        account_count: state.final_header().account_count,
+        supply: balances.iter().map(|&(_, balance)| balance).sum(),
+    })
 }

@@ -1,9 +1,11 @@
 //! The parameters from which a chain is generated.
 
-use anyhow::{Result, ensure};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
 use rubicon_types::{Address, Limits, MAX_SHARDS, VoteScheme};
 
-use crate::KeySource;
+use crate::{KeySource, files};
 
 /// Up to this committee size, a list of Ed25519 signatures costs less CPU than a BLS aggregate.
 const MAX_ED25519_COMMITTEE_SIZE: u16 = 32;
@@ -11,7 +13,7 @@ const MAX_ED25519_COMMITTEE_SIZE: u16 = 32;
 const MAX_PROCESS_COUNT: usize = 10_000;
 
 /// The limit on the sum of all balances, which leaves headroom for sums in reports and audits.
-pub(crate) const MAX_SUPPLY: u64 = 1 << 63;
+const MAX_SUPPLY: u64 = 1 << 63;
 
 /// Everything that determines a genesis and its processes, apart from the hosts.
 #[derive(Clone, Debug)]
@@ -150,4 +152,13 @@ impl ChainSpec {
         );
         Ok(())
     }
+}
+
+/// Reads a TOML file with the limits that differ from the defaults.
+pub fn read_limits_file(path: &Path) -> Result<Limits> {
+    let mut limits = toml::Table::try_from(Limits::default())?;
+    limits.extend(files::read_toml::<toml::Table>(path)?);
+    limits
+        .try_into()
+        .with_context(|| format!("{} is invalid", path.display()))
 }

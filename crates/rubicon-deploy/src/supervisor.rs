@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fmt,
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
@@ -40,18 +41,36 @@ pub struct SupervisorOptions {
 
 /// What [`Supervisor::supervise`] reports.
 #[derive(Debug)]
-pub enum SupervisorEvent<'a> {
+pub enum SupervisorEvent {
     /// A process has exited, or could not be started.
-    Failed {
-        /// The process.
-        node: &'a NodeEntry,
-        /// The exit status or the error.
-        reason: String,
-        /// The time until the next start.
-        restart_delay: Duration,
-    },
+    Failed(ProcessFailure),
     /// Every process is ready, for the first time.
     Ready,
+}
+
+/// A failure after which the process will be restarted.
+#[derive(Debug)]
+pub struct ProcessFailure {
+    /// The process's name.
+    pub name: String,
+    /// The exit status with the end of the log, or the error.
+    pub reason: String,
+    /// The time until the next start.
+    pub restart_delay: Duration,
+}
+
+impl fmt::Display for ProcessFailure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            name,
+            reason,
+            restart_delay,
+        } = self;
+        write!(
+            formatter,
+            "{name} failed, and restarts in {restart_delay:?}: {reason}"
+        )
+    }
 }
 
 /// Controls child processes from any thread. Dropping it kills them, as does this process's death
@@ -165,11 +184,12 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Restarts failed processes with back-off and bounds their logs, until `should_stop` is set.
+    /// Restarts failed processes with back-off and bounds their logs, until `should_stop` is set
+    /// or `report` fails.
     pub fn supervise(
         &self,
         should_stop: &AtomicBool,
-        mut report: impl FnMut(SupervisorEvent<'_>),
+        mut report: impl FnMut(SupervisorEvent) -> Result<()>,
     ) -> Result<()> {
         let mut not_ready = Some(self.list_nodes());
         let mut logs_checked_at = Instant::now();
@@ -177,18 +197,19 @@ impl Supervisor {
             for (&node, process) in &self.processes {
                 if let Some(reason) = self.restart_if_due(node)? {
                     let restart_delay = process.lock().schedule_restart();
-                    report(SupervisorEvent::Failed {
-                        node: self.get_entry(node),
+                    let name = self.get_entry(node).name.clone();
+                    report(SupervisorEvent::Failed(ProcessFailure {
+                        name,
                         reason,
                         restart_delay,
-                    });
+                    }))?;
                 }
             }
             if not_ready
                 .take_if(|pending| self.remove_ready_nodes(pending).is_none())
                 .is_some()
             {
-                report(SupervisorEvent::Ready);
+                report(SupervisorEvent::Ready)?;
             }
             if logs_checked_at.elapsed() >= LOG_CHECK_INTERVAL {
                 logs_checked_at = Instant::now();

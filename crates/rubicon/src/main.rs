@@ -16,6 +16,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "rubicon", version)]
 enum Command {
+    /// Run a local chain with funded accounts.
+    Devnet(commands::devnet::Arguments),
+    /// Create a deployment's files from a host list.
+    Genesis(commands::genesis::Arguments),
+    /// Create a process's key and print its public keys.
+    NodeKey(commands::node_key::Arguments),
+    /// Run and supervise all of one host's processes.
+    Host(commands::host::Arguments),
     /// Create an account key.
     Keygen(commands::keygen::Arguments),
     /// Print a key file's address.
@@ -44,6 +52,10 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Devnet(arguments) => commands::devnet::run(arguments),
+        Command::Genesis(arguments) => commands::genesis::run(arguments),
+        Command::NodeKey(arguments) => commands::node_key::run(arguments),
+        Command::Host(arguments) => commands::host::run(arguments),
         Command::Keygen(arguments) => commands::keygen::run(arguments),
         Command::Address(arguments) => commands::address::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),

@@ -1,0 +1,158 @@
+//! `rubicon genesis`: creates a deployment's files from a host list.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rubicon_deploy::{
+    ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, OutputOptions, create_deployment,
+    read_balances_file, read_limits_file,
+};
+
+/// The arguments of `rubicon genesis`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The host list: a TOML file of [[host]] tables.
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// The directory to write.
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// The chain's label.
+    #[arg(long, default_value = "rubicon")]
+    name: String,
+    /// The number of shards, 1 to 64.
+    #[arg(long, value_name = "N")]
+    shards: u8,
+    /// The number of validators.
+    #[arg(long, value_name = "N")]
+    validators: u16,
+    /// Validators per shard [default: all].
+    #[arg(long, value_name = "N")]
+    committee_size: Option<u16>,
+    /// The processes over which each validator spreads its shards.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    verifiers_per_validator: u16,
+    /// The number of gateways.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    gateways: u16,
+    /// The number of indexers.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    indexers: u16,
+    /// Each shard's relative load, for spreading shards over a validator's processes.
+    #[arg(long, value_name = "W,W,...", value_delimiter = ',')]
+    shard_weights: Vec<u64>,
+    /// The fee per transfer.
+    #[arg(long, value_name = "AMOUNT", default_value_t = 1)]
+    fee: u64,
+    /// Chained hash calls per message, standing in for a contract VM.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    execution_rounds: u32,
+    /// A TOML file with the block limits that differ from the defaults.
+    #[arg(long, value_name = "FILE")]
+    limits: Option<PathBuf>,
+    /// The opening balances: a CSV file of address,balance lines.
+    #[arg(long, value_name = "FILE")]
+    balances: Option<PathBuf>,
+    /// A directory with each process's NAME.json from `rubicon node-key` [default: generate the keys].
+    #[arg(long, value_name = "DIR", conflicts_with = "test_chain")]
+    public_keys: Option<PathBuf>,
+    /// Selects the committees, and a test chain's keys and accounts.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// Derive every key from --seed. Anyone can then sign as any process or test account.
+    #[arg(long)]
+    test_chain: bool,
+    /// The number of funded test accounts.
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "test_chain")]
+    accounts: u64,
+    /// Let the admin ports inject faults.
+    #[arg(long, requires = "test_chain")]
+    enable_fault_hooks: bool,
+    /// Write only the files that this host needs.
+    #[arg(long, value_name = "HOST")]
+    only_host: Option<String>,
+    /// The genesis.json of an earlier run with these arguments. Saves building other hosts' shards.
+    #[arg(long, value_name = "FILE")]
+    expected_genesis: Option<PathBuf>,
+}
+
+/// Writes the deployment and prints its summary.
+pub fn run(arguments: Arguments) -> Result<()> {
+    let spec = create_spec(&arguments)?;
+    let options = OutputOptions {
+        only_host: arguments.only_host,
+        expected_genesis_file: arguments.expected_genesis,
+        enable_fault_hooks: arguments.enable_fault_hooks,
+    };
+    let hosts = HostList::load(&arguments.hosts)?;
+    let deployment = create_deployment(&spec, &hosts, &options, &arguments.output)?;
+    print_summary(&deployment);
+    print_risks(&spec);
+    println!("\nCopy the directory to each host, and run there:");
+    println!("  rubicon host {} --name HOST", arguments.output.display());
+    Ok(())
+}
+
+fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
+    let keys = match &arguments.public_keys {
+        Some(directory) => KeySource::PublicKeyDirectory(directory.clone()),
+        None if arguments.test_chain => KeySource::Seed,
+        None => KeySource::Random,
+    };
+    let mut spec = ChainSpec {
+        name: arguments.name.clone(),
+        committee_size: arguments.committee_size,
+        verifiers_per_validator: arguments.verifiers_per_validator,
+        gateway_count: arguments.gateways,
+        indexer_count: arguments.indexers,
+        shard_weights: arguments.shard_weights.clone(),
+        fee: arguments.fee,
+        execution_rounds: arguments.execution_rounds,
+        keys,
+        test_account_count: arguments.accounts,
+        ..ChainSpec::for_test_chain(arguments.seed, arguments.shards, arguments.validators)
+    };
+    if let Some(path) = &arguments.limits {
+        spec.limits = read_limits_file(path)?;
+    }
+    if let Some(path) = &arguments.balances {
+        spec.opening_balances = read_balances_file(path)?;
+    }
+    Ok(spec)
+}
+
+fn print_summary(deployment: &Deployment) {
+    let genesis = &deployment.genesis;
+    let account_count: u64 = genesis.shards.iter().map(|shard| shard.account_count).sum();
+    let supply: u64 = genesis.shards.iter().map(|shard| shard.supply).sum();
+    println!("chain id   {}", genesis.compute_chain_id());
+    println!("shards     {}", genesis.shards.len());
+    println!("validators {}", genesis.validators.len());
+    println!("processes  {}", deployment.topology.nodes.len());
+    println!("accounts   {account_count}, holding {supply}");
+    if let Some(url) = deployment.get_gateway_url() {
+        println!("gateway    {url}");
+    }
+}
+
+fn print_risks(spec: &ChainSpec) {
+    let tolerated_count = (spec.validator_count - 1) / 3;
+    let mut faulty_counts = [20, 10, 5]
+        .map(|divisor| spec.validator_count / divisor)
+        .to_vec();
+    faulty_counts.retain(|&count| count > 0 && count < tolerated_count);
+    faulty_counts.push(tolerated_count);
+    faulty_counts.dedup();
+    println!(
+        "\nWith committees of {}, the probability that some shard is affected is at most:",
+        spec.get_committee_size()
+    );
+    println!("  faulty validators   captured (if Byzantine)   halted (if down)");
+    for faulty_count in faulty_counts {
+        let CommitteeRisk {
+            capture_probability,
+            halt_probability,
+        } = CommitteeRisk::compute(spec, faulty_count);
+        println!("  {faulty_count:>17}   {capture_probability:>23.1e}   {halt_probability:>16.1e}");
+    }
+}

@@ -1,0 +1,53 @@
+//! `rubicon host`: runs all of one host's processes.
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicBool},
+};
+
+use anyhow::Result;
+use rubicon_deploy::{Deployment, NodeSetup, Supervisor, SupervisorEvent, SupervisorOptions};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+/// The arguments of `rubicon host`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory that `rubicon genesis` wrote.
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// This host's name in the host list.
+    #[arg(long, value_name = "HOST")]
+    name: String,
+}
+
+/// Supervises the host's processes until SIGINT or SIGTERM.
+pub fn run(arguments: Arguments) -> Result<()> {
+    let should_stop = register_stop_signals()?;
+    let deployment = Deployment::open(&arguments.directory)?;
+    let nodes = deployment.list_host_nodes(&arguments.name)?;
+    // A restart cannot repair a wrong configuration or key, so these fail before anything starts.
+    for &node in &nodes {
+        let role = deployment.topology.nodes[node.index()].role;
+        NodeSetup::load(&deployment.get_config_path(node), role.into())?;
+    }
+    let supervisor = Supervisor::new(deployment, &nodes, SupervisorOptions::default())?;
+    supervisor.start_all()?;
+    println!("started {} processes", nodes.len());
+    supervisor.supervise(&should_stop, |event| {
+        match event {
+            SupervisorEvent::Ready => println!("ready"),
+            SupervisorEvent::Failed(failure) => eprintln!("{failure}"),
+        }
+        Ok(())
+    })?;
+    supervisor.stop_all()
+}
+
+/// Returns a flag that SIGINT and SIGTERM set.
+pub fn register_stop_signals() -> Result<Arc<AtomicBool>> {
+    let should_stop = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, should_stop.clone())?;
+    }
+    Ok(should_stop)
+}
