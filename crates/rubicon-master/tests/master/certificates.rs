@@ -1,0 +1,196 @@
+use proptest::prelude::*;
+use rubicon_master::{
+    Certificate, CertificateError, CertifiedHeader, Committees, SignerSet, Vote, VoteCollector,
+    VoteSigner, compute_quorum,
+};
+use rubicon_types::{Genesis, Header, ShardId, VoteScheme};
+
+use crate::fixture::{Chain, create_child, create_genesis, create_validator_key};
+
+const SCHEMES: [VoteScheme; 2] = [VoteScheme::Ed25519, VoteScheme::Bls];
+
+fn sign_vote(genesis: &Genesis, validator: u16, header: &Header) -> Vote {
+    VoteSigner::new(genesis, &create_validator_key(validator)).sign(header)
+}
+
+fn certify_header(genesis: &Genesis, shard: u8, validators: &[u16]) -> CertifiedHeader {
+    let header = create_child(&genesis.get_header(ShardId(shard)), 600, 0);
+    let mut collector = VoteCollector::new(&Committees::new(genesis), &header);
+    let certificate = validators
+        .iter()
+        .find_map(|&validator| collector.add(validator, sign_vote(genesis, validator, &header)));
+    CertifiedHeader {
+        certificate: certificate.expect("the validators are a quorum"),
+        header,
+        certified_at_ms: 0,
+    }
+}
+
+#[test]
+fn quorum_is_more_than_two_thirds() {
+    assert_eq!(
+        [1, 3, 4, 7, 23, 150].map(compute_quorum),
+        [1, 3, 3, 5, 16, 101]
+    );
+}
+
+#[test]
+fn batch_fails_if_any_certificate_is_for_another_header() {
+    for scheme in SCHEMES {
+        let genesis = create_genesis(3, 4, scheme);
+        let committees = Committees::new(&genesis);
+        let valid = [(0, [0, 1, 2]), (1, [3, 1, 2]), (2, [0, 3, 2])]
+            .map(|(shard, signers)| certify_header(&genesis, shard, &signers));
+        assert_eq!(committees.verify_certificates(&valid), Ok(()));
+        for index in 0..valid.len() {
+            let mut batch = valid.to_vec();
+            batch[index].header.fees += 1;
+            assert_eq!(
+                committees.verify_certificates(&batch),
+                Err(CertificateError::InvalidSignature {
+                    certificate_count: 3
+                })
+            );
+            let mut expected = valid.to_vec();
+            expected.remove(index);
+            assert_eq!(committees.retain_valid(batch), expected);
+        }
+    }
+}
+
+#[test]
+fn swapped_signatures_do_not_cancel_in_a_batch() {
+    for scheme in SCHEMES {
+        let genesis = create_genesis(2, 4, scheme);
+        let [mut left, mut right] = [0, 1].map(|shard| certify_header(&genesis, shard, &[0, 1, 2]));
+        std::mem::swap(&mut left.certificate, &mut right.certificate);
+        assert!(
+            Committees::new(&genesis)
+                .verify_certificates([&left, &right])
+                .is_err()
+        );
+    }
+}
+
+#[test]
+fn certificate_is_bound_to_its_chain_scheme_and_signers() {
+    for (scheme, other_scheme) in [(SCHEMES[0], SCHEMES[1]), (SCHEMES[1], SCHEMES[0])] {
+        let genesis = create_genesis(1, 4, scheme);
+        let valid = certify_header(&genesis, 0, &[0, 1, 2]);
+        for other in [
+            Genesis {
+                fee: 2,
+                ..genesis.clone()
+            },
+            Genesis {
+                vote_scheme: other_scheme,
+                ..genesis.clone()
+            },
+        ] {
+            assert!(
+                Committees::new(&other)
+                    .verify_certificates([&valid])
+                    .is_err()
+            );
+        }
+        let committees = Committees::new(&genesis);
+        for bitmap in [
+            vec![],
+            vec![0b0011],
+            vec![0b1011],
+            vec![0b1111],
+            vec![0b1_0011],
+            vec![0b0111, 0],
+        ] {
+            let mut altered = valid.clone();
+            let (Certificate::Ed25519 { signers, .. } | Certificate::Bls { signers, .. }) =
+                &mut altered.certificate;
+            *signers = SignerSet(bitmap);
+            assert!(committees.verify_certificates([&altered]).is_err());
+        }
+        let mut unknown_shard = valid;
+        unknown_shard.header.shard = ShardId(200);
+        assert!(committees.verify_certificates([&unknown_shard]).is_err());
+    }
+}
+
+#[test]
+fn only_committee_members_count_and_each_once() {
+    for scheme in SCHEMES {
+        let mut genesis = create_genesis(1, 7, scheme);
+        genesis.shards[0].committee = vec![1, 3, 4, 6];
+        let certified = certify_header(&genesis, 0, &[0, 2, 5, 6, 6, 6, 3, 1]);
+        assert_eq!(
+            certified
+                .certificate
+                .list_validators(&genesis.shards[0].committee),
+            [1, 3, 6]
+        );
+        assert_eq!(
+            Committees::new(&genesis).verify_certificates([&certified]),
+            Ok(())
+        );
+    }
+}
+
+#[test]
+fn key_without_its_own_proof_of_possession_is_refused() {
+    let mut genesis = create_genesis(1, 4, VoteScheme::Bls);
+    assert_eq!(Committees::verify_possession(&genesis), Ok(()));
+    genesis.validators[2].bls_proof = genesis.validators[1].bls_proof;
+    assert!(
+        Committees::verify_possession(&genesis)
+            .unwrap_err()
+            .0
+            .contains("validators[2]")
+    );
+}
+
+#[test]
+fn readiness_signature_covers_every_field() {
+    let chain = Chain::new(2);
+    let committees = Committees::new(&chain.genesis);
+    let mut statements = vec![chain.sign_readiness(1); 7];
+    statements[1].collator = 0;
+    statements[2].collator = 999;
+    statements[3].shard = ShardId(1);
+    statements[4].term += 1;
+    statements[5].height += 1;
+    statements[6].complete_master_height += 1;
+    for (index, statement) in statements.iter().enumerate() {
+        assert_eq!(committees.verify_readiness(statement).is_ok(), index == 0);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 24, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn certificate_appears_at_exactly_the_quorum_of_valid_votes(
+        scheme in prop::sample::select(SCHEMES.to_vec()),
+        order in Just((0..10u16).collect::<Vec<_>>()).prop_shuffle(),
+        invalid in prop::collection::btree_set(0..10u16, 0..5),
+    ) {
+        let genesis = create_genesis(1, 10, scheme);
+        let committees = Committees::new(&genesis);
+        let header = create_child(&genesis.get_header(ShardId(0)), 600, 0);
+        let mut collector = VoteCollector::new(&committees, &header);
+        let mut valid_count = 0;
+        for validator in order {
+            let is_valid = !invalid.contains(&validator);
+            let vote = match (is_valid, validator % 3) {
+                (true, _) => sign_vote(&genesis, validator, &header),
+                (false, 0) => Vote::Bls([validator as u8; 96]),
+                (false, _) => sign_vote(&genesis, validator, &Header::default()),
+            };
+            valid_count += usize::from(is_valid);
+            let certificate = collector.add(validator, vote);
+            prop_assert_eq!(certificate.is_some(), is_valid && valid_count == compute_quorum(10));
+            if let Some(certificate) = certificate {
+                prop_assert!(certificate.signers().iter().all(|index| !invalid.contains(&(index as u16))));
+                let certified = CertifiedHeader { header: header.clone(), certificate, certified_at_ms: 0 };
+                prop_assert_eq!(committees.verify_certificates([&certified]), Ok(()));
+            }
+        }
+    }
+}

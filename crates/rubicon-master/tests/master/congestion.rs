@@ -1,0 +1,150 @@
+use proptest::prelude::*;
+use rubicon_master::{Congestion, CongestionReason, Throttle};
+use rubicon_types::{Address, CongestedAccount, ForwardingEdge, MAX_FORWARD_HOPS, TICK_MS};
+
+use crate::fixture::Chain;
+
+/// On a chain with `n` shards, account `index` is in shard `index % n`.
+fn create_address(index: u8) -> Address {
+    Address(std::array::from_fn(
+        |offset| if offset == 0 { index } else { 0 },
+    ))
+}
+
+fn get_reason(chain: &Chain, account: u8) -> Option<CongestionReason> {
+    let result =
+        Congestion::new(&chain.genesis, &chain.state).check_destination(&create_address(account));
+    result.err().map(|congested| congested.reason)
+}
+
+/// Runs one tick in which the headers publish `backlogs` and `edges`.
+fn publish_progress(chain: &mut Chain, backlogs: &[u8], admit_count: u32, edges: &[(u8, u8)]) {
+    let shard_count = chain.genesis.shard_count();
+    chain.run_ticks(1, |_, header| {
+        for account in backlogs
+            .iter()
+            .copied()
+            .filter(|account| account % shard_count == header.shard.0)
+        {
+            header.progress.congested_accounts.push(CongestedAccount {
+                account: create_address(account),
+                admit_count,
+            });
+        }
+        for &(from, to) in edges
+            .iter()
+            .filter(|(from, _)| from % shard_count == header.shard.0)
+        {
+            header.progress.forwarding_edges.push(ForwardingEdge {
+                from: create_address(from),
+                to: create_address(to),
+            });
+        }
+        true
+    });
+}
+
+#[test]
+fn shard_backlog_throttles_only_that_shard_until_it_drains() {
+    let mut chain = Chain::start(2);
+    chain.run_ticks(1, |_, header| {
+        header.progress.is_shard_congested = header.shard.0 == 1;
+        true
+    });
+    assert_eq!(
+        [2, 3].map(|account| get_reason(&chain, account)),
+        [None, Some(CongestionReason::ShardBacklog)]
+    );
+    chain.run_ticks(1, |_, _| true);
+    assert_eq!(get_reason(&chain, 3), None);
+}
+
+#[test]
+fn stopped_or_stale_shard_is_throttled_after_a_failover_would_have_finished() {
+    for is_stopped in [true, false] {
+        let mut chain = Chain::start(2);
+        let master_ref = chain.state.shards[0].header.master_ref;
+        for (tick_count, expected) in [(5, None), (1, Some(CongestionReason::ShardStalled))] {
+            chain.run_ticks(tick_count, |_, header| {
+                if header.shard.0 == 0 {
+                    header.master_ref = master_ref;
+                }
+                header.shard.0 == 1 || !is_stopped
+            });
+            assert_eq!(
+                [0, 1].map(|account| get_reason(&chain, account)),
+                [expected, None]
+            );
+        }
+        chain.run_ticks(1, |_, _| true);
+        assert_eq!(get_reason(&chain, 0), None);
+    }
+}
+
+#[test]
+fn master_outage_throttles_nothing() {
+    let mut chain = Chain::start(2);
+    chain.now_ms += 1000 * TICK_MS;
+    chain.run_ticks(2, |_, _| false);
+    assert!(Congestion::new(&chain.genesis, &chain.state).is_empty());
+}
+
+#[test]
+fn throttle_paces_a_backlog_and_its_forwarders_together() {
+    let mut chain = Chain::start(4);
+    publish_progress(&mut chain, &[1], 400, &[(2, 1)]);
+    let (congestion, mut throttle) = (
+        Congestion::new(&chain.genesis, &chain.state),
+        Throttle::default(),
+    );
+    let mut admit = |account, now_ms| {
+        throttle
+            .admit_payment(&congestion, [3, account].map(create_address), now_ms)
+            .is_ok()
+    };
+    let admitted_count = (0..10 * TICK_MS)
+        .filter(|&now_ms| admit(1 + (now_ms % 2) as u8, now_ms))
+        .count();
+    assert_eq!(
+        admitted_count,
+        10 * 100 + 25,
+        "a quarter of admit_count per tick, and one burst"
+    );
+    assert!(
+        (0..1000).all(|_| admit(5, 10 * TICK_MS)),
+        "the backlog's neighbour is not throttled"
+    );
+
+    publish_progress(&mut chain, &[1], 0, &[]);
+    let congestion = Congestion::new(&chain.genesis, &chain.state);
+    assert!(
+        Throttle::default()
+            .admit_payment(&congestion, [create_address(2)], 0)
+            .is_err()
+    );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 128, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    /// Account `n` forwards to `targets[n]`, so every such graph has a cycle.
+    #[test]
+    fn forwarder_is_throttled_exactly_while_it_reaches_a_backlog(
+        targets in prop::collection::vec(0..24u8, 24),
+        backlogs in prop::collection::vec(0..24u8, 1..3),
+    ) {
+        let mut chain = Chain::start(3);
+        let edges: Vec<_> = (0..).zip(targets.iter().copied()).collect();
+        // The second tick publishes no edges, as happens once the forwarders are throttled.
+        for published_edges in [&edges[..], &[]] {
+            publish_progress(&mut chain, &backlogs, 0, published_edges);
+            for account in 0..24 {
+                let path = std::iter::successors(Some(account), |&hop| Some(targets[usize::from(hop)]));
+                let expected = path.take(usize::from(MAX_FORWARD_HOPS) + 1).any(|hop| backlogs.contains(&hop));
+                prop_assert_eq!(get_reason(&chain, account).is_some(), expected);
+            }
+        }
+        publish_progress(&mut chain, &[], 0, &edges);
+        prop_assert!(Congestion::new(&chain.genesis, &chain.state).is_empty());
+    }
+}

@@ -1,0 +1,171 @@
+//! A master chain whose shards' behaviour a test scripts tick by tick.
+
+use rubicon_master::{
+    Certificate, CertifiedHeader, MasterBlock, MasterState, Mempool, Readiness, SignerSet,
+    derive_validator_keys,
+};
+use rubicon_types::{
+    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Header, Limits, SecretKey, ShardId,
+    TICK_MS, VoteScheme,
+};
+
+pub const START_MS: u64 = 1_000_000 * TICK_MS;
+
+/// The time from a tick until a running shard's certificate reaches the leader.
+pub const CERTIFICATION_MS: u64 = 50;
+
+pub fn create_validator_key(index: u16) -> SecretKey {
+    SecretKey::from_seed(&Hash::of_value("validator", &index).0)
+}
+
+pub fn create_collator_key(index: u16) -> SecretKey {
+    SecretKey::from_seed(&Hash::of_value("collator", &index).0)
+}
+
+/// Shard `n` has the preferred owner `n` and the standby `n + 1`.
+pub fn create_genesis(shard_count: u16, validator_count: u16, vote_scheme: VoteScheme) -> Genesis {
+    let create_shard = |index| GenesisShard {
+        collators: vec![index, index + 1],
+        committee: (0..validator_count).collect(),
+        state_root: Hash::ZERO,
+        account_count: 0,
+        supply: 0,
+    };
+    Genesis {
+        format_version: GENESIS_FORMAT_VERSION,
+        name: "test".into(),
+        is_test_chain: true,
+        fee: 1,
+        max_payment_lifetime_ms: 1,
+        execution_rounds: 0,
+        limits: Limits::default(),
+        vote_scheme,
+        validators: (0..validator_count)
+            .map(|index| derive_validator_keys(&create_validator_key(index)))
+            .collect(),
+        collators: (0..=shard_count)
+            .map(|index| create_collator_key(index).public_key())
+            .collect(),
+        shards: (0..shard_count).map(create_shard).collect(),
+    }
+}
+
+pub fn create_child(parent: &Header, chain_time_ms: u64, master_ref: u64) -> Header {
+    Header {
+        shard: parent.shard,
+        height: parent.height + 1,
+        parent_hash: parent.hash(),
+        chain_time_ms,
+        master_ref,
+        ..Header::default()
+    }
+}
+
+/// The transition and the mempool verify no signatures, so a placeholder certificate serves.
+pub fn attach_placeholder(header: Header) -> CertifiedHeader {
+    let certificate = Certificate::Ed25519 {
+        signers: SignerSet::default(),
+        signatures: Vec::new(),
+    };
+    CertifiedHeader {
+        header,
+        certificate,
+        certified_at_ms: 0,
+    }
+}
+
+pub struct Chain {
+    pub genesis: Genesis,
+    pub state: MasterState,
+    pub mempool: Mempool,
+    pub now_ms: u64,
+    pub blocks: Vec<MasterBlock>,
+}
+
+impl Chain {
+    pub fn new(shard_count: u16) -> Self {
+        let genesis = create_genesis(shard_count, 1, VoteScheme::Ed25519);
+        Self {
+            state: MasterState::genesis(&genesis),
+            mempool: Mempool::new(&genesis),
+            genesis,
+            now_ms: START_MS,
+            blocks: Vec::new(),
+        }
+    }
+
+    /// A chain whose shards have all run for ten ticks.
+    pub fn start(shard_count: u16) -> Self {
+        let mut chain = Self::new(shard_count);
+        chain.run_ticks(10, |_, _| true);
+        chain
+    }
+
+    /// Runs whole ticks. `produce` gets the owner and may edit its header; false withholds the header.
+    pub fn run_ticks(
+        &mut self,
+        tick_count: u64,
+        mut produce: impl FnMut(u16, &mut Header) -> bool,
+    ) {
+        for _ in 0..tick_count {
+            let tick_ms = self.now_ms;
+            let mut headers = Vec::new();
+            for entry in &self.state.shards {
+                let mut header = create_child(&entry.header, tick_ms, self.state.height);
+                if produce(entry.owner, &mut header) {
+                    headers.push(header);
+                }
+            }
+            self.run_until(tick_ms + CERTIFICATION_MS);
+            headers
+                .into_iter()
+                .for_each(|header| self.submit_header(header));
+            self.run_until(tick_ms + TICK_MS);
+        }
+    }
+
+    /// Proposes and finalizes blocks as the mempool schedules them.
+    pub fn run_until(&mut self, end_ms: u64) {
+        while self.now_ms < end_ms {
+            if self.mempool.get_proposal_time_ms(&self.state, self.now_ms) <= self.now_ms {
+                let (block, state) =
+                    self.mempool
+                        .build_block(&self.genesis, &self.state, self.now_ms);
+                assert_eq!(self.state.apply(&self.genesis, &block).as_ref(), Ok(&state));
+                self.mempool.prune(&state);
+                self.state = state;
+                self.blocks.push(block);
+            }
+            self.now_ms += 10;
+        }
+    }
+
+    pub fn submit_header(&mut self, header: Header) {
+        self.mempool
+            .insert_certificate(attach_placeholder(header), self.now_ms);
+    }
+
+    /// The statement of a `collator` that is fully caught up with shard 0.
+    pub fn sign_readiness(&self, collator: u16) -> Readiness {
+        let (entry, chain_id) = (&self.state.shards[0], self.genesis.compute_chain_id());
+        let key = create_collator_key(collator);
+        Readiness::sign(
+            &chain_id,
+            &key,
+            collator,
+            ShardId(0),
+            entry.term,
+            entry.header.height,
+            self.state.height,
+        )
+    }
+
+    pub fn submit_readiness(&mut self, collator: u16) {
+        self.mempool.insert_readiness(self.sign_readiness(collator));
+    }
+
+    /// Shard 0's owner and term.
+    pub fn get_ownership(&self) -> (u16, u64) {
+        (self.state.shards[0].owner, self.state.shards[0].term)
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of the master chain's rules, through the public API.
+
+mod certificates;
+mod congestion;
+mod encoding;
+mod fixture;
+mod mempool;
+mod ownership;
+mod transition;

@@ -1,0 +1,134 @@
+use rubicon_master::{Mempool, PROPOSAL_DEADLINE_MS};
+use rubicon_types::{Header, ShardId, TICK_MS};
+
+use crate::fixture::{CERTIFICATION_MS, Chain, attach_placeholder, create_child};
+
+fn create_next_header(chain: &Chain, shard: usize) -> Header {
+    create_child(
+        &chain.state.shards[shard].header,
+        chain.now_ms / TICK_MS * TICK_MS,
+        chain.state.height,
+    )
+}
+
+/// Runs one tick in which shard `n`'s certificate arrives at `arrivals_ms[n]`, which is ascending.
+/// Returns each master block's offset from the tick and its header count.
+fn run_tick(chain: &mut Chain, arrivals_ms: &[u64]) -> Vec<(u64, usize)> {
+    let tick_ms = chain.now_ms;
+    chain.blocks.clear();
+    for (shard, arrival_ms) in arrivals_ms.iter().enumerate() {
+        chain.run_until(tick_ms + arrival_ms);
+        chain.submit_header(create_next_header(chain, shard));
+    }
+    chain.run_until(tick_ms + TICK_MS);
+    chain
+        .blocks
+        .iter()
+        .map(|block| (block.time_ms - tick_ms, block.headers.len()))
+        .collect()
+}
+
+#[test]
+fn leader_proposes_once_when_the_last_shard_is_in() {
+    assert_eq!(run_tick(&mut Chain::start(3), &[20, 40, 90]), [(90, 3)]);
+}
+
+#[test]
+fn stragglers_get_follow_up_blocks_at_a_bounded_rate() {
+    let blocks = run_tick(&mut Chain::start(6), &[20, 160, 170, 200, 240, 260]);
+    assert_eq!(blocks, [(PROPOSAL_DEADLINE_MS, 1), (230, 3), (260, 2)]);
+}
+
+#[test]
+fn tick_without_certificates_has_an_empty_block() {
+    assert_eq!(
+        run_tick(&mut Chain::start(2), &[]),
+        [(PROPOSAL_DEADLINE_MS, 0)]
+    );
+}
+
+#[test]
+fn leader_does_not_wait_for_a_stopped_shard() {
+    let mut chain = Chain::start(2);
+    chain.run_ticks(3, |_, header| header.shard.0 == 0);
+    assert_eq!(
+        run_tick(&mut chain, &[CERTIFICATION_MS]),
+        [(CERTIFICATION_MS, 1)]
+    );
+}
+
+#[test]
+fn longest_fork_wins_and_the_other_is_pruned() {
+    let mut chain = Chain::start(1);
+    let winner = create_next_header(&chain, 0);
+    let winner_child = create_child(&winner, winner.chain_time_ms + TICK_MS, winner.master_ref);
+    let loser = Header {
+        fees: 1,
+        ..winner.clone()
+    };
+    for header in [&winner_child, &loser, &winner] {
+        chain.submit_header(header.clone());
+    }
+    chain.run_until(chain.now_ms + 10);
+    assert_eq!(chain.state.shards[0].header, winner_child);
+    assert_eq!(chain.mempool.list_certificates().count(), 0);
+    assert!(!chain.mempool.needs_certificate(&loser));
+}
+
+#[test]
+fn certificate_waits_for_its_master_ref() {
+    let mut chain = Chain::start(1);
+    chain.blocks.clear();
+    chain.submit_header(Header {
+        master_ref: chain.state.height + 1,
+        ..create_next_header(&chain, 0)
+    });
+    chain.run_until(chain.now_ms + TICK_MS);
+    assert_eq!(
+        chain
+            .blocks
+            .iter()
+            .map(|block| block.headers.len())
+            .collect::<Vec<_>>(),
+        [0, 1]
+    );
+}
+
+#[test]
+fn pending_certificates_are_bounded() {
+    let mut chain = Chain::start(1);
+    let next = create_next_header(&chain, 0);
+    for height in (next.height..next.height + 1000).rev() {
+        chain.submit_header(Header {
+            height,
+            ..next.clone()
+        });
+    }
+    assert_eq!(chain.mempool.list_certificates().count(), 32);
+    assert!(chain.mempool.contains(&attach_placeholder(next)));
+}
+
+#[test]
+fn validator_refuses_a_proposal_that_omits_a_shard_for_a_tick() {
+    let mut chain = Chain::start(2);
+    let header = create_next_header(&chain, 1);
+    chain.submit_header(header.clone());
+    let mut leader = Mempool::new(&chain.genesis);
+    let find_omitted = |leader: &Mempool, elapsed_ms| {
+        let (block, _) = leader.build_block(&chain.genesis, &chain.state, chain.now_ms);
+        chain
+            .mempool
+            .find_omitted_shard(&chain.state, &block, chain.now_ms + elapsed_ms)
+    };
+    assert_eq!(find_omitted(&leader, TICK_MS - 1), None);
+    assert_eq!(find_omitted(&leader, TICK_MS), Some(ShardId(1)));
+    leader.insert_certificate(
+        attach_placeholder(Header { fees: 1, ..header }),
+        chain.now_ms,
+    );
+    assert_eq!(
+        find_omitted(&leader, TICK_MS),
+        None,
+        "a competing block is progress too"
+    );
+}

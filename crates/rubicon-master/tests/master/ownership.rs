@@ -1,0 +1,211 @@
+use proptest::prelude::*;
+use rubicon_master::Readiness;
+use rubicon_types::TICK_MS;
+
+use crate::fixture::Chain;
+
+/// Counts the ticks until shard 0 finalizes a block, while only collators in `alive` produce it.
+fn count_ticks_until_progress(chain: &mut Chain, alive: &[u16]) -> u64 {
+    let height = chain.state.shards[0].header.height;
+    let progressed = (1..100).find(|_| {
+        chain.run_ticks(1, |owner, header| {
+            header.shard.0 != 0 || alive.contains(&owner)
+        });
+        chain.state.shards[0].header.height > height
+    });
+    progressed.expect("the shard resumes")
+}
+
+fn count_ticks_until_hand_back(chain: &mut Chain) -> u64 {
+    let returned = (1..1000).find(|_| {
+        chain.submit_readiness(0);
+        chain.run_ticks(1, |_, _| true);
+        chain.get_ownership().0 == 0
+    });
+    returned.expect("the shard returns to its preferred owner")
+}
+
+#[test]
+fn standby_builds_in_the_tick_after_two_missed_ones() {
+    for shard_count in [1, 3] {
+        let mut chain = Chain::start(shard_count);
+        assert_eq!(count_ticks_until_progress(&mut chain, &[1]), 3);
+        assert_eq!(chain.get_ownership(), (1, 1));
+        assert!(chain.state.shards[1..].iter().all(|entry| entry.term == 0));
+    }
+}
+
+#[test]
+fn missing_every_other_tick_keeps_the_owner() {
+    let mut chain = Chain::start(2);
+    chain.run_ticks(40, |_, header| {
+        header.shard.0 == 1 || header.chain_time_ms % (2 * TICK_MS) == 0
+    });
+    assert_eq!(chain.get_ownership(), (0, 0));
+}
+
+#[test]
+fn master_stall_does_not_count_against_the_owner() {
+    for (stalled_tick_count, recovery_tick_count) in [(2, 1), (4, 1), (10, 3), (100_000, 3)] {
+        let mut chain = Chain::start(2);
+        chain.now_ms += stalled_tick_count * TICK_MS;
+        chain.run_ticks(recovery_tick_count, |_, _| false);
+        chain.run_ticks(5, |_, _| true);
+        assert_eq!(
+            chain.get_ownership(),
+            (0, 0),
+            "stall of {stalled_tick_count} ticks"
+        );
+    }
+}
+
+#[test]
+fn timeout_expires_even_if_every_master_block_is_late() {
+    let mut chain = Chain::start(1);
+    for _ in 0..5 {
+        chain.now_ms += 2 * TICK_MS;
+        chain.run_ticks(1, |_, _| false);
+    }
+    assert_eq!(chain.get_ownership(), (1, 1));
+}
+
+#[test]
+fn slow_start_keeps_the_owner_and_a_missing_owner_is_replaced() {
+    let mut chain = Chain::new(1);
+    chain.run_ticks(19, |_, _| false);
+    assert_eq!(chain.get_ownership(), (0, 0));
+    assert!(count_ticks_until_progress(&mut chain, &[1]) <= 3);
+}
+
+#[test]
+fn hand_back_needs_readiness_and_waits_longer_after_each_short_term() {
+    let mut chain = Chain::start(1);
+    let hold_offs = [(); 3].map(|()| {
+        count_ticks_until_progress(&mut chain, &[1]);
+        let tick_count = count_ticks_until_hand_back(&mut chain);
+        chain.run_ticks(10, |_, _| true);
+        tick_count
+    });
+    assert_eq!(hold_offs, [9, 17, 33]);
+    chain.run_ticks(50, |_, _| true);
+    count_ticks_until_progress(&mut chain, &[1]);
+    chain.run_ticks(9, |_, _| true);
+    assert_eq!(chain.get_ownership().0, 1);
+    assert_eq!(count_ticks_until_hand_back(&mut chain), 1);
+}
+
+#[test]
+fn readiness_that_is_behind_or_from_another_term_has_no_effect() {
+    let mut chain = Chain::start(2);
+    count_ticks_until_progress(&mut chain, &[1]);
+    chain.run_ticks(20, |_, _| true);
+    let valid = chain.sign_readiness(0);
+    let cases = [
+        (valid.clone(), 0),
+        (
+            Readiness {
+                term: 0,
+                ..valid.clone()
+            },
+            1,
+        ),
+        (
+            Readiness {
+                height: valid.height - 3,
+                ..valid.clone()
+            },
+            1,
+        ),
+        (
+            Readiness {
+                complete_master_height: valid.complete_master_height - 5,
+                ..valid.clone()
+            },
+            1,
+        ),
+        (
+            Readiness {
+                complete_master_height: u64::MAX,
+                ..valid.clone()
+            },
+            1,
+        ),
+        (
+            Readiness {
+                collator: 2,
+                ..valid
+            },
+            1,
+        ),
+    ];
+    for (readiness, expected_owner) in cases {
+        let (_, state) = chain
+            .state
+            .build_block(&chain.genesis, chain.now_ms, Vec::new(), vec![readiness])
+            .unwrap();
+        assert_eq!(state.shards[0].owner, expected_owner);
+    }
+}
+
+#[test]
+fn stale_master_ref_moves_the_shard_only_to_a_standby_with_newer_data() {
+    for does_owner_recover in [false, true] {
+        let mut chain = Chain::start(1);
+        let master_ref = chain.state.height;
+        let run_stale_ticks = |chain: &mut Chain, tick_count| {
+            chain.run_ticks(tick_count, |_, header| {
+                header.master_ref = master_ref;
+                true
+            });
+        };
+        run_stale_ticks(&mut chain, 10);
+        chain.mempool.insert_readiness(Readiness {
+            complete_master_height: master_ref,
+            ..chain.sign_readiness(1)
+        });
+        run_stale_ticks(&mut chain, 10);
+        assert_eq!(chain.get_ownership(), (0, 0));
+        chain.submit_readiness(1);
+        run_stale_ticks(&mut chain, 1);
+        match does_owner_recover {
+            true => chain.run_ticks(3, |_, _| true),
+            false => run_stale_ticks(&mut chain, 3),
+        }
+        assert_eq!(chain.get_ownership().0, u16::from(!does_owner_recover));
+    }
+}
+
+#[test]
+fn standby_cannot_take_a_healthy_shard() {
+    let mut chain = Chain::start(1);
+    for _ in 0..30 {
+        chain.submit_readiness(1);
+        chain.run_ticks(1, |_, _| true);
+    }
+    assert_eq!(chain.get_ownership(), (0, 0));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    /// Each period is (ticks of master stall, ticks of live master, whether collators 0 and 1 work).
+    #[test]
+    fn blocks_resume_within_seven_ticks_after_any_history(
+        periods in prop::collection::vec((0..8u64, 1..25u64, any::<[bool; 2]>()), 1..6),
+        survivor in 0..2u16,
+    ) {
+        let mut chain = Chain::start(1);
+        for (stalled_tick_count, live_tick_count, is_working) in periods {
+            chain.now_ms += stalled_tick_count * TICK_MS;
+            let first_term = chain.get_ownership().1;
+            for _ in 0..live_tick_count {
+                if is_working[0] {
+                    chain.submit_readiness(0);
+                }
+                chain.run_ticks(1, |owner, _| is_working[usize::from(owner)]);
+            }
+            prop_assert!(chain.get_ownership().1 - first_term <= 2 + live_tick_count / 4, "ownership flaps");
+        }
+        prop_assert!(count_ticks_until_progress(&mut chain, &[survivor]) <= 7);
+    }
+}
