@@ -212,6 +212,13 @@ impl SignedPayment {
         &self.id
     }
 
+    /// Reads the sequence number of an encoded payment without validating or hashing it.
+    #[inline]
+    pub fn peek_sequence(bytes: &[u8]) -> Option<u64> {
+        let field = bytes.get(SEQUENCE_OFFSET..)?.first_chunk()?;
+        Some(u64::from_le_bytes(*field))
+    }
+
     /// The paying account.
     #[inline]
     pub fn sender(&self) -> Address {

@@ -46,6 +46,10 @@ enum Command {
     Close(commands::close::Arguments),
     /// Print a shard's final blocks as JSON Lines.
     Export(commands::export::Arguments),
+    /// Run a workload against a cluster, audit it and report.
+    Bench(commands::bench::Arguments),
+    /// Combine the partial reports of a benchmark that was split over machines.
+    BenchMerge(commands::bench_merge::Arguments),
     /// Check a benchmark's record against the chain's promises.
     Audit(commands::audit::Arguments),
 }
@@ -67,6 +71,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Forward(arguments) => commands::forward::run(arguments),
         Command::Close(arguments) => commands::close::run(arguments),
         Command::Export(arguments) => commands::export::run(arguments),
+        Command::Bench(arguments) => commands::bench::run(arguments),
+        Command::BenchMerge(arguments) => commands::bench_merge::run(arguments),
         Command::Audit(arguments) => commands::audit::run(arguments),
     }
 }

@@ -2,6 +2,8 @@
 pub mod address;
 pub mod audit;
 pub mod balance;
+pub mod bench;
+pub mod bench_merge;
 pub mod close;
 pub mod devnet;
 pub mod export;

@@ -1,0 +1,212 @@
+//! Sends one shard's submissions on schedule, and records their answers.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rubicon_audit::{AnswerStatus, ClientAnswer};
+use rubicon_client::proto::{PaymentResult, PaymentStatus};
+use rubicon_client::{Client, PaymentSender, ResultReceiver, StreamOptions};
+use rubicon_types::ShardId;
+use slab::Slab;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::load::{ShardGenerator, Submission, SubmissionKind};
+use crate::report::LoadStatistics;
+use crate::timeline::{RunClock, Timeline};
+
+/// The most submissions or results handled at once, which bounds how long a lock is held.
+const MAX_BATCH_LENGTH: usize = 512;
+/// The SDK's limit on unanswered payments, over all shards of one generator. At the limit, sending
+/// waits, which shows as generator lag and counts as latency.
+const MAX_UNANSWERED_BYTES: u32 = 3 << 30;
+
+/// What the submitters of all shards share.
+pub(super) struct LoadContext {
+    pub clock: RunClock,
+    pub timeline: Timeline,
+    pub statistics: Mutex<LoadStatistics>,
+    /// Submissions wait for the next multiple of this, so that one request carries several.
+    pub batch_interval_us: u64,
+    /// How far the servers' clocks may be ahead of this machine's.
+    pub max_clock_skew_ms: u64,
+}
+
+/// The submissions without an answer, by their SDK tag.
+type Unanswered = Arc<Mutex<Slab<Submission>>>;
+
+/// One shard's generator and its connections: the main one, then the one for duplicates.
+pub(super) struct Submitter {
+    shard: ShardId,
+    generator: ShardGenerator,
+    senders: Vec<PaymentSender>,
+    receivers: Vec<ResultReceiver>,
+    unanswered: Unanswered,
+    /// Takes the final answers to the audit.
+    answers: mpsc::Sender<Vec<ClientAnswer>>,
+}
+
+impl Submitter {
+    /// Starts connecting. `local_shard_count` is the number of submitters in this process.
+    pub fn connect(
+        client: &Client,
+        generator: ShardGenerator,
+        answers: mpsc::Sender<Vec<ClientAnswer>>,
+        local_shard_count: usize,
+    ) -> Result<Self> {
+        let shard = generator.shard;
+        let options = StreamOptions {
+            max_unanswered_bytes: MAX_UNANSWERED_BYTES / local_shard_count as u32,
+            has_dedicated_connections: true,
+        };
+        let (mut senders, receivers): (Vec<_>, _) =
+            (0..2).map(|_| client.open_stream(options)).unzip();
+        senders[0].connect_shard(shard)?;
+        Ok(Self {
+            shard,
+            generator,
+            senders,
+            receivers,
+            unanswered: Unanswered::default(),
+            answers,
+        })
+    }
+
+    /// Sends the whole load and waits for every answer.
+    pub async fn run(mut self, context: Arc<LoadContext>) -> Result<()> {
+        let mut receivers = JoinSet::new();
+        for receiver in self.receivers.drain(..) {
+            receivers.spawn(receive_answers(
+                receiver,
+                self.unanswered.clone(),
+                context.clone(),
+                self.answers.clone(),
+            ));
+        }
+        context.clock.sleep_until(0.0).await;
+        while let Some(time_us) = self.generator.peek_time_us() {
+            let send_time_us = time_us.next_multiple_of(context.batch_interval_us);
+            match send_time_us > context.clock.get_elapsed_us() {
+                true => context.clock.sleep_until(send_time_us as f64 / 1e6).await,
+                false => tokio::task::yield_now().await,
+            }
+            self.send_due_submissions(&context).await?;
+        }
+        self.senders.clear();
+        receivers.join_all().await.into_iter().collect()
+    }
+
+    async fn send_due_submissions(&mut self, context: &LoadContext) -> Result<()> {
+        let now_us = context.clock.get_elapsed_us();
+        let due: Vec<Submission> =
+            std::iter::from_fn(|| self.generator.take_due(context.clock.start_unix_ms, now_us))
+                .take(MAX_BATCH_LENGTH)
+                .collect();
+        {
+            let mut statistics = context.statistics.lock();
+            let sent_us = context.clock.get_elapsed_us();
+            for submission in &due {
+                statistics.record_submission(
+                    &context.timeline,
+                    self.shard,
+                    submission.tag,
+                    sent_us,
+                );
+            }
+        }
+        let mut batches = [Vec::with_capacity(due.len()), Vec::new()];
+        {
+            let mut unanswered = self.unanswered.lock();
+            for submission in due {
+                let entry = unanswered.vacant_entry();
+                let connection = usize::from(submission.tag.kind == SubmissionKind::Duplicate);
+                batches[connection].push(rubicon_client::Submission::new(
+                    entry.key() as u64,
+                    &submission.payment,
+                ));
+                entry.insert(submission);
+            }
+        }
+        for (sender, batch) in self.senders.iter_mut().zip(batches) {
+            sender.send_to_shard(self.shard, batch).await?;
+        }
+        Ok(())
+    }
+}
+
+async fn receive_answers(
+    mut receiver: ResultReceiver,
+    unanswered: Unanswered,
+    context: Arc<LoadContext>,
+    answers: mpsc::Sender<Vec<ClientAnswer>>,
+) -> Result<()> {
+    while let Some(results) = receiver.recv().await {
+        let received_us = context.clock.get_elapsed_us();
+        let mut final_answers = Vec::with_capacity(results.len());
+        for chunk in results.chunks(MAX_BATCH_LENGTH) {
+            record_results(
+                chunk,
+                received_us,
+                &unanswered,
+                &context,
+                &mut final_answers,
+            )?;
+            tokio::task::yield_now().await;
+        }
+        if !final_answers.is_empty() {
+            // The audit stops receiving only after an error, which it reports.
+            let _ = answers.send(final_answers).await;
+        }
+    }
+    Ok(())
+}
+
+fn record_results(
+    results: &[PaymentResult],
+    received_us: u64,
+    unanswered: &Unanswered,
+    context: &LoadContext,
+    final_answers: &mut Vec<ClientAnswer>,
+) -> Result<()> {
+    let submissions: Option<Vec<Submission>> = {
+        let mut unanswered = unanswered.lock();
+        results
+            .iter()
+            .map(|result| unanswered.try_remove(result.index as usize))
+            .collect()
+    };
+    let submissions = submissions.context("the SDK returned a second result for one submission")?;
+    let received_at_ms =
+        context.clock.start_unix_ms + received_us.div_ceil(1000) + context.max_clock_skew_ms;
+    for (result, Submission { tag, payment }) in results.iter().zip(&submissions) {
+        let statuses = [
+            get_final_status(result.status()),
+            (tag.kind == SubmissionKind::BadSignature).then_some(AnswerStatus::Forged),
+        ];
+        let statuses = statuses.into_iter().flatten();
+        final_answers
+            .extend(statuses.map(|status| ClientAnswer::new(payment, status, received_at_ms)));
+    }
+    let mut statistics = context.statistics.lock();
+    for (result, submission) in results.iter().zip(&submissions) {
+        statistics.record_answer(
+            &context.timeline,
+            submission.tag,
+            result.status(),
+            result.reason(),
+            received_us,
+        );
+    }
+    Ok(())
+}
+
+fn get_final_status(status: PaymentStatus) -> Option<AnswerStatus> {
+    match status {
+        PaymentStatus::Settled => Some(AnswerStatus::Settled),
+        PaymentStatus::Failed => Some(AnswerStatus::Failed),
+        PaymentStatus::Expired => Some(AnswerStatus::Expired),
+        PaymentStatus::Superseded => Some(AnswerStatus::Superseded),
+        _ => None,
+    }
+}

@@ -1,0 +1,210 @@
+//! Turns one shard's arrivals into signed submissions.
+
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rand::RngExt;
+use rubicon_types::{Action, Hash, PaymentContent, Recipient, ShardId, SignedPayment, TestSigner};
+
+use super::arrivals::{Arrival, Arrivals};
+use super::duplicates::PaymentHistory;
+use super::sampler::{ReceiverSampler, SenderSampler};
+use super::{Population, Random, create_random};
+use crate::timeline::Timeline;
+use crate::workload::{Class, Workload};
+
+const MAX_AMOUNT: u64 = 1_000_000;
+/// More than the whole supply of a bench chain, with room for the other transfers and the fee.
+const UNAFFORDABLE_AMOUNT: u64 = 3 << 62;
+
+/// Which share of its class a submission belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SubmissionKind {
+    Good,
+    Duplicate,
+    BadSignature,
+    InsufficientFunds,
+}
+
+/// What the statistics need to know about a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Tag {
+    /// Microseconds from the first phase's start.
+    pub scheduled_us: u64,
+    pub class_index: u16,
+    pub kind: SubmissionKind,
+}
+
+/// A payment to send at its scheduled time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Submission {
+    pub tag: Tag,
+    pub payment: SignedPayment,
+}
+
+struct ClassState {
+    class: Class,
+    sender: SenderSampler,
+    receiver: ReceiverSampler,
+    history: PaymentHistory,
+}
+
+/// Generates the submissions whose senders are in one shard.
+///
+/// A payment's sequence number is its scheduled Unix time in microseconds, raised if necessary to
+/// stay unique. That needs no state per sender, lets one chain serve many runs, and tells anyone
+/// who reads a block when its payments were scheduled.
+pub(crate) struct ShardGenerator {
+    pub shard: ShardId,
+    chain_id: Hash,
+    population: Arc<Population>,
+    arrivals: Peekable<Arrivals>,
+    classes: Vec<ClassState>,
+    random: Random,
+    signer: TestSigner,
+    last_sequence: u64,
+}
+
+impl ShardGenerator {
+    pub fn new(
+        workload: &Workload,
+        population: Arc<Population>,
+        chain_id: Hash,
+        shard: ShardId,
+    ) -> Result<Self> {
+        let (mut classes, mut class_shares) = (Vec::new(), Vec::new());
+        for class in &workload.classes {
+            let describe_class = || format!("invalid class {:?}", class.name);
+            let (sender, share) =
+                SenderSampler::new(&class.sender, &population, workload.seed, shard)
+                    .with_context(describe_class)?;
+            let receiver = ReceiverSampler::new(&class.receiver, &population, workload.seed, shard)
+                .with_context(describe_class)?;
+            let history = PaymentHistory::new(class.ttl_s);
+            classes.push(ClassState {
+                class: class.clone(),
+                sender,
+                receiver,
+                history,
+            });
+            class_shares.push(share);
+        }
+        let arrival_random = create_random(workload.seed, "arrivals", shard.0.into());
+        let timeline = Arc::new(Timeline::new(workload));
+        Ok(Self {
+            shard,
+            chain_id,
+            arrivals: Arrivals::new(timeline, class_shares, arrival_random).peekable(),
+            classes,
+            random: create_random(workload.seed, "payments", shard.0.into()),
+            signer: population.keys.create_signer(shard.0.into()),
+            population,
+            last_sequence: 0,
+        })
+    }
+
+    /// Returns the next submission's scheduled time, or `None` after the last phase.
+    pub fn peek_time_us(&mut self) -> Option<u64> {
+        self.arrivals.peek().map(|arrival| arrival.time_us)
+    }
+
+    /// Returns the next submission if it is scheduled at or before `now_us`, for a run that started
+    /// at `start_unix_ms`.
+    pub fn take_due(&mut self, start_unix_ms: u64, now_us: u64) -> Option<Submission> {
+        let arrival = self.arrivals.next_if(|arrival| arrival.time_us <= now_us)?;
+        let state = &self.classes[arrival.class_index];
+        let mut kind = draw_kind(&state.class, &mut self.random);
+        let mut duplicate = None;
+        if kind == SubmissionKind::Duplicate {
+            duplicate = state.history.draw(arrival.time_us, &mut self.random);
+            if duplicate.is_none() {
+                kind = SubmissionKind::Good;
+            }
+        }
+        let payment =
+            duplicate.unwrap_or_else(|| self.create_payment(start_unix_ms, arrival, kind));
+        let state = &mut self.classes[arrival.class_index];
+        if kind == SubmissionKind::Good && state.class.duplicates > 0.0 {
+            state.history.record(arrival.time_us, &payment);
+        }
+        let class_index = arrival.class_index as u16;
+        let tag = Tag {
+            scheduled_us: arrival.time_us,
+            class_index,
+            kind,
+        };
+        Some(Submission { tag, payment })
+    }
+
+    fn create_payment(
+        &mut self,
+        start_unix_ms: u64,
+        arrival: Arrival,
+        kind: SubmissionKind,
+    ) -> SignedPayment {
+        let (state, random) = (&self.classes[arrival.class_index], &mut self.random);
+        let (key_index, sender) = state.sender.draw(&self.population, self.shard, random);
+        let [minimum, maximum] = state.class.recipients;
+        let mut recipients: Vec<Recipient> = (0..random.random_range(minimum..=maximum))
+            .map(|_| Recipient {
+                address: state.receiver.draw(&self.population, random),
+                amount: random.random_range(1..=MAX_AMOUNT),
+            })
+            .collect();
+        if kind == SubmissionKind::InsufficientFunds {
+            recipients[0].amount = UNAFFORDABLE_AMOUNT;
+        }
+        let scheduled_unix_us = start_unix_ms * 1000 + arrival.time_us;
+        self.last_sequence = scheduled_unix_us.max(self.last_sequence + 1);
+        let content = PaymentContent {
+            sender,
+            sequence: self.last_sequence,
+            allow_gaps: true,
+            expires_at_ms: (scheduled_unix_us / 1000)
+                .saturating_add_signed((state.class.ttl_s * 1e3) as i64),
+            reference: Vec::new(),
+            action: Action::Transfers(recipients),
+        };
+        match kind {
+            SubmissionKind::BadSignature => self.forge_payment(content, key_index),
+            _ => self.sign_payment(&content, key_index),
+        }
+    }
+
+    fn sign_payment(&mut self, content: &PaymentContent, key_index: u64) -> SignedPayment {
+        let sign_id = |id: &Hash| self.signer.sign_payment(key_index, &content.sender, id);
+        (content.seal(&self.chain_id, sign_id)).expect("generated fields are in range")
+    }
+
+    /// Signs with a wrong key, alters an amount after signing, or flips a bit of the signature.
+    fn forge_payment(&mut self, mut content: PaymentContent, key_index: u64) -> SignedPayment {
+        let mut signature = self.sign_payment(&content, key_index).signature();
+        match (self.random.random_range(0..3), &mut content.action) {
+            (0, _) => return self.sign_payment(&content, key_index + 1),
+            (1, Action::Transfers(recipients)) => recipients[0].amount += 1,
+            _ => {
+                signature.0[self.random.random_range(0..64)] ^= 1 << self.random.random_range(0..8)
+            }
+        }
+        (content.seal(&self.chain_id, |_| signature)).expect("generated fields are in range")
+    }
+}
+
+fn draw_kind(class: &Class, random: &mut Random) -> SubmissionKind {
+    let mut remainder: f64 = random.random();
+    for (share, kind) in [
+        (class.duplicates, SubmissionKind::Duplicate),
+        (class.bad_signatures, SubmissionKind::BadSignature),
+        (class.insufficient_funds, SubmissionKind::InsufficientFunds),
+    ] {
+        remainder -= share;
+        if remainder < 0.0 {
+            return kind;
+        }
+    }
+    SubmissionKind::Good
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,24 @@
+//! The seeded, open-loop load: who pays whom, how much, and when.
+//!
+//! This module has no I/O or clock. Each sender shard has its own [`ShardGenerator`] and random
+//! streams, so the load does not depend on how the shards are divided among threads or machines.
+
+mod arrivals;
+mod duplicates;
+mod generator;
+mod population;
+mod ranking;
+mod sampler;
+
+use rand::SeedableRng;
+use rubicon_types::Hash;
+
+pub(crate) use generator::{ShardGenerator, Submission, SubmissionKind, Tag};
+pub(crate) use population::Population;
+
+type Random = rand::rngs::Xoshiro256PlusPlus;
+
+/// Creates the random stream that `seed`, `purpose` and `index` name.
+fn create_random(seed: u64, purpose: &str, index: u64) -> Random {
+    Random::from_seed(Hash::of_value("rubicon/bench", &(seed, purpose, index)).0)
+}

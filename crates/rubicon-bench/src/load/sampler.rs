@@ -1,0 +1,199 @@
+//! Draws senders, given their shard, and receivers from a workload's distributions.
+
+use anyhow::{Result, ensure};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_distr::{Zipf, weighted::WeightedAliasIndex};
+use rubicon_types::{Address, ShardId};
+
+use super::population::{Account, Population};
+use super::{Random, ranking::Ranking};
+use crate::workload::Distribution;
+
+/// Unfunded senders have key indexes above those of all funded accounts.
+const FIRST_FRESH_INDEX: u64 = 1 << 32;
+const FRESH_BATCH_LENGTH: u64 = 256;
+
+/// A sender distribution conditioned on one shard.
+pub(super) enum SenderSampler {
+    Uniform,
+    /// Draws an index into the shard's ordinary accounts.
+    Weighted(WeightedAliasIndex<f64>),
+    OneOf(Vec<Account>),
+    Fresh,
+}
+
+impl SenderSampler {
+    /// Returns the sampler, and the probability that `distribution` draws an account of `shard`.
+    /// If that is zero, the sampler must not be used.
+    pub fn new(
+        distribution: &Distribution,
+        population: &Population,
+        seed: u64,
+        shard: ShardId,
+    ) -> Result<(Self, f64)> {
+        check_not_empty(distribution, population)?;
+        let shard_count = population.get_shard_count();
+        let total_count = population.get_ordinary_count();
+        let positions =
+            population.shard_offsets[shard.index()]..population.shard_offsets[shard.index() + 1];
+        Ok(match distribution {
+            Distribution::Zipf { exponent, set } if !positions.is_empty() => {
+                let ranking = Ranking::new(seed, set, total_count);
+                let weights: Vec<f64> = positions
+                    .map(|position| (f64::from(ranking.get_rank(position)) + 1.0).powf(-exponent))
+                    .collect();
+                let share = weights.iter().sum::<f64>() / sum_zipf_weights(total_count, *exponent);
+                (Self::Weighted(WeightedAliasIndex::new(weights)?), share)
+            }
+            Distribution::Uniform | Distribution::Zipf { .. } | Distribution::SameShard => (
+                Self::Uniform,
+                positions.len() as f64 / f64::from(total_count),
+            ),
+            Distribution::Hot { n, set, .. } => {
+                let mut accounts = population.hot_sets[set][..*n as usize].to_vec();
+                accounts.retain(|account| account.address.shard(shard_count) == shard);
+                let share = accounts.len() as f64 / f64::from(*n);
+                (Self::OneOf(accounts), share)
+            }
+            Distribution::OneShard { shard: only_shard } => {
+                (Self::Uniform, f64::from(*only_shard == shard.0))
+            }
+            Distribution::Fresh => (Self::Fresh, 1.0 / f64::from(shard_count)),
+        })
+    }
+
+    /// Returns a sender's key index and address.
+    pub fn draw(
+        &self,
+        population: &Population,
+        shard: ShardId,
+        random: &mut Random,
+    ) -> (u64, Address) {
+        let ordinary = &population.ordinary[shard.index()];
+        let account = match self {
+            Self::Uniform => draw_uniform(ordinary, random),
+            Self::Weighted(weights) => &ordinary[random.sample(weights)],
+            Self::OneOf(accounts) => draw_uniform(accounts, random),
+            Self::Fresh => return draw_fresh_sender(population, shard, random),
+        };
+        (account.index.into(), account.address)
+    }
+}
+
+/// A receiver distribution.
+pub(super) enum ReceiverSampler {
+    Uniform,
+    Zipf(Zipf<f64>, Ranking),
+    OneOf(Vec<Account>),
+    OneShard(ShardId),
+    Fresh,
+}
+
+impl ReceiverSampler {
+    pub fn new(
+        distribution: &Distribution,
+        population: &Population,
+        seed: u64,
+        sender_shard: ShardId,
+    ) -> Result<Self> {
+        check_not_empty(distribution, population)?;
+        let total_count = population.get_ordinary_count();
+        Ok(match distribution {
+            Distribution::Uniform => Self::Uniform,
+            Distribution::Zipf { exponent, set } => Self::Zipf(
+                Zipf::new(total_count.into(), *exponent)?,
+                Ranking::new(seed, set, total_count),
+            ),
+            Distribution::Hot { n, set, .. } => {
+                Self::OneOf(population.hot_sets[set][..*n as usize].to_vec())
+            }
+            Distribution::OneShard { shard } => Self::OneShard(ShardId(*shard)),
+            Distribution::SameShard => Self::OneShard(sender_shard),
+            Distribution::Fresh => Self::Fresh,
+        })
+    }
+
+    pub fn draw(&self, population: &Population, random: &mut Random) -> Address {
+        let total_count = population.get_ordinary_count();
+        let account = match self {
+            Self::Uniform => population.get_ordinary(random.random_range(0..total_count)),
+            Self::Zipf(zipf, ranking) => {
+                let rank = (random.sample(zipf) as u32).clamp(1, total_count) - 1;
+                population.get_ordinary(ranking.get_position(rank))
+            }
+            Self::OneOf(accounts) => draw_uniform(accounts, random),
+            Self::OneShard(shard) => draw_uniform(&population.ordinary[shard.index()], random),
+            Self::Fresh => return Address(random.random()),
+        };
+        account.address
+    }
+}
+
+fn check_not_empty(distribution: &Distribution, population: &Population) -> Result<()> {
+    let has_accounts = match distribution {
+        Distribution::Uniform | Distribution::Zipf { .. } => population.get_ordinary_count() > 0,
+        Distribution::OneShard { shard } => !population.ordinary[usize::from(*shard)].is_empty(),
+        Distribution::SameShard => !population.ordinary.iter().any(Vec::is_empty),
+        Distribution::Hot { .. } | Distribution::Fresh => true,
+    };
+    ensure!(
+        has_accounts,
+        "{distribution:?} has no ordinary account to draw; raise accounts"
+    );
+    Ok(())
+}
+
+fn draw_uniform<'a>(accounts: &'a [Account], random: &mut Random) -> &'a Account {
+    accounts
+        .choose(random)
+        .expect("a sampler in use has accounts")
+}
+
+fn draw_fresh_sender(
+    population: &Population,
+    shard: ShardId,
+    random: &mut Random,
+) -> (u64, Address) {
+    loop {
+        let start = random.random_range(FIRST_FRESH_INDEX..u64::MAX / 2);
+        let addresses = population
+            .keys
+            .derive_addresses(start..start + FRESH_BATCH_LENGTH);
+        let mut candidates = (start..).zip(addresses);
+        if let Some(sender) =
+            candidates.find(|(_, address)| address.shard(population.get_shard_count()) == shard)
+        {
+            return sender;
+        }
+    }
+}
+
+/// Sums `rank^-exponent` over `1..=count`, with the midpoint rule for the long, flat tail.
+fn sum_zipf_weights(count: u32, exponent: f64) -> f64 {
+    let exact_count = count.min(10_000);
+    let head: f64 = (1..=exact_count)
+        .map(|rank| f64::from(rank).powf(-exponent))
+        .sum();
+    let (start, end) = (f64::from(exact_count) + 0.5, f64::from(count) + 0.5);
+    let power = 1.0 - exponent;
+    match power.abs() < 1e-9 {
+        true => head + (end / start).ln(),
+        false => head + (end.powf(power) - start.powf(power)) / power,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn zipf_normalizer_matches_the_exact_sum() {
+        for exponent in [0.0, 0.6, 0.99, 1.0, 2.0] {
+            let exact: f64 = (1..=200_000)
+                .map(|rank| f64::from(rank).powf(-exponent))
+                .sum();
+            assert!((sum_zipf_weights(200_000, exponent) / exact - 1.0).abs() < 1e-8);
+        }
+    }
+}

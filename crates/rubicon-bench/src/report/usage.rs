@@ -1,0 +1,89 @@
+//! CPU, memory and disk use by role, sampled once per second.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// The role under which the bench process reports itself. It is not a server.
+pub(crate) const GENERATOR_ROLE: &str = "generator";
+
+/// The use of all processes of one role at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct UsageSample {
+    /// CPU time since the first phase's start, restarts included.
+    pub cpu_s: f64,
+    pub disk_bytes: u64,
+    /// The largest peak of any one process.
+    pub peak_rss_bytes: u64,
+}
+
+impl UsageSample {
+    pub fn add(&mut self, other: &Self) {
+        self.cpu_s += other.cpu_s;
+        self.disk_bytes += other.disk_bytes;
+        self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
+    }
+}
+
+/// The samples of one role. Sample `i` was taken `i` seconds after the first phase's start.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RoleUsage {
+    pub process_count: u32,
+    pub samples: Vec<UsageSample>,
+}
+
+pub(crate) type UsageByRole = BTreeMap<String, RoleUsage>;
+
+/// What all processes of one role used over the whole run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoleReport {
+    /// The number of processes.
+    pub processes: u32,
+    /// Their CPU time from the first phase's start.
+    pub cpu_s: f64,
+    /// The largest resident set of any one of them.
+    pub peak_rss_bytes: u64,
+    /// The peak of their total disk use.
+    pub peak_disk_bytes: u64,
+}
+
+impl RoleUsage {
+    /// Adds the samples of other processes of the same role.
+    pub fn merge(&mut self, other: &Self) {
+        self.process_count += other.process_count;
+        let length = self.samples.len().max(other.samples.len());
+        self.samples.resize(length, self.get_sample(length));
+        for (index, sample) in self.samples.iter_mut().enumerate() {
+            sample.add(&other.get_sample(index));
+        }
+    }
+
+    /// Returns the sample of second `index`, or the last one.
+    pub fn get_sample(&self, index: usize) -> UsageSample {
+        (self.samples.get(index).or(self.samples.last()))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Returns the CPU time between two moments, interpolating between samples.
+    pub fn measure_cpu_s(&self, start_s: f64, end_s: f64) -> f64 {
+        let interpolate = |time_s: f64| {
+            let [before, after] =
+                [0, 1].map(|offset| self.get_sample(time_s as usize + offset).cpu_s);
+            before + (after - before) * time_s.fract()
+        };
+        interpolate(end_s) - interpolate(start_s)
+    }
+
+    pub fn summarize(&self) -> RoleReport {
+        let find_peak = |get_value: fn(&UsageSample) -> u64| {
+            self.samples.iter().map(get_value).max().unwrap_or(0)
+        };
+        RoleReport {
+            processes: self.process_count,
+            cpu_s: super::round_figure(self.get_sample(usize::MAX).cpu_s),
+            peak_rss_bytes: find_peak(|sample| sample.peak_rss_bytes),
+            peak_disk_bytes: find_peak(|sample| sample.disk_bytes),
+        }
+    }
+}

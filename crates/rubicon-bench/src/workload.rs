@@ -1,0 +1,376 @@
+//! The workload file: the chain's size, traffic classes, phases and faults.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use rubicon_types::Genesis;
+use serde::{Deserialize, Serialize};
+
+use crate::faults::Fault;
+
+/// A parsed and validated workload file. `docs/benchmarking.md` describes the format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    /// Shown in the report.
+    pub name: String,
+    /// Determines every key, ranking, arrival time and amount.
+    pub seed: u64,
+    /// The number of shards, 1 to 64.
+    pub shards: u8,
+    /// The number of accounts funded in the genesis.
+    pub accounts: u32,
+    /// The number of validators.
+    pub validators: u16,
+    /// The signers of one shard; all validators if absent.
+    pub committee_size: Option<u16>,
+    /// The number of processes among which each validator divides its shards.
+    #[serde(default = "default_verifiers_per_validator")]
+    pub verifiers_per_validator: u8,
+    /// Chained hash calls per message, which stand in for a contract VM.
+    #[serde(default)]
+    pub execution_rounds: u32,
+    /// The kinds of traffic.
+    #[serde(rename = "class")]
+    pub classes: Vec<Class>,
+    /// The phases, in the order in which they run.
+    #[serde(rename = "phase")]
+    pub phases: Vec<Phase>,
+    /// The fault schedule.
+    #[serde(rename = "fault", default)]
+    pub faults: Vec<Fault>,
+}
+
+/// One kind of traffic.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Class {
+    /// The name that phase weights and the report use.
+    pub name: String,
+    /// How the sender is drawn.
+    pub sender: Distribution,
+    /// How each recipient is drawn.
+    pub receiver: Distribution,
+    /// The inclusive range of transfers under one signature.
+    #[serde(default = "default_recipients")]
+    pub recipients: [u8; 2],
+    /// Expiry after the scheduled send time; negative means already expired.
+    #[serde(default = "default_ttl_s")]
+    pub ttl_s: f64,
+    /// The share that resends an earlier payment on another connection.
+    #[serde(default)]
+    pub duplicates: f64,
+    /// The share with a wrong key, an altered amount or a flipped bit.
+    #[serde(default)]
+    pub bad_signatures: f64,
+    /// The share that the sender cannot afford.
+    #[serde(default)]
+    pub insufficient_funds: f64,
+}
+
+/// How an account is drawn. An account is *ordinary* if it is funded and in no hot set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "dist", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Distribution {
+    /// Any ordinary account.
+    Uniform,
+    /// The ordinary account of rank `r`, with weight `r^-exponent`.
+    Zipf {
+        /// The skew; 0 is uniform.
+        exponent: f64,
+        /// Names a seeded ranking.
+        set: String,
+    },
+    /// One of `n` fixed accounts.
+    Hot {
+        /// The size of the set.
+        n: u32,
+        /// The same name gives the same accounts.
+        set: String,
+        /// The shard of all the accounts, if they share one.
+        shard: Option<u8>,
+    },
+    /// An ordinary account of one shard.
+    OneShard {
+        /// The shard.
+        shard: u8,
+    },
+    /// An ordinary account of the sender's shard.
+    SameShard,
+    /// A new, unfunded account each time.
+    Fresh,
+}
+
+/// A period with one mix of traffic.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    /// Shown in the report.
+    pub name: String,
+    /// The length of the phase, ramp included.
+    pub duration_s: f64,
+    /// Submissions per second, over all classes.
+    pub rate: f64,
+    /// The relative weight of each class, by name.
+    pub weights: BTreeMap<String, f64>,
+    /// The time over which each class's rate moves linearly from that of the previous phase.
+    #[serde(default)]
+    pub ramp_s: f64,
+}
+
+const MAX_SHARDS: u8 = 64;
+/// A submission's tag holds its class index as a `u16`.
+const MAX_CLASSES: usize = 1 << 16;
+/// Bounds every time in a workload, so that conversions to microseconds cannot overflow.
+pub(crate) const MAX_DURATION_S: f64 = 1e6;
+
+fn default_verifiers_per_validator() -> u8 {
+    1
+}
+
+fn default_recipients() -> [u8; 2] {
+    [1, 1]
+}
+
+fn default_ttl_s() -> f64 {
+    30.0
+}
+
+/// Checks that `value` is a number from `minimum` to `maximum`.
+pub(crate) fn check_range(name: &str, value: f64, minimum: f64, maximum: f64) -> Result<()> {
+    ensure!(
+        (minimum..=maximum).contains(&value),
+        "{name} is {value}, expected {minimum} to {maximum}"
+    );
+    Ok(())
+}
+
+impl Workload {
+    /// Reads and validates the workload file at `path`.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        std::fs::read_to_string(path)
+            .map_err(anyhow::Error::from)
+            .and_then(|text| Self::parse(&text))
+            .with_context(|| format!("cannot read workload {}", path.display()))
+    }
+
+    /// Parses and validates the TOML `text` of a workload.
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    /// Multiplies every phase's rate so that the highest becomes `peak_rate`.
+    pub fn set_peak_rate(&mut self, peak_rate: f64) -> Result<()> {
+        let rates = self.phases.iter().map(|phase| phase.rate);
+        let highest_rate = rates.fold(f64::MIN_POSITIVE, f64::max);
+        for phase in &mut self.phases {
+            phase.rate = phase.rate / highest_rate * peak_rate;
+        }
+        self.validate()
+    }
+
+    /// Multiplies phase durations, ramps and fault start times by `factor`. Fault durations stay.
+    pub fn scale_durations(&mut self, factor: f64) -> Result<()> {
+        for phase in &mut self.phases {
+            phase.duration_s *= factor;
+            phase.ramp_s *= factor;
+        }
+        for fault in &mut self.faults {
+            fault.at_s *= factor;
+        }
+        self.validate()
+    }
+
+    /// Replaces the workload's description of a chain with that of the chain that it runs on.
+    pub(crate) fn adapt_to_chain(&mut self, genesis: &Genesis, account_count: u64) -> Result<()> {
+        let describe = |workload: &Self| {
+            let Self {
+                shards,
+                accounts,
+                validators,
+                execution_rounds,
+                ..
+            } = workload;
+            format!(
+                "{shards} shards, {accounts} accounts, {validators} validators and {execution_rounds} execution rounds"
+            )
+        };
+        let expected = describe(self);
+        self.shards = genesis.shard_count();
+        self.accounts = account_count
+            .try_into()
+            .context("the chain has too many test accounts")?;
+        self.validators = genesis.validators.len() as u16;
+        self.committee_size = genesis
+            .shards
+            .first()
+            .map(|shard| shard.committee.len() as u16);
+        self.execution_rounds = genesis.execution_rounds;
+        if describe(self) != expected {
+            eprintln!(
+                "warning: the chain has {}; the workload names {expected}",
+                describe(self)
+            );
+        }
+        self.validate()
+            .context("the workload does not fit the chain")
+    }
+
+    /// Returns the number of validators that sign for one shard.
+    pub fn get_committee_size(&self) -> u16 {
+        self.committee_size.unwrap_or(self.validators)
+    }
+
+    /// Iterates over the sender and receiver distributions of all classes.
+    pub fn list_distributions(&self) -> impl Iterator<Item = &Distribution> {
+        (self.classes.iter()).flat_map(|class| [&class.sender, &class.receiver])
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        check_range("shards", self.shards.into(), 1.0, MAX_SHARDS.into())?;
+        ensure!(self.accounts > 0, "accounts is 0, expected at least 1");
+        ensure!(self.validators > 0, "validators is 0, expected at least 1");
+        let committee_size = self.get_committee_size().into();
+        check_range(
+            "committee_size",
+            committee_size,
+            1.0,
+            self.validators.into(),
+        )?;
+        let class_count = self.classes.len() as f64;
+        check_range("the class count", class_count, 1.0, MAX_CLASSES as f64)?;
+        ensure!(!self.phases.is_empty(), "the workload has no [[phase]]");
+        let mut class_names = BTreeSet::new();
+        for class in &self.classes {
+            let name = class.name.as_str();
+            ensure!(class_names.insert(name), "class {name:?} is defined twice");
+            (class.validate(self.shards)).with_context(|| format!("invalid class {name:?}"))?;
+        }
+        for phase in &self.phases {
+            (phase.validate(&class_names))
+                .with_context(|| format!("invalid phase {:?}", phase.name))?;
+        }
+        for fault in &self.faults {
+            (fault.validate(self)).with_context(|| format!("invalid fault at {} s", fault.at_s))?;
+        }
+        Ok(())
+    }
+}
+
+impl Class {
+    fn validate(&self, shard_count: u8) -> Result<()> {
+        let [minimum, maximum] = self.recipients;
+        ensure!(
+            1 <= minimum && minimum <= maximum,
+            "recipients is [{minimum}, {maximum}], expected 1 <= minimum <= maximum"
+        );
+        check_range("ttl_s", self.ttl_s, -MAX_DURATION_S, MAX_DURATION_S)?;
+        check_range("duplicates", self.duplicates, 0.0, 1.0)?;
+        check_range("bad_signatures", self.bad_signatures, 0.0, 1.0)?;
+        check_range("insufficient_funds", self.insufficient_funds, 0.0, 1.0)?;
+        let share_sum = self.duplicates + self.bad_signatures + self.insufficient_funds;
+        ensure!(
+            share_sum <= 1.0 + 1e-9,
+            "duplicates + bad_signatures + insufficient_funds is {share_sum}, expected at most 1"
+        );
+        if self.sender == Distribution::SameShard {
+            bail!("dist \"same_shard\" is valid only for the receiver");
+        }
+        self.sender
+            .validate(shard_count)
+            .context("invalid sender")?;
+        (self.receiver.validate(shard_count)).context("invalid receiver")
+    }
+}
+
+impl Distribution {
+    fn validate(&self, shard_count: u8) -> Result<()> {
+        let check_shard =
+            |shard: u8| check_range("shard", shard.into(), 0.0, (shard_count - 1).into());
+        match self {
+            Self::Zipf { exponent, .. } => check_range("exponent", *exponent, 0.0, 20.0),
+            Self::Hot { n, shard, .. } => {
+                ensure!(*n > 0, "n is 0, expected at least 1");
+                shard.map_or(Ok(()), check_shard)
+            }
+            Self::OneShard { shard } => check_shard(*shard),
+            Self::Uniform | Self::SameShard | Self::Fresh => Ok(()),
+        }
+    }
+}
+
+impl Phase {
+    fn validate(&self, class_names: &BTreeSet<&str>) -> Result<()> {
+        check_range("duration_s", self.duration_s, 0.001, MAX_DURATION_S)?;
+        check_range("ramp_s", self.ramp_s, 0.0, MAX_DURATION_S)?;
+        check_range("rate", self.rate, 0.0, 1e9)?;
+        for (name, weight) in &self.weights {
+            ensure!(
+                class_names.contains(name.as_str()),
+                "weights names the unknown class {name:?}"
+            );
+            check_range(&format!("the weight of {name:?}"), *weight, 0.0, 1e15)?;
+        }
+        ensure!(
+            self.rate == 0.0 || self.weights.values().any(|weight| *weight > 0.0),
+            "rate is {}, but no class has a positive weight",
+            self.rate
+        );
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// Builds a 4-shard workload with one 10 s phase of one class that has `class_fields`.
+    pub(crate) fn parse_class(class_fields: &str) -> Result<Workload> {
+        Workload::parse(&format!(
+            "name = 'test'\nseed = 7\nshards = 4\naccounts = 2000\nvalidators = 4\n\
+             [[phase]]\nname = 'steady'\nduration_s = 10\nrate = 2000\nweights = {{ retail = 1 }}\n\
+             [[class]]\nname = 'retail'\n{class_fields}"
+        ))
+    }
+
+    pub(crate) const UNIFORM: &str =
+        "sender = { dist = 'uniform' }\nreceiver = { dist = 'uniform' }\n";
+
+    #[test]
+    fn every_shipped_workload_is_valid() {
+        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        let entries: Vec<_> = std::fs::read_dir(directory).unwrap().collect();
+        assert!(entries.len() >= 12);
+        for entry in entries {
+            Workload::read_file(&entry.unwrap().path()).unwrap();
+        }
+    }
+
+    #[test]
+    fn optional_fields_have_the_documented_defaults() {
+        let workload = parse_class(UNIFORM).unwrap();
+        assert_eq!(workload.get_committee_size(), 4);
+        assert_eq!(workload.verifiers_per_validator, 1);
+        assert_eq!(workload.classes[0].recipients, [1, 1]);
+        assert_eq!(workload.classes[0].ttl_s, 30.0);
+    }
+
+    #[test]
+    fn errors_name_the_field_and_value() {
+        let fault = "[[fault]]\nat_s = 1\nduration_s = 1\nrole = 'collator'\naction = 'kill'\n";
+        for (fields, expected) in [
+            ("recipients = [3, 2]", "recipients is [3, 2]"),
+            ("duplicates = nan", "duplicates is NaN"),
+            ("duplicates = 0.6\nbad_signatures = 0.6", "is 1.2"),
+            ("ttl = 3", "unknown field `ttl`"),
+            (fault, "needs a shard"),
+            (&format!("{fault}shard = 4"), "shard is 4, expected 0 to 3"),
+        ] {
+            let error = parse_class(&format!("{UNIFORM}{fields}")).unwrap_err();
+            assert!(format!("{error:#}").contains(expected), "{error:#}");
+        }
+    }
+}
