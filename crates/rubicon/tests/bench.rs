@@ -44,7 +44,9 @@ shard = 1
 
 fn run_rubicon(directory: &Path, arguments: &[&str]) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_rubicon"));
-    command.current_dir(directory).env("TMPDIR", directory.join("tmp"));
+    command
+        .current_dir(directory)
+        .env("TMPDIR", directory.join("tmp"));
     command.args(arguments).output().unwrap()
 }
 
@@ -59,26 +61,54 @@ fn create_directory(workload: &str) -> tempfile::TempDir {
 fn run_with_a_killed_collator_answers_every_payment_and_audits_clean() {
     let directory = create_directory(WORKLOAD);
     let directory = directory.path();
-    let arguments = ["bench", "workload.toml", "--report", "report.json", "--html", "report.html", "--record", "record"];
+    let arguments = [
+        "bench",
+        "workload.toml",
+        "--report",
+        "report.json",
+        "--html",
+        "report.html",
+        "--record",
+        "record",
+    ];
     let output = run_rubicon(directory, &arguments);
     let stdout = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success(), "{stdout}{}", String::from_utf8_lossy(&output.stderr));
+    assert!(
+        output.status.success(),
+        "{stdout}{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     assert!(stdout.lines().last().unwrap().contains("settled/s, p99"));
     assert_eq!(std::fs::read_dir(directory.join("tmp")).unwrap().count(), 0);
 
-    let report: Value = serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap();
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap();
     let classes = &report["phases"][0]["classes"];
     let get_count = |class: &str, field: &str| classes[class][field].as_u64().unwrap();
     assert!(get_count("retail", "settled") > 0);
-    assert_eq!(get_count("retail", "settled") + get_count("retail", "refused"), get_count("retail", "good"));
-    assert_eq!(get_count("late", "expired") + get_count("late", "refused"), get_count("late", "good"));
+    assert_eq!(
+        get_count("retail", "settled") + get_count("retail", "refused"),
+        get_count("retail", "good")
+    );
+    assert_eq!(
+        get_count("late", "expired") + get_count("late", "refused"),
+        get_count("late", "good")
+    );
     assert!(classes["late"]["latency_ms"]["p50"].is_null());
     assert!(classes["retail"]["other_answers"]["bad_signature: bad_signature"].is_u64());
     assert!(report["faults"][0]["resume_after_start_ms"].is_u64());
     assert_eq!(report["audit"]["violations"], serde_json::json!([]));
     assert!(report["audit"]["messages"].as_u64().unwrap() >= 2 * get_count("retail", "settled"));
-    assert!(std::fs::read_to_string(directory.join("report.html")).unwrap().contains("<svg"));
-    assert!(run_rubicon(directory, &["audit", "record"]).status.success());
+    assert!(
+        std::fs::read_to_string(directory.join("report.html"))
+            .unwrap()
+            .contains("<svg")
+    );
+    assert!(
+        run_rubicon(directory, &["audit", "record"])
+            .status
+            .success()
+    );
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use rubicon_bench::Workload;
 use rubicon_deploy::{
     ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, OutputOptions, create_deployment,
     read_balances_file, read_limits_file,
@@ -17,15 +18,21 @@ pub struct Arguments {
     /// The directory to write.
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
+    /// Create the test chain that this benchmark workload describes.
+    #[arg(long, value_name = "FILE", conflicts_with_all = [
+        "name", "shards", "validators", "committee_size", "verifiers_per_validator",
+        "execution_rounds", "public_keys", "seed", "accounts",
+    ], group = "test")]
+    workload: Option<PathBuf>,
     /// The chain's label.
     #[arg(long, default_value = "rubicon")]
     name: String,
     /// The number of shards, 1 to 64.
-    #[arg(long, value_name = "N")]
-    shards: u8,
+    #[arg(long, value_name = "N", required_unless_present = "workload")]
+    shards: Option<u8>,
     /// The number of validators.
-    #[arg(long, value_name = "N")]
-    validators: u16,
+    #[arg(long, value_name = "N", required_unless_present = "workload")]
+    validators: Option<u16>,
     /// Validators per shard [default: all].
     #[arg(long, value_name = "N")]
     committee_size: Option<u16>,
@@ -60,13 +67,13 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
     /// Derive every key from --seed. Anyone can then sign as any process or test account.
-    #[arg(long)]
+    #[arg(long, group = "test")]
     test_chain: bool,
     /// The number of funded test accounts.
     #[arg(long, value_name = "N", default_value_t = 0, requires = "test_chain")]
     accounts: u64,
     /// Let the admin ports inject faults.
-    #[arg(long, requires = "test_chain")]
+    #[arg(long, requires = "test")]
     enable_fault_hooks: bool,
     /// Write only the files that this host needs.
     #[arg(long, value_name = "HOST")]
@@ -93,24 +100,38 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
-fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
+/// Describes the chain by the flags that `--workload` replaces.
+fn describe_chain(arguments: &Arguments) -> Result<ChainSpec> {
+    let counts = arguments.shards.zip(arguments.validators);
+    let (shard_count, validator_count) =
+        counts.context("--shards and --validators are required")?;
     let keys = match &arguments.public_keys {
         Some(directory) => KeySource::PublicKeyDirectory(directory.clone()),
         None if arguments.test_chain => KeySource::Seed,
         None => KeySource::Random,
     };
-    let mut spec = ChainSpec {
+    Ok(ChainSpec {
         name: arguments.name.clone(),
         committee_size: arguments.committee_size,
         verifiers_per_validator: arguments.verifiers_per_validator,
+        execution_rounds: arguments.execution_rounds,
+        keys,
+        test_account_count: arguments.accounts,
+        ..ChainSpec::for_test_chain(arguments.seed, shard_count, validator_count)
+    })
+}
+
+fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
+    let chain = match &arguments.workload {
+        Some(path) => Workload::read_file(path)?.to_chain_spec(),
+        None => describe_chain(arguments)?,
+    };
+    let mut spec = ChainSpec {
         gateway_count: arguments.gateways,
         indexer_count: arguments.indexers,
         shard_weights: arguments.shard_weights.clone(),
         fee: arguments.fee,
-        execution_rounds: arguments.execution_rounds,
-        keys,
-        test_account_count: arguments.accounts,
-        ..ChainSpec::for_test_chain(arguments.seed, arguments.shards, arguments.validators)
+        ..chain
     };
     if let Some(path) = &arguments.limits {
         spec.limits = read_limits_file(path)?;
