@@ -1,86 +1,75 @@
 //! The master chain service of every process.
+//!
+//! [`start_validator`] runs Simplex consensus and provides final blocks to followers.
+//! [`start_follower`] verifies and applies the blocks of one provider. Both return a
+//! [`MasterChain`]. `docs/consensus.md` describes the protocol.
 
-use std::{sync::Arc, time::Duration};
+mod chain;
+mod follower;
+mod handle;
+mod history;
+mod message;
+mod node;
+mod provider;
+mod record;
+mod schedule;
+mod submission;
+mod validator;
 
-use rubicon_master::{CertifiedHeader, FinalMasterBlock, MasterState, Readiness};
+use std::sync::Arc;
+
 use rubicon_network::Network;
 use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Genesis, SecretKey, Topology};
-use tokio::sync::watch;
 
-/// A handle to the master chain. Cheap to clone.
-#[derive(Clone)]
-pub struct MasterChain;
+use chain::Chain;
+pub use handle::MasterChain;
+pub use history::read_stored_blocks;
+pub use message::{CONSENSUS_CHANNEL, decode_vote};
+use node::Node;
+pub use schedule::TERM_LENGTH;
 
-/// Recovers the chain from `records` (all of the store's), and follows it.
+/// Recovers the chain from `records`, as listed by [`Store::open`], and follows it.
+///
+/// # Panics
+///
+/// Panics if `topology` lacks the consensus process of a validator in `genesis`.
 pub async fn start_follower(
-    _: Runtime,
-    _: Network,
-    _: Option<Store>,
-    _records: &[(RecordKey, Location)],
-    _: Arc<Genesis>,
-    _: Arc<Topology>,
+    runtime: Runtime,
+    network: Network,
+    store: Option<Store>,
+    records: &[(RecordKey, Location)],
+    genesis: Arc<Genesis>,
+    topology: Arc<Topology>,
 ) -> MasterChain {
-    todo!()
+    let node = Node::new(runtime, network, genesis, &topology);
+    let chain = Chain::start(node, store, records).await;
+    follower::start_following(&chain, &topology);
+    MasterChain::new(chain, None)
 }
 
-/// Recovers the chain from `records` (all of the store's), and joins consensus.
+/// Recovers the chain and this validator's votes from `records`, as listed by [`Store::open`],
+/// and joins consensus. `key` is the validator's signing key.
+///
+/// # Panics
+///
+/// Panics if `topology` lacks the consensus process of a validator in `genesis`, or if the local
+/// process is not one of those.
 pub async fn start_validator(
-    _: Runtime,
-    _: Network,
-    _: Store,
-    _records: &[(RecordKey, Location)],
-    _: Arc<Genesis>,
-    _: Arc<Topology>,
-    _: SecretKey,
+    runtime: Runtime,
+    network: Network,
+    store: Store,
+    records: &[(RecordKey, Location)],
+    genesis: Arc<Genesis>,
+    topology: Arc<Topology>,
+    key: SecretKey,
 ) -> MasterChain {
-    todo!()
-}
-
-/// Reads the stored final blocks, by height.
-pub async fn read_stored_blocks(
-    _: &Store,
-    _: &[(RecordKey, Location)],
-) -> std::collections::BTreeMap<u64, Arc<FinalMasterBlock>> {
-    todo!()
-}
-
-impl MasterChain {
-    /// The latest final state. It may skip heights.
-    pub fn watch_state(&self) -> watch::Receiver<Arc<MasterState>> {
-        todo!()
-    }
-    /// The latest final state.
-    pub fn get_state(&self) -> Arc<MasterState> {
-        todo!()
-    }
-    /// Whether peers have confirmed, since the start, that this process has caught up.
-    pub fn is_synced(&self) -> bool {
-        todo!()
-    }
-    /// A block from memory. There is no block at height 0.
-    pub fn get_block(&self, _height: u64) -> Option<Arc<FinalMasterBlock>> {
-        todo!()
-    }
-    /// A block from memory, disk or peers. Waits until it is final.
-    pub async fn fetch_block(
-        &self,
-        _height: u64,
-        _timeout: Duration,
-    ) -> Option<Arc<FinalMasterBlock>> {
-        todo!()
-    }
-    /// Submits a certificate until it is final or superseded.
-    pub fn submit_certificate(&self, _: CertifiedHeader) {
-        todo!()
-    }
-    /// Sends a statement to the leader once.
-    pub fn submit_readiness(&self, _: Readiness) {
-        todo!()
-    }
-    /// The leader's validator index, once synced.
-    pub fn get_leader(&self) -> Option<u16> {
-        todo!()
-    }
+    let node = Node::new(runtime, network, genesis, &topology);
+    let vote_pruner = store.register_pruner("master_votes");
+    let chain = Chain::start(node, Some(store.clone()), records).await;
+    provider::start_providing(&chain);
+    history::start_backfill(&chain);
+    let validator = validator::start_validator(&chain, store, vote_pruner, records, key).await;
+    MasterChain::new(chain, Some(validator))
 }

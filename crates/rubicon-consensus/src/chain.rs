@@ -1,0 +1,296 @@
+//! The final chain of one process: its head, a cache of recent blocks, and their log records.
+
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use parking_lot::Mutex;
+use rubicon_master::{FinalMasterBlock, Finality, MasterState};
+use rubicon_store::{Location, Pruner, RecordKey, Store};
+use tokio::sync::{Notify, watch};
+
+use crate::{
+    message::Checkpoint,
+    node::Node,
+    record::{RecordKind, encode_record, read_record},
+};
+
+const MAX_CACHED_BLOCKS: usize = 256;
+/// Bounds the number of blocks that recovery applies.
+const CHECKPOINT_INTERVAL: u64 = 128;
+/// The blocks below the head that survive pruning although no shard needs them: 1 to 3 minutes.
+const RECENT_BLOCK_COUNT: u64 = 300;
+
+/// The latest final block and the state after it.
+#[derive(Clone)]
+pub(crate) struct Head {
+    /// `None` at height 0.
+    pub block: Option<Arc<FinalMasterBlock>>,
+    pub state: Arc<MasterState>,
+    /// The view of the finalization in the block's proof; 0 at height 0.
+    pub view: u64,
+}
+
+impl Head {
+    fn new(Checkpoint { block, state }: Checkpoint) -> Self {
+        let finality = Finality::decode(&block.proof);
+        Self {
+            view: finality.map_or(0, |finality| finality.finalization.subject.view()),
+            block: Some(block),
+            state,
+        }
+    }
+
+    pub fn create_checkpoint(&self) -> Option<Checkpoint> {
+        Some(Checkpoint {
+            block: self.block.clone()?,
+            state: Arc::clone(&self.state),
+        })
+    }
+
+    /// The lowest height whose block must be kept.
+    pub fn retain_from_height(&self) -> u64 {
+        let recent_height = self.state.height.saturating_sub(RECENT_BLOCK_COUNT);
+        let required_height = self.state.retain_from_master_height();
+        recent_height.min(required_height).max(1)
+    }
+}
+
+/// Holds only blocks whose finality has been verified.
+pub(crate) struct Chain {
+    pub node: Node,
+    store: Option<Store>,
+    blocks: Mutex<Blocks>,
+    state_sender: watch::Sender<Arc<MasterState>>,
+    is_synced: AtomicBool,
+    change: Notify,
+}
+
+struct Blocks {
+    head: Head,
+    cache: BTreeMap<u64, Arc<FinalMasterBlock>>,
+    locations: BTreeMap<u64, Location>,
+}
+
+impl Blocks {
+    fn cache_block(&mut self, block: Arc<FinalMasterBlock>) {
+        self.cache.insert(block.block.height, block);
+        if self.cache.len() > MAX_CACHED_BLOCKS {
+            self.cache.pop_first();
+        }
+    }
+
+    /// Loads the newest readable checkpoint, and applies the readable blocks that follow it.
+    async fn recover(&mut self, node: &Node, store: &Store, records: &[(RecordKey, Location)]) {
+        self.locations = RecordKind::FinalBlock.select_records(records).collect();
+        let mut checkpoints: Vec<_> = RecordKind::Checkpoint.select_records(records).collect();
+        checkpoints.sort_unstable();
+        while let Some((_, location)) = checkpoints.pop() {
+            if let Some(checkpoint) = read_record::<Checkpoint>(store, location).await {
+                self.cache_block(Arc::clone(&checkpoint.block));
+                self.head = Head::new(checkpoint);
+                break;
+            }
+        }
+        while let Some(&location) = self.locations.get(&(self.head.state.height + 1))
+            && let Some(block) = read_record::<Arc<FinalMasterBlock>>(store, location).await
+            && let Ok(state) = self.head.state.apply(&node.genesis, &block.block)
+        {
+            self.cache_block(Arc::clone(&block));
+            let state = Arc::new(state);
+            self.head = Head::new(Checkpoint { block, state });
+        }
+    }
+}
+
+impl Chain {
+    /// Recovers the chain and starts its pruning task.
+    pub async fn start(
+        node: Node,
+        store: Option<Store>,
+        records: &[(RecordKey, Location)],
+    ) -> Arc<Self> {
+        let mut blocks = Blocks {
+            head: Head {
+                block: None,
+                state: Arc::new(MasterState::genesis(&node.genesis)),
+                view: 0,
+            },
+            cache: BTreeMap::new(),
+            locations: BTreeMap::new(),
+        };
+        if let Some(store) = &store {
+            blocks.recover(&node, store, records).await;
+            tracing::info!(height = blocks.head.state.height, "master chain recovered");
+        }
+        let chain = Arc::new(Self {
+            node,
+            store: store.clone(),
+            state_sender: watch::Sender::new(Arc::clone(&blocks.head.state)),
+            blocks: Mutex::new(blocks),
+            is_synced: AtomicBool::new(false),
+            change: Notify::new(),
+        });
+        if let Some(store) = store {
+            let pruner = store.register_pruner("master_chain");
+            let task = Arc::clone(&chain).run_pruning(store, pruner);
+            chain.node.runtime.spawn("master_pruning", task);
+        }
+        chain
+    }
+
+    pub fn get_head(&self) -> Head {
+        self.blocks.lock().head.clone()
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.blocks.lock().head.state.height
+    }
+
+    /// The leader of the view after the head's.
+    pub fn get_leader(&self) -> u16 {
+        let view = self.blocks.lock().head.view;
+        self.node.schedule.get_leader(view + 1)
+    }
+
+    pub fn watch_state(&self) -> watch::Receiver<Arc<MasterState>> {
+        self.state_sender.subscribe()
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.is_synced.load(Ordering::Acquire)
+    }
+
+    pub fn mark_synced(&self) {
+        if !self.is_synced.swap(true, Ordering::AcqRel) {
+            tracing::info!(height = self.get_height(), "master chain synced");
+            self.state_sender.send_modify(|_| {});
+        }
+    }
+
+    /// Makes each [`wait_until`](Self::wait_until) evaluate its condition again.
+    pub fn notify_change(&self) {
+        self.change.notify_waiters();
+    }
+
+    /// Waits until `condition` returns a value. It is evaluated now and after each change.
+    pub async fn wait_until<T>(&self, mut condition: impl FnMut() -> Option<T>) -> T {
+        loop {
+            let change = pin!(self.change.notified());
+            if let Some(value) = condition() {
+                return value;
+            }
+            change.await;
+        }
+    }
+
+    /// Waits until the head is at `height` or above.
+    pub async fn wait_for_height(&self, height: u64) -> Head {
+        self.wait_until(|| Some(self.get_head()).filter(|head| head.state.height >= height))
+            .await
+    }
+
+    /// Makes a verified `checkpoint` the head, unless the head is already as high.
+    pub fn commit(&self, checkpoint: Checkpoint) {
+        let height = checkpoint.state.height;
+        let mut blocks = self.blocks.lock();
+        let previous_height = blocks.head.state.height;
+        if height <= previous_height {
+            return;
+        }
+        self.add_block(&mut blocks, Arc::clone(&checkpoint.block));
+        if height > previous_height + 1 || height.is_multiple_of(CHECKPOINT_INTERVAL) {
+            self.store_checkpoint(&checkpoint);
+        }
+        self.state_sender
+            .send_replace(Arc::clone(&checkpoint.state));
+        blocks.head = Head::new(checkpoint);
+        drop(blocks);
+        self.notify_change();
+        metrics::gauge!("rubicon_master_height").set(height as f64);
+    }
+
+    /// Stores a verified block from below the head.
+    pub fn insert_old_block(&self, block: Arc<FinalMasterBlock>) {
+        self.add_block(&mut self.blocks.lock(), block);
+    }
+
+    pub fn get_cached_block(&self, height: u64) -> Option<Arc<FinalMasterBlock>> {
+        self.blocks.lock().cache.get(&height).cloned()
+    }
+
+    /// Whether the log has a record of the block that is not known to be damaged.
+    pub fn is_stored(&self, height: u64) -> bool {
+        self.blocks.lock().locations.contains_key(&height)
+    }
+
+    /// Reads a block from memory or disk. A damaged record is forgotten, so that it is refetched.
+    pub async fn read_block(&self, height: u64) -> Option<Arc<FinalMasterBlock>> {
+        if let Some(block) = self.get_cached_block(height) {
+            return Some(block);
+        }
+        let location = *self.blocks.lock().locations.get(&height)?;
+        let block = read_record(self.store.as_ref()?, location).await;
+        let mut blocks = self.blocks.lock();
+        if block.is_none() && blocks.locations.get(&height) == Some(&location) {
+            blocks.locations.remove(&height);
+        }
+        block
+    }
+
+    fn add_block(&self, blocks: &mut Blocks, block: Arc<FinalMasterBlock>) {
+        let height = block.block.height;
+        if let Some(store) = &self.store {
+            let key = RecordKind::FinalBlock.create_key(height);
+            let location = store.append(key, encode_record(&block));
+            blocks.locations.insert(height, location);
+        }
+        blocks.cache_block(block);
+    }
+
+    fn store_checkpoint(&self, checkpoint: &Checkpoint) {
+        if let Some(store) = &self.store {
+            let key = RecordKind::Checkpoint.create_key(checkpoint.state.height);
+            store.append(key, encode_record(checkpoint));
+        }
+    }
+
+    async fn run_pruning(self: Arc<Self>, store: Store, mut pruner: Pruner) {
+        loop {
+            // The copies go to the current segment, which therefore stays.
+            let segment = pruner.wait_for_request().await.min(store.current_segment());
+            self.copy_forward(segment).await;
+            if store.sync().await.is_err() {
+                return;
+            }
+            let mut blocks = self.blocks.lock();
+            blocks
+                .locations
+                .retain(|_, location| location.segment >= segment);
+            pruner.release(segment);
+        }
+    }
+
+    /// Appends a checkpoint, and the retained blocks whose records are below `segment`.
+    async fn copy_forward(&self, segment: u64) {
+        let head = self.get_head();
+        if let Some(checkpoint) = head.create_checkpoint() {
+            self.store_checkpoint(&checkpoint);
+        }
+        let heights: Vec<u64> = (self.blocks.lock().locations)
+            .range(head.retain_from_height()..)
+            .filter(|(_, location)| location.segment < segment)
+            .map(|(height, _)| *height)
+            .collect();
+        for height in heights {
+            if let Some(block) = self.read_block(height).await {
+                self.insert_old_block(block);
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Following the chain through a provider: a validator that pushes its final blocks.
+
+use std::{sync::Arc, time::Duration};
+
+use rubicon_master::FinalMasterBlock;
+use rubicon_network::Inbox;
+use rubicon_runtime::Priority;
+use rubicon_types::{Hash, Role, TICK_MS, Topology, decode};
+
+use crate::{
+    chain::Chain,
+    message::{Checkpoint, FINAL_BLOCK_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update},
+    node::Node,
+    provider::SUBSCRIPTION_DURATION_MS,
+};
+
+const RENEWAL_INTERVAL_MS: u64 = SUBSCRIPTION_DURATION_MS / 3;
+/// Without a new block for this long, the follower also subscribes to another provider.
+const PROVIDER_TIMEOUT_MS: u64 = TICK_MS + 100;
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+/// Allows for a slow link or a loaded provider when the response may hold a checkpoint.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) fn start_following(chain: &Arc<Chain>, topology: &Topology) {
+    let node = &chain.node;
+    let local_id = node.network.local_id();
+    let provider = match topology.nodes[local_id.index()].role {
+        Role::Verifier { validator, .. } => validator,
+        _ => {
+            let [low, high, ..] = Hash::of_value("rubicon/master-provider", &local_id).0;
+            u16::from_le_bytes([low, high]) % node.validator_nodes.len() as u16
+        }
+    };
+    let inbox = node.network.register(FINAL_BLOCK_CHANNEL);
+    let runtime = &node.runtime;
+    runtime.spawn("master_receive", receive_blocks(Arc::clone(chain), inbox));
+    runtime.spawn(
+        "master_subscribe",
+        maintain_subscription(Arc::clone(chain), provider),
+    );
+}
+
+async fn receive_blocks(chain: Arc<Chain>, mut inbox: Inbox) {
+    while let Some((origin, payload)) = inbox.recv().await {
+        let Some(provider) = chain.node.find_validator(origin) else {
+            continue;
+        };
+        let Ok(block) = decode::<Arc<FinalMasterBlock>>(&payload) else {
+            continue;
+        };
+        if block.block.height <= chain.get_height() + 1 {
+            append_block(&chain, block).await;
+        } else if verify_finality(&chain.node, &block, Priority::Critical).await {
+            request_update(&chain, provider, false, REQUEST_TIMEOUT).await;
+        }
+    }
+}
+
+/// Keeps a subscription to `preferred_provider`, or to a substitute while that one fails.
+async fn maintain_subscription(chain: Arc<Chain>, preferred_provider: u16) {
+    let node = &chain.node;
+    let mut provider = preferred_provider;
+    let (mut height, mut progress_at_ms) = (0, node.monotonic_ms());
+    let (mut renew_at_ms, mut switch_at_ms) = (0, 0);
+    loop {
+        let now_ms = node.monotonic_ms();
+        if chain.get_height() > height {
+            (height, progress_at_ms) = (chain.get_height(), now_ms);
+        }
+        let is_silent = now_ms >= (progress_at_ms + PROVIDER_TIMEOUT_MS).max(switch_at_ms);
+        let mut needs_substitute = is_silent || !node.is_reachable(provider);
+        if !needs_substitute && now_ms >= renew_at_ms {
+            renew_at_ms = now_ms + RENEWAL_INTERVAL_MS;
+            needs_substitute = !subscribe(&chain, provider).await;
+            if !needs_substitute
+                && provider != preferred_provider
+                && node.is_reachable(preferred_provider)
+                && subscribe(&chain, preferred_provider).await
+            {
+                provider = preferred_provider;
+            }
+        }
+        if needs_substitute {
+            let candidate = node.select_peer();
+            if subscribe(&chain, candidate).await {
+                tracing::debug!(provider, candidate, "master provider replaced");
+                provider = candidate;
+                switch_at_ms = node.monotonic_ms() + PROVIDER_TIMEOUT_MS / 2;
+            } else {
+                renew_at_ms = 0;
+            }
+        }
+        node.runtime.sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Returns whether `provider` accepted the subscription and is up to date.
+async fn subscribe(chain: &Chain, provider: u16) -> bool {
+    let timeout = if chain.is_synced() {
+        REQUEST_TIMEOUT
+    } else {
+        SYNC_TIMEOUT
+    };
+    let is_current = request_update(chain, provider, true, timeout).await;
+    if is_current {
+        chain.mark_synced();
+    }
+    is_current
+}
+
+/// Advances `chain` to the head of `provider`. Returns whether that provider is synced, was not
+/// behind, and proved the height that it claimed.
+pub(crate) async fn request_update(
+    chain: &Chain,
+    provider: u16,
+    is_subscribing: bool,
+    timeout: Duration,
+) -> bool {
+    let (node, height) = (&chain.node, chain.get_height());
+    let request = ProviderRequest::GetUpdate {
+        height,
+        is_subscribing,
+    };
+    let response = node.request::<Update>(provider, PROVIDER_CHANNEL, request, timeout);
+    let Some(update) = response.await else {
+        return false;
+    };
+    for block in update.blocks {
+        if !append_block(chain, block).await {
+            return false;
+        }
+    }
+    if let Some(checkpoint) = update.checkpoint
+        && checkpoint.state.is_result_of(&checkpoint.block.block)
+        && verify_finality(node, &checkpoint.block, Priority::Critical).await
+    {
+        chain.commit(checkpoint);
+    }
+    update.is_synced && (height..=chain.get_height()).contains(&update.height)
+}
+
+/// Verifies and commits the child of the head. Returns whether the chain has reached its height.
+async fn append_block(chain: &Chain, block: Arc<FinalMasterBlock>) -> bool {
+    let (node, parent) = (&chain.node, chain.get_head().state);
+    if block.block.height <= parent.height {
+        return true;
+    }
+    if !verify_finality(node, &block, Priority::Critical).await {
+        return false;
+    }
+    let state = parent.apply(&node.genesis, &block.block).map(Arc::new);
+    state
+        .map(|state| chain.commit(Checkpoint { block, state }))
+        .inspect_err(|error| tracing::warn!(%error, "final master block does not extend the head"))
+        .is_ok()
+}
+
+/// Whether a peer's `block` has a valid proof. Logs the reason if not.
+pub(crate) async fn verify_finality(
+    node: &Node,
+    block: &Arc<FinalMasterBlock>,
+    priority: Priority,
+) -> bool {
+    let (verifier, height, block) = (node.verifier.clone(), block.block.height, Arc::clone(block));
+    let verify = move || verifier.verify_block(&block);
+    let result = node.runtime.compute(priority, verify).await;
+    result
+        .inspect_err(|error| tracing::warn!(height, %error, "master block refused"))
+        .is_ok()
+}

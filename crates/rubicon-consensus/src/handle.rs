@@ -1,0 +1,81 @@
+//! The handle through which a process uses the master chain.
+
+use std::{sync::Arc, time::Duration};
+
+use rubicon_master::{CertifiedHeader, FinalMasterBlock, MasterState, Readiness};
+use tokio::sync::watch;
+
+use crate::{chain::Chain, history, submission::Submitter, validator::Validator};
+
+/// A handle to the master chain. Cheap to clone.
+#[derive(Clone)]
+pub struct MasterChain {
+    chain: Arc<Chain>,
+    submitter: Submitter,
+    validator: Option<Arc<Validator>>,
+}
+
+impl MasterChain {
+    pub(crate) fn new(chain: Arc<Chain>, validator: Option<Arc<Validator>>) -> Self {
+        Self {
+            submitter: Submitter::start(&chain),
+            chain,
+            validator,
+        }
+    }
+
+    /// Watches the latest final state. It may skip heights, and also signals a change when
+    /// [`is_synced`](Self::is_synced) becomes true.
+    pub fn watch_state(&self) -> watch::Receiver<Arc<MasterState>> {
+        self.chain.watch_state()
+    }
+
+    /// Returns the latest final state.
+    pub fn get_state(&self) -> Arc<MasterState> {
+        self.chain.get_head().state
+    }
+
+    /// Whether peers have confirmed, since the start, that this process has caught up.
+    pub fn is_synced(&self) -> bool {
+        self.chain.is_synced()
+    }
+
+    /// Whether this process is a validator that currently votes in master consensus.
+    pub fn is_voting(&self) -> bool {
+        self.validator
+            .as_ref()
+            .is_some_and(|validator| validator.is_voting())
+    }
+
+    /// Returns a final block from memory. There is no block at height 0.
+    pub fn get_block(&self, height: u64) -> Option<Arc<FinalMasterBlock>> {
+        self.chain.get_cached_block(height)
+    }
+
+    /// Returns a final block from memory, disk or peers, after waiting for it to become final.
+    /// Returns `None` for height 0, and after `timeout`.
+    pub fn fetch_block(
+        &self,
+        height: u64,
+        timeout: Duration,
+    ) -> impl Future<Output = Option<Arc<FinalMasterBlock>>> + Send + use<> {
+        let chain = Arc::clone(&self.chain);
+        async move { history::fetch_block(&chain, height, timeout).await }
+    }
+
+    /// Sends `certified` to the leader, then to each new leader, and after each tick to all
+    /// validators, until its shard has a final block at its height.
+    pub fn submit_certificate(&self, certified: CertifiedHeader) {
+        self.submitter.submit_certificate(certified);
+    }
+
+    /// Sends `readiness` to the leader once.
+    pub fn submit_readiness(&self, readiness: Readiness) {
+        self.submitter.submit_readiness(readiness);
+    }
+
+    /// Returns the validator index of the leader after the latest final block, once synced.
+    pub fn get_leader(&self) -> Option<u16> {
+        self.is_synced().then(|| self.chain.get_leader())
+    }
+}

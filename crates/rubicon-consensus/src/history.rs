@@ -1,0 +1,99 @@
+//! Final blocks below the head: fetching them on demand, and filling gaps in a validator's log.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rubicon_master::FinalMasterBlock;
+use rubicon_runtime::Priority;
+use rubicon_store::{Location, RecordKey, Store};
+
+use crate::{
+    chain::Chain,
+    follower::verify_finality,
+    message::{PROVIDER_CHANNEL, ProviderRequest},
+    record::{RecordKind, read_record},
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(400);
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+const BACKFILL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Reads every intact final master block in a log, by height. For offline tools.
+pub async fn read_stored_blocks(
+    store: &Store,
+    records: &[(RecordKey, Location)],
+) -> BTreeMap<u64, Arc<FinalMasterBlock>> {
+    let mut blocks = BTreeMap::new();
+    for (height, location) in RecordKind::FinalBlock.select_records(records) {
+        if let Some(block) = read_record(store, location).await {
+            blocks.insert(height, block);
+        }
+    }
+    blocks
+}
+
+pub(crate) async fn fetch_block(
+    chain: &Chain,
+    height: u64,
+    timeout: Duration,
+) -> Option<Arc<FinalMasterBlock>> {
+    if height == 0 {
+        return None;
+    }
+    let runtime = &chain.node.runtime;
+    let fetch = async {
+        chain.wait_for_height(height).await;
+        let mut delay = Duration::ZERO;
+        loop {
+            if let Some(block) = chain.read_block(height).await {
+                return block;
+            }
+            if let Some(block) = download_block(chain, height, Priority::Critical).await {
+                return block;
+            }
+            delay = (delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY);
+            runtime.sleep(delay).await;
+        }
+    };
+    runtime.timeout(timeout, fetch).await
+}
+
+/// Requests the block from one random validator, then verifies and stores it.
+async fn download_block(
+    chain: &Chain,
+    height: u64,
+    priority: Priority,
+) -> Option<Arc<FinalMasterBlock>> {
+    let node = &chain.node;
+    let (peer, request) = (node.select_peer(), ProviderRequest::GetBlock { height });
+    let block: Option<Arc<FinalMasterBlock>> = node
+        .request(peer, PROVIDER_CHANNEL, request, REQUEST_TIMEOUT)
+        .await?;
+    let block = block.filter(|block| block.block.height == height)?;
+    verify_finality(node, &block, priority).await.then(|| {
+        chain.insert_old_block(Arc::clone(&block));
+        block
+    })
+}
+
+/// Starts downloading the retained blocks that the log lacks, newest first, so that replacing the
+/// validators' disks one after another loses no history.
+pub(crate) fn start_backfill(chain: &Arc<Chain>) {
+    let runtime = &chain.node.runtime;
+    let chain = Arc::clone(chain);
+    runtime.spawn("master_backfill", async move {
+        loop {
+            chain.node.runtime.sleep(BACKFILL_INTERVAL).await;
+            let head = chain.get_head();
+            for height in (head.retain_from_height()..=head.state.height).rev() {
+                if !chain.is_stored(height)
+                    && download_block(&chain, height, Priority::Background)
+                        .await
+                        .is_none()
+                {
+                    break;
+                }
+            }
+        }
+    });
+}

@@ -1,0 +1,114 @@
+//! The service's channels and their Borsh-encoded messages.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_master::{
+    CertifiedHeader, FinalMasterBlock, MasterBlock, MasterState, QuorumCertificate, Readiness,
+    VoteSubject,
+};
+use rubicon_network::{Channel, Lane};
+use rubicon_types::{Hash, Signature, decode};
+
+const fn declare_channel(id: u8) -> Channel {
+    Channel {
+        id,
+        lane: Lane::Control,
+    }
+}
+
+/// Carries proposals, votes and certificates between validators.
+pub const CONSENSUS_CHANNEL: Channel = declare_channel(0);
+/// Carries the Simplex engine's requests for missing certificates, in its own encoding.
+pub(crate) const RESOLVER_CHANNEL: Channel = declare_channel(1);
+/// Serves [`PeerRequest`].
+pub(crate) const PEER_CHANNEL: Channel = declare_channel(2);
+/// Carries [`Submission`].
+pub(crate) const SUBMISSION_CHANNEL: Channel = declare_channel(3);
+/// Carries each new [`FinalMasterBlock`] from a provider to its subscribers.
+pub(crate) const FINAL_BLOCK_CHANNEL: Channel = declare_channel(4);
+/// Serves [`ProviderRequest`].
+pub(crate) const PROVIDER_CHANNEL: Channel = declare_channel(5);
+
+/// A vote. Its signer is the authenticated origin of the message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Vote {
+    pub subject: VoteSubject,
+    pub signature: Signature,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum ConsensusMessage {
+    /// The leader's notarize vote, with the block.
+    Proposal(Vote, Arc<MasterBlock>),
+    /// A vote whose recipient should assemble the certificate and multicast it.
+    CollectedVote(Vote),
+    /// A vote that every validator receives.
+    BroadcastVote(Vote),
+    Certificate(QuorumCertificate),
+}
+
+/// Returns the subject of the vote in a payload of [`CONSENSUS_CHANNEL`], for monitors and tests.
+pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
+    match decode(payload).ok()? {
+        ConsensusMessage::Proposal(vote, _)
+        | ConsensusMessage::CollectedVote(vote)
+        | ConsensusMessage::BroadcastVote(vote) => Some(vote.subject),
+        ConsensusMessage::Certificate(_) => None,
+    }
+}
+
+/// A request from one validator to another.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum PeerRequest {
+    /// The response is a `bool`: whether the peer votes.
+    Probe,
+    /// The response is a [`SurveyResponse`]. The fields are the requester's own.
+    Survey { view: u64, finalized_view: u64 },
+    /// The response is an `Option<MasterBlock>`: the unfinalized block with this hash.
+    GetProposal(Hash),
+}
+
+/// What a starting validator learns from one peer.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct SurveyResponse {
+    /// The peer's finalization and entry certificate, where they are ahead of the requester.
+    pub certificates: Vec<QuorumCertificate>,
+    /// The requester's latest votes that the peer has received.
+    pub votes: Vec<Vote>,
+    /// The time since the peer's last finalization or start.
+    pub stalled_ms: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Submission {
+    Certificates(Vec<CertifiedHeader>),
+    Readiness(Readiness),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum ProviderRequest {
+    /// The response is an [`Update`] from `height`. It also starts or renews a subscription if
+    /// `is_subscribing`.
+    GetUpdate { height: u64, is_subscribing: bool },
+    /// The response is an `Option<FinalMasterBlock>`.
+    GetBlock { height: u64 },
+}
+
+/// What takes the requester to the provider's head.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Update {
+    pub is_synced: bool,
+    pub height: u64,
+    /// The consecutive blocks after the requester's height, if they are few.
+    pub blocks: Vec<Arc<FinalMasterBlock>>,
+    /// Otherwise, the head.
+    pub checkpoint: Option<Checkpoint>,
+}
+
+/// A final block and the state after it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Checkpoint {
+    pub block: Arc<FinalMasterBlock>,
+    pub state: Arc<MasterState>,
+}

@@ -1,0 +1,98 @@
+//! What every task of the service needs: the runtime, the network and the validator set.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_master::FinalityVerifier;
+use rubicon_network::{Channel, Network};
+use rubicon_runtime::Runtime;
+use rubicon_types::{Genesis, NodeId, Topology, decode, encode};
+
+use crate::schedule::Schedule;
+
+pub(crate) struct Node {
+    pub runtime: Runtime,
+    pub network: Network,
+    pub genesis: Arc<Genesis>,
+    pub verifier: FinalityVerifier,
+    pub schedule: Schedule,
+    /// The consensus process of each validator, by validator index.
+    pub validator_nodes: Vec<NodeId>,
+}
+
+impl Node {
+    pub fn new(
+        runtime: Runtime,
+        network: Network,
+        genesis: Arc<Genesis>,
+        topology: &Topology,
+    ) -> Self {
+        let find_node = |index| {
+            topology
+                .find_consensus_node(index)
+                .unwrap_or_else(|| panic!("validator {index} has no consensus process"))
+        };
+        let validator_count = genesis.validators.len();
+        Self {
+            runtime,
+            network,
+            verifier: FinalityVerifier::new(&genesis),
+            schedule: Schedule::new(genesis.compute_chain_id(), validator_count),
+            validator_nodes: (0..).take(validator_count).map(find_node).collect(),
+            genesis,
+        }
+    }
+
+    /// A monotonic clock for timeouts.
+    pub fn monotonic_ms(&self) -> u64 {
+        self.runtime.monotonic_us() / 1000
+    }
+
+    /// The validator index of `node`, if it is a consensus process.
+    pub fn find_validator(&self, node: NodeId) -> Option<u16> {
+        let index = self.validator_nodes.iter().position(|id| *id == node)?;
+        Some(index as u16)
+    }
+
+    pub fn get_node(&self, validator: u16) -> NodeId {
+        self.validator_nodes[usize::from(validator)]
+    }
+
+    pub fn is_reachable(&self, validator: u16) -> bool {
+        self.network.is_reachable(self.get_node(validator))
+    }
+
+    /// Selects a random validator, preferring a reachable one other than the local process.
+    pub fn select_peer(&self) -> u16 {
+        let count = self.validator_nodes.len() as u64;
+        let start = self.runtime.random_u64() % count;
+        (start..start + count)
+            .map(|index| (index % count) as u16)
+            .find(|&peer| self.get_node(peer) != self.network.local_id() && self.is_reachable(peer))
+            .unwrap_or(start as u16)
+    }
+
+    pub fn send(&self, validator: u16, channel: Channel, message: &impl BorshSerialize) {
+        self.network
+            .send(self.get_node(validator), channel, encode(message).into());
+    }
+
+    /// Sends `message` to every validator, the local one included.
+    pub fn broadcast(&self, channel: Channel, message: &impl BorshSerialize) {
+        self.network
+            .multicast(&self.validator_nodes, channel, encode(message).into());
+    }
+
+    /// Returns `None` if the request fails or the response is malformed.
+    pub async fn request<T: BorshDeserialize>(
+        &self,
+        validator: u16,
+        channel: Channel,
+        request: impl BorshSerialize,
+        timeout: Duration,
+    ) -> Option<T> {
+        let (node, payload) = (self.get_node(validator), encode(&request).into());
+        let response = self.network.request(node, channel, payload, timeout).await;
+        decode(&response.ok()?).ok()
+    }
+}

@@ -1,0 +1,118 @@
+//! A validator's service to followers and lagging peers: pushing and serving final blocks.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rubicon_network::{Requests, Responder};
+use rubicon_types::{NodeId, decode, encode};
+
+use crate::{
+    chain::Chain,
+    message::{FINAL_BLOCK_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update},
+};
+
+/// How long a subscription lasts without a renewal.
+pub(crate) const SUBSCRIPTION_DURATION_MS: u64 = 3_000;
+/// A requester that is further behind gets a checkpoint.
+const MAX_UPDATE_BLOCKS: u64 = 8;
+const MAX_CONCURRENT_REQUESTS: usize = 32;
+
+struct Provider {
+    chain: Arc<Chain>,
+    /// When each subscription ends, on the monotonic clock. The topology bounds the size.
+    expiries_ms: Mutex<BTreeMap<NodeId, u64>>,
+}
+
+pub(crate) fn start_providing(chain: &Arc<Chain>) {
+    let provider = Arc::new(Provider {
+        chain: Arc::clone(chain),
+        expiries_ms: Mutex::default(),
+    });
+    let requests = chain.node.network.serve(PROVIDER_CHANNEL);
+    let runtime = &chain.node.runtime;
+    runtime.spawn("master_push", Arc::clone(&provider).push_blocks());
+    runtime.spawn("master_serve", provider.serve_requests(requests));
+}
+
+impl Provider {
+    async fn push_blocks(self: Arc<Self>) {
+        let (chain, node) = (&self.chain, &self.chain.node);
+        let mut pushed_height = chain.get_height();
+        loop {
+            let height = chain.wait_for_height(pushed_height + 1).await.state.height;
+            let first_height = pushed_height.max(height.saturating_sub(MAX_UPDATE_BLOCKS)) + 1;
+            pushed_height = height;
+            let now_ms = node.monotonic_ms();
+            let mut expiries_ms = self.expiries_ms.lock();
+            expiries_ms.retain(|_, expiry_ms| *expiry_ms > now_ms);
+            if expiries_ms.is_empty() {
+                continue;
+            }
+            for block in (first_height..=height).filter_map(|height| chain.get_cached_block(height))
+            {
+                let payload = bytes::Bytes::from(encode(&block));
+                for &subscriber in expiries_ms.keys() {
+                    node.network
+                        .send(subscriber, FINAL_BLOCK_CHANNEL, payload.clone());
+                }
+            }
+        }
+    }
+
+    async fn serve_requests(self: Arc<Self>, mut requests: Requests) {
+        let requests = stream::unfold(&mut requests, |requests| async {
+            Some((requests.recv().await?, requests))
+        });
+        requests
+            .for_each_concurrent(MAX_CONCURRENT_REQUESTS, |(origin, payload, responder)| {
+                self.handle_request(origin, decode(&payload).ok(), responder)
+            })
+            .await;
+    }
+
+    async fn handle_request(
+        &self,
+        origin: NodeId,
+        request: Option<ProviderRequest>,
+        responder: Responder,
+    ) {
+        let response = match request {
+            Some(ProviderRequest::GetUpdate {
+                height,
+                is_subscribing,
+            }) => {
+                if is_subscribing {
+                    let expiry_ms = self.chain.node.monotonic_ms() + SUBSCRIPTION_DURATION_MS;
+                    self.expiries_ms.lock().insert(origin, expiry_ms);
+                }
+                encode(&self.create_update(height))
+            }
+            Some(ProviderRequest::GetBlock { height }) => {
+                encode(&self.chain.read_block(height).await)
+            }
+            None => return,
+        };
+        responder.respond(response.into());
+    }
+
+    fn create_update(&self, requester_height: u64) -> Update {
+        let is_synced = self.chain.is_synced();
+        let head = self.chain.get_head();
+        let height = head.state.height;
+        let blocks: Option<Vec<_>> = if height.saturating_sub(requester_height) > MAX_UPDATE_BLOCKS
+        {
+            None
+        } else {
+            (requester_height..height)
+                .map(|parent_height| self.chain.get_cached_block(parent_height + 1))
+                .collect()
+        };
+        Update {
+            is_synced,
+            height,
+            checkpoint: head.create_checkpoint().filter(|_| blocks.is_none()),
+            blocks: blocks.unwrap_or_default(),
+        }
+    }
+}

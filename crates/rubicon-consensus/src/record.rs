@@ -1,0 +1,99 @@
+//! The service's log records: a format version byte, then a Borsh value.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use rubicon_store::{Location, MASTER_SNAPSHOT_SHARD, RecordKey, Store};
+use rubicon_types::{Hash, decode, encode};
+
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RecordKind {
+    /// A `FinalMasterBlock`, keyed by its height.
+    FinalBlock = 0,
+    /// A `Checkpoint`, keyed by its height.
+    Checkpoint = 1,
+    /// A notarized `MasterBlock`, keyed by its height.
+    Proposal = 2,
+    /// A `QuorumCertificate` that let the validator enter a view, keyed by its own view.
+    Certificate = 3,
+    /// The `VoteSubject` of the validator's own nullify or finalize vote, keyed by its view.
+    Vote = 4,
+    /// No content. It shows that the validator has entered view 1, which has no certificate.
+    FirstView = 5,
+}
+
+impl RecordKind {
+    pub fn create_key(self, height: u64) -> RecordKey {
+        RecordKey {
+            kind: self as u8,
+            shard: MASTER_SNAPSHOT_SHARD,
+            height,
+            hash: Hash::ZERO,
+        }
+    }
+
+    /// The height and location of each record of this kind, in append order.
+    pub fn select_records(
+        self,
+        records: &[(RecordKey, Location)],
+    ) -> impl Iterator<Item = (u64, Location)> {
+        let records = records
+            .iter()
+            .filter(move |(key, _)| key.kind == self as u8);
+        records.map(|(key, location)| (key.height, *location))
+    }
+}
+
+pub(crate) fn encode_record(value: &impl BorshSerialize) -> Bytes {
+    encode(&(FORMAT_VERSION, value)).into()
+}
+
+/// Returns `None`, and logs why, if the record is damaged, pruned or of another format version.
+pub(crate) async fn read_record<T: BorshDeserialize>(
+    store: &Store,
+    location: Location,
+) -> Option<T> {
+    let error = match store.read(location).await {
+        Ok(payload) => match payload.split_first() {
+            Some((&FORMAT_VERSION, content)) => match decode(content) {
+                Ok(value) => return Some(value),
+                Err(error) => error.to_string(),
+            },
+            _ => format!("format version is not {FORMAT_VERSION}"),
+        },
+        Err(error) => error.to_string(),
+    };
+    tracing::warn!(?location, error, "master chain record is unreadable");
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_master::{Proposal, QuorumCertificate, VoteSubject};
+    use rubicon_types::Signature;
+
+    use super::*;
+
+    #[test]
+    fn records_match_golden_bytes() {
+        let nullify = encode_record(&VoteSubject::Nullify(0x0102));
+        assert_eq!(nullify[..], [1, 1, 2, 1, 0, 0, 0, 0, 0, 0]);
+
+        let certificate = QuorumCertificate {
+            subject: VoteSubject::Finalize(Proposal {
+                view: 9,
+                parent_view: 8,
+                block_hash: Hash([7; 32]),
+            }),
+            signatures: vec![(3, Signature([5; 64]))],
+        };
+        let expected = [
+            &[1, 2, 9, 0, 0, 0, 0, 0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0][..],
+            &[7; 32],
+            &[1, 0, 0, 0, 3, 0],
+            &[5; 64],
+        ];
+        assert_eq!(encode_record(&certificate), expected.concat());
+    }
+}

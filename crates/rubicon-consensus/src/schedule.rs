@@ -1,0 +1,42 @@
+//! Which validator leads which view.
+
+use std::sync::Arc;
+
+use rubicon_types::Hash;
+
+/// The number of consecutive views under one leader: 6 to 20 s at three to one blocks per tick.
+pub const TERM_LENGTH: u64 = 32;
+
+/// The first view of the term that contains `view`. Views start at 1.
+pub(crate) fn compute_term_start(view: u64) -> u64 {
+    view.saturating_sub(1) / TERM_LENGTH * TERM_LENGTH + 1
+}
+
+/// The first view of the term after the one that contains `view`.
+pub(crate) fn compute_next_term_start(view: u64) -> u64 {
+    compute_term_start(view).saturating_add(TERM_LENGTH)
+}
+
+/// A rotation through all validators, shuffled so that neighbouring indexes, which tend to share
+/// a host, rarely lead consecutive terms.
+#[derive(Clone, Debug)]
+pub(crate) struct Schedule(Arc<[u16]>);
+
+impl Schedule {
+    pub fn new(chain_id: Hash, validator_count: usize) -> Self {
+        let mut order: Vec<u16> = (0..).take(validator_count).collect();
+        order.sort_by_cached_key(|index| Hash::of_value("rubicon/leaders", &(chain_id, index)));
+        Self(order.into())
+    }
+
+    pub fn get_leader(&self, view: u64) -> u16 {
+        let term = view.saturating_sub(1) / TERM_LENGTH;
+        self.0[(term % self.0.len() as u64) as usize]
+    }
+
+    /// Every validator once, in the order in which they lead the terms after that of `view`.
+    pub fn list_next_leaders(&self, view: u64) -> impl Iterator<Item = u16> {
+        (1..=self.0.len() as u64)
+            .map(move |offset| self.get_leader(view.saturating_add(offset * TERM_LENGTH)))
+    }
+}

@@ -1,0 +1,105 @@
+//! Builds and checks master blocks for the engine.
+
+use std::{sync::Arc, time::Duration};
+
+use rubicon_master::{MasterBlock, MasterState};
+use rubicon_runtime::Priority;
+use rubicon_types::Hash;
+
+use super::{Event, Validator};
+use crate::schedule::compute_term_start;
+
+/// A voter waits until a proposal's time is at most this far ahead of its clock.
+const MAX_TIME_LEAD_MS: u64 = 1_000;
+/// A voter refuses a proposal whose time is further behind its clock.
+const MAX_TIME_LAG_MS: u64 = 2_000;
+
+impl Validator {
+    /// Waits until a block is due, builds it, and returns its hash.
+    pub(super) async fn propose_block(&self, view: u64, parent_hash: Hash) -> Hash {
+        let parent = self.obtain_state(parent_hash).await;
+        // A term's first block is due at once: it shows everyone that the new leader is live.
+        if view != compute_term_start(view) {
+            self.wait_for_proposal_time(&parent).await;
+        }
+        let node = self.node();
+        let (block, state) =
+            (self.mempool.lock()).build_block(&node.genesis, &parent, node.runtime.now_ms());
+        let hash = state.block_hash;
+        (self.proposals.lock()).insert(hash, Arc::new(block), Some(Arc::new(state)));
+        hash
+    }
+
+    async fn wait_for_proposal_time(&self, parent: &MasterState) {
+        let runtime = &self.node().runtime;
+        let get_time_ms = |now_ms| self.mempool.lock().get_proposal_time_ms(parent, now_ms);
+        loop {
+            let now_ms = runtime.now_ms();
+            let time_ms = get_time_ms(now_ms);
+            if time_ms <= now_ms {
+                return;
+            }
+            let has_changed = || (get_time_ms(runtime.now_ms()) != time_ms).then_some(());
+            let delay = Duration::from_millis(time_ms - now_ms);
+            runtime
+                .timeout(delay, self.chain.wait_until(has_changed))
+                .await;
+        }
+    }
+
+    /// Whether this validator accepts the block `block_hash` as the child of `parent_hash`.
+    pub(super) async fn verify_proposal(
+        &self,
+        view: u64,
+        block_hash: Hash,
+        parent_hash: Hash,
+    ) -> bool {
+        let find_block = || self.proposals.lock().get_block(&block_hash);
+        let block = self.chain.wait_until(find_block).await;
+        let parent = self.obtain_state(parent_hash).await;
+        match self.check_block(parent, Arc::clone(&block)).await {
+            Ok(state) => {
+                (self.proposals.lock()).insert(block_hash, block, Some(Arc::new(state)));
+                true
+            }
+            Err(reason) => {
+                tracing::warn!(
+                    view,
+                    height = block.height,
+                    reason,
+                    "master proposal refused"
+                );
+                self.send_event(Event::ProposalRefused(view));
+                false
+            }
+        }
+    }
+
+    async fn check_block(
+        &self,
+        parent: Arc<MasterState>,
+        block: Arc<MasterBlock>,
+    ) -> Result<MasterState, String> {
+        let node = self.node();
+        let (now_ms, time_ms) = (node.runtime.now_ms(), block.time_ms);
+        if now_ms.saturating_sub(time_ms) > MAX_TIME_LAG_MS {
+            return Err(format!(
+                "time_ms {time_ms} is over {MAX_TIME_LAG_MS} ms behind the clock ({now_ms})"
+            ));
+        }
+        if let Some(shard) = (self.mempool.lock()).find_omitted_shard(&parent, &block, now_ms) {
+            return Err(format!("it omits an overdue certificate of shard {shard}"));
+        }
+        let (genesis, committees) = (Arc::clone(&node.genesis), self.committees.clone());
+        let verify = move || {
+            let state = (parent.apply(&genesis, &block)).map_err(|error| error.to_string())?;
+            (committees.verify_block(&block)).map_err(|error| error.to_string())?;
+            Ok(state)
+        };
+        let result = node.runtime.compute(Priority::Critical, verify).await;
+        (node.runtime)
+            .sleep_until_ms(time_ms.saturating_sub(MAX_TIME_LEAD_MS))
+            .await;
+        result
+    }
+}

@@ -1,0 +1,137 @@
+//! The engine's three network channels.
+
+use std::{io, num::NonZeroUsize, sync::Arc, time::SystemTime};
+
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
+use commonware_runtime::IoBufs;
+use commonware_utils::NZUsize;
+use tokio::sync::mpsc;
+
+use super::scheme::{Identity, decode_identity, encode_identity};
+use crate::{message::RESOLVER_CHANNEL, validator::Validator};
+
+const MAX_QUEUED_MESSAGES: NonZeroUsize = NZUsize!(2048);
+
+/// The sending side of an [`InputReceiver`].
+pub(super) struct Input(mpsc::Sender<(u16, Bytes)>);
+
+#[derive(Debug)]
+pub(super) struct InputReceiver(mpsc::Receiver<(u16, Bytes)>);
+
+impl Input {
+    pub fn new() -> (Self, InputReceiver) {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES.get());
+        (Self(sender), InputReceiver(receiver))
+    }
+
+    /// Queues a message from validator index `origin`, or drops it if the queue is full.
+    pub fn deliver(&self, origin: u16, payload: Bytes) {
+        if self.0.try_send((origin, payload)).is_err() {
+            metrics::counter!("rubicon_master_dropped_messages_total").increment(1);
+        }
+    }
+}
+
+impl Receiver for InputReceiver {
+    type Error = io::Error;
+    type PublicKey = Identity;
+
+    async fn recv(&mut self) -> io::Result<Message<Identity>> {
+        let (origin, payload) = self.0.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
+        Ok((encode_identity(origin), payload.into()))
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        MAX_QUEUED_MESSAGES
+    }
+}
+
+/// Discards the engine's broadcasts, because the driver routes votes and certificates.
+#[derive(Clone)]
+pub(super) struct DiscardingSender;
+
+impl LimitedSender for DiscardingSender {
+    type PublicKey = Identity;
+    type Checked<'a> = Self;
+
+    fn check(&mut self, _: Recipients<Identity>) -> Result<Self, SystemTime> {
+        Ok(Self)
+    }
+}
+
+impl CheckedSender for DiscardingSender {
+    type PublicKey = Identity;
+
+    fn recipients(&self) -> Vec<Identity> {
+        Vec::new()
+    }
+
+    fn send(self, _: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+/// Sends the engine's certificate requests and responses, each of which has one recipient.
+#[derive(Clone)]
+pub(super) struct ResolverSender {
+    validator: Arc<Validator>,
+    recipient: Option<Identity>,
+}
+
+impl ResolverSender {
+    pub fn start(validator: &Arc<Validator>) -> (Self, InputReceiver) {
+        let (input, receiver) = Input::new();
+        let node = validator.node();
+        let mut inbox = node.network.register(RESOLVER_CHANNEL);
+        let chain = Arc::clone(&validator.chain);
+        node.runtime.spawn("master_resolver", async move {
+            while let Some((origin, payload)) = inbox.recv().await {
+                if let Some(peer) = chain.node.find_validator(origin) {
+                    input.deliver(peer, payload);
+                }
+            }
+        });
+        let sender = Self {
+            validator: Arc::clone(validator),
+            recipient: None,
+        };
+        (sender, receiver)
+    }
+}
+
+impl LimitedSender for ResolverSender {
+    type PublicKey = Identity;
+    type Checked<'a> = Self;
+
+    fn check(&mut self, recipients: Recipients<Identity>) -> Result<Self, SystemTime> {
+        let recipient = match recipients {
+            Recipients::One(recipient) => Some(recipient),
+            Recipients::All | Recipients::Some(_) => None,
+        };
+        let node = self.validator.node();
+        Ok(Self {
+            validator: Arc::clone(&self.validator),
+            // An empty recipient list makes the resolver try another peer at once.
+            recipient: recipient.filter(|peer| node.is_reachable(decode_identity(peer))),
+        })
+    }
+}
+
+impl CheckedSender for ResolverSender {
+    type PublicKey = Identity;
+
+    fn recipients(&self) -> Vec<Identity> {
+        self.recipient.iter().cloned().collect()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
+        if let Some(recipient) = &self.recipient {
+            let node = self.validator.node();
+            let (recipient, payload) = (decode_identity(recipient), message.into().coalesce());
+            (node.network).send(node.get_node(recipient), RESOLVER_CHANNEL, payload.into());
+        }
+        Unreliable::new(Feedback::Ok)
+    }
+}

@@ -1,0 +1,242 @@
+//! Decides whether a vote is safe. Every vote passes through here before it is signed.
+
+use std::collections::BTreeSet;
+
+use rubicon_master::VoteSubject;
+
+use crate::schedule::{compute_next_term_start, compute_term_start};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// The vote is safe, and has been recorded.
+    Allowed,
+    /// The vote may become safe after a finalization or a survey.
+    Deferred,
+    /// The vote is obsolete, or may conflict with an earlier one.
+    Refused,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Participation {
+    /// The views that forgotten votes could cover are unknown.
+    Unknown,
+    /// A finalization above this view makes every forgotten vote obsolete.
+    AbstainingThrough(u64),
+    Voting,
+}
+
+pub(super) struct VoteGuard {
+    participation: Participation,
+    finalized_view: u64,
+    /// This validator's known votes above `finalized_view`.
+    votes: BTreeSet<VoteSubject>,
+    /// The highest views in which a forgotten vote rules out each kind of vote.
+    notarize_floor: u64,
+    finalize_floor: u64,
+    nullify_floor: u64,
+}
+
+impl VoteGuard {
+    /// Creates a guard that abstains. Notarize votes are not logged, so `notarize_floor` is the
+    /// highest view that an earlier run is known to have entered.
+    pub fn new(notarize_floor: u64) -> Self {
+        Self {
+            participation: Participation::Unknown,
+            finalized_view: 0,
+            votes: BTreeSet::new(),
+            notarize_floor,
+            finalize_floor: 0,
+            nullify_floor: 0,
+        }
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.participation == Participation::Voting
+    }
+
+    pub fn finalized_view(&self) -> u64 {
+        self.finalized_view
+    }
+
+    /// Records a vote of an earlier run.
+    pub fn restore_vote(&mut self, subject: VoteSubject) {
+        if subject.view() > self.finalized_view {
+            self.votes.insert(subject);
+        }
+    }
+
+    /// Starts voting, because the log is as recent as the highest view of a quorum.
+    pub fn resume_voting(&mut self) {
+        self.participation = Participation::Voting;
+    }
+
+    /// Abstains because the log is behind `highest_view`, the highest view of a quorum. Forgotten
+    /// votes are at most one view higher, or at the start of the next term.
+    pub fn abstain_through(&mut self, highest_view: u64) {
+        if self.participation == Participation::Unknown {
+            self.participation = Participation::AbstainingThrough(highest_view);
+            self.handle_finalization(self.finalized_view);
+        }
+    }
+
+    /// Ends an abstention without a finalization. In the views that forgotten votes could cover,
+    /// only nullify votes are allowed; they suffice to reach a later term.
+    pub fn resume_after_stall(&mut self) {
+        if let Participation::AbstainingThrough(highest_view) = self.participation {
+            self.finalize_floor = compute_next_term_start(highest_view);
+            self.notarize_floor = self.notarize_floor.max(self.finalize_floor);
+            self.nullify_floor = highest_view - 1;
+            self.participation = Participation::Voting;
+        }
+    }
+
+    pub fn handle_finalization(&mut self, view: u64) {
+        self.finalized_view = self.finalized_view.max(view);
+        self.votes.retain(|vote| vote.view() > view);
+        // The finalization is either in a later term, or proves that its term was not nullified
+        // at or below `highest_view`, in which case no earlier run entered the next term.
+        if matches!(self.participation, Participation::AbstainingThrough(highest_view) if view > highest_view)
+        {
+            self.participation = Participation::Voting;
+        }
+    }
+
+    /// Checks `subject` against every earlier vote. Repeating a vote is allowed.
+    pub fn check_vote(&mut self, subject: VoteSubject) -> Verdict {
+        let view = subject.view();
+        let floor = match subject {
+            VoteSubject::Notarize(_) => self.notarize_floor,
+            VoteSubject::Finalize(_) => self.finalize_floor,
+            VoteSubject::Nullify(_) => self.nullify_floor,
+        };
+        if view <= floor.max(self.finalized_view)
+            || self.votes.iter().any(|vote| excludes(vote, &subject))
+        {
+            return Verdict::Refused;
+        }
+        // Withholding notarize votes too stops a term that cannot finalize, so that all
+        // validators nullify the same view.
+        let is_term_abandoned = !matches!(subject, VoteSubject::Nullify(_))
+            && (self.votes)
+                .range(VoteSubject::Nullify(compute_term_start(view))..=VoteSubject::Nullify(view))
+                .next()
+                .is_some();
+        if is_term_abandoned || !self.is_voting() {
+            return Verdict::Deferred;
+        }
+        self.votes.insert(subject);
+        Verdict::Allowed
+    }
+}
+
+/// Whether having cast `earlier` rules out `later` forever.
+fn excludes(earlier: &VoteSubject, later: &VoteSubject) -> bool {
+    match (earlier, later) {
+        (VoteSubject::Notarize(first), VoteSubject::Notarize(second))
+        | (VoteSubject::Finalize(first), VoteSubject::Finalize(second)) => {
+            first.view == second.view && first != second
+        }
+        (VoteSubject::Finalize(proposal), VoteSubject::Nullify(view)) => {
+            (compute_term_start(proposal.view)..=proposal.view).contains(view)
+        }
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_master::{Proposal, VoteSubject::*};
+    use rubicon_types::Hash;
+
+    use super::{Verdict::*, *};
+    use crate::TERM_LENGTH;
+
+    fn create_proposal(view: u64, hash_byte: u8) -> Proposal {
+        Proposal {
+            view,
+            parent_view: view - 1,
+            block_hash: Hash([hash_byte; 32]),
+        }
+    }
+
+    fn create_voting_guard(notarize_floor: u64) -> VoteGuard {
+        let mut guard = VoteGuard::new(notarize_floor);
+        guard.resume_voting();
+        guard
+    }
+
+    #[test]
+    fn second_proposal_of_a_view_is_refused() {
+        let mut guard = create_voting_guard(0);
+        for create_vote in [Notarize, Finalize] {
+            assert_eq!(
+                guard.check_vote(create_vote(create_proposal(5, 1))),
+                Allowed
+            );
+            assert_eq!(
+                guard.check_vote(create_vote(create_proposal(5, 1))),
+                Allowed
+            );
+            assert_eq!(
+                guard.check_vote(create_vote(create_proposal(5, 2))),
+                Refused
+            );
+        }
+    }
+
+    #[test]
+    fn finalize_excludes_nullify_at_or_below_its_view() {
+        let mut guard = create_voting_guard(0);
+        guard.restore_vote(Finalize(create_proposal(5, 1)));
+        assert_eq!(guard.check_vote(Nullify(4)), Refused);
+        assert_eq!(guard.check_vote(Nullify(5)), Refused);
+        assert_eq!(guard.check_vote(Nullify(6)), Allowed);
+    }
+
+    #[test]
+    fn nullify_covers_its_term_until_a_finalization_at_or_above_it() {
+        let mut guard = create_voting_guard(0);
+        assert_eq!(guard.check_vote(Nullify(5)), Allowed);
+        let next_term = create_proposal(TERM_LENGTH + 1, 1);
+        assert_eq!(guard.check_vote(Finalize(next_term)), Allowed);
+        guard.handle_finalization(4);
+        assert_eq!(guard.check_vote(Finalize(create_proposal(5, 1))), Deferred);
+        assert_eq!(guard.check_vote(Finalize(create_proposal(6, 1))), Deferred);
+        guard.handle_finalization(5);
+        assert_eq!(guard.check_vote(Finalize(create_proposal(5, 1))), Refused);
+        assert_eq!(guard.check_vote(Finalize(create_proposal(6, 1))), Allowed);
+    }
+
+    #[test]
+    fn restart_refuses_notarize_in_entered_views() {
+        let mut guard = create_voting_guard(7);
+        assert_eq!(guard.check_vote(Notarize(create_proposal(7, 1))), Refused);
+        assert_eq!(guard.check_vote(Notarize(create_proposal(8, 1))), Allowed);
+    }
+
+    #[test]
+    fn abstention_ends_with_a_finalization_above_the_highest_view() {
+        let mut guard = VoteGuard::new(0);
+        assert_eq!(guard.check_vote(Nullify(1)), Deferred);
+        guard.abstain_through(10);
+        guard.handle_finalization(10);
+        assert_eq!(guard.check_vote(Notarize(create_proposal(11, 1))), Deferred);
+        guard.handle_finalization(11);
+        assert_eq!(guard.check_vote(Notarize(create_proposal(11, 1))), Refused);
+        assert_eq!(guard.check_vote(Notarize(create_proposal(12, 1))), Allowed);
+    }
+
+    #[test]
+    fn stall_allows_only_nullify_through_the_next_term_start() {
+        let mut guard = VoteGuard::new(0);
+        guard.abstain_through(10);
+        guard.resume_after_stall();
+        assert_eq!(guard.check_vote(Nullify(9)), Refused);
+        assert_eq!(guard.check_vote(Nullify(10)), Allowed);
+        for create_vote in [Notarize, Finalize] {
+            let [covered, later] = [1, 2].map(|term| create_proposal(term * TERM_LENGTH + 1, 1));
+            assert_eq!(guard.check_vote(create_vote(covered)), Refused);
+            assert_eq!(guard.check_vote(create_vote(later)), Allowed);
+        }
+    }
+}

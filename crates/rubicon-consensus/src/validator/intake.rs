@@ -1,0 +1,119 @@
+//! Verifies submitted certificates in batches, fills the mempool, and keeps the leader supplied.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::FutureExt;
+use rubicon_master::{CertifiedHeader, Readiness};
+use rubicon_network::Inbox;
+use rubicon_runtime::Priority;
+use rubicon_types::{Hash, decode};
+
+use super::Validator;
+use crate::message::{SUBMISSION_CHANNEL, Submission};
+
+/// Bounds the messages in a batch, and the certificates taken from one message.
+const MAX_BATCH_SIZE: usize = 256;
+
+#[derive(Default)]
+struct Batch {
+    certificates: Vec<CertifiedHeader>,
+    readiness: Vec<Readiness>,
+    /// The hashes of `certificates`, since every validator may forward the same one.
+    hashes: BTreeSet<Hash>,
+    /// Whether a process other than a validator contributed.
+    needs_forwarding: bool,
+}
+
+pub(super) fn start_intake(validator: &Arc<Validator>) {
+    let node = validator.node();
+    let inbox = node.network.register(SUBMISSION_CHANNEL);
+    let runtime = &node.runtime;
+    runtime.spawn(
+        "master_intake",
+        receive_submissions(Arc::clone(validator), inbox),
+    );
+    runtime.spawn("master_mempool", prune_mempool(Arc::clone(validator)));
+}
+
+async fn receive_submissions(validator: Arc<Validator>, mut inbox: Inbox) {
+    while let Some(first_message) = inbox.recv().await {
+        let queued_messages = std::iter::from_fn(|| inbox.recv().now_or_never().flatten());
+        let mut batch = Batch::default();
+        for (origin, payload) in [first_message]
+            .into_iter()
+            .chain(queued_messages.take(MAX_BATCH_SIZE))
+        {
+            batch.needs_forwarding |= validator.node().find_validator(origin).is_none();
+            match decode(&payload) {
+                Ok(Submission::Certificates(certificates)) => {
+                    let mempool = validator.mempool.lock();
+                    let needed = (certificates.into_iter().take(MAX_BATCH_SIZE)).filter(|entry| {
+                        mempool.needs_certificate(&entry.header)
+                            && batch.hashes.insert(Hash::of_value("", entry))
+                    });
+                    batch.certificates.extend(needed);
+                }
+                Ok(Submission::Readiness(readiness)) => batch.readiness.push(readiness),
+                Err(error) => tracing::warn!(%origin, %error, "submission refused"),
+            }
+        }
+        if !batch.certificates.is_empty() || !batch.readiness.is_empty() {
+            insert_batch(&validator, batch).await;
+        }
+    }
+}
+
+async fn insert_batch(validator: &Validator, mut batch: Batch) {
+    let (node, committees) = (validator.node(), validator.committees.clone());
+    let verify = move || {
+        batch.certificates = committees.retain_valid(batch.certificates);
+        (batch.readiness).retain(|readiness| committees.verify_readiness(readiness).is_ok());
+        batch
+    };
+    let batch = node.runtime.compute(Priority::Critical, verify).await;
+    if batch.needs_forwarding {
+        // This validator will refuse proposals that omit them, so the leader must have them.
+        forward_certificates(validator, batch.certificates.iter());
+    }
+    let mut mempool = validator.mempool.lock();
+    for certified in batch.certificates {
+        mempool.insert_certificate(certified, node.runtime.now_ms());
+    }
+    for readiness in batch.readiness {
+        mempool.insert_readiness(readiness);
+    }
+    drop(mempool);
+    validator.chain.notify_change();
+}
+
+/// After each final block, drops what is obsolete, and forwards the rest if the leader changed.
+async fn prune_mempool(validator: Arc<Validator>) {
+    let chain = &validator.chain;
+    let (mut head, mut leader) = (chain.get_head(), chain.get_leader());
+    loop {
+        {
+            let mut mempool = validator.mempool.lock();
+            mempool.prune(&head.state);
+            if chain.get_leader() != leader {
+                leader = chain.get_leader();
+                forward_certificates(&validator, mempool.list_certificates());
+            }
+        }
+        head = chain.wait_for_height(head.state.height + 1).await;
+    }
+}
+
+fn forward_certificates<'a>(
+    validator: &Validator,
+    certificates: impl Iterator<Item = &'a CertifiedHeader>,
+) {
+    let leader = validator.chain.get_leader();
+    if leader == validator.index {
+        return;
+    }
+    let certificates: Vec<_> = certificates.cloned().collect();
+    for chunk in certificates.chunks(MAX_BATCH_SIZE) {
+        let submission = Submission::Certificates(chunk.to_vec());
+        (validator.node()).send(leader, SUBMISSION_CHANNEL, &submission);
+    }
+}

@@ -1,0 +1,168 @@
+//! A validator's log records above the last finalization: what a restart must not contradict.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use rubicon_master::{Finality, MasterBlock, QuorumCertificate, VoteSubject};
+use rubicon_store::{Location, Pruner, RecordKey, Store};
+
+use crate::{
+    chain::Head,
+    record::{RecordKind, encode_record, read_record},
+    schedule::compute_next_term_start,
+};
+
+/// The view that a validator enters with a certificate for `subject`.
+pub(super) fn compute_entered_view(subject: &VoteSubject) -> u64 {
+    match subject {
+        VoteSubject::Nullify(view) => compute_next_term_start(*view),
+        _ => subject.view().saturating_add(1),
+    }
+}
+
+/// What [`Journal::open`] found.
+pub(super) struct Recovery {
+    /// In ascending view order.
+    pub certificates: Vec<QuorumCertificate>,
+    pub votes: Vec<VoteSubject>,
+    pub blocks: Vec<Arc<MasterBlock>>,
+    /// The highest view that an earlier run is known to have entered; 0 on an empty disk.
+    pub entered_view: u64,
+    pub is_damaged: bool,
+}
+
+impl Recovery {
+    pub fn find_finalization(&self) -> Option<&QuorumCertificate> {
+        (self.certificates.iter())
+            .rfind(|certificate| matches!(certificate.subject, VoteSubject::Finalize(_)))
+    }
+}
+
+pub(super) struct Journal {
+    store: Store,
+    pruner: Pruner,
+    /// The records that pruning must copy forward, each with its view or height.
+    live_records: Vec<(RecordKind, u64, Bytes)>,
+    is_damaged: bool,
+}
+
+impl Journal {
+    /// Reads the records that `head` has not made obsolete.
+    pub async fn open(
+        store: Store,
+        pruner: Pruner,
+        records: &[(RecordKey, Location)],
+        head: &Head,
+    ) -> (Self, Recovery) {
+        let mut journal = Self {
+            is_damaged: !store.list_damage().is_empty(),
+            store,
+            pruner,
+            live_records: Vec::new(),
+        };
+        let mut certificates: Vec<QuorumCertificate> = journal
+            .load_records(records, RecordKind::Certificate, head.view)
+            .await;
+        let finality = (head.block.as_ref()).and_then(|block| Finality::decode(&block.proof).ok());
+        certificates.extend(finality.map(|finality| finality.finalization));
+        certificates.sort_by_key(|certificate| (certificate.subject.view(), certificate.subject));
+        let votes = journal
+            .load_records(records, RecordKind::Vote, head.view)
+            .await;
+        let blocks = journal
+            .load_records(records, RecordKind::Proposal, head.state.height)
+            .await;
+        let first_views: Vec<()> = journal
+            .load_records(records, RecordKind::FirstView, head.view)
+            .await;
+        let entered_view = (certificates.iter())
+            .map(|certificate| compute_entered_view(&certificate.subject))
+            .max()
+            .unwrap_or(u64::from(!first_views.is_empty()));
+        if entered_view == 0 {
+            journal.append(RecordKind::FirstView, 1, &());
+        }
+        let recovery = Recovery {
+            certificates,
+            votes,
+            blocks,
+            entered_view,
+            is_damaged: journal.is_damaged,
+        };
+        (journal, recovery)
+    }
+
+    /// Reads the records of `kind` whose view or height is above `floor`.
+    async fn load_records<T: BorshSerialize + BorshDeserialize>(
+        &mut self,
+        records: &[(RecordKey, Location)],
+        kind: RecordKind,
+        floor: u64,
+    ) -> Vec<T> {
+        let mut values = Vec::new();
+        for (height, location) in kind.select_records(records) {
+            if height <= floor {
+                continue;
+            }
+            match read_record(&self.store, location).await {
+                Some(value) => {
+                    if self.track_record(kind, height, encode_record(&value)) {
+                        values.push(value);
+                    }
+                }
+                None => self.is_damaged = true,
+            }
+        }
+        values
+    }
+
+    /// Returns whether the record is new.
+    fn track_record(&mut self, kind: RecordKind, height: u64, payload: Bytes) -> bool {
+        let record = (kind, height, payload);
+        let is_new = !self.live_records.contains(&record);
+        if is_new {
+            self.live_records.push(record);
+        }
+        is_new
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Appends a record unless the log already holds it. It is durable after the next sync.
+    pub fn append(&mut self, kind: RecordKind, height: u64, value: &impl BorshSerialize) {
+        let payload = encode_record(value);
+        if self.track_record(kind, height, payload.clone()) {
+            self.store.append(kind.create_key(height), payload);
+        }
+    }
+
+    /// Stops tracking the records that `head`, which is already in the log, has made obsolete.
+    pub fn release_records(&mut self, head: &Head) {
+        self.live_records.retain(|(kind, height, _)| match kind {
+            RecordKind::Proposal => *height > head.state.height,
+            _ => *height > head.view,
+        });
+    }
+
+    /// Waits until the store asks to delete the segments below the returned one. Cancel safe.
+    pub async fn wait_for_pruning_request(&mut self) -> u64 {
+        let segment = self.pruner.wait_for_request().await;
+        segment.min(self.store.current_segment())
+    }
+
+    /// Copies the live records forward. They are made durable before `segment` is released.
+    pub fn copy_forward(&self) -> impl Future<Output = bool> + Send + use<> {
+        for (kind, height, payload) in &self.live_records {
+            self.store.append(kind.create_key(*height), payload.clone());
+        }
+        let sync = self.store.sync();
+        async move { sync.await.is_ok() }
+    }
+
+    pub fn release_segments(&self, segment: u64) {
+        self.pruner.release(segment);
+    }
+}

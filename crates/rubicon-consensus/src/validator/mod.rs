@@ -1,0 +1,122 @@
+//! A validator's part in master consensus.
+//!
+//! The Simplex [`engine`] tracks views, assembles certificates and says what to vote for, but it
+//! neither signs nor stores anything. The [`driver`] checks each vote against the [`guard`], makes
+//! it durable in the [`journal`] and routes it. A validator's own vote reaches its engine as a
+//! message, like any other, so no certificate ever contains a vote that a crash could erase.
+
+mod application;
+mod driver;
+mod engine;
+mod guard;
+mod intake;
+mod journal;
+mod outbox;
+mod pacemaker;
+mod proposals;
+mod rejoin;
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use parking_lot::Mutex;
+use rubicon_master::{Committees, Mempool, Proposal, QuorumCertificate, VoteSubject};
+use rubicon_store::{Location, Pruner, RecordKey, Store};
+use rubicon_types::SecretKey;
+use tokio::sync::mpsc;
+
+use crate::{chain::Chain, node::Node};
+use driver::Driver;
+use journal::Journal;
+use proposals::Proposals;
+
+const MAX_QUEUED_EVENTS: usize = 4096;
+
+/// The state that a validator's tasks share.
+pub(crate) struct Validator {
+    chain: Arc<Chain>,
+    index: u16,
+    committees: Committees,
+    mempool: Mutex<Mempool>,
+    proposals: Mutex<Proposals>,
+    /// The highest finalization that the engine has reported.
+    finalization: Mutex<Option<Arc<QuorumCertificate>>>,
+    /// The upcoming leaders that failed their last probe.
+    suspects: Mutex<BTreeSet<u16>>,
+    is_voting: AtomicBool,
+    events: mpsc::Sender<Event>,
+}
+
+/// An input of the [`Driver`] from a local task.
+enum Event {
+    /// The engine would cast a notarize or finalize vote.
+    VoteRequested(VoteSubject),
+    /// The engine has assembled or verified a certificate.
+    CertificateVerified(QuorumCertificate),
+    /// The notarized proposal and its ancestors are available.
+    Certified(Proposal),
+    /// The proposal of this view is invalid.
+    ProposalRefused(u64),
+    SurveyCompleted(rejoin::Survey),
+}
+
+impl Validator {
+    pub fn is_voting(&self) -> bool {
+        self.is_voting.load(Ordering::Relaxed)
+    }
+
+    fn node(&self) -> &Node {
+        &self.chain.node
+    }
+
+    /// Whether `validator` is probably unable to lead or to collect votes.
+    fn is_suspected(&self, validator: u16) -> bool {
+        validator != self.index
+            && (!self.node().is_reachable(validator) || self.suspects.lock().contains(&validator))
+    }
+
+    /// A dropped event can cost a view, but not safety.
+    fn send_event(&self, event: Event) {
+        if self.events.try_send(event).is_err() {
+            tracing::warn!(MAX_QUEUED_EVENTS, "consensus event dropped");
+        }
+    }
+}
+
+pub(crate) async fn start_validator(
+    chain: &Arc<Chain>,
+    store: Store,
+    pruner: Pruner,
+    records: &[(RecordKey, Location)],
+    key: SecretKey,
+) -> Arc<Validator> {
+    let node = &chain.node;
+    let local_id = node.network.local_id();
+    let (events, event_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
+    let validator = Arc::new(Validator {
+        chain: Arc::clone(chain),
+        index: node
+            .find_validator(local_id)
+            .unwrap_or_else(|| panic!("node {local_id} does not run consensus")),
+        committees: Committees::new(&node.genesis),
+        mempool: Mutex::new(Mempool::new(&node.genesis)),
+        proposals: Mutex::default(),
+        finalization: Mutex::default(),
+        suspects: Mutex::default(),
+        is_voting: AtomicBool::new(false),
+        events,
+    });
+    let (journal, recovery) = Journal::open(store, pruner, records, &chain.get_head()).await;
+    rejoin::start_survey(&validator, &recovery);
+    intake::start_intake(&validator);
+    proposals::start_committing(&validator);
+    pacemaker::start_probing(&validator);
+    let driver = Driver::new(Arc::clone(&validator), key, journal, recovery);
+    driver.start(event_receiver);
+    validator
+}

@@ -1,0 +1,182 @@
+//! Decides when a validator abandons the current leader.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use rubicon_master::PROPOSAL_DEADLINE_MS;
+use rubicon_types::TICK_MS;
+
+use super::Validator;
+use crate::{
+    message::{PEER_CHANNEL, PeerRequest},
+    schedule::compute_term_start,
+};
+
+/// From a finalization to the next proposal: the longest regular gap, plus slack.
+const PROPOSAL_TIMEOUT_MS: u64 = TICK_MS + PROPOSAL_DEADLINE_MS + 250;
+/// From a nullification to the new leader's proposal, which it makes at once.
+const FIRST_PROPOSAL_TIMEOUT_MS: u64 = 400;
+/// Replaces the two timeouts above while the leader is suspected.
+const SUSPECT_TIMEOUT_MS: u64 = 30;
+/// From a proposal to its finalization.
+const FINALIZATION_TIMEOUT_MS: u64 = 800;
+/// Suspicion is ignored after this many terms without a finalization, in case it is wrong.
+const MAX_SKIPPED_TERMS: u64 = 16;
+const MAX_TIMEOUT_FACTOR: u64 = 4;
+
+const RETRY_INTERVAL_MS: u64 = 200;
+/// The first attempt, counted from 0, at which a nullify vote goes to every validator.
+const FIRST_BROADCAST_ATTEMPT: u64 = 4;
+const ATTEMPTS_PER_BROADCAST: u64 = 10;
+
+const PROBED_LEADER_COUNT: usize = 6;
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// How to send a due nullify vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Routing {
+    Collectors,
+    Broadcast,
+}
+
+/// All times are on the monotonic clock.
+pub(super) struct Pacemaker {
+    view: u64,
+    finalized_view: u64,
+    finalized_at_ms: u64,
+    /// The last finalization, nullification or start of voting.
+    progress_at_ms: u64,
+    /// The arrival time of each unfinalized view's proposal.
+    proposed_at_ms: BTreeMap<u64, u64>,
+    /// The view that is abandoned without waiting.
+    abandoned_view: u64,
+    /// The terms nullified since the last finalization, and those among them whose leader was not suspected.
+    nullified_term_count: u64,
+    slow_term_count: u64,
+    attempt_count: u64,
+    retry_at_ms: u64,
+}
+
+impl Pacemaker {
+    pub fn new(now_ms: u64) -> Self {
+        Self {
+            view: 1,
+            finalized_view: 0,
+            finalized_at_ms: now_ms,
+            progress_at_ms: now_ms,
+            proposed_at_ms: BTreeMap::new(),
+            abandoned_view: 0,
+            nullified_term_count: 0,
+            slow_term_count: 0,
+            attempt_count: 0,
+            retry_at_ms: 0,
+        }
+    }
+
+    pub fn view(&self) -> u64 {
+        self.view
+    }
+
+    pub fn get_stalled_ms(&self, now_ms: u64) -> u64 {
+        now_ms - self.finalized_at_ms
+    }
+
+    pub fn enter_view(&mut self, view: u64) {
+        (self.view, self.attempt_count, self.retry_at_ms) = (view, 0, 0);
+    }
+
+    pub fn restart_timeout(&mut self, now_ms: u64) {
+        self.progress_at_ms = now_ms;
+    }
+
+    pub fn handle_finalization(&mut self, view: u64, now_ms: u64) {
+        self.finalized_view = view;
+        (self.finalized_at_ms, self.progress_at_ms) = (now_ms, now_ms);
+        (self.nullified_term_count, self.slow_term_count) = (0, 0);
+        self.proposed_at_ms = self.proposed_at_ms.split_off(&(view + 1));
+    }
+
+    pub fn handle_nullification(&mut self, was_leader_suspected: bool, now_ms: u64) {
+        self.progress_at_ms = now_ms;
+        self.nullified_term_count += 1;
+        self.slow_term_count += u64::from(!was_leader_suspected);
+    }
+
+    /// Returns whether this is the first proposal of `view`.
+    pub fn handle_proposal(&mut self, view: u64, now_ms: u64) -> bool {
+        let is_first = view > self.finalized_view && !self.proposed_at_ms.contains_key(&view);
+        if is_first {
+            self.proposed_at_ms.insert(view, now_ms);
+        }
+        is_first
+    }
+
+    pub fn abandon_view(&mut self, view: u64) {
+        if view == self.view {
+            self.abandoned_view = view;
+        }
+    }
+
+    /// When the next nullify vote for the current view is due.
+    pub fn get_deadline_ms(&self, is_leader_suspected: bool) -> u64 {
+        let factor = (1 + self.slow_term_count / 2).min(MAX_TIMEOUT_FACTOR);
+        let oldest_proposal = (self.proposed_at_ms)
+            .range(compute_term_start(self.view)..=self.view)
+            .next();
+        let deadline_ms = if self.abandoned_view == self.view || self.attempt_count > 0 {
+            0
+        } else if let Some((_, &proposed_at_ms)) = oldest_proposal {
+            proposed_at_ms.max(self.progress_at_ms) + FINALIZATION_TIMEOUT_MS * factor
+        } else if is_leader_suspected && self.nullified_term_count < MAX_SKIPPED_TERMS {
+            self.progress_at_ms + SUSPECT_TIMEOUT_MS
+        } else if self.nullified_term_count > 0 {
+            self.progress_at_ms + FIRST_PROPOSAL_TIMEOUT_MS * factor
+        } else {
+            self.progress_at_ms + PROPOSAL_TIMEOUT_MS
+        };
+        deadline_ms.max(self.retry_at_ms)
+    }
+
+    /// Returns how to send a nullify vote for the current view, if one is due.
+    pub fn poll_nullify(&mut self, is_leader_suspected: bool, now_ms: u64) -> Option<Routing> {
+        if now_ms < self.get_deadline_ms(is_leader_suspected) {
+            return None;
+        }
+        let is_broadcast = self.attempt_count % ATTEMPTS_PER_BROADCAST == FIRST_BROADCAST_ATTEMPT;
+        self.attempt_count += 1;
+        self.retry_at_ms = now_ms + RETRY_INTERVAL_MS;
+        Some(match is_broadcast {
+            true => Routing::Broadcast,
+            false => Routing::Collectors,
+        })
+    }
+}
+
+/// Starts probing the next leaders, which identifies the failed ones before their terms begin
+/// and opens the connections to the others.
+pub(super) fn start_probing(validator: &Arc<Validator>) {
+    let runtime = &validator.node().runtime;
+    let validator = Arc::clone(validator);
+    runtime.spawn("master_probe", async move {
+        let node = validator.node();
+        loop {
+            let interval = node.runtime.sleep(PROBE_INTERVAL);
+            let view = validator.chain.get_head().view + 1;
+            let leaders = node.schedule.list_next_leaders(view);
+            let probes = (leaders.take(PROBED_LEADER_COUNT)).map(|leader| async move {
+                let response =
+                    node.request(leader, PEER_CHANNEL, PeerRequest::Probe, PROBE_TIMEOUT);
+                (response.await != Some(true)).then_some(leader)
+            });
+            let suspects = join_all(probes).await.into_iter().flatten();
+            let current_leader = validator.chain.get_leader();
+            let mut known_suspects = validator.suspects.lock().clone();
+            // The current leader's own messages clear its suspicion; a probe cannot renew it.
+            known_suspects.retain(|&suspect| suspect == current_leader);
+            known_suspects.extend(suspects.filter(|&suspect| suspect != current_leader));
+            *validator.suspects.lock() = known_suspects;
+            interval.await;
+        }
+    });
+}

@@ -1,0 +1,137 @@
+//! The survey by which a starting validator bounds the votes that its disk may have lost.
+//!
+//! To vote in a view, a validator needs a certificate from the view before or from the previous
+//! term. A quorum signed that certificate, so a quorum, less this validator, includes a peer
+//! that has reached the certificate's view.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use rubicon_master::{QuorumCertificate, VoteSubject};
+
+use super::{
+    Event, Validator,
+    journal::{Recovery, compute_entered_view},
+};
+use crate::message::{PEER_CHANNEL, PeerRequest, SurveyResponse};
+
+/// The number of each peer's latest votes that a validator keeps for that peer's next survey.
+pub(super) const MAX_REMEMBERED_VOTES: usize = 8;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the survey waits for the remaining peers once a quorum has responded.
+const GRACE_PERIOD: Duration = Duration::from_millis(150);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Longer than a leader change, so that it suggests that the others lack a quorum.
+const STALL_TIMEOUT_MS: u64 = 1_500;
+
+/// The verified content of a quorum's responses.
+pub(super) struct Survey {
+    /// The highest view that this validator or a peer has provably entered.
+    pub highest_view: u64,
+    /// The highest finalization and the entry certificate of `highest_view`, if they are news.
+    pub certificates: Vec<QuorumCertificate>,
+    /// This validator's own votes.
+    pub votes: Vec<VoteSubject>,
+    /// Whether the log is undamaged and has reached `highest_view`.
+    pub is_log_current: bool,
+    /// Whether at least one honest peer reports a stall.
+    pub is_stalled: bool,
+}
+
+/// Starts surveying the peers, until the validator votes.
+pub(super) fn start_survey(validator: &Arc<Validator>, recovery: &Recovery) {
+    let view = recovery.entered_view.max(1);
+    let finalized_view = (recovery.find_finalization()).map_or(0, |entry| entry.subject.view());
+    let is_damaged = recovery.is_damaged;
+    let runtime = &validator.node().runtime;
+    let validator = Arc::clone(validator);
+    runtime.spawn("master_survey", async move {
+        while !validator.is_voting() {
+            let responses = collect_responses(&validator, view, finalized_view).await;
+            let survey = summarize_responses(&validator, responses, view, is_damaged);
+            validator.send_event(Event::SurveyCompleted(survey));
+            validator.node().runtime.sleep(STALL_CHECK_INTERVAL).await;
+        }
+    });
+}
+
+/// Retries until the responders and this validator are a quorum.
+async fn collect_responses(
+    validator: &Validator,
+    view: u64,
+    finalized_view: u64,
+) -> Vec<SurveyResponse> {
+    let node = validator.node();
+    let request_survey = |peer: u16, delay: Duration| async move {
+        node.runtime.sleep(delay).await;
+        let request = PeerRequest::Survey {
+            view,
+            finalized_view,
+        };
+        let response = node.request(peer, PEER_CHANNEL, request, REQUEST_TIMEOUT);
+        (peer, response.await)
+    };
+    let mut requests: FuturesUnordered<_> = (0..node.validator_nodes.len() as u16)
+        .filter(|&peer| peer != validator.index)
+        .map(|peer| request_survey(peer, Duration::ZERO))
+        .collect();
+    let mut responses = BTreeMap::new();
+    while responses.len() + 1 < node.verifier.quorum()
+        && let Some((peer, response)) = requests.next().await
+    {
+        match response {
+            Some(response) => drop(responses.insert(peer, response)),
+            None => requests.push(request_survey(peer, RETRY_INTERVAL)),
+        }
+    }
+    let collect_remaining = async {
+        while let Some((peer, response)) = requests.next().await {
+            responses.extend(response.map(|response| (peer, response)));
+        }
+    };
+    node.runtime.timeout(GRACE_PERIOD, collect_remaining).await;
+    responses.into_values().collect()
+}
+
+fn summarize_responses(
+    validator: &Validator,
+    responses: Vec<SurveyResponse>,
+    view: u64,
+    is_damaged: bool,
+) -> Survey {
+    let node = validator.node();
+    let mut candidates: Vec<&QuorumCertificate> = (responses.iter())
+        .flat_map(|response| response.certificates.iter().take(2))
+        .collect();
+    candidates.sort_by_key(|certificate| Reverse(compute_entered_view(&certificate.subject)));
+    let is_valid = |certificate: &&QuorumCertificate| node.verifier.verify_certificate(certificate);
+    let entry = candidates.iter().copied().find(is_valid);
+    let finalization = (candidates.iter().copied())
+        .filter(|certificate| matches!(certificate.subject, VoteSubject::Finalize(_)))
+        .find(is_valid);
+    let highest_view = entry.map_or(view, |entry| compute_entered_view(&entry.subject).max(view));
+
+    let mut votes = Vec::new();
+    for vote in
+        (responses.iter()).flat_map(|response| response.votes.iter().take(MAX_REMEMBERED_VOTES))
+    {
+        if !votes.contains(&vote.subject)
+            && (node.verifier).verify_votes(&vote.subject, &[(validator.index, vote.signature)])
+        {
+            votes.push(vote.subject);
+        }
+    }
+
+    let stalled_count = (responses.iter())
+        .filter(|response| response.stalled_ms >= STALL_TIMEOUT_MS)
+        .count();
+    let max_fault_count = node.validator_nodes.len() - node.verifier.quorum();
+    Survey {
+        highest_view,
+        certificates: finalization.into_iter().chain(entry).cloned().collect(),
+        votes,
+        is_log_current: highest_view == view && !is_damaged,
+        is_stalled: stalled_count > max_fault_count || responses.is_empty(),
+    }
+}
