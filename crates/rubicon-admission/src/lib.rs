@@ -1,1 +1,40 @@
-//! The `rubicon-admission` crate.
+//! A collator's side of the client API: it admits payments to a shard and answers for them.
+//!
+//! [`Admission`] is one actor per shard, on the owner and on its standbys. It has no transport and
+//! runs in the seeded simulator. [`CollatorService`] puts gRPC on top of it.
+//!
+//! | Module | Step |
+//! |---|---|
+//! | `session` | Decodes a client's payments, and buffers its results |
+//! | `queue` | Shares capacity between connections, and sheds what has waited too long |
+//! | `capacity` | Decides how much work a tick may admit, and when to flush |
+//! | `check` | Reads the senders' final state, and verifies signatures in batches |
+//! | `throttle` | Limits payments to congested destinations |
+//! | `pool` | Orders each sender's payments, and remembers who waits for them |
+//! | `window` | Knows the outcomes of recent final blocks, fed by `follower` |
+//! | `settlement` | Waits until the destinations have executed a payment's credits |
+//!
+//! `docs/overload.md` describes the behaviour under load.
+
+mod actor;
+mod answers;
+mod capacity;
+mod check;
+mod follower;
+mod handle;
+mod hash_chain;
+mod intake;
+mod pool;
+mod queue;
+mod service;
+mod session;
+mod settlement;
+#[cfg(test)]
+mod test_payments;
+mod throttle;
+mod window;
+
+pub use handle::{Admission, PaymentQuery};
+pub use service::{ApiConfig, CollatorService, TlsIdentity, describe_chain, serve_api};
+pub use session::{AdmissionError, SessionReceiver, SessionSender};
+pub use window::OUTCOME_WINDOW_MS;

@@ -1,0 +1,187 @@
+//! How much work a tick may admit, and when queued payments are flushed to the verifiers.
+
+use rubicon_types::TICK_MS;
+
+/// The time from tick to certificate above which the committee counts as overloaded. The cadence
+/// itself holds up to [`TICK_MS`].
+const SLOW_CERTIFICATION_MS: u64 = 450;
+/// The budget grows only while certificates are faster than this.
+const FAST_CERTIFICATION_MS: u64 = 350;
+/// The budget never falls below this part of the block limit.
+const MIN_BUDGET_DIVISOR: u64 = 512;
+
+const FLUSHES_PER_TICK: u64 = 4;
+const MIN_LEAD_US: u64 = 3_000;
+const MAX_LEAD_US: u64 = 40_000;
+/// How long a payment whose sequence number leaves a gap waits for a slower predecessor.
+const MAX_GAP_WAIT_US: u64 = 60_000;
+
+/// The declared work that one tick may admit, adapted to the committee's speed.
+pub(crate) struct WorkBudget {
+    max_work: u64,
+    budget: u64,
+    admitted_work: u64,
+    /// The work admitted in the previous tick, which the last certificate covers.
+    block_work: u64,
+    certification_ms: u64,
+    was_slow: bool,
+}
+
+impl WorkBudget {
+    pub fn new(max_work: u64) -> Self {
+        Self {
+            max_work,
+            budget: max_work,
+            admitted_work: 0,
+            block_work: 0,
+            certification_ms: 0,
+            was_slow: false,
+        }
+    }
+
+    pub fn budget(&self) -> u64 {
+        self.budget
+    }
+
+    /// What is left of this tick's budget. `pool_work` exceeds the admitted work when blocks are late.
+    pub fn get_available_work(&self, pool_work: u64) -> u64 {
+        self.budget
+            .saturating_sub(self.admitted_work.max(pool_work))
+    }
+
+    pub fn record_admission(&mut self, work: u64) {
+        self.admitted_work += work;
+    }
+
+    /// Records, just before a tick, how long the last block took to certify, or has taken so far.
+    pub fn record_certification(&mut self, certification_ms: u64) {
+        self.certification_ms = certification_ms;
+    }
+
+    /// Adapts the budget and renews it.
+    pub fn start_tick(&mut self) {
+        let certification_ms = self.certification_ms;
+        let is_slow = certification_ms > SLOW_CERTIFICATION_MS;
+        if is_slow && self.was_slow {
+            let percent = (SLOW_CERTIFICATION_MS * 100 / certification_ms).clamp(70, 90);
+            self.budget = self.budget.min(self.block_work.max(self.budget / 2)) * percent / 100;
+        } else if certification_ms < FAST_CERTIFICATION_MS {
+            // Far from the limit, as after a stall, the budget doubles; near it, it grows by 5%.
+            let percent = (FAST_CERTIFICATION_MS * 100 / certification_ms.max(1)).clamp(105, 200);
+            self.budget = self.budget.saturating_mul(percent) / 100;
+        }
+        self.budget = self
+            .budget
+            .clamp(self.max_work.div_ceil(MIN_BUDGET_DIVISOR), self.max_work);
+        self.was_slow = is_slow;
+        self.block_work = std::mem::take(&mut self.admitted_work);
+    }
+}
+
+/// A point of the flush schedule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// A new interval starts.
+    Tick,
+    Flush,
+    /// The flush that must reach the replica just before the tick.
+    LastFlush,
+}
+
+/// Flush times aligned to the tick. Whatever misses the last flush waits a whole interval, so its
+/// lead follows the measured duration of a flush.
+pub(crate) struct FlushSchedule {
+    lead_us: u64,
+}
+
+impl FlushSchedule {
+    pub fn new() -> Self {
+        Self {
+            lead_us: 2 * MIN_LEAD_US,
+        }
+    }
+
+    /// The first point after `now_ms`.
+    pub fn find_next(&self, now_ms: u64) -> (u64, Phase) {
+        let offset_ms = now_ms % TICK_MS;
+        let last_offset_ms = TICK_MS - self.lead_us.div_ceil(1000);
+        let regular_offset_ms = (offset_ms + 1).next_multiple_of(TICK_MS / FLUSHES_PER_TICK);
+        let (next_offset_ms, phase) = match offset_ms {
+            _ if offset_ms >= last_offset_ms => (TICK_MS, Phase::Tick),
+            _ if regular_offset_ms >= last_offset_ms => (last_offset_ms, Phase::LastFlush),
+            _ => (regular_offset_ms, Phase::Flush),
+        };
+        (now_ms - offset_ms + next_offset_ms, phase)
+    }
+
+    /// The current wait for a gap to be filled. It falls to zero at the last flush, so it adds no latency.
+    pub fn get_gap_wait_us(&self, now_ms: u64) -> u64 {
+        let remaining_us =
+            ((TICK_MS - now_ms % TICK_MS) * 1000).saturating_sub(self.lead_us + 1_000);
+        MAX_GAP_WAIT_US.min(remaining_us / 2)
+    }
+
+    /// Records the time from a last flush's scheduled start to the release of its payments.
+    pub fn record_flush(&mut self, duration_us: u64) {
+        let needed_us = (duration_us + duration_us / 4 + 1_000).clamp(MIN_LEAD_US, MAX_LEAD_US);
+        // A miss costs a whole flush an interval, so the lead rises at once and falls slowly.
+        self.lead_us = needed_us.max(self.lead_us - self.lead_us / 32);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers unlimited load to a committee that certifies `work_per_ms`. Returns the last certification time.
+    fn run_ticks(budget: &mut WorkBudget, tick_count: usize, work_per_ms: u64) -> u64 {
+        let mut certification_ms = 0;
+        for _ in 0..tick_count {
+            budget.record_admission(budget.get_available_work(0));
+            certification_ms = budget.block_work / work_per_ms;
+            budget.record_certification(certification_ms);
+            budget.start_tick();
+        }
+        certification_ms
+    }
+
+    #[test]
+    fn budget_converges_below_the_tick_and_recovers() {
+        let mut budget = WorkBudget::new(600_000);
+        run_ticks(&mut budget, 20, 100);
+        for _ in 0..50 {
+            let certification_ms = run_ticks(&mut budget, 1, 100);
+            assert!(
+                (300..TICK_MS).contains(&certification_ms),
+                "{certification_ms} ms"
+            );
+        }
+        run_ticks(&mut budget, 6, 100_000);
+        assert_eq!(budget.budget(), 600_000);
+    }
+
+    #[test]
+    fn one_slow_certificate_keeps_the_budget() {
+        let mut budget = WorkBudget::new(600_000);
+        budget.record_certification(2_000);
+        budget.start_tick();
+        assert_eq!(budget.get_available_work(100_000), 500_000);
+    }
+
+    #[test]
+    fn schedule_flushes_four_times_and_last_before_the_tick() {
+        let mut schedule = FlushSchedule::new();
+        schedule.record_flush(8_000);
+        let points = std::iter::successors(Some(schedule.find_next(1_200)), |(at_ms, _)| {
+            Some(schedule.find_next(*at_ms))
+        });
+        let expected = [
+            (1_350, Phase::Flush),
+            (1_500, Phase::Flush),
+            (1_650, Phase::Flush),
+            (1_789, Phase::LastFlush),
+            (1_800, Phase::Tick),
+        ];
+        assert_eq!(points.take(5).collect::<Vec<_>>(), expected);
+    }
+}

@@ -1,0 +1,225 @@
+//! The interface of a shard's admission actor.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use rubicon_client::proto::{PaymentResult, PaymentStatus};
+use rubicon_consensus::MasterChain;
+use rubicon_payments::Payments;
+use rubicon_replica::ShardHandle;
+use rubicon_runtime::Runtime;
+use rubicon_types::{Genesis, Hash, QueueKey, SignedPayment};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{
+    actor::{Actor, Command},
+    answers::{describe_execution, describe_resolution},
+    check::read_sequences,
+    session::{AdmissionError, Outbox, SessionReceiver, SessionSender},
+    settlement::get_last_key,
+    window::{BlockSummary, Execution, Resolution},
+};
+
+const MAILBOX_CAPACITY: usize = 64;
+/// How long a query waits for the window to load the blocks that decide it.
+const UNDECIDED_RETRY_DELAY: Duration = Duration::from_millis(20);
+const UNDECIDED_RETRY_COUNT: usize = 25;
+
+/// The payment that a status query is about.
+#[derive(Clone, Debug)]
+pub enum PaymentQuery {
+    /// Finds pending and executed payments.
+    Id(Hash),
+    /// Also finds out that a payment is expired, superseded or pruned.
+    Payment(SignedPayment),
+}
+
+impl PaymentQuery {
+    /// The payment's id.
+    pub fn id(&self) -> &Hash {
+        match self {
+            Self::Id(id) => id,
+            Self::Payment(payment) => payment.id(),
+        }
+    }
+}
+
+/// The actor's reply to a query.
+pub(crate) struct Lookup {
+    pub resolution: Resolution,
+    pub is_pending: bool,
+    pub last_block: BlockSummary,
+}
+
+pub(crate) struct Shared {
+    pub runtime: Runtime,
+    pub genesis: Arc<Genesis>,
+    pub chain_id: Hash,
+    pub shard: ShardHandle,
+    pub master: MasterChain,
+    executor: Payments,
+    commands: mpsc::Sender<Command>,
+}
+
+impl Shared {
+    pub fn declare_work(&self, payment: &SignedPayment) -> u64 {
+        self.executor.declare_work(payment)
+    }
+}
+
+/// Admits payments to one shard while this collator owns it, and answers queries at any time.
+#[derive(Clone)]
+pub struct Admission(pub(crate) Arc<Shared>);
+
+impl Admission {
+    /// Starts the actor, which runs until the process ends.
+    pub fn start(
+        runtime: Runtime,
+        genesis: Arc<Genesis>,
+        shard: ShardHandle,
+        master: MasterChain,
+    ) -> Self {
+        let (commands, mailbox) = mpsc::channel(MAILBOX_CAPACITY);
+        let shared = Arc::new(Shared {
+            chain_id: genesis.compute_chain_id(),
+            executor: Payments::new(&genesis),
+            runtime,
+            genesis,
+            shard,
+            master,
+            commands,
+        });
+        shared
+            .runtime
+            .spawn("admission", Actor::new(shared.clone()).run(mailbox));
+        Self(shared)
+    }
+
+    /// The shard's replica.
+    pub fn shard(&self) -> &ShardHandle {
+        &self.0.shard
+    }
+
+    /// Opens a session, which lasts for the current ownership term. Sessions with the same
+    /// `connection` get one fair share of the capacity together.
+    pub async fn open_session(
+        &self,
+        connection: u64,
+    ) -> Result<(SessionSender, SessionReceiver), AdmissionError> {
+        let outbox = Outbox::new();
+        let receiver = SessionReceiver(outbox.clone());
+        let session = self
+            .call_actor(|reply| Command::Open {
+                connection,
+                outbox: outbox.clone(),
+                reply,
+            })
+            .await?;
+        Ok((
+            SessionSender {
+                admission: self.clone(),
+                session,
+                outbox,
+                next_index: 0,
+            },
+            receiver,
+        ))
+    }
+
+    /// Returns what is known about a payment now.
+    pub async fn get_status(&self, query: &PaymentQuery) -> Result<PaymentResult, AdmissionError> {
+        let lookup = self.look_up_payment(query).await?;
+        let shard = self.0.shard.shard();
+        let mut result = match lookup.resolution {
+            Resolution::Executed(execution) => {
+                let settled_at = self.find_settlement(query, &execution).await;
+                describe_execution(shard, &execution, settled_at)
+            }
+            resolution => describe_resolution(shard, resolution, &lookup.last_block),
+        };
+        if lookup.is_pending && result.status() == PaymentStatus::Unknown {
+            result.set_status(PaymentStatus::Pending);
+        }
+        result.id = Bytes::copy_from_slice(&query.id().0);
+        Ok(result)
+    }
+
+    pub(crate) async fn look_up_payment(
+        &self,
+        query: &PaymentQuery,
+    ) -> Result<Lookup, AdmissionError> {
+        let not_synced = AdmissionError::NotSynced(self.0.shard.shard());
+        for _ in 0..UNDECIDED_RETRY_COUNT {
+            let mut next_sequence = None;
+            let mut state_block = BlockSummary::default();
+            if let PaymentQuery::Payment(payment) = query {
+                let state = read_sequences(&self.0.shard, [(payment, &mut next_sequence)]).await;
+                state_block = state.ok_or(not_synced)?;
+            }
+            let query = query.clone();
+            let lookup = self
+                .call_actor(|reply| Command::LookUp {
+                    query,
+                    state_block,
+                    next_sequence,
+                    reply,
+                })
+                .await?;
+            if lookup.resolution != Resolution::Undecided {
+                return Ok(lookup);
+            }
+            self.0.runtime.sleep(UNDECIDED_RETRY_DELAY).await;
+        }
+        Err(not_synced)
+    }
+
+    /// The current master height, if every credit of the executed payment is final.
+    async fn find_settlement(&self, query: &PaymentQuery, execution: &Execution) -> Option<u64> {
+        let state = self.0.master.get_state();
+        let key = get_last_key(self.0.shard.shard(), &execution.block);
+        let is_settled =
+            |payment: &SignedPayment| crate::settlement::is_settled(&state, payment, &key);
+        let is_block_settled = || {
+            execution.block.destinations.iter().all(|shard| {
+                let progress = &state.shards[shard.index()].header.progress;
+                let starts = progress.oldest_ranges.iter().map(|range| range.from);
+                key < starts.fold(progress.executed_to, QueueKey::min)
+            })
+        };
+        let is_complete = match query {
+            PaymentQuery::Payment(payment) => is_settled(payment),
+            PaymentQuery::Id(_) if execution.has_failed || is_block_settled() => true,
+            PaymentQuery::Id(_) => {
+                let source = self
+                    .0
+                    .shard
+                    .read_final_block(execution.block.height)
+                    .await
+                    .ok()?;
+                source
+                    .block
+                    .externals
+                    .get(execution.index)
+                    .is_some_and(is_settled)
+            }
+        };
+        is_complete.then_some(state.height.max(execution.block.master_height))
+    }
+
+    pub(crate) async fn send_command(&self, command: Command) -> Result<(), AdmissionError> {
+        self.0
+            .commands
+            .send(command)
+            .await
+            .map_err(|_| AdmissionError::Closed)
+    }
+
+    async fn call_actor<T>(
+        &self,
+        create_command: impl FnOnce(oneshot::Sender<Result<T, AdmissionError>>) -> Command,
+    ) -> Result<T, AdmissionError> {
+        let (reply, response) = oneshot::channel();
+        self.send_command(create_command(reply)).await?;
+        response.await.map_err(|_| AdmissionError::Closed)?
+    }
+}

@@ -1,0 +1,381 @@
+//! The owner's path from a queued payment to the replica's pool, for one ownership term.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use futures::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use rubicon_client::proto::Reason;
+use rubicon_master::MasterState;
+use rubicon_replica::ShardStatus;
+use rubicon_types::{Limits, Outcome, SignedPayment, TICK_MS};
+
+use crate::{
+    answers::Answers,
+    capacity::{FlushSchedule, Phase, WorkBudget},
+    check::{Candidate, CheckedBatch, Refusal, SignatureState, check_batch},
+    follower::spawn_with_result,
+    handle::Shared,
+    pool::Pool,
+    queue::{Chunk, FairQueue},
+    session::ConnectionId,
+    throttle::Throttle,
+    window::{Execution, OutcomeWindow, Resolution},
+};
+
+/// The payments that are checked together, and that trigger a flush between the scheduled ones.
+const BATCH_PAYMENTS: usize = 1024;
+/// The submissions that wait for the window to decide them.
+const MAX_RECHECKS: usize = 1 << 18;
+/// Above this count of unsettled credits, resends are refused; above twice it, nothing is admitted.
+const MAX_WAITING_CREDITS: usize = 4 << 20;
+const OVERLOADED: Refusal = Refusal::new(Reason::Overloaded, 2 * TICK_MS);
+
+pub(crate) struct Intake {
+    shared: Arc<Shared>,
+    pub term: u64,
+    queue: FairQueue,
+    pub pool: Pool,
+    budget: WorkBudget,
+    pub schedule: FlushSchedule,
+    throttle: Throttle,
+    /// Results arrive in the order of dispatch, which keeps each session's order.
+    checks: FuturesOrdered<BoxFuture<'static, CheckedBatch>>,
+    checking_work: u64,
+    /// Submissions to resolve again against newer state. None of them can enter the pool.
+    rechecks: VecDeque<Candidate>,
+    /// Payments that arrived up to this monotonic time are due, even in a small batch.
+    flush_to_us: u64,
+    /// The scheduled time of a last flush that has not completed.
+    last_flush_at_ms: Option<u64>,
+}
+
+impl Intake {
+    pub fn new(shared: Arc<Shared>, term: u64) -> Self {
+        let Limits {
+            max_external_work,
+            max_account_work,
+            ..
+        } = shared.genesis.limits;
+        Self {
+            shared,
+            term,
+            queue: FairQueue::default(),
+            pool: Pool::new(max_account_work.max(1)),
+            budget: WorkBudget::new(max_external_work),
+            schedule: FlushSchedule::new(),
+            throttle: Throttle::default(),
+            checks: FuturesOrdered::new(),
+            checking_work: 0,
+            rechecks: VecDeque::new(),
+            flush_to_us: 0,
+            last_flush_at_ms: None,
+        }
+    }
+
+    pub fn apply_master_state(&mut self, state: &Arc<MasterState>) {
+        self.throttle
+            .apply_master_state(&self.shared.genesis, state);
+    }
+
+    pub fn queue_chunk(&mut self, connection: ConnectionId, chunk: Chunk, answers: &mut Answers) {
+        for candidate in
+            self.queue
+                .push_chunk(connection, chunk, self.shared.runtime.monotonic_us())
+        {
+            answers.refuse_payment(candidate.ticket, OVERLOADED);
+        }
+    }
+
+    /// Handles the point of the flush schedule at `scheduled_ms`.
+    pub fn start_phase(
+        &mut self,
+        scheduled_ms: u64,
+        phase: Phase,
+        status: &ShardStatus,
+        answers: &mut Answers,
+    ) {
+        let now_us = self.shared.runtime.monotonic_us();
+        for candidate in self.queue.shed_overdue(now_us) {
+            answers.refuse_payment(candidate.ticket, OVERLOADED);
+        }
+        if phase == Phase::Tick {
+            self.pool.start_tick();
+            self.throttle.start_tick();
+            self.budget.start_tick();
+            self.report_metrics();
+        } else {
+            self.flush_to_us = now_us;
+        }
+        if phase == Phase::LastFlush {
+            self.budget.record_certification(status.certification_ms);
+        }
+        self.dispatch_checks(status, answers);
+        self.last_flush_at_ms = match phase {
+            Phase::LastFlush if !self.checks.is_empty() => Some(scheduled_ms),
+            Phase::Tick => self.last_flush_at_ms,
+            _ => None,
+        };
+        if self.checks.is_empty() || phase == Phase::LastFlush {
+            self.release_payments(answers);
+        }
+        self.dispatch_rechecks();
+    }
+
+    /// Starts checks while payments are due, and the tick's budget and the CPU pool have room.
+    pub fn dispatch_checks(&mut self, status: &ShardStatus, answers: &Answers) {
+        while self.checks.len() <= self.shared.runtime.thread_count()
+            && answers.waiting_credit_count() < 2 * MAX_WAITING_CREDITS
+            && let max_work @ 1.. = self
+                .budget
+                .get_available_work(status.pool_work)
+                .saturating_sub(self.checking_work)
+            && self.has_due_payments()
+        {
+            let mut candidates = self.queue.take_batch(BATCH_PAYMENTS, max_work);
+            let now_ms = self.shared.runtime.now_ms();
+            for candidate in &mut candidates {
+                // A copy of a pooled payment adds no load, and waits for that payment's result.
+                let refusal = self
+                    .find_refusal(&candidate.payment, now_ms)
+                    .filter(|_| !self.pool.contains_payment(candidate.payment.id()));
+                candidate.refusal = candidate.refusal.or(refusal);
+            }
+            self.spawn_check(candidates);
+        }
+    }
+
+    fn has_due_payments(&self) -> bool {
+        self.queue.payment_count() >= BATCH_PAYMENTS
+            || self
+                .queue
+                .get_oldest_arrival_us()
+                .is_some_and(|arrived_us| arrived_us <= self.flush_to_us)
+    }
+
+    fn find_refusal(&self, payment: &SignedPayment, now_ms: u64) -> Option<Refusal> {
+        if payment.expires_at_ms() < now_ms {
+            return Some(Refusal::new(Reason::Expiring, 2 * TICK_MS));
+        }
+        let retry_after_ms = self.throttle.check_payment(payment).err()?;
+        Some(Refusal::new(Reason::DestinationCongested, retry_after_ms))
+    }
+
+    pub fn dispatch_rechecks(&mut self) {
+        while self.checks.len() <= 2 * self.shared.runtime.thread_count()
+            && !self.rechecks.is_empty()
+        {
+            let candidates = self
+                .rechecks
+                .drain(..self.rechecks.len().min(8 * BATCH_PAYMENTS))
+                .collect();
+            self.spawn_check(candidates);
+        }
+    }
+
+    fn spawn_check(&mut self, candidates: Vec<Candidate>) {
+        self.checking_work += sum_work(&candidates);
+        let check = check_batch(
+            self.shared.runtime.clone(),
+            self.shared.shard.clone(),
+            candidates,
+        );
+        self.checks.push_back(spawn_with_result(
+            &self.shared.runtime,
+            "admission_check",
+            check,
+        ));
+    }
+
+    /// Returns the oldest outstanding check, or `None` at once if there is none.
+    pub async fn receive_checked(&mut self) -> Option<CheckedBatch> {
+        self.checks.next().await
+    }
+
+    /// Answers or pools the payments of `batch`.
+    pub fn commit_batch(
+        &mut self,
+        batch: CheckedBatch,
+        window: &OutcomeWindow,
+        answers: &mut Answers,
+    ) {
+        self.checking_work -= sum_work(&batch.candidates);
+        self.charge_signatures(&batch.candidates, answers);
+        for candidate in batch.candidates {
+            if candidate.signature == SignatureState::Invalid {
+                answers.refuse_payment(candidate.ticket, Refusal::new(Reason::BadSignature, 0));
+                continue;
+            }
+            let resolution = batch
+                .state_block
+                .map_or(Resolution::Undecided, |state_block| {
+                    window.resolve_payment(
+                        &candidate.payment,
+                        &state_block,
+                        candidate.next_sequence,
+                    )
+                });
+            self.commit_candidate(candidate, resolution, window, answers);
+        }
+        self.release_payments(answers);
+        if self.checks.is_empty()
+            && let Some(scheduled_ms) = self.last_flush_at_ms.take()
+        {
+            self.schedule.record_flush(
+                self.shared
+                    .runtime
+                    .now_us()
+                    .saturating_sub(scheduled_ms * 1000),
+            );
+        }
+    }
+
+    fn commit_candidate(
+        &mut self,
+        candidate: Candidate,
+        resolution: Resolution,
+        window: &OutcomeWindow,
+        answers: &mut Answers,
+    ) {
+        let is_verified = candidate.signature == SignatureState::Valid;
+        match resolution {
+            Resolution::Open { next_sequence } => match (candidate.refusal, next_sequence) {
+                (None, Some(next_sequence)) if is_verified => {
+                    self.admit_candidate(candidate, next_sequence, answers)
+                }
+                (refusal, _) => {
+                    let refusal =
+                        refusal.unwrap_or(Refusal::new(Reason::UnknownSender, 2 * TICK_MS));
+                    answers.refuse_payment(candidate.ticket, refusal);
+                }
+            },
+            Resolution::Undecided => self.queue_recheck(candidate, OVERLOADED, answers),
+            Resolution::Executed(_) if !is_verified => {
+                self.queue_recheck(candidate, OVERLOADED, answers)
+            }
+            Resolution::Executed(_) if answers.waiting_credit_count() > MAX_WAITING_CREDITS => {
+                answers.refuse_payment(candidate.ticket, OVERLOADED)
+            }
+            _ => answers.answer_payment(
+                candidate.ticket,
+                &candidate.payment,
+                resolution,
+                &window.last_block(),
+            ),
+        }
+    }
+
+    /// Only a verified payment uses up a destination's allowance, so forgeries cannot exhaust it.
+    fn admit_candidate(&mut self, candidate: Candidate, next_sequence: u64, answers: &mut Answers) {
+        if self.throttle.is_active()
+            && !self.pool.contains_payment(candidate.payment.id())
+            && let Err(retry_after_ms) = self.throttle.admit_payment(&candidate.payment)
+        {
+            return answers.refuse_payment(
+                candidate.ticket,
+                Refusal::new(Reason::DestinationCongested, retry_after_ms),
+            );
+        }
+        let work = candidate.work;
+        if self.pool.add_payment(candidate, next_sequence) {
+            self.budget.record_admission(work);
+        }
+    }
+
+    /// Resolves `candidate` again later. It gets `refusal` if final blocks leave it open.
+    fn queue_recheck(&mut self, candidate: Candidate, refusal: Refusal, answers: &mut Answers) {
+        match self.rechecks.len() < MAX_RECHECKS {
+            true => self.rechecks.push_back(Candidate {
+                refusal: Some(refusal),
+                work: 0,
+                ..candidate
+            }),
+            false => answers.refuse_payment(candidate.ticket, OVERLOADED),
+        }
+    }
+
+    fn charge_signatures(&mut self, candidates: &[Candidate], answers: &Answers) {
+        for run in candidates.chunk_by(|left, right| left.ticket.session == right.ticket.session) {
+            if let Some(connection) = answers.sessions.get_connection(run[0].ticket.session) {
+                let count = |state| {
+                    run.iter()
+                        .filter(|candidate| candidate.signature == state)
+                        .count()
+                };
+                let bad_count = count(SignatureState::Invalid);
+                self.queue.record_signatures(
+                    connection,
+                    count(SignatureState::Valid) + bad_count,
+                    bad_count,
+                );
+            }
+        }
+    }
+
+    fn release_payments(&mut self, answers: &mut Answers) {
+        let runtime = &self.shared.runtime;
+        let wait_us = self.schedule.get_gap_wait_us(runtime.now_ms());
+        self.pool
+            .release_gaps((runtime.monotonic_us() + 1).saturating_sub(wait_us));
+        for (ticket, refusal) in self.pool.refused.drain(..) {
+            answers.refuse_payment(ticket, refusal);
+        }
+        if !self.pool.released.is_empty() {
+            self.shared
+                .shard
+                .submit_batch(self.term, std::mem::take(&mut self.pool.released));
+        }
+    }
+
+    /// Answers whoever waits for `payment`, to which the window's last block gave `outcome`.
+    pub fn apply_outcome(
+        &mut self,
+        index: usize,
+        payment: &SignedPayment,
+        outcome: Outcome,
+        window: &OutcomeWindow,
+        answers: &mut Answers,
+    ) {
+        let Some(tickets) = self.pool.remove_payment(payment, outcome) else {
+            return;
+        };
+        let block = window.last_block();
+        for ticket in tickets.iter() {
+            let reason = match outcome {
+                Outcome::Executed | Outcome::InsufficientFunds => {
+                    let execution = Execution {
+                        block,
+                        index,
+                        has_failed: outcome != Outcome::Executed,
+                    };
+                    answers.answer_payment(
+                        ticket,
+                        payment,
+                        Resolution::Executed(execution),
+                        &block,
+                    );
+                    continue;
+                }
+                Outcome::LifetimeTooLong => Reason::LifetimeTooLong,
+                Outcome::UnknownSender => Reason::UnknownSender,
+                _ => Reason::SequenceGap,
+            };
+            let candidate = Candidate {
+                signature: SignatureState::Valid,
+                ..Candidate::new(payment.clone(), ticket, 0)
+            };
+            self.queue_recheck(candidate, Refusal::new(reason, TICK_MS), answers);
+        }
+    }
+
+    fn report_metrics(&self) {
+        let labels = [("shard", self.shared.shard.shard().to_string())];
+        metrics::gauge!("rubicon_admission_queued_payments", &labels)
+            .set(self.queue.payment_count() as f64);
+        metrics::gauge!("rubicon_admission_pending_payments", &labels)
+            .set(self.pool.payment_count() as f64);
+        metrics::gauge!("rubicon_admission_work_budget", &labels).set(self.budget.budget() as f64);
+    }
+}
+
+fn sum_work(candidates: &[Candidate]) -> u64 {
+    candidates.iter().map(|candidate| candidate.work).sum()
+}

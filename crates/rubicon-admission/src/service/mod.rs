@@ -1,0 +1,303 @@
+//! The gRPC service of a collator.
+
+mod listener;
+mod proofs;
+mod streams;
+mod submit;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rubicon_client::{
+    parse_field,
+    proto::{self, payment_locator::Hint, rubicon_server::Rubicon},
+};
+use rubicon_consensus::MasterChain;
+use rubicon_replica::ReadError;
+use rubicon_types::{Address, Genesis, Hash, Role, ShardId, SignedPayment, Topology};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tonic::{Request, Response, Status, Streaming, codegen::BoxStream};
+
+pub use listener::{ApiConfig, TlsIdentity, serve_api};
+
+use crate::{Admission, AdmissionError, OUTCOME_WINDOW_MS, PaymentQuery};
+
+/// Concurrent Submit streams and SubmitPayment calls.
+const MAX_SESSIONS: usize = 8192;
+/// Concurrent WatchRouting streams.
+const MAX_WATCHERS: usize = 4096;
+/// Concurrent ExportBlocks streams. Each holds at most two blocks.
+const MAX_EXPORTS: usize = 64;
+/// Concurrent status, account and master block reads.
+const MAX_READS: usize = 1024;
+/// Concurrent reads with a proof.
+const MAX_PROOFS: usize = 64;
+
+/// A bound on concurrent calls of one kind.
+struct CallLimit {
+    name: &'static str,
+    limit: usize,
+    permits: Arc<Semaphore>,
+}
+
+impl CallLimit {
+    fn new(name: &'static str, limit: usize) -> Self {
+        Self {
+            name,
+            limit,
+            permits: Arc::new(Semaphore::new(limit)),
+        }
+    }
+
+    fn acquire_permit(&self) -> Result<OwnedSemaphorePermit, Status> {
+        let permit = self.permits.clone().try_acquire_owned();
+        permit.map_err(|_| {
+            Status::resource_exhausted(format!(
+                "the limit of {} concurrent {} is reached",
+                self.limit, self.name
+            ))
+        })
+    }
+}
+
+/// Serves the client API for the shards that a collator owns or stands by for.
+pub struct CollatorService {
+    chain_id: Hash,
+    shard_count: u8,
+    chain_info: proto::ChainInfo,
+    master: MasterChain,
+    shards: BTreeMap<ShardId, Admission>,
+    sessions: CallLimit,
+    watchers: CallLimit,
+    exports: CallLimit,
+    reads: CallLimit,
+    proofs: CallLimit,
+}
+
+/// Describes a deployment to clients.
+pub fn describe_chain(genesis: &Genesis, topology: &Topology) -> proto::ChainInfo {
+    let list_urls = |role: Role| {
+        topology
+            .nodes
+            .iter()
+            .filter(move |node| node.role == role)
+            .filter_map(|node| node.api_url.clone())
+    };
+    proto::ChainInfo {
+        chain_id: genesis.compute_chain_id().0.to_vec().into(),
+        shard_count: genesis.shard_count().into(),
+        genesis_json: serde_json::to_string(genesis).expect("a genesis has only string keys"),
+        collator_urls: (0..genesis.collators.len() as u16)
+            .map(|index| {
+                list_urls(Role::Collator { index })
+                    .next()
+                    .unwrap_or_default()
+            })
+            .collect(),
+        gateway_urls: list_urls(Role::Gateway).collect(),
+        indexer_urls: list_urls(Role::Indexer).collect(),
+        outcome_window_ms: OUTCOME_WINDOW_MS,
+    }
+}
+
+impl CollatorService {
+    /// Creates the service over the admission actor of each of the collator's shards.
+    pub fn new(
+        genesis: &Genesis,
+        topology: &Topology,
+        master: MasterChain,
+        shards: impl IntoIterator<Item = Admission>,
+    ) -> Self {
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            shard_count: genesis.shard_count(),
+            chain_info: describe_chain(genesis, topology),
+            master,
+            shards: shards
+                .into_iter()
+                .map(|admission| (admission.shard().shard(), admission))
+                .collect(),
+            sessions: CallLimit::new("submissions", MAX_SESSIONS),
+            watchers: CallLimit::new("routing subscriptions", MAX_WATCHERS),
+            exports: CallLimit::new("exports", MAX_EXPORTS),
+            reads: CallLimit::new("reads", MAX_READS),
+            proofs: CallLimit::new("proof requests", MAX_PROOFS),
+        }
+    }
+
+    fn find_shard(&self, shard: u32) -> Result<&Admission, Status> {
+        if shard >= self.shard_count.into() {
+            return Err(Status::invalid_argument(format!(
+                "shard is {shard}; the chain has {} shards",
+                self.shard_count
+            )));
+        }
+        let admission = self.shards.get(&ShardId(shard as u8));
+        admission.ok_or_else(|| {
+            Status::failed_precondition(format!("this collator does not follow shard {shard}"))
+        })
+    }
+
+    fn find_synced_shard(&self, shard: u32) -> Result<&Admission, Status> {
+        let admission = self.find_shard(shard)?;
+        let is_synced = admission.shard().watch_status().borrow().is_synced;
+        match is_synced {
+            true => Ok(admission),
+            false => Err(AdmissionError::NotSynced(admission.shard().shard()).into()),
+        }
+    }
+
+    fn get_shard_number(&self, address: &Address) -> u32 {
+        address.shard(self.shard_count).0.into()
+    }
+
+    /// Returns the status of the located payment, from the first shard that knows it.
+    async fn locate_payment(
+        &self,
+        locator: Option<proto::PaymentLocator>,
+    ) -> Result<(&Admission, PaymentQuery, proto::PaymentResult), Status> {
+        let locator = locator.unwrap_or_default();
+        let parse_id = || parse_hash_field("id", &locator.id).map(|id| PaymentQuery::Id(Hash(id)));
+        let (query, shard) = match locator.hint {
+            None => (parse_id()?, None),
+            Some(Hint::Shard(shard)) => (parse_id()?, Some(shard)),
+            Some(Hint::Sender(sender)) => (
+                parse_id()?,
+                Some(self.get_shard_number(&Address(parse_hash_field("sender", &sender)?))),
+            ),
+            Some(Hint::Payment(bytes)) => {
+                let payment = SignedPayment::decode(&self.chain_id, bytes)
+                    .map_err(|error| Status::invalid_argument(error.to_string()))?;
+                let shard = self.get_shard_number(&payment.sender());
+                (PaymentQuery::Payment(payment), Some(shard))
+            }
+        };
+        let candidates = match shard {
+            Some(shard) => vec![self.find_shard(shard)?],
+            None => self.shards.values().collect(),
+        };
+        let mut located = Err(Status::failed_precondition(
+            "this collator follows no shard",
+        ));
+        for admission in candidates {
+            let result = admission.get_status(&query).await?;
+            let is_known = result.status() != proto::PaymentStatus::Unknown;
+            located = Ok((admission, query.clone(), result));
+            if is_known {
+                break;
+            }
+        }
+        located
+    }
+}
+
+fn parse_hash_field(name: &str, bytes: &[u8]) -> Result<[u8; 32], Status> {
+    parse_field(name, bytes).map_err(|error| Status::invalid_argument(error.to_string()))
+}
+
+impl From<AdmissionError> for Status {
+    fn from(error: AdmissionError) -> Self {
+        match error {
+            AdmissionError::NotOwner(_) => Self::failed_precondition(error.to_string()),
+            AdmissionError::SlowReader(_) => Self::resource_exhausted(error.to_string()),
+            AdmissionError::NotSynced(_) | AdmissionError::Closed => {
+                Self::unavailable(error.to_string())
+            }
+        }
+    }
+}
+
+fn describe_read_error(shard: ShardId, height: u64, error: &ReadError) -> Status {
+    let message = format!("cannot read shard {shard} at height {height}: {error}");
+    match error {
+        ReadError::Pruned => Status::out_of_range(message),
+        _ => Status::unavailable(message),
+    }
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Rubicon for CollatorService {
+    async fn submit(
+        &self,
+        request: Request<Streaming<proto::SubmitRequest>>,
+    ) -> Reply<BoxStream<proto::SubmitResponse>> {
+        self.open_submit_stream(request).await.map(Response::new)
+    }
+
+    async fn submit_payment(
+        &self,
+        request: Request<proto::SubmitPaymentRequest>,
+    ) -> Reply<proto::PaymentResult> {
+        self.submit_one_payment(request).await.map(Response::new)
+    }
+
+    async fn get_status(
+        &self,
+        request: Request<proto::GetStatusRequest>,
+    ) -> Reply<proto::PaymentResult> {
+        let _permit = self.reads.acquire_permit()?;
+        let (_, _, result) = self.locate_payment(request.into_inner().locator).await?;
+        Ok(Response::new(result))
+    }
+
+    async fn get_account(
+        &self,
+        request: Request<proto::GetAccountRequest>,
+    ) -> Reply<proto::GetAccountResponse> {
+        self.read_account(request.into_inner())
+            .await
+            .map(Response::new)
+    }
+
+    async fn get_receipt(
+        &self,
+        request: Request<proto::GetReceiptRequest>,
+    ) -> Reply<proto::Receipt> {
+        self.build_receipt(request.into_inner().locator)
+            .await
+            .map(Response::new)
+    }
+
+    async fn get_chain_info(
+        &self,
+        _: Request<proto::GetChainInfoRequest>,
+    ) -> Reply<proto::ChainInfo> {
+        Ok(Response::new(self.chain_info.clone()))
+    }
+
+    async fn watch_routing(
+        &self,
+        request: Request<proto::WatchRoutingRequest>,
+    ) -> Reply<BoxStream<proto::MasterSummary>> {
+        self.open_routing_stream(request.into_inner())
+            .map(Response::new)
+    }
+
+    async fn export_blocks(
+        &self,
+        request: Request<proto::ExportBlocksRequest>,
+    ) -> Reply<BoxStream<proto::ExportedBlock>> {
+        self.open_export_stream(request.into_inner())
+            .map(Response::new)
+    }
+
+    async fn get_master_block(
+        &self,
+        request: Request<proto::GetMasterBlockRequest>,
+    ) -> Reply<proto::GetMasterBlockResponse> {
+        let _permit = self.reads.acquire_permit()?;
+        let newest_height = self.master.get_state().height;
+        let height = request.into_inner().height.unwrap_or(newest_height);
+        if !(1..=newest_height).contains(&height) {
+            return Err(Status::not_found(format!(
+                "master height is {height}; final blocks are 1 to {newest_height}"
+            )));
+        }
+        let block = self.fetch_master_block(height).await?;
+        Ok(Response::new(proto::GetMasterBlockResponse {
+            height,
+            block: rubicon_types::encode(&*block).into(),
+        }))
+    }
+}

@@ -1,0 +1,201 @@
+//! Account reads and receipts, with the proofs that a client checks against the genesis.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use rubicon_client::proto::{self, PaymentStatus};
+use rubicon_master::FinalMasterBlock;
+use rubicon_replica::{FinalBlock, ShardHandle};
+use rubicon_runtime::Priority;
+use rubicon_types::{Address, Header, encode};
+use tonic::Status;
+
+use super::{CollatorService, describe_read_error, parse_hash_field};
+use crate::{
+    AdmissionError,
+    answers::describe_execution,
+    settlement::{get_last_key, is_settled},
+    window::Resolution,
+};
+
+const MASTER_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+
+async fn read_block(shard: &ShardHandle, height: u64) -> Result<Arc<FinalBlock>, Status> {
+    let block = shard.read_final_block(height).await;
+    block.map_err(|error| describe_read_error(shard.shard(), height, &error))
+}
+
+impl CollatorService {
+    pub(super) async fn fetch_master_block(
+        &self,
+        height: u64,
+    ) -> Result<Arc<FinalMasterBlock>, Status> {
+        let block = self.master.fetch_block(height, MASTER_BLOCK_TIMEOUT).await;
+        block.ok_or_else(|| {
+            Status::out_of_range(format!("no reachable node has master block {height}"))
+        })
+    }
+
+    async fn prove_header(
+        &self,
+        header: &Header,
+        master_height: u64,
+    ) -> Result<proto::FinalHeader, Status> {
+        let master = self.fetch_master_block(master_height).await?;
+        let index = master
+            .block
+            .headers
+            .iter()
+            .position(|certified| certified.header == *header);
+        let header_proof = index
+            .and_then(|index| master.block.prove_header(index))
+            .ok_or_else(|| {
+                Status::internal(format!(
+                    "master block {master_height} does not list shard {} at height {}",
+                    header.shard, header.height
+                ))
+            })?;
+        Ok(proto::FinalHeader {
+            header: encode(header).into(),
+            master_height,
+            master_proof: encode(&(header_proof, &master.proof)).into(),
+        })
+    }
+
+    pub(super) async fn read_account(
+        &self,
+        request: proto::GetAccountRequest,
+    ) -> Result<proto::GetAccountResponse, Status> {
+        let limit = if request.include_proof {
+            &self.proofs
+        } else {
+            &self.reads
+        };
+        let _permit = limit.acquire_permit()?;
+        let address = Address(parse_hash_field("address", &request.address)?);
+        let shard_number = self.get_shard_number(&address);
+        let shard = self.find_synced_shard(shard_number)?.shard();
+
+        // A client that was told of a settlement must find the credit in the balance.
+        let known_height = self.master.get_state().shards[shard.shard().index()]
+            .header
+            .height;
+        let mut statuses = shard.watch_status();
+        let caught_up = async {
+            statuses
+                .wait_for(|status| status.final_height >= known_height)
+                .await
+                .is_ok()
+        };
+        let not_synced = AdmissionError::NotSynced(shard.shard());
+        tokio::time::timeout(MASTER_BLOCK_TIMEOUT, caught_up)
+            .await
+            .map_err(|_| not_synced)?;
+
+        let state = shard.lock_state().await.ok_or(not_synced)?;
+        let account = state.get_final_account(&address).cloned();
+        let proof = request.include_proof.then(|| {
+            (
+                state.final_header().clone(),
+                state.prove_final_account(&address),
+            )
+        });
+        let height = state.final_header().height;
+        drop(state);
+        let status = statuses.borrow().clone();
+        let master_height = match status.final_height == height {
+            true => status.final_master_height,
+            false if height == 0 => 0,
+            false => read_block(shard, height).await?.finality.master_height,
+        };
+        let mut response = proto::GetAccountResponse {
+            shard: shard_number,
+            height,
+            master_height,
+            ..Default::default()
+        };
+        if let Some(account) = account {
+            response.exists = true;
+            response.balance = account.balance;
+            response.next_sequence = account.next_sequence;
+            response.is_closed = account.is_closed();
+            response.account = account.to_bytes().into();
+        }
+        if let Some((header, proof)) = proof {
+            response.proof = proof.map(|proof| encode(&proof).into()).unwrap_or_default();
+            if height > 0 {
+                response.header = Some(self.prove_header(&header, master_height).await?);
+            }
+        }
+        Ok(response)
+    }
+
+    pub(super) async fn build_receipt(
+        &self,
+        locator: Option<proto::PaymentLocator>,
+    ) -> Result<proto::Receipt, Status> {
+        let _permit = self.proofs.acquire_permit()?;
+        let (admission, query, _) = self.locate_payment(locator).await?;
+        let shard = admission.shard();
+        let execution = match admission.look_up_payment(&query).await?.resolution {
+            Resolution::Executed(execution) => execution,
+            Resolution::Pruned => {
+                return Err(Status::out_of_range(format!(
+                    "payment {} is older than the outcome window",
+                    query.id()
+                )));
+            }
+            _ => {
+                return Err(Status::not_found(format!(
+                    "no final block in the outcome window executed payment {}",
+                    query.id()
+                )));
+            }
+        };
+        let source = read_block(shard, execution.block.height).await?;
+        let payment = &source.block.externals[execution.index];
+        let state = self.master.get_state();
+        let key = get_last_key(shard.shard(), &execution.block);
+        let settled_at =
+            is_settled(&state, payment, &key).then_some(state.height.max(key.master_height));
+        let mut result = describe_execution(shard.shard(), &execution, settled_at);
+        result.id = Bytes::copy_from_slice(&payment.id().0);
+
+        let mut destinations = Vec::new();
+        if result.status() == PaymentStatus::Settled {
+            let shards: BTreeSet<u32> = payment
+                .recipients()
+                .map(|recipient| self.get_shard_number(&recipient.address))
+                .collect();
+            for entry in shards
+                .into_iter()
+                .map(|shard| &state.shards[shard as usize])
+            {
+                destinations.push(self.prove_header(&entry.header, entry.finalized_at).await?);
+            }
+        }
+        let block = source.block.clone();
+        let siblings = admission
+            .0
+            .runtime
+            .compute(Priority::Background, move || {
+                block.prove_outcome(execution.index)
+            })
+            .await;
+        Ok(proto::Receipt {
+            result: Some(result),
+            payment: payment.as_bytes().clone(),
+            outcome_proof: encode(&(
+                execution.index as u32,
+                source.block.outcomes[execution.index],
+                siblings,
+            ))
+            .into(),
+            source: Some(
+                self.prove_header(&source.block.header, execution.block.master_height)
+                    .await?,
+            ),
+            destinations,
+        })
+    }
+}

@@ -1,0 +1,123 @@
+//! WatchRouting and ExportBlocks. Both produce a message only when the client has taken the last.
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use rubicon_client::proto;
+use rubicon_master::MasterState;
+use rubicon_replica::{ReadError, ShardHandle};
+use rubicon_types::encode;
+use tonic::{Status, codegen::BoxStream};
+
+use super::{CollatorService, describe_read_error};
+
+impl CollatorService {
+    pub(super) fn open_routing_stream(
+        &self,
+        request: proto::WatchRoutingRequest,
+    ) -> Result<BoxStream<proto::MasterSummary>, Status> {
+        if !self.master.is_synced() {
+            return Err(Status::unavailable(
+                "this collator is catching up with the master chain",
+            ));
+        }
+        let permit = self.watchers.acquire_permit()?;
+        let mut states = self.master.watch_state();
+        states.mark_changed();
+        let summaries = stream::unfold(
+            (states, Vec::new(), permit),
+            move |(mut states, sent_terms, permit)| async move {
+                loop {
+                    states.changed().await.ok()?;
+                    let state = states.borrow_and_update().clone();
+                    let terms: Vec<(u16, u64)> = state
+                        .shards
+                        .iter()
+                        .map(|entry| (entry.owner, entry.term))
+                        .collect();
+                    if !request.owner_changes_only || terms != sent_terms {
+                        return Some((
+                            Ok(summarize_state(&state, request.include_headers)),
+                            (states, terms, permit),
+                        ));
+                    }
+                }
+            },
+        );
+        Ok(summaries.boxed())
+    }
+
+    pub(super) fn open_export_stream(
+        &self,
+        request: proto::ExportBlocksRequest,
+    ) -> Result<BoxStream<proto::ExportedBlock>, Status> {
+        let shard = self.find_synced_shard(request.shard)?.shard().clone();
+        let permit = self.exports.acquire_permit()?;
+        let end_height = match request.follow {
+            true => u64::MAX,
+            false => {
+                self.master.get_state().shards[shard.shard().index()]
+                    .header
+                    .height
+            }
+        };
+        let heights =
+            request.from_height.max(1)..=request.to_height.unwrap_or(u64::MAX).min(end_height);
+        let blocks = stream::iter(heights).then(move |height| {
+            let _permit = &permit;
+            let shard = shard.clone();
+            async move {
+                let exported = export_block(&shard, height, request.headers_only).await;
+                exported.map_err(|error| describe_read_error(shard.shard(), height, &error))
+            }
+        });
+        Ok(blocks.boxed())
+    }
+}
+
+fn summarize_state(state: &MasterState, includes_headers: bool) -> proto::MasterSummary {
+    let shards = state.shards.iter().map(|entry| proto::ShardSummary {
+        shard: entry.header.shard.0.into(),
+        owner: entry.owner.into(),
+        term: entry.term,
+        height: entry.header.height,
+        chain_time_ms: entry.header.chain_time_ms,
+        finalized_at: entry.finalized_at,
+        backlog_count: entry.header.progress.backlog_count,
+        open_range_count: entry.header.progress.open_range_count,
+        external_count: entry.header.external_count,
+        internal_count: entry.header.internal_count,
+        is_congested: entry.header.progress.is_shard_congested
+            || !entry.header.progress.congested_accounts.is_empty(),
+        header: if includes_headers {
+            encode(&entry.header).into()
+        } else {
+            Bytes::new()
+        },
+    });
+    proto::MasterSummary {
+        master_height: state.height,
+        time_ms: state.time_ms,
+        shards: shards.collect(),
+    }
+}
+
+async fn export_block(
+    shard: &ShardHandle,
+    height: u64,
+    is_header_only: bool,
+) -> Result<proto::ExportedBlock, ReadError> {
+    let (source, trace) = match is_header_only {
+        true => (shard.read_final_block(height).await?, Bytes::new()),
+        false => shard.trace_block(height).await?,
+    };
+    Ok(proto::ExportedBlock {
+        shard: shard.shard().0.into(),
+        height,
+        master_height: source.finality.master_height,
+        certified_at_ms: source.finality.certified_at_ms,
+        finalized_at_ms: source.finality.finalized_at_ms,
+        signer_count: source.finality.signer_count,
+        header: encode(&source.block.header).into(),
+        trace,
+    })
+}

@@ -1,0 +1,133 @@
+//! Submit and SubmitPayment over sessions.
+
+use std::hash::BuildHasher;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use rubicon_client::proto::{self, Reason};
+use rubicon_types::SignedPayment;
+use tokio::sync::oneshot;
+use tonic::{Request, Status, Streaming, codegen::BoxStream};
+
+use super::CollatorService;
+use crate::{AdmissionError, SessionSender};
+
+fn identify_connection<T>(request: &Request<T>) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(request.remote_addr())
+}
+
+impl CollatorService {
+    pub(super) async fn open_submit_stream(
+        &self,
+        request: Request<Streaming<proto::SubmitRequest>>,
+    ) -> Result<BoxStream<proto::SubmitResponse>, Status> {
+        let permit = self.sessions.acquire_permit()?;
+        let connection = identify_connection(&request);
+        let mut requests = request.into_inner();
+        let Some(first) = requests.message().await? else {
+            return Ok(stream::empty().boxed());
+        };
+        let (sender, receiver) = self
+            .find_shard(self.select_shard(&first)?)?
+            .open_session(connection)
+            .await?;
+
+        // Requests are read by their own task, so that sending results never delays them.
+        let (mut failure_sender, failure) = oneshot::channel();
+        let chain_id = self.chain_info.chain_id.clone();
+        tokio::spawn(async move {
+            let mut sender = sender;
+            tokio::select! {
+                result = forward_requests(first, requests, &mut sender, chain_id) => {
+                    if let Err(status) = result {
+                        let _ = failure_sender.send(status);
+                    }
+                }
+                () = failure_sender.closed() => {}
+            }
+        });
+        let responses = stream::try_unfold((receiver, failure, permit), |mut state| async move {
+            let results = tokio::select! {
+                biased;
+                Ok(status) = &mut state.1, if !state.1.is_terminated() => return Err(status),
+                results = state.0.receive_results() => results?,
+            };
+            Ok(results.map(|results| (proto::SubmitResponse { results }, state)))
+        });
+        Ok(responses.boxed())
+    }
+
+    fn select_shard(&self, first: &proto::SubmitRequest) -> Result<u32, Status> {
+        let decode = |bytes: &Bytes| SignedPayment::decode(&self.chain_id, bytes.clone()).ok();
+        first
+            .shard
+            .or_else(|| {
+                first
+                    .payments
+                    .iter()
+                    .find_map(decode)
+                    .map(|payment| self.get_shard_number(&payment.sender()))
+            })
+            .ok_or_else(|| {
+                Status::invalid_argument(
+                    "the first request names no shard and has no well-formed payment",
+                )
+            })
+    }
+
+    pub(super) async fn submit_one_payment(
+        &self,
+        request: Request<proto::SubmitPaymentRequest>,
+    ) -> Result<proto::PaymentResult, Status> {
+        let _permit = self.sessions.acquire_permit()?;
+        let connection = identify_connection(&request);
+        let request = request.into_inner();
+        if !request.chain_id.is_empty() && request.chain_id != self.chain_info.chain_id {
+            return Ok(proto::PaymentResult::from_refusal(Reason::WrongChain));
+        }
+        let Ok(payment) = SignedPayment::decode(&self.chain_id, request.payment.clone()) else {
+            return Ok(proto::PaymentResult::from_refusal(Reason::Malformed));
+        };
+        let admission = self.find_shard(self.get_shard_number(&payment.sender()))?;
+        let (mut sender, mut receiver) = admission.open_session(connection).await?;
+        sender
+            .submit_payments(request.wait_level(), vec![request.payment])
+            .await?;
+        let result = receiver
+            .receive_results()
+            .await?
+            .and_then(|mut results| results.pop());
+        let result = result.ok_or(AdmissionError::Closed)?;
+        Ok(proto::PaymentResult {
+            id: Bytes::copy_from_slice(&payment.id().0),
+            ..result
+        })
+    }
+}
+
+/// Submits `request` and those after it. The receiver reports why a session ended, so that is no error here.
+async fn forward_requests(
+    mut request: proto::SubmitRequest,
+    mut requests: Streaming<proto::SubmitRequest>,
+    sender: &mut SessionSender,
+    chain_id: Bytes,
+) -> Result<(), Status> {
+    let mut is_this_chain = false;
+    loop {
+        if !request.chain_id.is_empty() {
+            is_this_chain = request.chain_id == chain_id;
+        }
+        let refusal = (!is_this_chain).then_some(Reason::WrongChain);
+        if sender
+            .submit_or_refuse(request.wait_level(), request.payments, refusal)
+            .await
+            .is_err()
+        {
+            return Ok(());
+        }
+        match requests.message().await? {
+            Some(next) => request = next,
+            None => return Ok(()),
+        }
+    }
+}

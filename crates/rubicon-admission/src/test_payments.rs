@@ -1,0 +1,50 @@
+//! Payments and blocks for unit tests.
+
+use rubicon_types::{
+    Action, Address, Hash, PaymentContent, Recipient, SignedPayment, TICK_MS, derive_account_key,
+};
+
+use crate::{check::Candidate, session::Ticket, window::BlockSummary};
+
+pub(crate) fn sign_content(signer: u64, content: &PaymentContent) -> SignedPayment {
+    content
+        .sign(&Hash::ZERO, &derive_account_key(0, signer))
+        .unwrap()
+}
+
+/// A payment that allows gaps and does not expire.
+pub(crate) fn create_payment(sender: u64, sequence: u64) -> SignedPayment {
+    let content = PaymentContent {
+        sender: derive_account_key(0, sender).address(),
+        sequence,
+        allow_gaps: true,
+        expires_at_ms: u64::MAX,
+        reference: Vec::new(),
+        action: Action::Transfers(vec![Recipient {
+            address: Address::default(),
+            amount: 1,
+        }]),
+    };
+    sign_content(sender, &content)
+}
+
+pub(crate) fn create_candidate(payment: SignedPayment, session: u64, index: u64) -> Candidate {
+    Candidate::new(
+        payment,
+        Ticket {
+            session,
+            index,
+            waits_for_settlement: true,
+        },
+        1,
+    )
+}
+
+pub(crate) fn summarize_block(height: u64) -> BlockSummary {
+    BlockSummary {
+        height,
+        master_height: height,
+        chain_time_ms: height * TICK_MS,
+        ..BlockSummary::default()
+    }
+}

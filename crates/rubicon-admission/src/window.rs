@@ -1,0 +1,370 @@
+//! The outcomes of recent final blocks, and the one function that decides a payment's result.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hash::BuildHasher,
+};
+
+use foldhash::{HashMap, HashMapExt, quality::FixedState};
+use rubicon_types::{Address, Hash, Outcome, ShardSet, SignedPayment};
+
+use crate::hash_chain::HashChain;
+
+/// The chain time for which a collator knows outcomes by id.
+pub const OUTCOME_WINDOW_MS: u64 = 90_000;
+/// Above this count the window is shorter than [`OUTCOME_WINDOW_MS`]. A payment takes 16 to 40 bytes.
+const MAX_PAYMENTS: u64 = 24 << 20;
+
+/// A final block of this shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct BlockSummary {
+    pub height: u64,
+    pub master_height: u64,
+    pub chain_time_ms: u64,
+    pub destinations: ShardSet,
+}
+
+/// Where a payment consumed its sequence number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Execution {
+    pub block: BlockSummary,
+    /// The index among the block's externals.
+    pub index: usize,
+    pub has_failed: bool,
+}
+
+/// What final blocks say about a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resolution {
+    /// Not executed, and still possible. `next_sequence` is `None` for an unknown sender.
+    Open {
+        next_sequence: Option<u64>,
+    },
+    Executed(Execution),
+    Expired,
+    Superseded,
+    /// The sequence number was consumed before the window.
+    Pruned,
+    /// The window is still loading the blocks that decide it.
+    Undecided,
+}
+
+/// The sequence numbers that one sender consumed in one block.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct SequenceRange {
+    last: u64,
+    /// `last` minus the first. It saturates, which only narrows the range.
+    span: u32,
+}
+
+/// One block's entries in the two tables.
+struct Segment {
+    height: u64,
+    id_end: u64,
+    sender_end: u64,
+}
+
+/// Outcomes of a contiguous range of heights, which grows at either end.
+///
+/// Ids and senders are stored as 64-bit fingerprints under a secret seed, so a client cannot
+/// construct a collision.
+pub(crate) struct OutcomeWindow {
+    hasher: FixedState,
+    blocks: BTreeMap<u64, BlockSummary>,
+    /// In insertion order, which differs from height order after a backfill.
+    segments: VecDeque<Segment>,
+    /// Twice the external's index, plus one if it failed.
+    ids: HashChain<u32>,
+    senders: HashChain<SequenceRange>,
+    /// The window covers the heights above this one.
+    floor_height: u64,
+    last_block: BlockSummary,
+    is_backfilling: bool,
+}
+
+impl OutcomeWindow {
+    /// An empty window at the final block `last_block`, which is itself still to be backfilled.
+    pub fn new(seed: u64, bucket_count: usize, last_block: BlockSummary) -> Self {
+        Self {
+            hasher: FixedState::with_seed(seed),
+            blocks: BTreeMap::new(),
+            segments: VecDeque::new(),
+            ids: HashChain::new(bucket_count),
+            senders: HashChain::new(bucket_count),
+            floor_height: last_block.height,
+            last_block,
+            is_backfilling: last_block.height > 0,
+        }
+    }
+
+    pub fn last_block(&self) -> BlockSummary {
+        self.last_block
+    }
+
+    pub fn payment_count(&self) -> u64 {
+        self.ids.len()
+    }
+
+    /// The height to add below the window, while it is too short.
+    pub fn get_backfill_height(&self) -> Option<u64> {
+        self.is_backfilling.then_some(self.floor_height)
+    }
+
+    pub fn stop_backfill(&mut self) {
+        self.is_backfilling = false;
+    }
+
+    /// Adds the block above the last one, or the one at [`Self::get_backfill_height`].
+    pub fn insert_block<'a>(
+        &mut self,
+        block: BlockSummary,
+        externals: impl ExactSizeIterator<Item = (&'a SignedPayment, Outcome)>,
+    ) {
+        if block.height == self.last_block.height + 1 {
+            self.last_block = block;
+        } else if Some(block.height) == self.get_backfill_height() {
+            self.floor_height -= 1;
+            self.is_backfilling = self.floor_height > 0;
+        } else {
+            return;
+        }
+        let mut sequences = HashMap::with_capacity(externals.len());
+        for (index, (payment, outcome)) in externals.enumerate() {
+            if outcome.consumes_sequence() {
+                let value = (index as u32) << 1 | u32::from(outcome != Outcome::Executed);
+                self.ids.insert(self.hasher.hash_one(payment.id()), value);
+                let sequence = payment.sequence();
+                let sender = self.hasher.hash_one(payment.sender());
+                sequences.entry(sender).or_insert((sequence, sequence)).1 = sequence;
+            }
+        }
+        // No lookup depends on the order of one block's senders.
+        for (sender, (first, last)) in sequences {
+            let span = u32::try_from(last - first).unwrap_or(u32::MAX);
+            self.senders.insert(sender, SequenceRange { last, span });
+        }
+        self.blocks.insert(block.height, block);
+        self.segments.push_back(Segment {
+            height: block.height,
+            id_end: self.ids.next_position(),
+            sender_end: self.senders.next_position(),
+        });
+        self.evict_old_blocks();
+    }
+
+    fn evict_old_blocks(&mut self) {
+        while let Some((&height, oldest)) = self.blocks.first_key_value()
+            && (oldest.chain_time_ms + OUTCOME_WINDOW_MS < self.last_block.chain_time_ms
+                || self.ids.len() > MAX_PAYMENTS)
+        {
+            self.blocks.remove(&height);
+            self.floor_height = height;
+            self.is_backfilling = false;
+            while let Some(segment) = self
+                .segments
+                .pop_front_if(|segment| segment.height <= height)
+            {
+                self.ids.evict_to(segment.id_end);
+                self.senders.evict_to(segment.sender_end);
+            }
+        }
+    }
+
+    pub fn find_execution(&self, id: &Hash) -> Option<Execution> {
+        let (position, value) = self.ids.find_entries(self.hasher.hash_one(id)).next()?;
+        let segment = self
+            .segments
+            .partition_point(|segment| segment.id_end <= position);
+        Some(Execution {
+            block: *self.blocks.get(&self.segments[segment].height)?,
+            index: (value >> 1) as usize,
+            has_failed: value & 1 == 1,
+        })
+    }
+
+    /// The heights at which `sender` consumed sequence numbers, in no particular order.
+    fn list_ranges(&self, sender: Address) -> impl Iterator<Item = (u64, SequenceRange)> {
+        let entries = self.senders.find_entries(self.hasher.hash_one(sender));
+        entries
+            .map(|(position, range)| {
+                let segment = self
+                    .segments
+                    .partition_point(|segment| segment.sender_end <= position);
+                (self.segments[segment].height, range)
+            })
+            .filter(|(height, _)| *height > self.floor_height)
+    }
+
+    /// Decides `payment`, given its sender's `next_sequence` in the final state after `state_block`.
+    ///
+    /// A payment that can never run is expired or superseded by whichever happened first on the
+    /// chain, so the answer does not depend on when it is asked.
+    pub fn resolve_payment(
+        &self,
+        payment: &SignedPayment,
+        state_block: &BlockSummary,
+        mut next_sequence: Option<u64>,
+    ) -> Resolution {
+        if state_block.height < self.floor_height {
+            return Resolution::Undecided;
+        }
+        if state_block.height < self.last_block.height {
+            let ranges = self.list_ranges(payment.sender());
+            next_sequence = next_sequence.max(ranges.map(|(_, range)| range.last + 1).max());
+        }
+        if next_sequence.is_none_or(|next| payment.sequence() >= next) {
+            let chain_time_ms = state_block.chain_time_ms.max(self.last_block.chain_time_ms);
+            return match payment.expires_at_ms() < chain_time_ms {
+                true => Resolution::Expired,
+                false => Resolution::Open { next_sequence },
+            };
+        }
+        if let Some(execution) = self.find_execution(payment.id()) {
+            return Resolution::Executed(execution);
+        }
+        match self.find_consuming_block(payment) {
+            Some(block) if payment.expires_at_ms() < block.chain_time_ms => Resolution::Expired,
+            Some(_) => Resolution::Superseded,
+            None if self.is_backfilling || state_block.height > self.last_block.height => {
+                Resolution::Undecided
+            }
+            None => Resolution::Pruned,
+        }
+    }
+
+    /// The block that moved the sender past the payment's sequence number, if that is provably in the window.
+    fn find_consuming_block(&self, payment: &SignedPayment) -> Option<&BlockSummary> {
+        let sequence = payment.sequence();
+        let mut is_covered = self.floor_height == 0;
+        let mut consuming_height = u64::MAX;
+        for (height, range) in self.list_ranges(payment.sender()) {
+            is_covered |= range.last - u64::from(range.span) <= sequence;
+            if range.last >= sequence {
+                consuming_height = consuming_height.min(height);
+            }
+        }
+        self.blocks.get(&consuming_height).filter(|_| is_covered)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_payments::{create_payment, sign_content, summarize_block};
+
+    fn insert(window: &mut OutcomeWindow, height: u64, payments: &[(&SignedPayment, Outcome)]) {
+        window.insert_block(summarize_block(height), payments.iter().copied());
+    }
+
+    fn create_expiring(sequence: u64, expires_at_ms: u64) -> SignedPayment {
+        let mut content = create_payment(1, sequence).to_content();
+        content.expires_at_ms = expires_at_ms;
+        sign_content(1, &content)
+    }
+
+    #[test]
+    fn failed_payment_keeps_its_result() {
+        let mut window = OutcomeWindow::new(7, 16, summarize_block(0));
+        let (first, second) = (create_payment(1, 0), create_payment(1, 1));
+        insert(
+            &mut window,
+            1,
+            &[
+                (&first, Outcome::Executed),
+                (&second, Outcome::InsufficientFunds),
+            ],
+        );
+        insert(&mut window, 2, &[(&second, Outcome::StaleSequence)]);
+        let expected = Execution {
+            block: summarize_block(1),
+            index: 1,
+            has_failed: true,
+        };
+        assert_eq!(
+            window.resolve_payment(&second, &summarize_block(2), Some(2)),
+            Resolution::Executed(expected)
+        );
+    }
+
+    #[test]
+    fn earlier_of_expiry_and_supersession_decides() {
+        let mut window = OutcomeWindow::new(7, 16, summarize_block(0));
+        let (expired, superseded) = (create_expiring(0, 1_199), create_expiring(1, 1_200));
+        insert(&mut window, 1, &[]);
+        insert(
+            &mut window,
+            2,
+            &[(&create_payment(1, 5), Outcome::Executed)],
+        );
+        for height in 3..6 {
+            insert(
+                &mut window,
+                height,
+                &[(&create_payment(1, 5 + height), Outcome::Executed)],
+            );
+            let resolve = |payment| {
+                window.resolve_payment(payment, &summarize_block(height), Some(6 + height))
+            };
+            assert_eq!(resolve(&expired), Resolution::Expired);
+            assert_eq!(resolve(&superseded), Resolution::Superseded);
+        }
+    }
+
+    #[test]
+    fn evicted_payment_is_pruned_not_superseded() {
+        let mut window = OutcomeWindow::new(7, 16, summarize_block(0));
+        let old = create_payment(1, 0);
+        insert(&mut window, 1, &[(&old, Outcome::Executed)]);
+        for height in 2..=200 {
+            insert(
+                &mut window,
+                height,
+                &[(&create_payment(1, 2 * height), Outcome::Executed)],
+            );
+        }
+        let resolve = |payment| window.resolve_payment(&payment, &summarize_block(200), Some(401));
+        assert_eq!(resolve(old), Resolution::Pruned);
+        assert_eq!(resolve(create_payment(1, 99)), Resolution::Pruned);
+        assert_eq!(resolve(create_payment(1, 101)), Resolution::Superseded);
+        assert_eq!(window.payment_count(), 151);
+    }
+
+    #[test]
+    fn backfill_decides_resends_after_a_restart() {
+        let mut window = OutcomeWindow::new(7, 16, summarize_block(10));
+        let payment = create_payment(1, 3);
+        let resolve = |window: &OutcomeWindow| {
+            window.resolve_payment(&payment, &summarize_block(11), Some(5))
+        };
+        insert(
+            &mut window,
+            11,
+            &[(&create_payment(1, 4), Outcome::Executed)],
+        );
+        insert(&mut window, 10, &[]);
+        assert_eq!(resolve(&window), Resolution::Undecided);
+        insert(&mut window, 9, &[(&payment, Outcome::Executed)]);
+        assert!(
+            matches!(resolve(&window), Resolution::Executed(execution) if execution.block.height == 9)
+        );
+        assert_eq!(window.get_backfill_height(), Some(8));
+    }
+
+    #[test]
+    fn state_and_window_may_differ_in_height() {
+        let mut window = OutcomeWindow::new(7, 16, summarize_block(0));
+        let payment = create_expiring(0, 700);
+        assert_eq!(
+            window.resolve_payment(&payment, &summarize_block(2), Some(1)),
+            Resolution::Undecided
+        );
+        insert(&mut window, 1, &[(&payment, Outcome::Executed)]);
+        insert(&mut window, 2, &[]);
+        let resolution = window.resolve_payment(&payment, &summarize_block(0), Some(0));
+        assert!(
+            matches!(resolution, Resolution::Executed(_)),
+            "{resolution:?}"
+        );
+    }
+}
