@@ -13,9 +13,6 @@ use crate::{
     violation::Violations,
 };
 
-/// Executed messages are discarded only once this many are retained, and after each doubling.
-const MIN_DISCARD_THRESHOLD: usize = 1024;
-
 /// Identifies a set of messages, together with their queue keys, whatever their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MessageTotals {
@@ -85,6 +82,7 @@ pub(crate) struct Outbox {
     summaries: Vec<OutboundSummary>,
     retained: Vec<RetainedMessage>,
     max_retained_count: usize,
+    /// Twice the count that the last discard left, which amortizes the cost of discarding.
     discard_threshold: usize,
 }
 
@@ -160,7 +158,7 @@ impl Outbox {
         if self.retained.len() > self.discard_threshold {
             self.discard_executed_messages();
             self.enforce_retention_limit();
-            self.discard_threshold = MIN_DISCARD_THRESHOLD.max(2 * self.retained.len());
+            self.discard_threshold = 2 * self.retained.len();
         }
     }
 

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use rubicon_types::{
     Address, BlockTrace, DecodeError, Genesis, GenesisShard, Hash, Header, Limits, Message,
     Outcome, QueueKey, ShardId, SignedPayment, TraceEvent, TracedMessage, TracedSource, Transfer,
-    encode_payments, verify_payments,
+    encode_payments, merkle, verify_payments,
 };
 
 use crate::{
@@ -436,6 +436,17 @@ impl ShardAuditor {
             "the {} externals are not one each of the {} inputs",
             externals.len(),
             header.external_count
+        );
+        let leaves: Vec<_> = externals
+            .iter()
+            .map(|(_, payment, outcome)| merkle::encode_outcome_leaf(payment.id(), *outcome))
+            .collect();
+        let outcomes_root = merkle::Tree::new(merkle::hash_blocks(&leaves)).root();
+        violations.check_equal(
+            Commitment,
+            "outcomes_root",
+            header.outcomes_root,
+            outcomes_root,
         );
         let payments: Vec<_> = externals
             .into_iter()
