@@ -1,0 +1,9 @@
+//! Tests of the collator core with the payments executor, on an in-memory chain of shards.
+
+mod checker;
+mod formats;
+mod harness;
+mod payments;
+mod planner;
+mod promises;
+mod state;
