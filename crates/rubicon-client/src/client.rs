@@ -12,7 +12,7 @@ use rubicon_types::{Genesis, Hash, ShardId};
 use tonic::Code;
 
 use crate::{
-    ClientError, RoutingReceiver,
+    ClientError, RoutingReceiver, Verifier,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
     routing::{Bounds, Routing, wait_for_summary},
     server::Server,
@@ -37,6 +37,7 @@ struct Shared {
     chain_info: ChainInfo,
     genesis: Arc<Genesis>,
     chain_id: Hash,
+    verifier: Verifier,
     /// Set unless the client is direct.
     gateway: Option<Arc<Server>>,
     collators: Vec<Arc<Server>>,
@@ -96,9 +97,11 @@ impl Client {
                 create_servers(&chain_info.indexer_urls)?,
             ),
         };
+        let genesis = Arc::new(genesis);
         Ok(Self(Arc::new(Shared {
             chain_id: genesis.compute_chain_id(),
-            genesis: Arc::new(genesis),
+            verifier: Verifier::new(genesis.clone()),
+            genesis,
             chain_info,
             gateway,
             collators,
@@ -116,6 +119,11 @@ impl Client {
     /// The hash of the genesis.
     pub fn chain_id(&self) -> &Hash {
         &self.0.chain_id
+    }
+
+    /// Verifies proofs against [`genesis`](Self::genesis).
+    pub fn verifier(&self) -> &Verifier {
+        &self.0.verifier
     }
 
     /// The genesis and the deployment's API URLs.

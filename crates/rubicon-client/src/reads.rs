@@ -87,9 +87,20 @@ impl Client {
     pub async fn get_receipt(&self, locator: &PaymentLocator) -> Result<Receipt, ClientError> {
         let shard = match self.locate_shard(locator)? {
             Some(shard) => shard,
-            None if self.is_direct() => self.parse_shard(self.get_status(locator).await?.shard)?,
+            None if self.is_direct() => {
+                let result = self.get_status(locator).await?;
+                if !is_known(&result) {
+                    let message = format!(
+                        "no final block is known to have executed payment {}",
+                        hex::encode(&locator.id)
+                    );
+                    return Err(ClientError::new(Code::NotFound, message));
+                }
+                self.parse_shard(result.shard)?
+            }
             None => ShardId(0),
         };
+        let locator = &self.add_shard_hint(locator, shard);
         call_any(&self.list_shard_servers(shard), |mut stub| async move {
             let locator = Some(locator.clone());
             stub.get_receipt(GetReceiptRequest { locator }).await
@@ -145,11 +156,17 @@ impl Client {
         shard: ShardId,
         locator: &PaymentLocator,
     ) -> Result<PaymentResult, ClientError> {
+        let locator = self.add_shard_hint(locator, shard);
+        ask_status(&self.list_shard_servers(shard), &locator).await
+    }
+
+    /// A collator holds several shards, and must be told which one is meant.
+    fn add_shard_hint(&self, locator: &PaymentLocator, shard: ShardId) -> PaymentLocator {
         let mut locator = locator.clone();
         if self.is_direct() {
             locator.hint.get_or_insert(Hint::Shard(shard.0.into()));
         }
-        ask_status(&self.list_shard_servers(shard), &locator).await
+        locator
     }
 
     /// Returns the indexer's answer if it is final.

@@ -40,6 +40,10 @@ enum Command {
     Trace(commands::trace::Arguments),
     /// List an account's debits and credits.
     Statement(commands::statement::Arguments),
+    /// Print the proof of a payment's result.
+    Receipt(commands::receipt::Arguments),
+    /// Check a receipt or balance proof offline against the genesis.
+    Verify(commands::verify::Arguments),
     /// Send a share of each later credit on to another account.
     Forward(commands::forward::Arguments),
     /// Close an account for good, so that later credits bounce.
@@ -68,6 +72,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => commands::status::run(arguments),
         Command::Trace(arguments) => commands::trace::run(arguments),
         Command::Statement(arguments) => commands::statement::run(arguments),
+        Command::Receipt(arguments) => commands::receipt::run(arguments),
+        Command::Verify(arguments) => commands::verify::run(arguments),
         Command::Forward(arguments) => commands::forward::run(arguments),
         Command::Close(arguments) => commands::close::run(arguments),
         Command::Export(arguments) => commands::export::run(arguments),

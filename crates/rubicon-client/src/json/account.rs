@@ -1,10 +1,11 @@
 //! Accounts and their history in JSON.
 
+use rubicon_payments::Account;
 use rubicon_types::Address;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Amount, ResultJson, payment::format_reference};
+use super::{Amount, ForwardingJson, ResultJson, payment::format_reference};
 use crate::proto::{GetAccountResponse, LedgerEntry, PaymentTrace, StatementPage};
 
 /// An account in the final state.
@@ -21,6 +22,9 @@ pub struct AccountJson {
     pub next_sequence: u64,
     /// Whether credits bounce.
     pub is_closed: bool,
+    /// The account's forwarding rule.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forwarding: Option<ForwardingJson>,
     /// The account's shard.
     pub shard: u32,
     /// The final block of `shard` that was read.
@@ -32,12 +36,19 @@ pub struct AccountJson {
 impl AccountJson {
     /// Describes the account at `address`.
     pub fn new(address: Address, account: &GetAccountResponse) -> Self {
+        let rule = Account::from_bytes(&account.account)
+            .ok()
+            .and_then(|state| state.forwarding());
         Self {
             address,
             exists: account.exists,
             balance: Amount(account.balance),
             next_sequence: account.next_sequence,
             is_closed: account.is_closed,
+            forwarding: rule.map(|rule| ForwardingJson {
+                to: rule.target,
+                share_basis_points: rule.share_basis_points,
+            }),
             shard: account.shard,
             height: account.height,
             master_height: account.master_height,

@@ -12,6 +12,7 @@ use axum::{
 use bytes::Bytes;
 use futures::StreamExt;
 use rubicon_client::{
+    Proof,
     json::{AccountJson, StatementJson},
     proto::{GetStatementRequest, WatchAccountRequest},
 };
@@ -53,6 +54,18 @@ pub(super) async fn get_account(
 ) -> Result<Json<AccountJson>, ApiError> {
     let account = gateway.0.client.get_account(&address, false).await?;
     Ok(Json(AccountJson::new(address, &account)))
+}
+
+/// Returns a proof of an account's balance, for `rubicon verify`
+#[utoipa::path(get, path = "/v1/accounts/{address}/proof", tag = "accounts", params(("address" = String, Path)), responses(
+    (status = 200, description = "The proof", body = Proof),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn get_balance_proof(
+    State(gateway): State<Gateway>,
+    Path(address): Path<Address>,
+) -> Result<Json<Proof>, ApiError> {
+    Ok(Json(gateway.0.client.prove_balance(&address).await?))
 }
 
 /// Returns one page of an account's statement

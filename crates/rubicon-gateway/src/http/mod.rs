@@ -8,8 +8,8 @@ mod payments;
 use axum::{
     Json, Router,
     extract::{DefaultBodyLimit, FromRequestParts},
-    response::Html,
-    routing::{get, post},
+    http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE},
+    routing::{MethodRouter, get, post},
 };
 use rubicon_client::{ClientError, Code};
 use utoipa::OpenApi;
@@ -30,6 +30,8 @@ const MAX_BODY_BYTES: usize = 128 << 10;
         payments::submit_payment,
         payments::get_status,
         payments::get_trace,
+        payments::get_receipt,
+        accounts::get_balance_proof,
         accounts::get_account,
         accounts::get_statement,
         accounts::watch_account,
@@ -53,15 +55,42 @@ struct Path<T>(T);
 #[from_request(via(axum::extract::Query), rejection(ApiError))]
 struct Query<T>(T);
 
+fn serve_asset(content_type: &'static str, contents: &'static str) -> MethodRouter<Gateway> {
+    let policy = "default-src 'self'; img-src data:";
+    get((
+        [
+            (CONTENT_TYPE, content_type),
+            (CONTENT_SECURITY_POLICY, policy),
+        ],
+        contents,
+    ))
+}
+
 pub(crate) fn create_router(gateway: Gateway) -> Router {
     Router::new()
-        .route("/", get(Html(include_str!("dashboard.html"))))
+        .route(
+            "/",
+            serve_asset("text/html; charset=utf-8", include_str!("dashboard.html")),
+        )
+        .route(
+            "/dashboard.css",
+            serve_asset("text/css", include_str!("dashboard.css")),
+        )
+        .route(
+            "/dashboard.js",
+            serve_asset("text/javascript", include_str!("dashboard.js")),
+        )
         .route("/openapi.json", get(async || Json(Document::openapi())))
         .route("/health", get("ok\n"))
         .route("/ready", get(chain::check_readiness))
         .route("/v1/payments", post(payments::submit_payment))
         .route("/v1/payments/{id}", get(payments::get_status))
         .route("/v1/payments/{id}/trace", get(payments::get_trace))
+        .route("/v1/payments/{id}/receipt", get(payments::get_receipt))
+        .route(
+            "/v1/accounts/{address}/proof",
+            get(accounts::get_balance_proof),
+        )
         .route("/v1/accounts/{address}", get(accounts::get_account))
         .route(
             "/v1/accounts/{address}/statement",

@@ -8,6 +8,7 @@ use axum::{
 };
 use bytes::Bytes;
 use rubicon_client::{
+    Proof,
     json::{PaymentJson, ResultJson, TraceJson},
     proto::{GetTraceRequest, PaymentLocator, PaymentResult, PaymentStatus, Reason, WaitLevel},
 };
@@ -165,4 +166,23 @@ pub(super) async fn get_trace(
         id: Bytes::copy_from_slice(&id.0),
     };
     Ok(Json((&gateway.0.client.get_trace(&request).await?).into()))
+}
+
+/// Returns a proof of a payment's result, for `rubicon verify`
+#[utoipa::path(get, path = "/v1/payments/{id}/receipt", tag = "payments", params(("id" = String, Path), SenderQuery), responses(
+    (status = 200, description = "The proof", body = Proof),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn get_receipt(
+    State(gateway): State<Gateway>,
+    Path(id): Path<Hash>,
+    Query(query): Query<SenderQuery>,
+) -> Result<Json<Proof>, ApiError> {
+    Ok(Json(
+        gateway
+            .0
+            .client
+            .prove_payment(&id, query.from.as_ref())
+            .await?,
+    ))
 }

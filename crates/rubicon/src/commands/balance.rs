@@ -3,13 +3,16 @@
 use rubicon_client::json::AccountJson;
 use rubicon_types::Address;
 
-use crate::client_arguments::{ApiArguments, OutputArguments};
+use crate::client_arguments::{ApiArguments, OutputArguments, print_json};
 
 /// The arguments of `rubicon balance`.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The account
     address: Address,
+    /// Print a proof for `rubicon verify` instead
+    #[arg(long)]
+    proof: bool,
     #[command(flatten)]
     api: ApiArguments,
     #[command(flatten)]
@@ -19,14 +22,16 @@ pub struct Arguments {
 /// Prints the account's final balance.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.api.run_command(async |client| {
+        if arguments.proof {
+            return print_json(&client.prove_balance(&arguments.address).await?);
+        }
         let account = client.get_account(&arguments.address, false).await?;
         let account = AccountJson::new(arguments.address, &account);
         arguments.output.print_value(&account, format_account)
     })
 }
 
-/// Describes an account in one line.
-pub fn format_account(account: &AccountJson) -> String {
+fn format_account(account: &AccountJson) -> String {
     let AccountJson {
         balance,
         height,

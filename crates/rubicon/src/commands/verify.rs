@@ -1,0 +1,63 @@
+//! `rubicon verify`: checks a receipt or balance proof offline.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::Context;
+use rubicon_client::{Claim, Proof, Verifier};
+use rubicon_types::Genesis;
+
+use crate::client_arguments::OutputArguments;
+
+/// The arguments of `rubicon verify`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The output of `rubicon receipt` or `rubicon balance --proof`
+    proof_file: PathBuf,
+    /// The chain's genesis.json, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+/// Prints the claim if the proof shows it.
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let read_genesis = || anyhow::Ok(Genesis::from_json(&fs::read(&arguments.genesis)?)?);
+    let genesis = read_genesis().with_context(|| arguments.genesis.display().to_string())?;
+    let verify_file = || {
+        let proof: Proof = serde_json::from_slice(&fs::read(&arguments.proof_file)?)?;
+        Verifier::new(genesis.into()).verify_proof(&proof)?;
+        anyhow::Ok(proof)
+    };
+    let proof = verify_file().with_context(|| arguments.proof_file.display().to_string())?;
+    let report =
+        serde_json::json!({ "is_valid": true, "claim": proof.claim, "block": proof.block });
+    arguments
+        .output
+        .print_value(&report, |_| format_proof(&proof))
+}
+
+fn format_proof(proof: &Proof) -> String {
+    let block = format!(
+        "block {} of shard {}",
+        proof.block.height, proof.block.shard
+    );
+    match &proof.claim {
+        Claim::Balance {
+            address, balance, ..
+        } => {
+            format!("valid: {address} had the balance {balance} after {block}")
+        }
+        Claim::Receipt { status, payment } => {
+            let id = payment.id.unwrap_or_default();
+            let mut text = format!(
+                "valid: payment {id} is {status} ({block})\n  from {}\n",
+                payment.from
+            );
+            for transfer in payment.transfers.iter().flatten() {
+                text += &format!("  to   {}  {}\n", transfer.to, transfer.amount);
+            }
+            text
+        }
+    }
+}
