@@ -1,1 +1,14 @@
-//! The `rubicon-node` crate.
+//! Assembles a process of the chain from its parts.
+//!
+//! [`Node`] is a collator or verifier on any runtime, network and disk, so the simulator runs it
+//! too. [`run_process`] runs any role from its configuration file, with real sockets and files.
+
+mod admin;
+mod node;
+mod process;
+mod replay;
+mod telemetry;
+
+pub use node::{Node, NodeParts};
+pub use process::run_process;
+pub use replay::replay_block;

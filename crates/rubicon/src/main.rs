@@ -8,6 +8,7 @@ mod send_arguments;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rubicon_deploy::RoleKind;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -54,6 +55,16 @@ enum Command {
     Bench(commands::bench::Arguments),
     /// Combine the partial reports of a benchmark that was split over machines.
     BenchMerge(commands::bench_merge::Arguments),
+    /// Rebuild a stored block from its parent state and inputs, and compare the bytes.
+    Replay(commands::replay::Arguments),
+    /// Run a collator from its configuration file.
+    Collator(commands::node::Arguments),
+    /// Run a verifier from its configuration file.
+    Verifier(commands::node::Arguments),
+    /// Run a gateway from its configuration file.
+    Gateway(commands::node::Arguments),
+    /// Run an indexer from its configuration file.
+    Indexer(commands::node::Arguments),
     /// Check a benchmark's record against the chain's promises.
     Audit(commands::audit::Arguments),
 }
@@ -79,6 +90,11 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Export(arguments) => commands::export::run(arguments),
         Command::Bench(arguments) => commands::bench::run(arguments),
         Command::BenchMerge(arguments) => commands::bench_merge::run(arguments),
+        Command::Replay(arguments) => commands::replay::run(arguments),
+        Command::Collator(arguments) => commands::node::run(arguments, RoleKind::Collator),
+        Command::Verifier(arguments) => commands::node::run(arguments, RoleKind::Verifier),
+        Command::Gateway(arguments) => commands::node::run(arguments, RoleKind::Gateway),
+        Command::Indexer(arguments) => commands::node::run(arguments, RoleKind::Indexer),
         Command::Audit(arguments) => commands::audit::run(arguments),
     }
 }

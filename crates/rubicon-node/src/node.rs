@@ -1,0 +1,170 @@
+//! A collator or verifier: store, master chain, shard replicas and admission, wired together.
+
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow, bail};
+use rubicon_admission::Admission;
+use rubicon_consensus::MasterChain;
+use rubicon_master::VoteSigner;
+use rubicon_network::Network;
+use rubicon_replica::{Duty, GenesisStateLoader, ReplicaConfig, Replicas};
+use rubicon_runtime::Runtime;
+use rubicon_store::{Disk, Store, StoreConfig};
+use rubicon_types::{Genesis, Role, SecretKey, Topology};
+
+/// What a [`Node`] runs on.
+pub struct NodeParts {
+    /// The clock and executors.
+    pub runtime: Runtime,
+    /// The peer network. The topology entry of its local id selects the role.
+    pub network: Network,
+    /// The data directory.
+    pub disk: Arc<dyn Disk>,
+    /// The disk budget.
+    pub store_config: StoreConfig,
+    /// The chain's parameters.
+    pub genesis: Arc<Genesis>,
+    /// The chain's processes.
+    pub topology: Arc<Topology>,
+    /// The collator's or validator's key from the genesis.
+    pub signing_key: SecretKey,
+    /// Provides the opening states that this machine has.
+    pub load_genesis_state: GenesisStateLoader,
+    /// Runs a block's slots in parallel.
+    pub slot_pool: Option<Arc<rayon::ThreadPool>>,
+}
+
+/// A running collator or verifier.
+#[derive(Clone)]
+pub struct Node {
+    /// The peer network.
+    pub network: Network,
+    /// The log and snapshots.
+    pub store: Store,
+    /// The master chain.
+    pub master: MasterChain,
+    /// The shard replicas.
+    pub replicas: Replicas,
+    /// On a collator, the admission of each replica, in the same order.
+    pub admissions: Vec<Admission>,
+}
+
+impl Node {
+    /// Opens the disk and starts every task. Recovery and catch-up continue in the background.
+    pub async fn start(parts: NodeParts) -> Result<Self> {
+        let NodeParts {
+            runtime,
+            network,
+            genesis,
+            topology,
+            signing_key,
+            ..
+        } = parts;
+        let role = topology.nodes[network.local_id().index()].role;
+        let duty = match role {
+            Role::Collator { index } => Duty::Collator {
+                index,
+                key: Box::new(signing_key.clone()),
+            },
+            Role::Verifier { .. } => Duty::Verifier {
+                signer: VoteSigner::new(&genesis, &signing_key),
+            },
+            Role::Gateway | Role::Indexer => bail!("the role {role:?} holds no shards"),
+        };
+        let (store, records) = Store::open(
+            runtime.clone(),
+            parts.disk,
+            genesis.compute_chain_id(),
+            parts.store_config,
+        )?;
+        let pruner = store.register_pruner("replicas");
+        let master = if matches!(
+            role,
+            Role::Verifier {
+                runs_consensus: true,
+                ..
+            }
+        ) {
+            rubicon_consensus::start_validator(
+                runtime.clone(),
+                network.clone(),
+                store.clone(),
+                &records,
+                genesis.clone(),
+                topology.clone(),
+                signing_key,
+            )
+            .await
+        } else {
+            rubicon_consensus::start_follower(
+                runtime.clone(),
+                network.clone(),
+                Some(store.clone()),
+                &records,
+                genesis.clone(),
+                topology.clone(),
+            )
+            .await
+        };
+        let config = ReplicaConfig {
+            runtime: runtime.clone(),
+            network: network.clone(),
+            store: store.clone(),
+            master: master.clone(),
+            genesis: genesis.clone(),
+            topology,
+            duty,
+            load_genesis_state: parts.load_genesis_state,
+            slot_pool: parts.slot_pool,
+        };
+        let replicas = Replicas::start(config, &records, pruner);
+        let admitted_shards = replicas
+            .handles()
+            .iter()
+            .filter(|_| matches!(role, Role::Collator { .. }));
+        let admissions = admitted_shards
+            .map(|shard| {
+                Admission::start(
+                    runtime.clone(),
+                    genesis.clone(),
+                    shard.clone(),
+                    master.clone(),
+                )
+            })
+            .collect();
+        Ok(Self {
+            network,
+            store,
+            master,
+            replicas,
+            admissions,
+        })
+    }
+
+    /// Whether the master chain and every shard have caught up.
+    pub fn is_ready(&self) -> bool {
+        self.master.is_synced()
+            && self
+                .replicas
+                .handles()
+                .iter()
+                .all(|shard| shard.watch_status().borrow().is_synced)
+    }
+
+    /// Returns once the disk or an internal check has failed. The caller must stop the process.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        let mut store_failure = self.store.watch_failure();
+        let store_failed = async {
+            store_failure
+                .wait_for(Option::is_some)
+                .await
+                .ok()
+                .and_then(|error| error.clone())
+        };
+        tokio::select! {
+            biased;
+            Some(error) = store_failed => anyhow!(error).context("the store failed"),
+            reason = self.replicas.wait_for_failure() => anyhow!(reason),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Opens the data directories under a deployment's or a node's directory for an offline replay.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use rubicon_deploy::{Deployment, NodeConfig, RoleKind, read_genesis};
+use rubicon_replica::{ReplayReport, StoredChain};
+use rubicon_store::{FileDisk, Store};
+use rubicon_types::ShardId;
+
+use crate::process::{create_genesis_loader, create_slot_pool};
+
+const CONFIG_FILE: &str = "config.toml";
+
+/// Rebuilds the final block of `shard` at `height` on `thread_count` threads, and compares its
+/// bytes with the stored ones. The nodes may be running.
+pub async fn replay_block(
+    directory: &Path,
+    shard: ShardId,
+    height: u64,
+    thread_count: usize,
+) -> Result<ReplayReport> {
+    let configs = list_configs(directory)?
+        .iter()
+        .map(|path| NodeConfig::load(path))
+        .collect::<Result<Vec<_>>>()?;
+    let first_config = configs.first().context("the deployment has no nodes")?;
+    let genesis = Arc::new(read_genesis(&first_config.genesis_file)?);
+    ensure!(
+        shard.0 < genesis.shard_count(),
+        "shard is {shard}; the chain has {} shards",
+        genesis.shard_count()
+    );
+    ensure!(
+        height > 0,
+        "height is 0, the genesis state; blocks start at height 1"
+    );
+    let mut chain = StoredChain {
+        genesis,
+        stores: Vec::new(),
+        master_blocks: BTreeMap::new(),
+        load_genesis_state: create_genesis_loader(first_config.clone()),
+    };
+    let holds_shards = |config: &&NodeConfig| {
+        matches!(config.role, RoleKind::Collator | RoleKind::Verifier)
+            && config.data_directory.is_dir()
+    };
+    for config in configs.iter().filter(holds_shards) {
+        let opened = Store::open_read_only(
+            Arc::new(FileDisk::open_read_only(&config.data_directory)?),
+            chain.genesis.compute_chain_id(),
+        );
+        let (store, records) =
+            opened.with_context(|| format!("cannot open {}", config.data_directory.display()))?;
+        chain
+            .master_blocks
+            .append(&mut rubicon_consensus::read_stored_blocks(&store, &records).await);
+        chain.stores.push((store, records));
+    }
+    Ok(chain
+        .replay_block(shard, height, create_slot_pool(thread_count)?.as_deref())
+        .await?)
+}
+
+/// The configuration files of the nodes in `directory`: a deployment, a node's directory or its data directory.
+fn list_configs(directory: &Path) -> Result<Vec<PathBuf>> {
+    if Deployment::exists(directory) {
+        let deployment = Deployment::open(directory)?;
+        let paths = deployment
+            .topology
+            .iter()
+            .map(|(node, _)| deployment.get_config_path(node));
+        return Ok(paths.filter(|path| path.is_file()).collect());
+    }
+    let candidates = [
+        directory.join(CONFIG_FILE),
+        directory.join("..").join(CONFIG_FILE),
+    ];
+    let path = candidates.into_iter().find(|path| path.is_file());
+    Ok(vec![path.with_context(|| {
+        format!(
+            "{} is not a devnet's or a node's directory",
+            directory.display()
+        )
+    })?])
+}

@@ -1,0 +1,129 @@
+//! Logs and Prometheus metrics.
+
+use std::io::IsTerminal;
+
+use anyhow::Result;
+use metrics::gauge;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use rubicon_deploy::{LogFormat, NodeStatus};
+use tracing_subscriber::EnvFilter;
+
+use crate::Node;
+
+const DURATION_BUCKETS_S: &[f64] = &[
+    0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.45, 0.6, 1.2, 2.4,
+    5.0,
+];
+
+/// Sends logs to standard error, filtered by `RUST_LOG`, and starts to record metrics.
+pub(crate) fn install_telemetry(format: LogFormat) -> Result<PrometheusHandle> {
+    let filter =
+        EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("warn,rubicon=info"));
+    let subscriber = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal());
+    match format {
+        LogFormat::Text => subscriber.init(),
+        LogFormat::Json => subscriber.json().flatten_event(true).init(),
+    }
+    Ok(PrometheusBuilder::new()
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), DURATION_BUCKETS_S)?
+        .install_recorder()?)
+}
+
+/// Sets the gauges of a process. They are read at each scrape, off the block path.
+pub(crate) fn update_process_gauges(status: &NodeStatus) {
+    gauge!("rubicon_ready").set(u8::from(status.is_ready));
+    gauge!("rubicon_disk_bytes").set(status.disk_bytes as f64);
+}
+
+/// Sets the gauges of a collator's or verifier's shards.
+pub(crate) fn update_shard_gauges(node: &Node, now_ms: u64) {
+    let state = node.master.watch_state().borrow().clone();
+    gauge!("rubicon_master_height").set(state.height as f64);
+    gauge!("rubicon_master_age_seconds").set(compute_age_s(state.time_ms, now_ms));
+    for shard in node.replicas.handles() {
+        let (status, missing) = (
+            shard.watch_status().borrow().clone(),
+            shard.get_missing_slice(),
+        );
+        let header = &state.shards[shard.shard().index()].header;
+        let progress = &header.progress;
+        let oldest_master_height = progress
+            .oldest_ranges
+            .iter()
+            .map(|range| range.from)
+            .fold(progress.executed_to, Ord::min)
+            .master_height;
+        let oldest_block = node
+            .master
+            .get_block(oldest_master_height)
+            .filter(|_| progress.backlog_count > 0);
+        let gauges = [
+            ("rubicon_shard_height", status.final_height as f64),
+            (
+                "rubicon_shard_lag_blocks",
+                header.height.saturating_sub(status.final_height) as f64,
+            ),
+            (
+                "rubicon_shard_block_age_seconds",
+                compute_age_s(header.chain_time_ms, now_ms),
+            ),
+            (
+                "rubicon_shard_is_owner",
+                f64::from(u8::from(status.owner_term.is_some())),
+            ),
+            ("rubicon_shard_voted_height", status.voted_height as f64),
+            ("rubicon_shard_pool_work", status.pool_work as f64),
+            ("rubicon_queue_depth", progress.backlog_count as f64),
+            (
+                "rubicon_queue_age_seconds",
+                oldest_block.map_or(0.0, |oldest| compute_age_s(oldest.block.time_ms, now_ms)),
+            ),
+            ("rubicon_open_ranges", f64::from(progress.open_range_count)),
+            (
+                "rubicon_congested_accounts",
+                progress.congested_accounts.len() as f64,
+            ),
+            (
+                "rubicon_missing_slice_source_shard",
+                missing.map_or(-1.0, |slice| f64::from(slice.source_shard.0)),
+            ),
+            (
+                "rubicon_missing_slice_source_height",
+                missing.map_or(0.0, |slice| slice.source_height as f64),
+            ),
+        ];
+        for (name, value) in gauges {
+            gauge!(name, "shard" => shard.shard().to_string()).set(value);
+        }
+    }
+}
+
+/// Renders the accounts with the longest backlogs. They bypass the recorder, which would keep a
+/// series forever for every account that was ever hot.
+pub(crate) fn render_hottest_accounts(node: &Node) -> String {
+    const LISTED_PER_SHARD: usize = 3;
+    let state = node.master.watch_state().borrow().clone();
+    let mut text = String::from("# TYPE rubicon_hot_account_backlog gauge\n");
+    for shard in node.replicas.handles().iter().map(|handle| handle.shard()) {
+        let mut ranges = state.shards[shard.index()]
+            .header
+            .progress
+            .oldest_ranges
+            .clone();
+        ranges.sort_by_key(|range| std::cmp::Reverse(range.pending_count));
+        for range in ranges.iter().take(LISTED_PER_SHARD) {
+            text += &format!(
+                "rubicon_hot_account_backlog{{shard=\"{shard}\",account=\"{}\"}} {}\n",
+                range.account, range.pending_count
+            );
+        }
+    }
+    text
+}
+
+fn compute_age_s(time_ms: u64, now_ms: u64) -> f64 {
+    now_ms.saturating_sub(time_ms) as f64 / 1e3
+}
