@@ -133,6 +133,7 @@ pub(crate) fn get_snapshot_path(genesis_state_directory: &Path, shard: ShardId) 
     genesis_state_directory.join(format!("shard-{shard}.snapshot"))
 }
 
+/// Reads and validates a genesis file.
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
     Genesis::from_json(files::read_text(path)?.as_bytes())
         .with_context(|| path.display().to_string())

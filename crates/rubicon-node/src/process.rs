@@ -127,7 +127,13 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         local_id: setup.node_id,
         secret_key: setup.key.clone(),
     };
-    let network = Network::bind(runtime, identity, topology, setup.peer_listen_address).await;
+    let network = Network::bind(
+        runtime,
+        identity,
+        topology,
+        &setup.peer_listen_address.to_string(),
+    )
+    .await;
     let node = Node::start(NodeParts {
         runtime: runtime.clone(),
         network: network.with_context(|| {
