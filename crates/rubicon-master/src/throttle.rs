@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use rubicon_types::{Address, TICK_MS};
 
-use crate::{Congested, Congestion, congestion::Backlog};
+use crate::{
+    Congested, Congestion,
+    congestion::{Backlog, Restriction},
+};
 
 /// How far ahead of its rate a backlog's admission may run.
 const BURST_US: u64 = TICK_MS * 1000 / 4;
@@ -19,6 +22,27 @@ pub struct Throttle {
 }
 
 impl Throttle {
+    /// Fails if a payment to all of `destinations` would be refused now. It charges nothing.
+    pub fn check_payment(
+        &self,
+        congestion: &Congestion,
+        destinations: impl IntoIterator<Item = Address>,
+        now_ms: u64,
+    ) -> Result<(), Congested> {
+        let limit_us = now_ms.saturating_mul(1000).saturating_add(BURST_US);
+        let is_exhausted = |restriction: &&Restriction| {
+            let busy_until_us = self.busy_until_us.get(&restriction.backlog);
+            restriction.admit_count == 0
+                || busy_until_us.is_some_and(|&time_us| time_us >= limit_us)
+        };
+        let mut restrictions = destinations
+            .into_iter()
+            .flat_map(|destination| congestion.list_restrictions(&destination));
+        restrictions
+            .find(is_exhausted)
+            .map_or(Ok(()), |restriction| Err(restriction.reason.into()))
+    }
+
     /// Admits a payment to all of `destinations` and charges for it, or refuses it and charges
     /// nothing. Call it last, for a payment that has passed every other check.
     pub fn admit_payment(
@@ -27,27 +51,18 @@ impl Throttle {
         destinations: impl IntoIterator<Item = Address>,
         now_ms: u64,
     ) -> Result<(), Congested> {
-        let now_us = now_ms.saturating_mul(1000);
-        let mut charges = Vec::new();
+        let mut charges: Vec<&Restriction> = Vec::new();
         for destination in destinations {
-            for restriction in congestion.list_restrictions(&destination) {
-                let busy_until_us = self
-                    .busy_until_us
-                    .get(&restriction.backlog)
-                    .copied()
-                    .unwrap_or(0);
-                if restriction.admit_count == 0 || busy_until_us.saturating_sub(now_us) >= BURST_US
-                {
-                    return Err(restriction.reason.into());
-                }
-                charges.push(restriction);
-            }
+            self.check_payment(congestion, [destination], now_ms)?;
+            charges.extend(congestion.list_restrictions(&destination));
         }
+        let now_us = now_ms.saturating_mul(1000);
         for restriction in charges {
-            let rate_divisor = TICK_MS * 1000 * u64::from(congestion.shard_count());
-            let cost_us = rate_divisor
-                .div_ceil(restriction.admit_count.into())
-                .min(TICK_MS * 1000);
+            // Each source shard may send at least one transfer per tick.
+            let allowance = restriction
+                .admit_count
+                .div_ceil(congestion.shard_count().into());
+            let cost_us = (TICK_MS * 1000).div_ceil(allowance.into());
             let busy_until_us = self.busy_until_us.entry(restriction.backlog).or_default();
             *busy_until_us = now_us.max(*busy_until_us).saturating_add(cost_us);
         }
