@@ -1,0 +1,157 @@
+"""A client of the Rubicon Pay HTTP API. `docs/api.md` specifies the signing format."""
+
+import json
+import secrets
+import struct
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Sequence
+from dataclasses import dataclass
+from http.client import HTTPException
+from pathlib import Path
+from typing import Any
+
+from bech32m.codecs import Encoding, bech32_decode, bech32_encode, convertbits
+from blake3 import blake3
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+JsonObject = dict[str, Any]
+
+NAMESPACE = b"rubicon-payment-v1"
+REQUEST_TIMEOUT_S = 30
+MIN_RESEND_DELAY_MS = 100
+
+
+class ApiError(Exception):
+    """A request got no answer. A payment in it may still execute."""
+
+
+def encode_address(public_key: bytes) -> str:
+    """Return the text form of a 32-byte public key."""
+    return str(bech32_encode("rub", bytes(convertbits(public_key, 8, 5)), Encoding.BECH32M))
+
+
+def decode_address(address: str) -> bytes:
+    """Return the public key in `address`. Raise ValueError for a typo."""
+    prefix, data, encoding = bech32_decode(address)
+    public_key = bytes(convertbits(data, 5, 8, pad=False))
+    if (prefix, encoding, len(public_key)) != ("rub", Encoding.BECH32M, 32):
+        raise ValueError(f"{address!r} is not a Bech32m address of 32 bytes with the prefix rub1")
+    return public_key
+
+
+def get_address(key: Ed25519PrivateKey) -> str:
+    """Return the address of the account that `key` controls."""
+    return encode_address(key.public_key().public_bytes_raw())
+
+
+def read_key_file(path: Path) -> Ed25519PrivateKey:
+    """Read a file that `rubicon keygen` wrote."""
+    seed = bytes.fromhex(json.loads(path.read_text())["seed"])
+    return Ed25519PrivateKey.from_private_bytes(seed)
+
+
+@dataclass(frozen=True)
+class Payment:
+    """The signed fields of a payment. Each transfer is an (address, amount) pair."""
+
+    transfers: Sequence[tuple[str, int]]
+    sequence: int
+    expires_at_ms: int
+    reference: str = ""
+    allow_gaps: bool = False
+
+    def encode(self, sender: bytes) -> bytes:
+        """Return the content that the payment id covers."""
+        reference = self.reference.encode()
+        content = struct.pack(
+            "<BB32sQQB",
+            1,
+            self.allow_gaps,
+            sender,
+            self.sequence,
+            self.expires_at_ms,
+            len(reference),
+        )
+        content += reference + bytes([0, len(self.transfers)])
+        for address, amount in self.transfers:
+            content += struct.pack("<32sQ", decode_address(address), amount)
+        return content
+
+    def sign(self, chain_id: str, key: Ed25519PrivateKey) -> JsonObject:
+        """Return the body for `POST /v1/payments`."""
+        content = self.encode(key.public_key().public_bytes_raw())
+        payment_id = blake3(bytes.fromhex(chain_id) + content).digest()
+        return {
+            "chain_id": chain_id,
+            "id": payment_id.hex(),
+            "from": get_address(key),
+            "sequence": self.sequence,
+            "allow_gaps": self.allow_gaps,
+            "expires_at_ms": self.expires_at_ms,
+            "reference": self.reference,
+            "transfers": [{"to": to, "amount": str(amount)} for to, amount in self.transfers],
+            "signature": key.sign(bytes([len(NAMESPACE)]) + NAMESPACE + payment_id).hex(),
+        }
+
+
+class Client:
+    """Calls one gateway."""
+
+    def __init__(self, url: str = "http://127.0.0.1:7700") -> None:
+        self.url = url.rstrip("/")
+        self.chain_id: str = self._send_request("/v1/chain")["chain_id"]
+
+    def get_account(self, address: str) -> JsonObject:
+        """Return the account's final `balance` (a decimal string) and `next_sequence`."""
+        return self._send_request(f"/v1/accounts/{address}")
+
+    def get_status(self, payment_id: str) -> JsonObject:
+        """Return what is known about a payment now."""
+        return self._send_request(f"/v1/payments/{payment_id}")
+
+    def submit_payment(self, body: JsonObject, timeout_s: float = 60) -> JsonObject:
+        """Resend a signed payment until it has a result that a resend cannot change.
+
+        After `timeout_s`, return the last result, whose `is_debited` may be None.
+        """
+        deadline = time.monotonic() + timeout_s
+        while True:
+            try:
+                result = self._send_request("/v1/payments", body)
+            except ApiError as error:
+                result = {"id": body["id"], "status": "unknown", "is_debited": None}
+                result |= {"message": str(error), "retry_after_ms": 1000}
+            if "retry_after_ms" not in result or time.monotonic() > deadline:
+                return result
+            time.sleep(max(result["retry_after_ms"], MIN_RESEND_DELAY_MS) / 1000)
+
+    def send_payment(self, key: Ed25519PrivateKey, to: str, amount: int) -> JsonObject:
+        """Pay with the account's next sequence number, and return the result."""
+        payment = Payment(
+            transfers=[(to, amount)],
+            sequence=self.get_account(get_address(key))["next_sequence"],
+            expires_at_ms=time.time_ns() // 1_000_000 + 30_000,
+            # Without it, two equal concurrent payments could share one id.
+            reference=secrets.token_hex(8),
+        )
+        return self.submit_payment(payment.sign(self.chain_id, key))
+
+    def _send_request(self, path: str, body: JsonObject | None = None) -> JsonObject:
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(
+            self.url + path, data, {"Content-Type": "application/json"}
+        )
+        try:
+            try:
+                response = urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S)
+            except urllib.error.HTTPError as error:
+                response = error
+            with response:
+                answer: JsonObject = json.load(response)
+        except (OSError, HTTPException, ValueError) as error:
+            raise ApiError(f"{request.full_url}: {error}") from error
+        if "error" in answer:
+            raise ApiError(f"{request.full_url}: {answer['message']}")
+        return answer

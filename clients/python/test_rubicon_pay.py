@@ -1,0 +1,81 @@
+"""Checks the client against the signing vectors and a devnet. Run it through `check.sh`."""
+
+import json
+import os
+import socket
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from rubicon_pay import ApiError, Client, Payment, decode_address, get_address, read_key_file
+
+VECTORS = json.loads((Path(__file__).parents[2] / "docs/signing-vectors.json").read_text())
+
+
+@pytest.fixture(scope="module")
+def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Client, Path]]:
+    """Yield a client of a new devnet, and the directory of its funded keys."""
+    directory = tmp_path_factory.mktemp("devnet")
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    command = [os.environ["RUBICON"], "devnet", f"--data-dir={directory}", f"--api-port={port}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout
+            assert any(line.startswith("ready") for line in process.stdout)
+            yield Client(f"http://127.0.0.1:{port}"), directory / "accounts"
+        finally:
+            process.terminate()
+            process.communicate()
+
+
+def test_signing_matches_the_transfer_vectors() -> None:
+    vectors = [vector for vector in VECTORS if "transfers" in vector["payment"]]
+    assert vectors
+    for vector in vectors:
+        expected = {"reference": ""} | vector["payment"]
+        payment = Payment(
+            [(transfer["to"], int(transfer["amount"])) for transfer in expected["transfers"]],
+            expected["sequence"],
+            expected["expires_at_ms"],
+            expected["reference"],
+            expected["allow_gaps"],
+        )
+        key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(vector["seed"]))
+        assert payment.sign(expected["chain_id"], key) == expected
+
+
+def test_address_typo_is_refused() -> None:
+    address = VECTORS[0]["payment"]["from"]
+    with pytest.raises(ValueError):  # noqa: PT011 (the library's error has no message)
+        decode_address(address[:-1] + ("q" if address[-1] != "q" else "p"))
+
+
+def test_resent_payment_pays_once(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    recipient = get_address(Ed25519PrivateKey.generate())
+    payment = Payment([(recipient, 250)], 0, time.time_ns() // 1_000_000 + 60_000, "invoice 7")
+    body = payment.sign(client.chain_id, read_key_file(accounts / "0.key"))
+    results = [client.submit_payment(body), client.submit_payment(body)]
+    results.append(client.get_status(body["id"]))
+    assert {(result["status"], result["height"]) for result in results} == {
+        ("settled", results[0]["height"])
+    }
+    assert client.get_account(recipient)["balance"] == "250"
+
+
+def test_errors_say_whether_money_moved(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    key = read_key_file(accounts / "1.key")
+    result = client.send_payment(key, get_address(key), 2**63)
+    assert (result["reason"], result["is_debited"]) == ("insufficient_funds", False)
+
+    payment = Payment([(get_address(key), 1)], 1, time.time_ns() // 1_000_000 + 60_000)
+    result = client.submit_payment(payment.sign(client.chain_id, key) | {"signature": "00" * 64})
+    assert (result["reason"], result["is_debited"]) == ("bad_signature", None)
+    with pytest.raises(ApiError, match="checksum"):
+        client.get_account("rub1typo")

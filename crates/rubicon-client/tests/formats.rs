@@ -1,0 +1,61 @@
+//! The published signing vectors and the key file format.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use rubicon_client::{json::PaymentJson, read_key_file, write_key_file};
+use rubicon_types::{Hash, SecretKey};
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+struct Vector {
+    seed: Hash,
+    content: String,
+    payment: PaymentJson,
+}
+
+#[test]
+fn signing_matches_the_published_vectors() {
+    let vectors: Vec<Vector> =
+        serde_json::from_str(include_str!("../../../docs/signing-vectors.json")).unwrap();
+    assert_eq!(vectors.len(), 4);
+    for Vector {
+        seed,
+        content,
+        payment: expected,
+    } in vectors
+    {
+        let fields = expected.to_payment().unwrap().to_content();
+        let payment = fields
+            .sign(&expected.chain_id, &SecretKey::from_seed(&seed.0))
+            .unwrap();
+        assert_eq!(PaymentJson::new(&expected.chain_id, &payment), expected);
+        assert_eq!(
+            hex::encode(payment.as_bytes()),
+            content + &hex::encode(expected.signature.0)
+        );
+    }
+}
+
+#[test]
+fn key_file_is_private_stable_and_never_overwritten() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, key) = (
+        directory.path().join("a.key"),
+        SecretKey::from_seed(&[1; 32]),
+    );
+    write_key_file(&path, &key).unwrap();
+    assert!(write_key_file(&path, &SecretKey::from_seed(&[2; 32])).is_err());
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(read_key_file(&path).unwrap().address(), key.address());
+
+    let contents = fs::read_to_string(&path).unwrap();
+    let expected = serde_json::json!({ "format_version": 1, "address": key.address(), "seed": "01".repeat(32) });
+    assert_eq!(contents.parse::<serde_json::Value>().unwrap(), expected);
+    fs::write(&path, contents.replace("0101\"", "0102\"")).unwrap();
+    assert!(
+        read_key_file(&path)
+            .unwrap_err()
+            .to_string()
+            .contains("seed does not match")
+    );
+}

@@ -1,0 +1,197 @@
+//! Collators that a test controls call by call.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use rubicon_client::proto::{
+    ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
+    MasterSummary, PaymentResult, PaymentStatus, ShardSummary, SubmitRequest, SubmitResponse,
+    WatchRoutingRequest,
+    rubicon_server::{Rubicon, RubiconServer},
+};
+use rubicon_types::{
+    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Limits, PublicKey, ValidatorKeys,
+    VoteScheme,
+};
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio_stream::wrappers::{UnboundedReceiverStream, WatchStream};
+use tonic::{
+    Request, Response, Status, Streaming,
+    codegen::BoxStream,
+    transport::{Server, server::TcpIncoming},
+};
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+type Reply<T> = Result<Response<T>, Status>;
+pub type Responder<T> = mpsc::UnboundedSender<Result<T, Status>>;
+
+/// Fails the test instead of hanging it.
+pub async fn wait_for<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TEST_TIMEOUT, future)
+        .await
+        .expect("timed out")
+}
+
+/// The calls of one method, in arrival order.
+pub struct Calls<Q, T>(
+    mpsc::UnboundedSender<(Q, Responder<T>)>,
+    Mutex<mpsc::UnboundedReceiver<(Q, Responder<T>)>>,
+);
+
+impl<Q, T: Send + 'static> Calls<Q, T> {
+    fn new() -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        Self(sender, Mutex::new(receiver))
+    }
+
+    fn add_call(&self, request: Request<Q>) -> BoxStream<T> {
+        let (responder, responses) = mpsc::unbounded_channel();
+        assert!(self.0.send((request.into_inner(), responder)).is_ok());
+        UnboundedReceiverStream::new(responses).boxed()
+    }
+
+    pub async fn accept_call(&self) -> (Q, Responder<T>) {
+        wait_for(self.1.lock().await.recv()).await.unwrap()
+    }
+}
+
+pub struct Collator {
+    summary: watch::Sender<MasterSummary>,
+    pub submissions: Calls<Streaming<SubmitRequest>, SubmitResponse>,
+    pub exports: Calls<ExportBlocksRequest, ExportedBlock>,
+    pub accounts: Calls<GetAccountRequest, GetAccountResponse>,
+}
+
+impl Collator {
+    /// Publishes a master state in which the shard has `height`, `owner` and `term`.
+    pub fn publish_summary(&self, height: u64, owner: u32, term: u64) {
+        self.summary.send_replace(MasterSummary {
+            master_height: height,
+            time_ms: rubicon_client::get_unix_time_ms(),
+            shards: vec![ShardSummary {
+                owner,
+                term,
+                height,
+                ..ShardSummary::default()
+            }],
+        });
+    }
+}
+
+#[tonic::async_trait]
+impl Rubicon for Collator {
+    async fn submit(
+        &self,
+        request: Request<Streaming<SubmitRequest>>,
+    ) -> Reply<BoxStream<SubmitResponse>> {
+        Ok(Response::new(self.submissions.add_call(request)))
+    }
+
+    async fn export_blocks(
+        &self,
+        request: Request<ExportBlocksRequest>,
+    ) -> Reply<BoxStream<ExportedBlock>> {
+        Ok(Response::new(self.exports.add_call(request)))
+    }
+
+    async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
+        let response = self.accounts.add_call(request).next().await;
+        response
+            .unwrap_or(Err(Status::unavailable("dropped")))
+            .map(Response::new)
+    }
+
+    async fn watch_routing(
+        &self,
+        _: Request<WatchRoutingRequest>,
+    ) -> Reply<BoxStream<MasterSummary>> {
+        Ok(Response::new(
+            WatchStream::new(self.summary.subscribe()).map(Ok).boxed(),
+        ))
+    }
+}
+
+/// Reads payments from a `Submit` call until `count` have arrived.
+pub async fn read_payments(requests: &mut Streaming<SubmitRequest>, count: usize) -> Vec<Bytes> {
+    let mut payments = Vec::new();
+    while payments.len() < count {
+        payments.extend(
+            wait_for(requests.message())
+                .await
+                .unwrap()
+                .unwrap()
+                .payments,
+        );
+    }
+    payments
+}
+
+/// Answers the payments at the stream `indexes` with `status`.
+pub fn send_results(responder: &Responder<SubmitResponse>, indexes: &[u64], status: PaymentStatus) {
+    let results = indexes.iter().map(|&index| PaymentResult {
+        index,
+        status: status.into(),
+        ..PaymentResult::default()
+    });
+    responder
+        .send(Ok(SubmitResponse {
+            results: results.collect(),
+        }))
+        .unwrap();
+}
+
+/// Starts a chain of one shard at height 1: collator 0 owns it, and collator 1 stands by.
+pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
+    let mut collator_urls = Vec::new();
+    let collators = std::array::from_fn(|_| {
+        let collator = Arc::new(Collator {
+            summary: watch::Sender::default(),
+            submissions: Calls::new(),
+            exports: Calls::new(),
+            accounts: Calls::new(),
+        });
+        collator.publish_summary(1, 0, 0);
+        let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        collator_urls.push(format!("http://{}", incoming.local_addr().unwrap()));
+        let service = RubiconServer::from_arc(collator.clone());
+        tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
+        collator
+    });
+    let genesis = create_genesis();
+    let chain_info = ChainInfo {
+        chain_id: genesis.compute_chain_id().0.to_vec().into(),
+        shard_count: 1,
+        genesis_json: serde_json::to_string(&genesis).unwrap(),
+        collator_urls,
+        ..ChainInfo::default()
+    };
+    (chain_info, collators)
+}
+
+fn create_genesis() -> Genesis {
+    Genesis {
+        format_version: GENESIS_FORMAT_VERSION,
+        name: "mock".to_owned(),
+        is_test_chain: true,
+        fee: 1,
+        max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
+        execution_rounds: 0,
+        limits: Limits::default(),
+        vote_scheme: VoteScheme::Ed25519,
+        validators: vec![ValidatorKeys {
+            signing_key: PublicKey([0; 32]),
+            bls_key: [0; 96],
+            bls_proof: [0; 48],
+        }],
+        collators: vec![PublicKey([1; 32]), PublicKey([2; 32])],
+        shards: vec![GenesisShard {
+            collators: vec![0, 1],
+            committee: vec![0],
+            state_root: Hash::ZERO,
+            account_count: 0,
+            supply: 0,
+        }],
+    }
+}
