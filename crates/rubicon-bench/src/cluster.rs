@@ -83,14 +83,14 @@ impl Cluster {
         };
         let info = client.chain_info();
         ensure!(
-            client.genesis().is_test_chain && !info.genesis_json.is_empty(),
+            client.genesis().is_test_chain && !info.test_accounts_json.is_empty(),
             "chain {:?} is not a test chain, so its accounts' keys are unknown",
             client.genesis().name
         );
         Ok(Self {
-            topology: serde_json::from_str(&info.genesis_json)
+            topology: serde_json::from_str(&info.test_topology_json)
                 .context("invalid test_topology_json")?,
-            opening_accounts: serde_json::from_str(&info.genesis_json)
+            opening_accounts: serde_json::from_str(&info.test_accounts_json)
                 .context("invalid test_accounts_json")?,
             admin_client: AdminClient::new(ADMIN_TIMEOUT),
             client,

@@ -56,7 +56,7 @@ pub struct FaultSettings {
     pub slices: SliceFault,
 }
 
-/// A fault in the delivery of slices to one shard.
+/// A fault in the delivery of slices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case")]
 pub enum SliceFault {
@@ -65,15 +65,15 @@ pub enum SliceFault {
     None,
     /// Deliveries are held until the fault ends, and then released newest first.
     Delay {
-        /// The destination.
-        shard: ShardId,
+        /// The destinations.
+        shards: ShardSet,
         /// The sources.
         from_shards: ShardSet,
     },
     /// Deliveries are discarded.
     Drop {
-        /// The destination.
-        shard: ShardId,
+        /// The destinations.
+        shards: ShardSet,
         /// The sources.
         from_shards: ShardSet,
     },

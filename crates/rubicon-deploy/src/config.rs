@@ -196,6 +196,19 @@ impl NodeSetup {
         &self.topology.nodes[self.node_id.index()]
     }
 
+    /// Reads the `opening.json` beside a test chain's genesis. Empty if there is none.
+    pub fn read_test_accounts_json(&self) -> String {
+        let path = self
+            .config
+            .genesis_file
+            .with_file_name(deployment::OPENING_FILE);
+        let json = self
+            .genesis
+            .is_test_chain
+            .then(|| fs::read_to_string(path).ok());
+        json.flatten().unwrap_or_default()
+    }
+
     fn resolve(config: NodeConfig, role: RoleKind) -> Result<Self> {
         let genesis = deployment::read_genesis(&config.genesis_file).context("genesis_file")?;
         let topology =

@@ -112,13 +112,18 @@ async fn set_faults(admin: AdminState, Json(settings): Json<FaultSettings>) -> S
     node.network.set_partitioned(settings.partitioned);
     node.replicas.set_slice_fault(match settings.slices {
         SliceFault::None => None,
-        SliceFault::Delay { shard, from_shards } | SliceFault::Drop { shard, from_shards } => {
-            Some(rubicon_replica::SliceFault {
-                destination: shard,
-                sources: from_shards,
-                discards: matches!(settings.slices, SliceFault::Drop { .. }),
-            })
+        SliceFault::Delay {
+            shards,
+            from_shards,
         }
+        | SliceFault::Drop {
+            shards,
+            from_shards,
+        } => Some(rubicon_replica::SliceFault {
+            destinations: shards,
+            sources: from_shards,
+            discards: matches!(settings.slices, SliceFault::Drop { .. }),
+        }),
     });
     StatusCode::NO_CONTENT
 }

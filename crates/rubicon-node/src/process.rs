@@ -163,7 +163,8 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
                 topology,
                 node.master.clone(),
                 node.admissions.clone(),
-            );
+            )
+            .with_test_accounts(setup.read_test_accounts_json());
             let api_config = ApiConfig {
                 tls: read_tls_identity(config)?,
                 ..ApiConfig::default()
@@ -211,7 +212,9 @@ async fn start_gateway(setup: &NodeSetup, config_path: &Path) -> Result<Service>
         key_file: files.key_file,
     });
     let listener = bind_listener("api_listen_address", setup.api_listen_address).await?;
-    let gateway = Gateway::new(describe_chain(&setup.genesis, &setup.topology), config)?;
+    let mut chain_info = describe_chain(&setup.genesis, &setup.topology);
+    chain_info.test_accounts_json = setup.read_test_accounts_json();
+    let gateway = Gateway::new(chain_info, config)?;
     let ready_gateway = gateway.clone();
     let task = async move {
         gateway.serve(listener).await;

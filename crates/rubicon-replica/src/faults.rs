@@ -6,11 +6,11 @@ use rubicon_types::{ShardId, ShardSet};
 
 use crate::process::Process;
 
-/// Withholds the slices from `sources` to `destination`, wherever they come from.
+/// Withholds the slices from `sources` to `destinations`, wherever they come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SliceFault {
-    /// The shard whose inbound slices are withheld.
-    pub destination: ShardId,
+    /// The shards whose inbound slices are withheld.
+    pub destinations: ShardSet,
     /// The shards whose slices are withheld.
     pub sources: ShardSet,
     /// Discards deliveries if true. Otherwise holds them, and then releases the newest first.
@@ -24,8 +24,9 @@ pub(crate) async fn pass_delivery(
     destination: ShardId,
     master_height: u64,
 ) -> bool {
-    let is_affected =
-        |fault: &SliceFault| fault.destination == destination && fault.sources.contains(source);
+    let is_affected = |fault: &SliceFault| {
+        fault.destinations.contains(destination) && fault.sources.contains(source)
+    };
     let fault = process.slice_fault.borrow().filter(is_affected);
     match fault {
         None => true,

@@ -96,10 +96,21 @@ pub fn describe_chain(genesis: &Genesis, topology: &Topology) -> proto::ChainInf
         gateway_urls: list_urls(Role::Gateway).collect(),
         indexer_urls: list_urls(Role::Indexer).collect(),
         outcome_window_ms: OUTCOME_WINDOW_MS,
+        test_topology_json: match genesis.is_test_chain {
+            true => serde_json::to_string(topology).expect("a topology has only string keys"),
+            false => String::new(),
+        },
+        test_accounts_json: String::new(),
     }
 }
 
 impl CollatorService {
+    /// Publishes a test chain's funded accounts in its `ChainInfo`.
+    pub fn with_test_accounts(mut self, json: String) -> Self {
+        self.chain_info.test_accounts_json = json;
+        self
+    }
+
     /// Creates the service over the admission actor of each of the collator's shards.
     pub fn new(
         genesis: &Genesis,

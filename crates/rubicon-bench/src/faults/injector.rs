@@ -252,13 +252,13 @@ impl Injector {
                 Action::Partition => settings.partitioned = true,
                 Action::DelayDiffs => {
                     settings.slices = SliceFault::Delay {
-                        shard: shards.iter().next()?,
+                        shards,
                         from_shards,
                     }
                 }
                 Action::DropDiffs => {
                     settings.slices = SliceFault::Drop {
-                        shard: shards.iter().next()?,
+                        shards,
                         from_shards,
                     }
                 }
