@@ -1,0 +1,414 @@
+//! A simulated chain: validators, two collators that certify empty blocks, and a gateway.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use rubicon_consensus::{
+    CONSENSUS_CHANNEL, MasterChain, decode_vote, start_follower, start_validator,
+};
+use rubicon_master::{
+    CertifiedHeader, Committees, FinalMasterBlock, FinalityVerifier, MasterState, VoteCollector,
+    VoteSigner, VoteSubject, derive_validator_keys,
+};
+use rubicon_network::simulated::{Delivery, Fabric};
+use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
+use rubicon_store::{MemoryDisk, Store, StoreConfig};
+use rubicon_types::{
+    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Header, Limits, NodeEntry, NodeId, Role,
+    SecretKey, ShardSet, TICK_MS, Topology, VoteScheme,
+};
+
+const COLLATOR_COUNT: usize = 2;
+/// Shard certificates need only this many validators, which keeps large tests quick.
+const MAX_COMMITTEE_SIZE: usize = 4;
+
+type Filter = Box<dyn Fn(&Delivery) -> Option<bytes::Bytes> + Send>;
+
+pub struct Cluster {
+    context: SimulatedContext,
+    pub runtime: Runtime,
+    pub fabric: Fabric,
+    pub genesis: Arc<Genesis>,
+    topology: Arc<Topology>,
+    pub store_config: StoreConfig,
+    pub disks: Vec<MemoryDisk>,
+    processes: Vec<Option<Process>>,
+    pub observations: Arc<Mutex<Observations>>,
+}
+
+pub struct Process {
+    pub simulated: SimulatedProcess,
+    pub chain: MasterChain,
+    pub store: Option<Store>,
+}
+
+#[derive(Default)]
+pub struct Observations {
+    /// The hash of each final master block, and when it was first seen.
+    pub blocks: BTreeMap<u64, (Hash, u64)>,
+    pub votes: BTreeMap<(NodeId, u64), BTreeSet<VoteSubject>>,
+    /// Returns the payload to deliver, if any.
+    pub filter: Option<Filter>,
+}
+
+impl Observations {
+    fn record_vote(&mut self, origin: NodeId, vote: VoteSubject) {
+        use VoteSubject::{Finalize, Notarize, Nullify};
+        let votes = self.votes.entry((origin, vote.view())).or_default();
+        for earlier in votes.iter().filter(|earlier| **earlier != vote) {
+            let is_compatible = matches!(
+                (earlier, vote),
+                (Notarize(_), Nullify(_) | Finalize(_)) | (Nullify(_) | Finalize(_), Notarize(_))
+            );
+            assert!(
+                is_compatible,
+                "node {origin} voted {earlier:?} and {vote:?}"
+            );
+        }
+        votes.insert(vote);
+    }
+
+    fn record_state(&mut self, state: &MasterState, now_ms: u64) {
+        let (hash, _) = self
+            .blocks
+            .entry(state.height)
+            .or_insert((state.block_hash, now_ms));
+        assert_eq!(*hash, state.block_hash, "fork at height {}", state.height);
+    }
+}
+
+pub fn derive_key(index: usize) -> SecretKey {
+    SecretKey::from_seed(&Hash::of(&index.to_le_bytes()).0)
+}
+
+fn create_genesis(validator_count: usize) -> Genesis {
+    let create_shard = |owner: u16| GenesisShard {
+        collators: vec![owner, 1 - owner],
+        committee: (0..validator_count.min(MAX_COMMITTEE_SIZE) as u16).collect(),
+        state_root: Hash::ZERO,
+        account_count: 0,
+        supply: 0,
+    };
+    Genesis {
+        format_version: GENESIS_FORMAT_VERSION,
+        name: "consensus".into(),
+        is_test_chain: true,
+        fee: 1,
+        max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
+        execution_rounds: 0,
+        limits: Limits::default(),
+        vote_scheme: VoteScheme::Ed25519,
+        validators: (0..validator_count)
+            .map(|index| derive_validator_keys(&derive_key(index)))
+            .collect(),
+        collators: (0..COLLATOR_COUNT)
+            .map(|index| derive_key(validator_count + index).public_key())
+            .collect(),
+        shards: vec![create_shard(0), create_shard(1)],
+    }
+}
+
+fn create_topology(validator_count: usize) -> Topology {
+    let validators = (0..validator_count as u16).map(|validator| Role::Verifier {
+        validator,
+        shards: ShardSet::default(),
+        runs_consensus: true,
+    });
+    let collators = (0..COLLATOR_COUNT as u16).map(|index| Role::Collator { index });
+    let roles = validators.chain(collators).chain([Role::Gateway]);
+    let create_entry = |(index, role)| NodeEntry {
+        name: format!("node-{index}"),
+        role,
+        public_key: derive_key(index).public_key(),
+        peer_address: String::new(),
+        admin_address: String::new(),
+        api_url: None,
+    };
+    Topology {
+        format_version: Topology::FORMAT_VERSION,
+        nodes: roles.enumerate().map(create_entry).collect(),
+    }
+}
+
+impl Cluster {
+    /// Creates a cluster with no running process. Validator `i` is node `i`.
+    pub fn new(context: SimulatedContext, validator_count: usize) -> Self {
+        let runtime = SimulatedProcess::start(&context).runtime();
+        let topology = create_topology(validator_count);
+        let node_count = topology.nodes.len();
+        let fabric = Fabric::new(node_count);
+        let observations = Arc::new(Mutex::new(Observations::default()));
+        let shared_observations = Arc::clone(&observations);
+        fabric.set_filter(move |delivery| {
+            let mut observations = shared_observations.lock();
+            if delivery.channel == CONSENSUS_CHANNEL
+                && let Some(vote) = decode_vote(&delivery.payload)
+            {
+                observations.record_vote(delivery.origin, vote);
+            }
+            match &observations.filter {
+                Some(filter) => filter(&delivery),
+                None => Some(delivery.payload),
+            }
+        });
+        Self {
+            context,
+            fabric,
+            genesis: Arc::new(create_genesis(validator_count)),
+            topology: Arc::new(topology),
+            store_config: StoreConfig::default(),
+            disks: (0..node_count)
+                .map(|_| MemoryDisk::new(runtime.random_u64()))
+                .collect(),
+            processes: (0..node_count).map(|_| None).collect(),
+            observations,
+            runtime,
+        }
+    }
+
+    /// Starts every process, and waits until all of them have a few blocks.
+    pub async fn start(context: SimulatedContext, validator_count: usize) -> Self {
+        let mut cluster = Self::new(context, validator_count);
+        cluster.start_all().await;
+        cluster.wait_for_progress(5_000).await;
+        cluster
+            .sleep_ms(1_500 + cluster.runtime.random_u64() % TICK_MS)
+            .await;
+        cluster
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.processes.len()
+    }
+
+    pub fn get_collator(&self, index: usize) -> usize {
+        self.genesis.validators.len() + index
+    }
+
+    pub fn get_gateway(&self) -> usize {
+        self.node_count() - 1
+    }
+
+    pub fn get_process(&self, node: usize) -> &Process {
+        self.processes[node].as_ref().expect("process is running")
+    }
+
+    pub fn get_chain(&self, node: usize) -> &MasterChain {
+        &self.get_process(node).chain
+    }
+
+    pub fn get_leader(&self) -> usize {
+        let leader = self.get_chain(self.get_gateway()).get_leader();
+        leader.expect("gateway is synced").into()
+    }
+
+    /// The highest height that any process has ever seen.
+    pub fn get_height(&self) -> u64 {
+        (self.observations.lock().blocks.last_key_value()).map_or(0, |(height, _)| *height)
+    }
+
+    pub fn count_votes(&self, node: usize) -> usize {
+        let id = NodeId(node as u16);
+        self.observations
+            .lock()
+            .votes
+            .range((id, 0)..=(id, u64::MAX))
+            .count()
+    }
+
+    pub async fn start_all(&mut self) {
+        for node in 0..self.node_count() {
+            if self.processes[node].is_none() {
+                self.start_node(node).await;
+            }
+        }
+    }
+
+    pub async fn start_node(&mut self, node: usize) {
+        let simulated = SimulatedProcess::start(&self.context);
+        let runtime = simulated.runtime();
+        let network = self.fabric.start_node(&runtime, NodeId(node as u16));
+        let (genesis, topology) = (Arc::clone(&self.genesis), Arc::clone(&self.topology));
+        let (disk, config) = (
+            Arc::new(self.disks[node].clone()),
+            self.store_config.clone(),
+        );
+        let (store, records) =
+            Store::open(runtime.clone(), disk, genesis.compute_chain_id(), config).unwrap();
+        let role = topology.nodes[node].role;
+        let optional_store = (role != Role::Gateway).then(|| store.clone());
+        let chain = match role {
+            Role::Verifier { .. } => {
+                let key = derive_key(node);
+                start_validator(
+                    runtime.clone(),
+                    network,
+                    store,
+                    &records,
+                    genesis,
+                    topology,
+                    key,
+                )
+                .await
+            }
+            _ => {
+                let store = optional_store.clone();
+                start_follower(runtime.clone(), network, store, &records, genesis, topology).await
+            }
+        };
+        if let Role::Collator { index } = role {
+            let task = produce_headers(
+                runtime.clone(),
+                chain.clone(),
+                Arc::clone(&self.genesis),
+                index,
+            );
+            runtime.spawn("collator", task);
+        }
+        let (mut states, observations) = (chain.watch_state(), Arc::clone(&self.observations));
+        let clock = self.runtime.clone();
+        runtime.spawn("observer", async move {
+            loop {
+                let state = Arc::clone(&states.borrow_and_update());
+                observations.lock().record_state(&state, clock.now_ms());
+                states.changed().await.unwrap();
+            }
+        });
+        self.processes[node] = Some(Process {
+            simulated,
+            chain,
+            store: optional_store,
+        });
+    }
+
+    /// Simulates a power loss, if the process is running.
+    pub fn crash_node(&mut self, node: usize) {
+        if let Some(process) = self.processes[node].take() {
+            process.simulated.kill();
+            self.disks[node].crash();
+        }
+    }
+
+    pub fn crash_all(&mut self) {
+        (0..self.node_count()).for_each(|node| self.crash_node(node));
+    }
+
+    pub fn wipe_node(&mut self, node: usize) {
+        self.crash_node(node);
+        self.disks[node] = MemoryDisk::new(self.runtime.random_u64());
+    }
+
+    pub async fn sleep_ms(&self, duration_ms: u64) {
+        self.runtime.sleep(Duration::from_millis(duration_ms)).await;
+    }
+
+    /// Returns the elapsed simulated time in milliseconds. Panics after `timeout_ms`.
+    pub async fn wait_until(
+        &self,
+        description: &str,
+        timeout_ms: u64,
+        condition: impl Fn() -> bool,
+    ) -> u64 {
+        let start_ms = self.runtime.now_ms();
+        while !condition() {
+            let heights = self.processes.iter().map(|process| {
+                process
+                    .as_ref()
+                    .map(|process| process.chain.get_state().height)
+            });
+            assert!(
+                self.runtime.now_ms() - start_ms < timeout_ms,
+                "no {description} within {timeout_ms} ms; heights are {:?}",
+                heights.collect::<Vec<_>>()
+            );
+            self.sleep_ms(10).await;
+        }
+        self.runtime.now_ms() - start_ms
+    }
+
+    /// Waits until every running process is synced and has a block proposed after this call.
+    pub async fn wait_for_progress(&self, timeout_ms: u64) -> u64 {
+        let start_ms = self.runtime.now_ms();
+        let has_progressed = |process: &Process| {
+            process.chain.is_synced() && process.chain.get_state().time_ms > start_ms
+        };
+        let condition = || self.processes.iter().flatten().all(has_progressed);
+        self.wait_until("progress everywhere", timeout_ms, condition)
+            .await
+    }
+
+    /// Waits until the gateway has a header of each shard from a tick after this call.
+    pub async fn wait_for_headers(&self, timeout_ms: u64) -> u64 {
+        let start_ms = self.runtime.now_ms();
+        let condition = || {
+            let state = self.get_chain(self.get_gateway()).get_state();
+            state
+                .shards
+                .iter()
+                .all(|shard| shard.header.chain_time_ms > start_ms)
+        };
+        self.wait_until("new shard header", timeout_ms, condition)
+            .await
+    }
+
+    /// Fetches a block through `node`, and verifies it offline.
+    pub async fn fetch_block(&self, node: usize, height: u64) -> Arc<FinalMasterBlock> {
+        let fetch = self
+            .get_chain(node)
+            .fetch_block(height, Duration::from_secs(5));
+        let block = fetch
+            .await
+            .unwrap_or_else(|| panic!("node {node} cannot fetch height {height}"));
+        assert_eq!(block.block.height, height);
+        FinalityVerifier::new(&self.genesis)
+            .verify_block(&block)
+            .unwrap();
+        block
+    }
+
+    /// Checks that `node` can produce a linked, provable chain from height 1 to its head.
+    pub async fn check_history(&self, node: usize) {
+        let head = self.get_chain(node).get_state();
+        let mut state = MasterState::genesis(&self.genesis);
+        for height in 1..=head.height {
+            let block = self.fetch_block(node, height).await;
+            state = state.apply(&self.genesis, &block.block).unwrap();
+        }
+        assert_eq!(state.block_hash, head.block_hash);
+    }
+}
+
+/// Certifies a child of the shard's final header at each tick.
+async fn produce_headers(runtime: Runtime, chain: MasterChain, genesis: Arc<Genesis>, shard: u16) {
+    let committees = Committees::new(&genesis);
+    let signers: Vec<_> = (genesis.shards[usize::from(shard)].committee.iter())
+        .map(|&validator| VoteSigner::new(&genesis, &derive_key(validator.into())))
+        .collect();
+    loop {
+        let tick_ms = (runtime.now_ms() / TICK_MS + 1) * TICK_MS;
+        runtime.sleep_until_ms(tick_ms + 20).await;
+        let state = chain.get_state();
+        let parent = &state.shards[usize::from(shard)].header;
+        let header = Header {
+            height: parent.height + 1,
+            parent_hash: parent.hash(),
+            chain_time_ms: tick_ms,
+            master_ref: state.height,
+            retain_from_master_height: parent.master_ref,
+            ..parent.clone()
+        };
+        let mut collector = VoteCollector::new(&committees, &header);
+        let certificate = (0..)
+            .zip(&signers)
+            .find_map(|(validator, signer)| collector.add(validator, signer.sign(&header)));
+        chain.submit_certificate(CertifiedHeader {
+            header,
+            certificate: certificate.unwrap(),
+            certified_at_ms: runtime.now_ms(),
+        });
+    }
+}

@@ -1,0 +1,195 @@
+//! Finality with healthy and failing leaders.
+
+use std::collections::BTreeSet;
+
+use rubicon_consensus::{CONSENSUS_CHANNEL, TERM_LENGTH, decode_vote};
+use rubicon_master::{Finality, FinalityError, FinalityVerifier, VoteSubject};
+use rubicon_runtime::simulate;
+use rubicon_types::{NodeId, TICK_MS};
+
+use crate::cluster::Cluster;
+
+#[test]
+fn every_tick_is_final_across_leader_changes() {
+    for validator_count in [1, 2, 3, 4, 7, 16] {
+        simulate(1, |context| async move {
+            let cluster = Cluster::start(context, validator_count).await;
+            let gateway = cluster.get_chain(cluster.get_gateway());
+            let (start_state, mut leaders) = (gateway.get_state(), BTreeSet::new());
+            let tick_count = TERM_LENGTH + 2;
+            for _ in 0..tick_count {
+                cluster.sleep_ms(TICK_MS).await;
+                leaders.insert(cluster.get_leader());
+            }
+            for (start, end) in start_state.shards.iter().zip(&gateway.get_state().shards) {
+                assert_eq!(end.header.height - start.header.height, tick_count);
+            }
+            assert!(leaders.len() >= validator_count.min(2));
+            let has_nullify = (cluster.observations.lock().votes.values().flatten())
+                .any(|vote| matches!(vote, VoteSubject::Nullify(_)));
+            assert!(!has_nullify, "a healthy term was abandoned");
+            cluster.check_history(cluster.get_gateway()).await;
+        });
+    }
+}
+
+#[test]
+fn same_seed_gives_the_same_chain() {
+    let run = || {
+        simulate(5, |context| async move {
+            let mut cluster = Cluster::start(context, 4).await;
+            cluster.crash_node(cluster.get_leader());
+            cluster.sleep_ms(5_000).await;
+            cluster.observations.lock().blocks.clone()
+        })
+    };
+    assert_eq!(run(), run());
+}
+
+#[test]
+fn crashed_leader_is_replaced_within_two_seconds() {
+    for seed in 0..8 {
+        simulate(seed, |context| async move {
+            let mut cluster = Cluster::start(context, 4).await;
+            let leader = cluster.get_leader();
+            cluster.crash_node(leader);
+            cluster.wait_for_progress(2_000).await;
+            cluster.wait_for_headers(1_000).await;
+            assert_ne!(cluster.get_leader(), leader);
+        });
+    }
+}
+
+#[test]
+fn silent_leader_is_replaced_and_returns() {
+    for seed in 0..8 {
+        simulate(seed, |context| async move {
+            let cluster = Cluster::start(context, 4).await;
+            let (leader, start_ms) = (cluster.get_leader(), cluster.runtime.now_ms());
+            match seed % 2 {
+                0 => cluster.fabric.partition(&[NodeId(leader as u16)]),
+                _ => cluster.get_process(leader).simulated.set_paused(true),
+            }
+            let gateway = cluster.get_chain(cluster.get_gateway());
+            let has_resumed = || gateway.get_state().time_ms > start_ms;
+            cluster.wait_until("new leader", 2_000, has_resumed).await;
+            cluster.wait_for_headers(1_500).await;
+            cluster.sleep_ms(4_000).await;
+            cluster.fabric.heal();
+            cluster.get_process(leader).simulated.set_paused(false);
+            cluster.wait_for_progress(3_000).await;
+            cluster.check_history(leader).await;
+        });
+    }
+}
+
+#[test]
+fn partition_without_a_quorum_stalls_and_heals() {
+    for seed in 0..6 {
+        simulate(seed, |context| async move {
+            let cluster = Cluster::start(context, 4).await;
+            cluster
+                .fabric
+                .partition(&[NodeId(seed as u16 % 3), NodeId(3)]);
+            cluster.sleep_ms(100).await;
+            let height = cluster.get_height();
+            cluster.sleep_ms(3_000 + seed * 1_000).await;
+            assert_eq!(cluster.get_height(), height);
+            cluster.fabric.heal();
+            cluster.wait_for_progress(3_000).await;
+        });
+    }
+}
+
+#[test]
+fn block_without_its_own_finalization_is_proved_through_a_descendant() {
+    simulate(1, |context| async move {
+        let cluster = Cluster::start(context, 4).await;
+        let lost_view = cluster.get_height() + 2;
+        cluster.observations.lock().filter = Some(Box::new(move |delivery| {
+            let is_lost = delivery.channel == CONSENSUS_CHANNEL
+                && matches!(decode_vote(&delivery.payload), Some(VoteSubject::Finalize(proposal)) if proposal.view == lost_view);
+            (!is_lost).then(|| delivery.payload.clone())
+        }));
+        let block = cluster.fetch_block(cluster.get_gateway(), lost_view).await;
+        let finality = Finality::decode(&block.proof).unwrap();
+        assert_eq!(finality.descendants.len(), 1);
+
+        let verifier = FinalityVerifier::new(&cluster.genesis);
+        let verify = |change: fn(&mut Finality)| {
+            let mut finality = finality.clone();
+            change(&mut finality);
+            verifier.verify_proof(block.block.hash(), &finality.encode())
+        };
+        let unlinking_changes: [fn(&mut Finality); 3] = [
+            |finality| finality.descendants.clear(),
+            |finality| finality.descendants[0].time_ms += 1,
+            |finality| finality.finalization.subject = VoteSubject::Nullify(1),
+        ];
+        for change in unlinking_changes {
+            assert!(matches!(
+                verify(change),
+                Err(FinalityError::Unlinked { .. })
+            ));
+        }
+        let invalidating_changes: [fn(&mut Finality); 4] = [
+            |finality| finality.finalization.signatures.truncate(2),
+            |finality| finality.finalization.signatures[1] = finality.finalization.signatures[0],
+            |finality| finality.finalization.signatures[2].0 = 4,
+            |finality| finality.finalization.signatures[0].1.0[0] ^= 1,
+        ];
+        for change in invalidating_changes {
+            assert!(matches!(
+                verify(change),
+                Err(FinalityError::InvalidCertificate { .. })
+            ));
+        }
+    });
+}
+
+#[test]
+fn leader_that_omits_a_shard_is_replaced() {
+    const SUBMISSION_CHANNEL_ID: u8 = 3;
+    simulate(1, |context| async move {
+        let cluster = Cluster::start(context, 4).await;
+        let leader = cluster.get_leader();
+        cluster.observations.lock().filter = Some(Box::new(move |delivery| {
+            let is_omitted = delivery.channel.id == SUBMISSION_CHANNEL_ID
+                && delivery.recipient.index() == leader;
+            (!is_omitted).then(|| delivery.payload.clone())
+        }));
+        cluster.wait_for_headers(4_000).await;
+        assert_ne!(cluster.get_leader(), leader);
+    });
+}
+
+#[test]
+fn leader_with_a_wrong_clock_is_replaced() {
+    for offset_ms in [-5_000, 5_000] {
+        simulate(1, |context| async move {
+            let cluster = Cluster::start(context, 4).await;
+            let leader = cluster.get_leader();
+            cluster
+                .get_process(leader)
+                .simulated
+                .set_clock_offset_ms(offset_ms);
+            cluster.wait_for_headers(3_000).await;
+            assert_ne!(cluster.get_leader(), leader);
+            let time_ms = cluster.get_chain(cluster.get_gateway()).get_state().time_ms;
+            assert!(time_ms.abs_diff(cluster.runtime.now_ms()) < 1_000);
+        });
+    }
+}
+
+#[test]
+fn finality_resumes_with_49_of_150_validators_down() {
+    simulate(1, |context| async move {
+        let mut cluster = Cluster::start(context, 150).await;
+        let leader = cluster.get_leader();
+        for offset in 0..49 {
+            cluster.crash_node((leader + offset) % 150);
+        }
+        cluster.wait_for_progress(2_000).await;
+        cluster.wait_for_headers(1_000).await;
+    });
+}

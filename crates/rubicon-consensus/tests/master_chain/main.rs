@@ -1,0 +1,7 @@
+//! The master chain service in the deterministic simulator. Every test also checks that all
+//! processes agree on each height, and that no validator casts conflicting votes.
+
+mod cluster;
+mod finality;
+mod following;
+mod recovery;
