@@ -4,9 +4,9 @@ use std::{collections::VecDeque, sync::Arc};
 
 use futures::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use rubicon_client::proto::Reason;
-use rubicon_master::MasterState;
+use rubicon_master::{Congested, Congestion, MasterState, Throttle};
 use rubicon_replica::ShardStatus;
-use rubicon_types::{Limits, Outcome, SignedPayment, TICK_MS};
+use rubicon_types::{Address, Limits, Outcome, SignedPayment, TICK_MS};
 
 use crate::{
     answers::Answers,
@@ -17,7 +17,6 @@ use crate::{
     pool::Pool,
     queue::{Chunk, FairQueue},
     session::ConnectionId,
-    throttle::Throttle,
     window::{Execution, OutcomeWindow, Resolution},
 };
 
@@ -36,6 +35,8 @@ pub(crate) struct Intake {
     pub pool: Pool,
     budget: WorkBudget,
     pub schedule: FlushSchedule,
+    /// `None` while no destination is congested.
+    congestion: Option<Congestion>,
     throttle: Throttle,
     /// Results arrive in the order of dispatch, which keeps each session's order.
     checks: FuturesOrdered<BoxFuture<'static, CheckedBatch>>,
@@ -62,6 +63,7 @@ impl Intake {
             pool: Pool::new(max_account_work.max(1)),
             budget: WorkBudget::new(max_external_work),
             schedule: FlushSchedule::new(),
+            congestion: None,
             throttle: Throttle::default(),
             checks: FuturesOrdered::new(),
             checking_work: 0,
@@ -71,9 +73,9 @@ impl Intake {
         }
     }
 
-    pub fn apply_master_state(&mut self, state: &Arc<MasterState>) {
-        self.throttle
-            .apply_master_state(&self.shared.genesis, state);
+    pub fn apply_master_state(&mut self, state: &MasterState) {
+        let congestion = Congestion::new(&self.shared.genesis, state);
+        self.congestion = (!congestion.is_empty()).then_some(congestion);
     }
 
     pub fn queue_chunk(&mut self, connection: ConnectionId, chunk: Chunk, answers: &mut Answers) {
@@ -99,7 +101,6 @@ impl Intake {
         }
         if phase == Phase::Tick {
             self.pool.start_tick();
-            self.throttle.start_tick();
             self.budget.start_tick();
             self.report_metrics();
         } else {
@@ -155,8 +156,12 @@ impl Intake {
         if payment.expires_at_ms() < now_ms {
             return Some(Refusal::new(Reason::Expiring, 2 * TICK_MS));
         }
-        let retry_after_ms = self.throttle.check_payment(payment).err()?;
-        Some(Refusal::new(Reason::DestinationCongested, retry_after_ms))
+        let verdict = self.throttle.check_payment(
+            self.congestion.as_ref()?,
+            list_destinations(payment),
+            now_ms,
+        );
+        verdict.err().map(refuse_congested)
     }
 
     pub fn dispatch_rechecks(&mut self) {
@@ -265,14 +270,15 @@ impl Intake {
 
     /// Only a verified payment uses up a destination's allowance, so forgeries cannot exhaust it.
     fn admit_candidate(&mut self, candidate: Candidate, next_sequence: u64, answers: &mut Answers) {
-        if self.throttle.is_active()
+        if let Some(congestion) = &self.congestion
             && !self.pool.contains_payment(candidate.payment.id())
-            && let Err(retry_after_ms) = self.throttle.admit_payment(&candidate.payment)
+            && let Err(congested) = self.throttle.admit_payment(
+                congestion,
+                list_destinations(&candidate.payment),
+                self.shared.runtime.now_ms(),
+            )
         {
-            return answers.refuse_payment(
-                candidate.ticket,
-                Refusal::new(Reason::DestinationCongested, retry_after_ms),
-            );
+            return answers.refuse_payment(candidate.ticket, refuse_congested(congested));
         }
         let work = candidate.work;
         if self.pool.add_payment(candidate, next_sequence) {
@@ -374,6 +380,14 @@ impl Intake {
             .set(self.pool.payment_count() as f64);
         metrics::gauge!("rubicon_admission_work_budget", &labels).set(self.budget.budget() as f64);
     }
+}
+
+fn list_destinations(payment: &SignedPayment) -> impl Iterator<Item = Address> {
+    payment.recipients().map(|recipient| recipient.address)
+}
+
+fn refuse_congested(congested: Congested) -> Refusal {
+    Refusal::new(Reason::DestinationCongested, congested.retry_after_ms)
 }
 
 fn sum_work(candidates: &[Candidate]) -> u64 {

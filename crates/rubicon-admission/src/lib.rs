@@ -9,7 +9,6 @@
 //! | `queue` | Shares capacity between connections, and sheds what has waited too long |
 //! | `capacity` | Decides how much work a tick may admit, and when to flush |
 //! | `check` | Reads the senders' final state, and verifies signatures in batches |
-//! | `throttle` | Limits payments to congested destinations |
 //! | `pool` | Orders each sender's payments, and remembers who waits for them |
 //! | `window` | Knows the outcomes of recent final blocks, fed by `follower` |
 //! | `settlement` | Waits until the destinations have executed a payment's credits |
@@ -31,10 +30,9 @@ mod session;
 mod settlement;
 #[cfg(test)]
 mod test_payments;
-mod throttle;
 mod window;
 
 pub use handle::{Admission, PaymentQuery};
-pub use service::{ApiConfig, CollatorService, TlsIdentity, describe_chain, serve_api};
+pub use service::{CollatorService, describe_chain, serve_api};
 pub use session::{AdmissionError, SessionReceiver, SessionSender};
 pub use window::OUTCOME_WINDOW_MS;

@@ -16,12 +16,13 @@ use rubicon_client::{
     Client, ClientError, get_unix_time_ms,
     proto::{ChainInfo, PaymentLocator, PaymentResult, PaymentStatus, WaitLevel},
 };
+use rubicon_listener::{Acceptor, TlsError};
 use rubicon_types::SignedPayment;
 use tokio::net::TcpListener;
-use tokio_rustls::TlsAcceptor;
 
 use crate::{activity::Activity, limits::Limits};
-pub use config::{GatewayConfig, TlsConfig};
+pub use config::GatewayConfig;
+pub use rubicon_listener::TlsConfig;
 
 /// A gateway is ready while its newest master block is at most this old.
 const MAX_READY_AGE_MS: u64 = 10_000;
@@ -34,8 +35,8 @@ pub enum GatewayError {
     #[error(transparent)]
     Client(#[from] ClientError),
     /// A TLS file is unreadable or invalid.
-    #[error("{0}")]
-    Tls(String),
+    #[error(transparent)]
+    Tls(#[from] TlsError),
 }
 
 /// A gateway. Clones share it.
@@ -45,7 +46,7 @@ pub struct Gateway(Arc<Shared>);
 struct Shared {
     client: Client,
     config: GatewayConfig,
-    tls: Option<TlsAcceptor>,
+    acceptor: Acceptor,
     limits: Limits,
     activity: Activity,
 }
@@ -55,7 +56,7 @@ impl Gateway {
     pub fn new(chain_info: ChainInfo, config: GatewayConfig) -> Result<Self, GatewayError> {
         let client = Client::from_chain_info(chain_info)?;
         Ok(Self(Arc::new(Shared {
-            tls: config.tls.as_ref().map(TlsConfig::load).transpose()?,
+            acceptor: Acceptor::new(config.max_connections, config.tls.as_ref())?,
             limits: Limits::new(&config),
             activity: Activity::new(&client),
             client,

@@ -1,10 +1,10 @@
 //! Runs one role from its configuration file until a signal or a failure.
 
-use std::{fs, net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc};
+use std::{net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
-use rubicon_admission::{ApiConfig, CollatorService, TlsIdentity, describe_chain, serve_api};
+use rubicon_admission::{CollatorService, describe_chain, serve_api};
 use rubicon_deploy::{NodeConfig, NodeSetup, RoleKind};
 use rubicon_gateway::{Gateway, GatewayConfig, TlsConfig};
 use rubicon_master::Committees;
@@ -165,11 +165,8 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
                 node.admissions.clone(),
             )
             .with_test_accounts(setup.read_test_accounts_json());
-            let api_config = ApiConfig {
-                tls: read_tls_identity(config)?,
-                ..ApiConfig::default()
-            };
-            async move { Ok(serve_api(listener, service, api_config).await?) }.boxed()
+            let tls = get_tls_config(config);
+            async move { Ok(serve_api(listener, service, tls).await?) }.boxed()
         }
         _ => std::future::pending().boxed(),
     };
@@ -187,17 +184,11 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     })
 }
 
-fn read_tls_identity(config: &NodeConfig) -> Result<Option<TlsIdentity>> {
-    let Some(files) = &config.api_tls else {
-        return Ok(None);
-    };
-    let read = |path: &Path| {
-        fs::read(path).with_context(|| format!("api_tls: cannot read {}", path.display()))
-    };
-    Ok(Some(TlsIdentity {
-        certificate_pem: read(&files.certificate_file)?,
-        key_pem: read(&files.key_file)?,
-    }))
+fn get_tls_config(config: &NodeConfig) -> Option<TlsConfig> {
+    config.api_tls.clone().map(|files| TlsConfig {
+        certificate_file: files.certificate_file,
+        key_file: files.key_file,
+    })
 }
 
 async fn start_gateway(setup: &NodeSetup, config_path: &Path) -> Result<Service> {
@@ -207,10 +198,7 @@ async fn start_gateway(setup: &NodeSetup, config_path: &Path) -> Result<Service>
         .clone()
         .try_into()
         .with_context(|| format!("in {}: gateway", config_path.display()))?;
-    config.tls = setup.config.api_tls.clone().map(|files| TlsConfig {
-        certificate_file: files.certificate_file,
-        key_file: files.key_file,
-    });
+    config.tls = get_tls_config(&setup.config);
     let listener = bind_listener("api_listen_address", setup.api_listen_address).await?;
     let mut chain_info = describe_chain(&setup.genesis, &setup.topology);
     chain_info.test_accounts_json = setup.read_test_accounts_json();

@@ -17,7 +17,7 @@ use rubicon_types::{Address, Genesis, Hash, Role, ShardId, SignedPayment, Topolo
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream};
 
-pub use listener::{ApiConfig, TlsIdentity, serve_api};
+pub use listener::serve_api;
 
 use crate::{Admission, AdmissionError, OUTCOME_WINDOW_MS, PaymentQuery};
 

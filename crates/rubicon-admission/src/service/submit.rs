@@ -1,6 +1,6 @@
 //! Submit and SubmitPayment over sessions.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, net::SocketAddr};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -13,7 +13,7 @@ use super::CollatorService;
 use crate::{AdmissionError, SessionSender};
 
 fn identify_connection<T>(request: &Request<T>) -> u64 {
-    foldhash::quality::FixedState::default().hash_one(request.remote_addr())
+    foldhash::quality::FixedState::default().hash_one(request.extensions().get::<SocketAddr>())
 }
 
 impl CollatorService {
