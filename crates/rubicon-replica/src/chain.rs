@@ -9,7 +9,7 @@ use rubicon_runtime::Priority;
 use rubicon_types::{Hash, MAX_UNFINALIZED_BLOCKS};
 
 use crate::{
-    FinalBlock, Finality,
+    Duty, FinalBlock, Finality,
     batch::{Batch, concatenate_payments},
     protocol::{BlockBody, Proposal},
     shard::Shard,
@@ -135,9 +135,19 @@ impl Shard {
         update: impl FnOnce(&Shard, &mut Option<Chain>) -> R + Send + 'static,
     ) -> R {
         let (shard, mut guard) = (self.clone(), self.chain.clone().write_owned().await);
+        // Nobody waits for a synced standby, so it yields the cores to owners and verifiers.
+        let is_standby = matches!(self.process.duty, Duty::Collator { .. }) && {
+            let status = self.status.borrow();
+            status.is_synced && status.owner_term.is_none()
+        };
+        let priority = if is_standby {
+            Priority::Background
+        } else {
+            Priority::Critical
+        };
         self.process
             .runtime
-            .compute(Priority::Critical, move || update(&shard, &mut guard))
+            .compute(priority, move || update(&shard, &mut guard))
             .await
     }
 
