@@ -66,7 +66,7 @@ impl Server {
         self.call_stub.get_or_init(|| self.open_stub()).clone()
     }
 
-    /// The shared connection for submissions.
+    /// The shared connection for calls that stay open: single payments and subscriptions.
     pub fn get_stream_stub(&self) -> Stub {
         self.stream_stub.get_or_init(|| self.open_stub()).clone()
     }

@@ -56,15 +56,12 @@ pub struct StreamOptions {
     /// [`PaymentSender::send`] waits while this many bytes (about 280 per plain payment) have no
     /// result that was read from the [`ResultReceiver`].
     pub max_unanswered_bytes: u32,
-    /// Whether each lane has its own TCP connection, instead of the client's shared one.
-    pub has_dedicated_connections: bool,
 }
 
 impl Default for StreamOptions {
     fn default() -> Self {
         Self {
             max_unanswered_bytes: 1 << 30,
-            has_dedicated_connections: true,
         }
     }
 }
@@ -92,8 +89,8 @@ type Batch = (Vec<Submission>, OwnedSemaphorePermit);
 type ResultBatch = (Vec<PaymentResult>, Option<OwnedSemaphorePermit>);
 
 impl Client {
-    /// Opens an ordered submission stream for any shards. It connects on first use, and reconnects
-    /// for as long as it exists. Send and receive concurrently.
+    /// Opens an ordered submission stream for any shards, with its own connections. It connects on
+    /// first use, and reconnects for as long as it exists. Send and receive concurrently.
     pub fn open_stream(&self, options: StreamOptions) -> (PaymentSender, ResultReceiver) {
         let lane_count = if self.is_direct() {
             self.shard_count()
@@ -171,7 +168,7 @@ impl PaymentSender {
                 permit: None,
                 backoff: Backoff::default(),
             };
-            tokio::spawn(lane.run(self.options.has_dedicated_connections));
+            tokio::spawn(lane.run());
             sender
         }))
     }
@@ -260,15 +257,13 @@ struct Lane {
 }
 
 impl Lane {
-    async fn run(mut self, has_dedicated_connection: bool) {
+    async fn run(mut self) {
         let (client, results) = (self.client.clone(), self.results.clone());
         let submit_all = async {
             while !self.is_finished() {
                 let route = client.resolve_route(self.shard).await;
-                let stub = match has_dedicated_connection {
-                    true => route.server.open_stub(),
-                    false => route.server.get_stream_stub(),
-                };
+                // A collator shares its capacity out by connection.
+                let stub = route.server.open_stub();
                 tokio::select! {
                     () = client.wait_for_route_change(&route) => self.backoff = Backoff::default(),
                     outcome = self.run_call(stub) => if let Err(status) = outcome {

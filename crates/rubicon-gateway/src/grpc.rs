@@ -46,7 +46,6 @@ impl Rubicon for Gateway {
         let permit = self.0.limits.submit_streams.acquire_permit()?;
         let (sender, results) = self.0.client.open_stream(StreamOptions {
             max_unanswered_bytes: self.0.config.max_unanswered_bytes.get(),
-            has_dedicated_connections: false,
         });
         let (local_sender, mut local_responses) = mpsc::channel(1);
         let chain_id = *self.0.client.chain_id();

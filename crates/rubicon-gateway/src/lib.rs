@@ -9,6 +9,7 @@ mod grpc;
 mod http;
 mod limits;
 mod listener;
+mod multiplexer;
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,7 +21,7 @@ use rubicon_listener::{Acceptor, TlsError};
 use rubicon_types::SignedPayment;
 use tokio::net::TcpListener;
 
-use crate::{activity::Activity, limits::Limits};
+use crate::{activity::Activity, limits::Limits, multiplexer::Multiplexer};
 pub use config::GatewayConfig;
 pub use rubicon_listener::TlsConfig;
 
@@ -49,6 +50,7 @@ struct Shared {
     acceptor: Acceptor,
     limits: Limits,
     activity: Activity,
+    multiplexer: Multiplexer,
 }
 
 impl Gateway {
@@ -59,6 +61,7 @@ impl Gateway {
             acceptor: Acceptor::new(config.max_connections, config.tls.as_ref())?,
             limits: Limits::new(&config),
             activity: Activity::new(&client),
+            multiplexer: Multiplexer::new(&client),
             client,
             config,
         })))
@@ -91,7 +94,7 @@ impl Gateway {
         let client = &self.0.client;
         metrics::counter!("rubicon_gateway_payments_total").increment(1);
         let timeout = Duration::from_millis(self.0.config.submit_timeout_ms);
-        let submission = client.submit_payment(payment, wait_level);
+        let submission = self.0.multiplexer.submit_payment(payment, wait_level);
         let locator = PaymentLocator::from_payment(payment);
         let result = match tokio::time::timeout(timeout, submission).await {
             Ok(result) => result?,
