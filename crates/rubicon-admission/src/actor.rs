@@ -168,7 +168,7 @@ impl Actor {
         let resolution = match query {
             PaymentQuery::Payment(payment) => {
                 self.window
-                    .resolve_payment(payment, state_block, next_sequence)
+                    .resolve_payment(payment, state_block, next_sequence, 0)
             }
             PaymentQuery::Id(id) => match self.window.find_execution(id) {
                 Some(execution) => Resolution::Executed(execution),

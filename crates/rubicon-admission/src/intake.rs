@@ -26,11 +26,14 @@ const BATCH_PAYMENTS: usize = 1024;
 const MAX_RECHECKS: usize = 1 << 18;
 /// Above this count of unsettled credits, resends are refused; above twice it, nothing is admitted.
 const MAX_WAITING_CREDITS: usize = 4 << 20;
+/// How long gaps wait at the start of a term, while all clients reconnect and replay.
+const RECONNECT_WAIT_US: u64 = 250_000;
 const OVERLOADED: Refusal = Refusal::new(Reason::Overloaded, 2 * TICK_MS);
 
 pub(crate) struct Intake {
     shared: Arc<Shared>,
     pub term: u64,
+    started_us: u64,
     queue: FairQueue,
     pub pool: Pool,
     budget: WorkBudget,
@@ -57,6 +60,7 @@ impl Intake {
             ..
         } = shared.genesis.limits;
         Self {
+            started_us: shared.runtime.monotonic_us(),
             shared,
             term,
             queue: FairQueue::default(),
@@ -204,7 +208,8 @@ impl Intake {
     ) {
         self.checking_work -= sum_work(&batch.candidates);
         self.charge_signatures(&batch.candidates, answers);
-        for candidate in batch.candidates {
+        let state_height = batch.state_block.map_or(0, |block| block.height);
+        for mut candidate in batch.candidates {
             if candidate.signature == SignatureState::Invalid {
                 answers.refuse_payment(candidate.ticket, Refusal::new(Reason::BadSignature, 0));
                 continue;
@@ -216,8 +221,12 @@ impl Intake {
                         &candidate.payment,
                         &state_block,
                         candidate.next_sequence,
+                        candidate.open_height,
                     )
                 });
+            if matches!(resolution, Resolution::Open { .. }) {
+                candidate.open_height = state_height.max(window.last_block().height);
+            }
             self.commit_candidate(candidate, resolution, window, answers);
         }
         self.release_payments(answers);
@@ -319,8 +328,10 @@ impl Intake {
     fn release_payments(&mut self, answers: &mut Answers) {
         let runtime = &self.shared.runtime;
         let wait_us = self.schedule.get_gap_wait_us(runtime.now_ms());
-        self.pool
-            .release_gaps((runtime.monotonic_us() + 1).saturating_sub(wait_us));
+        let now_us = runtime.monotonic_us();
+        if now_us >= self.started_us + RECONNECT_WAIT_US {
+            self.pool.release_gaps((now_us + 1).saturating_sub(wait_us));
+        }
         for (ticket, refusal) in self.pool.refused.drain(..) {
             answers.refuse_payment(ticket, refusal);
         }
@@ -366,6 +377,7 @@ impl Intake {
             };
             let candidate = Candidate {
                 signature: SignatureState::Valid,
+                open_height: tickets.open_height,
                 ..Candidate::new(payment.clone(), ticket, 0)
             };
             self.queue_recheck(candidate, Refusal::new(reason, TICK_MS), answers);

@@ -26,6 +26,8 @@ const MAX_COPIES: usize = 64;
 pub(crate) struct Tickets {
     first: Ticket,
     copies: Vec<Ticket>,
+    /// See [`Candidate::open_height`].
+    pub open_height: u64,
 }
 
 impl Tickets {
@@ -129,6 +131,7 @@ impl Pool {
         vacant.insert(Tickets {
             first: candidate.ticket,
             copies: Vec::new(),
+            open_height: candidate.open_height,
         });
         sender.pending_count += 1;
         let has_gap = sequence > sender.next_sequence;

@@ -198,6 +198,7 @@ impl OutcomeWindow {
 
     /// Decides `payment`, given its sender's `next_sequence` in the final state after `state_block`.
     ///
+    /// `open_height` is a height up to which it is known not to have been executed, or 0.
     /// A payment that can never run is expired or superseded by whichever happened first on the
     /// chain, so the answer does not depend on when it is asked.
     pub fn resolve_payment(
@@ -205,6 +206,7 @@ impl OutcomeWindow {
         payment: &SignedPayment,
         state_block: &BlockSummary,
         mut next_sequence: Option<u64>,
+        open_height: u64,
     ) -> Resolution {
         if state_block.height < self.floor_height {
             return Resolution::Undecided;
@@ -223,7 +225,7 @@ impl OutcomeWindow {
         if let Some(execution) = self.find_execution(payment.id()) {
             return Resolution::Executed(execution);
         }
-        match self.find_consuming_block(payment) {
+        match self.find_consuming_block(payment, open_height) {
             Some(block) if payment.expires_at_ms() < block.chain_time_ms => Resolution::Expired,
             Some(_) => Resolution::Superseded,
             None if self.is_backfilling || state_block.height > self.last_block.height => {
@@ -234,9 +236,13 @@ impl OutcomeWindow {
     }
 
     /// The block that moved the sender past the payment's sequence number, if that is provably in the window.
-    fn find_consuming_block(&self, payment: &SignedPayment) -> Option<&BlockSummary> {
+    fn find_consuming_block(
+        &self,
+        payment: &SignedPayment,
+        open_height: u64,
+    ) -> Option<&BlockSummary> {
         let sequence = payment.sequence();
-        let mut is_covered = self.floor_height == 0;
+        let mut is_covered = self.floor_height <= open_height;
         let mut consuming_height = u64::MAX;
         for (height, range) in self.list_ranges(payment.sender()) {
             is_covered |= range.last - u64::from(range.span) <= sequence;
@@ -282,7 +288,7 @@ mod tests {
             has_failed: true,
         };
         assert_eq!(
-            window.resolve_payment(&second, &summarize_block(2), Some(2)),
+            window.resolve_payment(&second, &summarize_block(2), Some(2), 0),
             Resolution::Executed(expected)
         );
     }
@@ -304,7 +310,7 @@ mod tests {
                 &[(&create_payment(1, 5 + height), Outcome::Executed)],
             );
             let resolve = |payment| {
-                window.resolve_payment(payment, &summarize_block(height), Some(6 + height))
+                window.resolve_payment(payment, &summarize_block(height), Some(6 + height), 0)
             };
             assert_eq!(resolve(&expired), Resolution::Expired);
             assert_eq!(resolve(&superseded), Resolution::Superseded);
@@ -323,10 +329,14 @@ mod tests {
                 &[(&create_payment(1, 2 * height), Outcome::Executed)],
             );
         }
-        let resolve = |payment| window.resolve_payment(&payment, &summarize_block(200), Some(401));
+        let resolve =
+            |payment| window.resolve_payment(&payment, &summarize_block(200), Some(401), 0);
         assert_eq!(resolve(old), Resolution::Pruned);
         assert_eq!(resolve(create_payment(1, 99)), Resolution::Pruned);
         assert_eq!(resolve(create_payment(1, 101)), Resolution::Superseded);
+        let pooled =
+            window.resolve_payment(&create_payment(1, 99), &summarize_block(200), Some(401), 49);
+        assert_eq!(pooled, Resolution::Superseded);
         assert_eq!(window.payment_count(), 151);
     }
 
@@ -335,7 +345,7 @@ mod tests {
         let mut window = OutcomeWindow::new(7, 16, summarize_block(10));
         let payment = create_payment(1, 3);
         let resolve = |window: &OutcomeWindow| {
-            window.resolve_payment(&payment, &summarize_block(11), Some(5))
+            window.resolve_payment(&payment, &summarize_block(11), Some(5), 0)
         };
         insert(
             &mut window,
@@ -356,12 +366,12 @@ mod tests {
         let mut window = OutcomeWindow::new(7, 16, summarize_block(0));
         let payment = create_expiring(0, 700);
         assert_eq!(
-            window.resolve_payment(&payment, &summarize_block(2), Some(1)),
+            window.resolve_payment(&payment, &summarize_block(2), Some(1), 0),
             Resolution::Undecided
         );
         insert(&mut window, 1, &[(&payment, Outcome::Executed)]);
         insert(&mut window, 2, &[]);
-        let resolution = window.resolve_payment(&payment, &summarize_block(0), Some(0));
+        let resolution = window.resolve_payment(&payment, &summarize_block(0), Some(0), 0);
         assert!(
             matches!(resolution, Resolution::Executed(_)),
             "{resolution:?}"
