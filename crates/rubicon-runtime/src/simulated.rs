@@ -15,8 +15,6 @@ use crate::{Backend, Runtime};
 /// The wall clock at the start of every simulation, in milliseconds since the Unix epoch.
 pub const SIMULATION_START_MS: u64 = 1_800_000_000_000;
 
-const DEFAULT_MAX_WORK_DELAY_US: u64 = 500;
-
 /// A handle to a running simulation, from which processes are started.
 #[derive(Clone)]
 pub struct SimulatedContext {
@@ -43,6 +41,9 @@ pub struct SimulatedProcess {
 }
 
 impl SimulatedProcess {
+    /// The initial value for [`Self::set_max_work_delay`].
+    pub const DEFAULT_MAX_WORK_DELAY: Duration = Duration::from_micros(500);
+
     /// Starts a process with no tasks. Its tasks will run inside the current `tracing` span.
     pub fn start(context: &SimulatedContext) -> Self {
         let backend = Arc::new(SimulatedBackend {
@@ -50,7 +51,7 @@ impl SimulatedProcess {
             process: context.executor.add_process(),
             span: Span::current(),
             clock_offset_us: AtomicI64::new(0),
-            max_work_delay_us: AtomicU64::new(DEFAULT_MAX_WORK_DELAY_US),
+            max_work_delay_us: AtomicU64::new(Self::DEFAULT_MAX_WORK_DELAY.as_micros() as u64),
         });
         Self { backend }
     }

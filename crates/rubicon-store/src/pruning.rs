@@ -58,6 +58,8 @@ struct PruningState {
     /// The segment that the writer has open. It and later ones are never deleted.
     written_segment: u64,
     trigger_percent: u64,
+    /// The log's size once the latest request was released.
+    released_bytes: Option<u64>,
 }
 
 /// The requests and releases of one store.
@@ -77,6 +79,7 @@ impl Pruning {
             holders: Vec::new(),
             requested_segment: 0,
             written_segment: 0,
+            released_bytes: Some(0),
             trigger_percent: select_trigger_percent(random_value),
         };
         Self {
@@ -109,7 +112,9 @@ impl Pruning {
         self.deleter_wakeup.notify_one();
     }
 
-    /// Makes a request if the segments that the previous one left have reached the trigger.
+    /// Makes a request if the previous one is released and the segments that it left have reached
+    /// the trigger. The log must also have grown by half of what was copied forward: otherwise,
+    /// with more live data than the budget, each round of copies would trigger the next one.
     pub fn handle_rotation(&self, segments: &BTreeMap<u64, Segment>, random_value: u64) {
         let mut state = self.state.lock();
         let mut total_bytes = 0;
@@ -120,17 +125,26 @@ impl Pruning {
                 first_kept_segment = number;
             }
         }
-        if total_bytes <= self.budget_bytes / 100 * state.trigger_percent {
-            return;
-        }
-        let previous_request = std::mem::replace(&mut state.requested_segment, first_kept_segment);
-        state.trigger_percent = select_trigger_percent(random_value);
-        tracing::info!(below_segment = first_kept_segment, "requesting log pruning");
-        for holder in &state.holders {
-            if holder.released_segment < previous_request {
+        let previous_request = state.requested_segment;
+        let mut holders = state.holders.iter();
+        if let Some(holder) = holders.find(|holder| holder.released_segment < previous_request) {
+            if total_bytes > self.budget_bytes {
                 let (pruner, segment) = (&holder.name, holder.released_segment);
                 tracing::warn!(pruner, segment, "pruner keeps the log over its budget");
             }
+            return;
+        }
+        let released_bytes = *state.released_bytes.get_or_insert(total_bytes);
+        let copied_bytes = released_bytes.saturating_sub(self.budget_bytes / 100 * TARGET_PERCENT);
+        let trigger_bytes = self.budget_bytes / 100 * state.trigger_percent;
+        if total_bytes <= trigger_bytes.max(released_bytes + copied_bytes / 2) {
+            return;
+        }
+        state.requested_segment = first_kept_segment;
+        state.released_bytes = None;
+        state.trigger_percent = select_trigger_percent(random_value);
+        tracing::info!(below_segment = first_kept_segment, "requesting log pruning");
+        for holder in &state.holders {
             holder.requests.send_replace(first_kept_segment);
         }
     }

@@ -95,6 +95,23 @@ impl MemoryDisk {
         fork
     }
 
+    /// Returns an independent copy of only what has been synced.
+    pub fn fork_durable(&self) -> Self {
+        let fork = Self::new(0);
+        let mut fork_state = fork.state.lock();
+        for (name, inode) in &self.state.lock().directory_versions[0] {
+            let mut inode = inode.lock().clone();
+            inode.content.clone_from(&inode.durable_content);
+            inode.clean_length = inode.content.len();
+            fork_state
+                .directory
+                .insert(name.clone(), Arc::new(Mutex::new(inode)));
+        }
+        fork_state.directory_versions = vec![fork_state.directory.clone()];
+        drop(fork_state);
+        fork
+    }
+
     /// Makes each log sync and each snapshot take a random duration from `delay`.
     pub fn set_sync_delay(&self, delay: RangeInclusive<Duration>) {
         self.state.lock().sync_delay = delay;

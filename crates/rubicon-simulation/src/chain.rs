@@ -1,0 +1,257 @@
+//! The genesis, topology and keys of a simulated chain.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rubicon_master::derive_validator_keys;
+use rubicon_payments::{Account, PaymentsState};
+use rubicon_types::{
+    Address, GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Limits, NodeEntry, NodeId, Role,
+    SecretKey, ShardId, ShardSet, Topology, VoteScheme,
+};
+
+/// The opening balance of every funded account.
+pub(crate) const OPENING_BALANCE: u64 = 1_000_000_000;
+
+/// The shape of a simulated chain.
+#[derive(Clone, Debug)]
+pub struct ChainParameters {
+    /// The number of shards.
+    pub shard_count: u8,
+    /// The number of validators.
+    pub validator_count: u16,
+    /// The validators of each shard.
+    pub committee_size: u16,
+    /// The processes of each validator, at most `shard_count`.
+    pub verifiers_per_validator: u16,
+    /// The funded accounts of each shard.
+    pub accounts_per_shard: usize,
+    /// The scheme of shard certificates.
+    pub vote_scheme: VoteScheme,
+    /// The block limits.
+    pub limits: Limits,
+    /// The log budgets, assigned to the nodes in rotation.
+    pub disk_budgets_bytes: Vec<u64>,
+}
+
+impl Default for ChainParameters {
+    fn default() -> Self {
+        Self {
+            shard_count: 2,
+            validator_count: 4,
+            committee_size: 4,
+            verifiers_per_validator: 1,
+            accounts_per_shard: 16,
+            vote_scheme: VoteScheme::Ed25519,
+            limits: Limits::default(),
+            disk_budgets_bytes: vec![1 << 30],
+        }
+    }
+}
+
+impl ChainParameters {
+    /// A log budget that a node exceeds every few seconds.
+    pub const SMALL_DISK_BUDGET_BYTES: u64 = 128 << 10;
+
+    /// Limits under which a block holds about 50 payments, and an account opens a range at its
+    /// fourth credit and executes about 8 credits per block.
+    pub fn create_tiny_limits() -> Limits {
+        Limits {
+            max_block_work: 6_000,
+            max_external_work: 1_500,
+            max_external_bytes: 16 << 10,
+            account_quota_work: 60,
+            max_account_work: 160,
+            reserved_range_work: 700,
+            max_open_ranges: 3,
+            max_scanned_messages: 400,
+            max_group_slots: 4,
+            max_slot_work: 60,
+            ..Limits::default()
+        }
+    }
+}
+
+/// A chain with derived keys. Collators come first in the topology, then each validator's verifiers.
+pub struct TestChain {
+    /// The parameters that it was created from.
+    pub parameters: ChainParameters,
+    /// The genesis.
+    pub genesis: Arc<Genesis>,
+    /// The processes.
+    pub topology: Arc<Topology>,
+    /// The hash of the genesis.
+    pub chain_id: Hash,
+    /// The keys of the funded accounts, by shard.
+    pub accounts: Vec<Vec<SecretKey>>,
+    /// The opening state snapshots, by shard.
+    pub(crate) opening_snapshots: Vec<Bytes>,
+}
+
+impl TestChain {
+    pub(crate) fn new(parameters: ChainParameters) -> Self {
+        let collator_count = u16::from(parameters.shard_count).max(2);
+        let shard_ids = ShardSet::all(parameters.shard_count);
+        let accounts: Vec<_> = shard_ids
+            .iter()
+            .map(|shard| derive_accounts(&parameters, shard))
+            .collect();
+        let (mut shards, mut opening_snapshots) = (Vec::new(), Vec::new());
+        for (shard, keys) in shard_ids.iter().zip(&accounts) {
+            let balances = keys
+                .iter()
+                .map(|key| (key.address(), Account::new(OPENING_BALANCE)));
+            let state = PaymentsState::from_genesis_accounts(shard, balances);
+            let mut snapshot = Vec::new();
+            state
+                .capture_snapshot()
+                .write_to(&mut snapshot)
+                .expect("a Vec accepts every write");
+            opening_snapshots.push(snapshot.into());
+            let index = u16::from(shard.0);
+            let members = (index..index + parameters.committee_size)
+                .map(|member| member % parameters.validator_count);
+            let mut committee: Vec<_> = members.collect();
+            committee.sort_unstable();
+            shards.push(GenesisShard {
+                collators: vec![index, (index + 1) % collator_count],
+                committee,
+                state_root: state.final_header().state_root,
+                account_count: keys.len() as u64,
+                supply: keys.len() as u64 * OPENING_BALANCE,
+            });
+        }
+        let validators =
+            (0..parameters.validator_count).map(|index| derive_key("validator", index.into()));
+        let genesis = Genesis {
+            format_version: GENESIS_FORMAT_VERSION,
+            name: "simulation".into(),
+            is_test_chain: true,
+            fee: 1,
+            max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
+            execution_rounds: 0,
+            limits: parameters.limits.clone(),
+            vote_scheme: parameters.vote_scheme,
+            validators: validators.map(|key| derive_validator_keys(&key)).collect(),
+            collators: (0..collator_count)
+                .map(|index| derive_key("collator", index.into()).public_key())
+                .collect(),
+            shards,
+        };
+        genesis
+            .validate()
+            .expect("the parameters give a valid genesis");
+        Self {
+            topology: Arc::new(create_topology(
+                &genesis,
+                parameters.verifiers_per_validator,
+            )),
+            chain_id: genesis.compute_chain_id(),
+            genesis: Arc::new(genesis),
+            parameters,
+            accounts,
+            opening_snapshots,
+        }
+    }
+
+    /// Returns every shard.
+    pub fn list_shards(&self) -> Vec<ShardId> {
+        ShardSet::all(self.parameters.shard_count).iter().collect()
+    }
+
+    /// Returns every process.
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.topology.iter().map(|(id, _)| id).collect()
+    }
+
+    /// Returns the preferred owner of `shard`, then its standby.
+    pub fn list_collators(&self, shard: ShardId) -> Vec<NodeId> {
+        self.genesis.shards[shard.index()]
+            .collators
+            .iter()
+            .copied()
+            .map(NodeId)
+            .collect()
+    }
+
+    /// Returns the verifier processes of `shard`.
+    pub fn list_verifiers(&self, shard: ShardId) -> Vec<NodeId> {
+        self.topology
+            .list_verifiers(shard)
+            .into_iter()
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    /// Returns the validator that `node` belongs to, if it is a verifier.
+    pub fn get_validator(&self, node: NodeId) -> Option<u16> {
+        match self.topology.nodes[node.index()].role {
+            Role::Verifier { validator, .. } => Some(validator),
+            _ => None,
+        }
+    }
+
+    /// Returns the address of funded account `index` of `shard`.
+    pub fn get_address(&self, shard: ShardId, index: usize) -> Address {
+        self.accounts[shard.index()][index].address()
+    }
+
+    /// Returns the collator's or validator's key that `node` signs with.
+    pub fn get_signing_key(&self, node: NodeId) -> SecretKey {
+        derive_role_key(self.topology.nodes[node.index()].role)
+    }
+}
+
+fn derive_key(kind: &str, index: u64) -> SecretKey {
+    SecretKey::from_seed(&Hash::of_value("rubicon/simulation-key", &(kind, index)).0)
+}
+
+fn derive_role_key(role: Role) -> SecretKey {
+    match role {
+        Role::Collator { index } => derive_key("collator", index.into()),
+        Role::Verifier { validator, .. } => derive_key("validator", validator.into()),
+        Role::Gateway | Role::Indexer => unreachable!("a simulated chain has no {role:?}"),
+    }
+}
+
+fn derive_accounts(parameters: &ChainParameters, shard: ShardId) -> Vec<SecretKey> {
+    let keys = (0..).map(|index| derive_key("account", index));
+    keys.filter(|key| key.address().shard(parameters.shard_count) == shard)
+        .take(parameters.accounts_per_shard)
+        .collect()
+}
+
+fn create_topology(genesis: &Genesis, verifiers_per_validator: u16) -> Topology {
+    let collators = (0..genesis.collators.len() as u16)
+        .map(|index| (format!("collator-{index}"), Role::Collator { index }));
+    let verifiers = (0..genesis.validators.len() as u16).flat_map(|validator| {
+        (0..verifiers_per_validator).map(move |process| {
+            let is_assigned = |shard: &ShardId| {
+                genesis.shards[shard.index()].committee.contains(&validator)
+                    && (u16::from(shard.0) + validator) % verifiers_per_validator == process
+            };
+            let shards = ShardSet::all(genesis.shard_count())
+                .iter()
+                .filter(is_assigned)
+                .collect();
+            let role = Role::Verifier {
+                validator,
+                shards,
+                runs_consensus: process == 0,
+            };
+            (format!("verifier-{validator}-{process}"), role)
+        })
+    });
+    let create_entry = |(name, role)| NodeEntry {
+        name,
+        role,
+        public_key: derive_role_key(role).public_key(),
+        peer_address: String::new(),
+        admin_address: String::new(),
+        api_url: None,
+    };
+    Topology {
+        format_version: Topology::FORMAT_VERSION,
+        nodes: collators.chain(verifiers).map(create_entry).collect(),
+    }
+}

@@ -1,0 +1,312 @@
+//! The simulated processes, with their disks and network.
+
+use std::ops::{Deref, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rubicon_master::MasterState;
+use rubicon_network::Network;
+use rubicon_network::simulated::{Delivery, Fabric};
+use rubicon_node::{Node, NodeParts};
+use rubicon_replica::ShardHandle;
+use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
+use rubicon_store::{MemoryDisk, StoreConfig};
+use rubicon_types::{NodeId, ShardId};
+use tracing::subscriber::DefaultGuard;
+
+use crate::events::EventCounter;
+use crate::{Clients, History, TestChain, monitor};
+
+pub(crate) const NORMAL_SYNC_DELAY: RangeInclusive<Duration> =
+    Duration::from_millis(1)..=Duration::from_millis(8);
+const POLL_INTERVAL_MS: u64 = 20;
+
+type Filter = Box<dyn FnMut(Delivery) -> Option<Bytes> + Send>;
+
+/// The machine of one node.
+pub(crate) struct Machine {
+    pub(crate) disk: MemoryDisk,
+    /// `None` while the node is stopped.
+    pub(crate) process: Option<SimulatedProcess>,
+    /// `None` until the process has opened its disk.
+    pub(crate) node: Option<Node>,
+    pub(crate) clock_offset_ms: i64,
+    /// Whether a fault makes the disk return errors, so that the node is expected to exit.
+    pub(crate) has_failing_disk: bool,
+    /// Whether a fault is in progress, which excludes others on this machine.
+    pub(crate) has_fault: bool,
+}
+
+/// A running simulated cluster. Cloning is cheap.
+#[derive(Clone)]
+pub struct Cluster(Arc<ClusterState>);
+
+/// The parts of a [`Cluster`].
+pub struct ClusterState {
+    /// The chain that the cluster runs.
+    pub chain: TestChain,
+    /// The runtime of scripts, clients and checkers. No fault affects it.
+    pub runtime: Runtime,
+    /// The network.
+    pub fabric: Fabric,
+    /// What the nodes have made final.
+    pub history: History,
+    /// The submitted payments and their answers.
+    pub clients: Clients,
+    pub(crate) events: EventCounter,
+    context: SimulatedContext,
+    machines: Vec<Mutex<Machine>>,
+    filter: Mutex<Option<Filter>>,
+}
+
+impl Deref for Cluster {
+    type Target = ClusterState;
+
+    fn deref(&self) -> &ClusterState {
+        &self.0
+    }
+}
+
+impl Cluster {
+    /// Starts every node and client. Log events are captured until the guard is dropped.
+    pub(crate) fn start(context: SimulatedContext, chain: TestChain) -> (Self, DefaultGuard) {
+        let runtime = SimulatedProcess::start(&context).runtime();
+        let events = EventCounter::default();
+        let log_guard = events.install(&runtime);
+        let create_machine = |_| {
+            let disk = create_empty_disk(&runtime);
+            Mutex::new(Machine {
+                disk,
+                process: None,
+                node: None,
+                clock_offset_ms: 0,
+                has_failing_disk: false,
+                has_fault: false,
+            })
+        };
+        let cluster = Self(Arc::new(ClusterState {
+            machines: chain.topology.nodes.iter().map(create_machine).collect(),
+            fabric: Fabric::new(chain.topology.nodes.len()),
+            history: History::default(),
+            clients: Clients::default(),
+            filter: Mutex::new(None),
+            chain,
+            runtime,
+            events,
+            context,
+        }));
+        let weak_state = Arc::downgrade(&cluster.0);
+        cluster
+            .fabric
+            .set_filter(move |delivery| Self(weak_state.upgrade()?).handle_delivery(delivery));
+        cluster
+            .chain
+            .list_nodes()
+            .into_iter()
+            .for_each(|id| cluster.start_node(id));
+        cluster.start_clients();
+        (cluster, log_guard)
+    }
+
+    fn handle_delivery(&self, delivery: Delivery) -> Option<Bytes> {
+        self.history
+            .record_delivery(self.runtime.monotonic_us(), &delivery);
+        match &mut *self.filter.lock() {
+            Some(filter) => filter(delivery),
+            None => Some(delivery.payload),
+        }
+    }
+
+    /// Passes every payload through `filter`, which returns the bytes to deliver or `None`.
+    pub fn set_filter(&self, filter: impl FnMut(Delivery) -> Option<Bytes> + Send + 'static) {
+        *self.filter.lock() = Some(Box::new(filter));
+    }
+
+    /// Removes the filter.
+    pub fn clear_filter(&self) {
+        *self.filter.lock() = None;
+    }
+
+    pub(crate) fn lock_machine(&self, id: NodeId) -> MutexGuard<'_, Machine> {
+        self.machines[id.index()].lock()
+    }
+
+    /// Replaces node `id`'s process by an empty one with its network identity, for a mock peer.
+    pub fn start_process(&self, id: NodeId) -> (Runtime, Network) {
+        self.kill_node(id);
+        let span = tracing::error_span!(parent: None, "node", name = %self.chain.topology.nodes[id.index()].name);
+        let process = span.in_scope(|| SimulatedProcess::start(&self.context));
+        let runtime = process.runtime();
+        let mut machine = self.lock_machine(id);
+        process.set_clock_offset_ms(machine.clock_offset_ms);
+        machine.process = Some(process);
+        (runtime.clone(), self.fabric.start_node(&runtime, id))
+    }
+
+    /// Starts node `id` from its disk, killing it first if it is running.
+    pub fn start_node(&self, id: NodeId) {
+        let (runtime, network) = self.start_process(id);
+        let (budgets, snapshots) = (
+            &self.chain.parameters.disk_budgets_bytes,
+            self.chain.opening_snapshots.clone(),
+        );
+        let parts = NodeParts {
+            runtime: runtime.clone(),
+            network,
+            disk: Arc::new(self.get_disk(id)),
+            store_config: StoreConfig {
+                budget_bytes: budgets[id.index() % budgets.len()],
+                ..StoreConfig::default()
+            },
+            genesis: self.chain.genesis.clone(),
+            topology: self.chain.topology.clone(),
+            signing_key: self.chain.get_signing_key(id),
+            load_genesis_state: Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
+            slot_pool: None,
+        };
+        runtime.spawn("node", self.clone().run_node(id, parts));
+    }
+
+    async fn run_node(self, id: NodeId, parts: NodeParts) {
+        let runtime = parts.runtime.clone();
+        let error = match Node::start(parts).await {
+            Ok(node) => {
+                self.lock_machine(id).node = Some(node.clone());
+                monitor::start_monitors(&self, &runtime, &node);
+                node.wait_for_failure().await
+            }
+            Err(error) => error,
+        };
+        let is_expected =
+            self.lock_machine(id).has_failing_disk && error.is::<rubicon_store::StoreError>();
+        assert!(is_expected, "node {id} failed: {error:#}");
+        tracing::info!(%error, "node exited after a disk error");
+        self.kill_node(id);
+    }
+
+    /// Kills node `id`, if it is running. Its unsynced writes survive.
+    pub fn kill_node(&self, id: NodeId) {
+        let mut machine = self.lock_machine(id);
+        machine.node = None;
+        if let Some(process) = machine.process.take() {
+            process.kill();
+            machine.disk.restart();
+        }
+    }
+
+    /// Kills node `id`, and drops or tears its unsynced writes.
+    pub fn crash_node(&self, id: NodeId) {
+        self.kill_node(id);
+        self.get_disk(id).crash();
+    }
+
+    /// Returns the disk of node `id`.
+    pub fn get_disk(&self, id: NodeId) -> MemoryDisk {
+        self.lock_machine(id).disk.clone()
+    }
+
+    /// Returns node `id`, if it is running.
+    pub fn get_node(&self, id: NodeId) -> Option<Node> {
+        self.lock_machine(id).node.clone()
+    }
+
+    /// Returns node `id`'s replica of `shard`, if the node is running and has one.
+    pub fn get_replica(&self, id: NodeId, shard: ShardId) -> Option<ShardHandle> {
+        self.get_node(id)?
+            .replicas
+            .handles()
+            .iter()
+            .find(|handle| handle.shard() == shard)
+            .cloned()
+    }
+
+    /// Returns the newest master state that any node has seen.
+    pub fn get_master_state(&self) -> Arc<MasterState> {
+        self.history
+            .get_master_state()
+            .unwrap_or_else(|| Arc::new(MasterState::genesis(&self.chain.genesis)))
+    }
+
+    /// Returns the final height of `shard`.
+    pub fn get_height(&self, shard: ShardId) -> u64 {
+        self.get_master_state().shards[shard.index()].header.height
+    }
+
+    /// Returns the current owner of `shard`.
+    pub fn get_owner(&self, shard: ShardId) -> NodeId {
+        NodeId(self.get_master_state().shards[shard.index()].owner)
+    }
+
+    /// Returns the master leader, as the most advanced running node sees it.
+    pub fn find_leader(&self) -> Option<NodeId> {
+        let nodes = self
+            .chain
+            .list_nodes()
+            .into_iter()
+            .filter_map(|id| self.get_node(id));
+        let views = nodes
+            .filter_map(|node| Some((node.master.get_state().height, node.master.get_leader()?)));
+        self.chain.topology.find_consensus_node(views.max()?.1)
+    }
+
+    /// Returns how often the event `name` has occurred. See [`crate::EventCounts`].
+    pub fn get_event_count(&self, name: &str) -> u64 {
+        self.events.get_counts().get(name).copied().unwrap_or(0)
+    }
+
+    /// Returns the simulated time since the start.
+    pub fn get_elapsed_ms(&self) -> u64 {
+        self.runtime.monotonic_us() / 1000
+    }
+
+    /// Lets `duration_ms` of simulated time pass.
+    pub async fn sleep_ms(&self, duration_ms: u64) {
+        self.runtime.sleep(Duration::from_millis(duration_ms)).await;
+    }
+
+    /// Waits until `is_satisfied` returns true.
+    ///
+    /// # Panics
+    ///
+    /// Panics after `timeout_ms`, with `description` and the status of every node.
+    pub async fn wait_until(
+        &self,
+        description: &str,
+        timeout_ms: u64,
+        mut is_satisfied: impl FnMut() -> bool,
+    ) {
+        let deadline_ms = self.get_elapsed_ms() + timeout_ms;
+        while !is_satisfied() {
+            assert!(
+                self.get_elapsed_ms() < deadline_ms,
+                "timed out after {timeout_ms} ms, at {deadline_ms} ms, waiting until {description}\n{}",
+                monitor::describe_cluster(self)
+            );
+            self.sleep_ms(POLL_INTERVAL_MS).await;
+        }
+    }
+
+    /// Waits until every shard has `block_count` more final blocks.
+    pub async fn wait_for_blocks(&self, block_count: u64, timeout_ms: u64) {
+        let shards = self.chain.list_shards();
+        let targets: Vec<_> = shards
+            .iter()
+            .map(|shard| (*shard, self.get_height(*shard) + block_count))
+            .collect();
+        let is_reached = || {
+            targets
+                .iter()
+                .all(|(shard, height)| self.get_height(*shard) >= *height)
+        };
+        self.wait_until("every shard makes new blocks final", timeout_ms, is_reached)
+            .await;
+    }
+}
+
+pub(crate) fn create_empty_disk(runtime: &Runtime) -> MemoryDisk {
+    let disk = MemoryDisk::new(runtime.random_u64());
+    disk.set_sync_delay(NORMAL_SYNC_DELAY);
+    disk
+}

@@ -1,0 +1,121 @@
+//! Tasks inside each simulated process that report what it has made final.
+
+use std::fmt::Write;
+
+use rubicon_node::Node;
+use rubicon_replica::{ReadError, ShardHandle};
+use rubicon_runtime::Runtime;
+
+use crate::Cluster;
+
+pub(crate) fn start_monitors(cluster: &Cluster, runtime: &Runtime, node: &Node) {
+    let (mut master_state, task_cluster) = (node.master.watch_state(), cluster.clone());
+    runtime.spawn("master_monitor", async move {
+        loop {
+            task_cluster
+                .history
+                .record_master_state(master_state.borrow_and_update().clone());
+            if master_state.changed().await.is_err() {
+                return;
+            }
+        }
+    });
+    for replica in node.replicas.handles() {
+        runtime.spawn(
+            "block_monitor",
+            monitor_blocks(cluster.clone(), replica.clone()),
+        );
+    }
+    for admission in &node.admissions {
+        runtime.spawn(
+            "export_monitor",
+            monitor_export(cluster.clone(), admission.shard().clone()),
+        );
+    }
+}
+
+/// Records the replica's newest block, and any earlier one that no replica has reported.
+async fn monitor_blocks(cluster: Cluster, replica: ShardHandle) {
+    let (mut status, mut height) = (replica.watch_status(), 0);
+    while let Some(final_height) = status
+        .wait_for(|status| status.final_height > height)
+        .await
+        .ok()
+        .map(|status| status.final_height)
+    {
+        height = final_height;
+        for height in cluster
+            .history
+            .list_missing_heights(replica.shard(), height - 1)
+            .into_iter()
+            .chain([height])
+        {
+            if let Ok(block) = replica.read_final_block(height).await {
+                cluster.history.record_block(block);
+            }
+        }
+    }
+}
+
+/// Records the traces that a collator exports.
+async fn monitor_export(cluster: Cluster, replica: ShardHandle) {
+    let mut status = replica.watch_status();
+    while let Some(height) = status
+        .wait_for(|status| status.is_synced)
+        .await
+        .ok()
+        .map(|status| status.final_height + 1)
+    {
+        match replica.trace_block(height).await {
+            Ok((block, trace)) => cluster.history.record_trace(&block, &trace),
+            Err(error @ ReadError::Inconsistent(_)) => panic!(
+                "export of shard {} at height {height}: {error}",
+                replica.shard()
+            ),
+            Err(error) => cluster
+                .events
+                .count_event(format!("export failed: {error}")),
+        }
+    }
+}
+
+/// Formats the master state and every node's status, for a failure message.
+pub(crate) fn describe_cluster(cluster: &Cluster) -> String {
+    let state = cluster.get_master_state();
+    let mut text = format!("master height {}, time {}\n", state.height, state.time_ms);
+    for entry in &state.shards {
+        let header = &entry.header;
+        let (shard, height, master_ref) = (header.shard, header.height, header.master_ref);
+        let _ = writeln!(
+            text,
+            "shard {shard}: height {height}, master_ref {master_ref}, owner {}, term {}, {:?}",
+            entry.owner, entry.term, header.progress
+        );
+    }
+    for (id, entry) in cluster.chain.topology.iter() {
+        let Some(node) = cluster.get_node(id) else {
+            let _ = writeln!(text, "{id} {}: not running", entry.name);
+            continue;
+        };
+        let (height, is_synced, leader) = (
+            node.master.get_state().height,
+            node.master.is_synced(),
+            node.master.get_leader(),
+        );
+        let _ = writeln!(
+            text,
+            "{id} {}: master height {height}, is_synced {is_synced}, leader {leader:?}",
+            entry.name
+        );
+        for replica in node.replicas.handles() {
+            let status = replica.watch_status().borrow().clone();
+            let _ = writeln!(
+                text,
+                "    shard {}: {status:?} {:?}",
+                replica.shard(),
+                replica.get_missing_slice()
+            );
+        }
+    }
+    text + &cluster.clients.describe_unanswered()
+}

@@ -1,0 +1,223 @@
+//! Draws a chain, its traffic and a schedule of overlapping faults from a seed.
+//!
+//! Each seed enables a random subset of the fault kinds, so that some seeds concentrate on a few.
+
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rubicon_network::simulated::LinkConditions;
+use rubicon_replica::SliceFault;
+use rubicon_types::{Limits, NodeId, VoteScheme};
+
+use crate::{ChainParameters, Cluster, Fault, Report, Traffic, run_scenario};
+
+const FAULT_KIND_COUNT: u64 = 14;
+
+/// Runs the random scenario of `seed`.
+///
+/// # Panics
+///
+/// Panics if a node panics or a check fails.
+pub fn run_seed(seed: u64) -> Report {
+    run_scenario(seed, draw_parameters(seed), async |cluster| {
+        tracing::debug!(parameters = ?cluster.chain.parameters, "chain");
+        let max_skew_ms = cluster.choose_item(&[0, 20, 200]);
+        for id in cluster.chain.list_nodes() {
+            cluster.step_clock(id, draw_signed(cluster, max_skew_ms));
+        }
+        if cluster.draw_percent(20) {
+            let (loss_percent, filter_cluster) = (cluster.draw_number(1..=15), cluster.clone());
+            cluster.set_filter(move |delivery| {
+                (delivery.origin == delivery.recipient
+                    || !filter_cluster.draw_percent(loss_percent))
+                .then_some(delivery.payload)
+            });
+        }
+        inject_random_faults(cluster).await;
+    })
+}
+
+fn draw_parameters(seed: u64) -> ChainParameters {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let shard_count = rng.random_range(1..=4);
+    let validator_count = match rng.random_range(0..100) {
+        0..3 => 1,
+        3..6 => 2,
+        6..70 => 4,
+        70..80 => 5,
+        80..98 => 7,
+        // Enough recipients for the relay tree.
+        _ => 14,
+    };
+    let tiny_limits = Limits {
+        max_open_ranges: rng.random_range(1..=4),
+        ..ChainParameters::create_tiny_limits()
+    };
+    let small_budget = ChainParameters::SMALL_DISK_BUDGET_BYTES;
+    let budgets = [
+        vec![1 << 30],
+        vec![small_budget],
+        vec![small_budget, 4 * small_budget, 1 << 30],
+    ];
+    ChainParameters {
+        shard_count,
+        validator_count,
+        committee_size: if rng.random_bool(0.3) {
+            validator_count.min(4)
+        } else {
+            validator_count
+        },
+        verifiers_per_validator: if shard_count > 1 && validator_count < 7 && rng.random_bool(0.3) {
+            2
+        } else {
+            1
+        },
+        accounts_per_shard: rng.random_range(4..=24),
+        vote_scheme: if validator_count <= 4 && rng.random_bool(0.02) {
+            VoteScheme::Bls
+        } else {
+            VoteScheme::Ed25519
+        },
+        limits: if rng.random_bool(0.7) {
+            tiny_limits
+        } else {
+            Limits::default()
+        },
+        disk_budgets_bytes: budgets.choose(&mut rng).cloned().unwrap_or_default(),
+    }
+}
+
+fn draw_signed(cluster: &Cluster, max_magnitude: u64) -> i64 {
+    cluster.draw_number(0..=2 * max_magnitude) as i64 - max_magnitude as i64
+}
+
+fn draw_subset<T>(cluster: &Cluster, items: impl IntoIterator<Item = T>) -> Vec<T> {
+    items
+        .into_iter()
+        .filter(|_| cluster.draw_percent(50))
+        .collect()
+}
+
+fn draw_traffic(cluster: &Cluster) -> Traffic {
+    Traffic {
+        payments_per_s: cluster.draw_number(2..=50),
+        max_transfer_count: cluster.draw_number(1..=4),
+        hot_accounts: (0..cluster.draw_number(0..=5))
+            .map(|_| cluster.choose_account().address())
+            .collect(),
+        hot_percent: cluster.draw_number(30..=90),
+        irregular_percent: cluster.choose_item(&[0, 10, 30]),
+    }
+}
+
+async fn inject_random_faults(cluster: &Cluster) {
+    let mut kinds = draw_subset(cluster, 0..FAULT_KIND_COUNT);
+    kinds.push(cluster.draw_number(0..=FAULT_KIND_COUNT - 1));
+    // The fault model: fewer than a third of any committee lose synced data.
+    let parameters = &cluster.chain.parameters;
+    let mut lossy_validators: Vec<u16> = (0..parameters.validator_count).collect();
+    lossy_validators.sort_by_cached_key(|_| cluster.runtime.random_u64());
+    lossy_validators.truncate(usize::from(parameters.committee_size - 1) / 3);
+
+    let (end_ms, max_gap_ms) = (
+        cluster.draw_number(10_000..=40_000),
+        cluster.choose_item(&[1_000, 3_000, 8_000]),
+    );
+    cluster.set_traffic(draw_traffic(cluster));
+    while cluster.get_elapsed_ms() < end_ms {
+        cluster.sleep_ms(cluster.draw_number(0..=max_gap_ms)).await;
+        if cluster.draw_percent(15) {
+            cluster.set_traffic(draw_traffic(cluster));
+        }
+        let mut nodes = draw_targets(cluster);
+        let fault = draw_fault(cluster, cluster.choose_item(&kinds), &nodes);
+        if fault.loses_synced_data() {
+            nodes.retain(|id| {
+                cluster
+                    .chain
+                    .get_validator(*id)
+                    .is_none_or(|validator| lossy_validators.contains(&validator))
+            });
+        }
+        // The longest outages leave a replica so far behind that it needs a snapshot.
+        let is_long = nodes.len() == 1 && cluster.draw_percent(4);
+        let max_duration_ms = if is_long {
+            60_000
+        } else {
+            cluster.choose_item(&[300, 3_000, 8_000])
+        };
+        cluster.start_fault(&nodes, fault, cluster.draw_number(1..=max_duration_ms));
+    }
+    // Lets the last fault begin.
+    cluster.sleep_ms(1).await;
+}
+
+fn draw_targets(cluster: &Cluster) -> Vec<NodeId> {
+    let (nodes, shard) = (
+        cluster.chain.list_nodes(),
+        cluster.choose_item(&cluster.chain.list_shards()),
+    );
+    match cluster.draw_number(0..=11) {
+        0 => nodes,
+        1..=2 => draw_subset(cluster, nodes),
+        3 => cluster.chain.list_collators(shard),
+        4..=5 => vec![cluster.get_owner(shard)],
+        6..=7 => cluster.find_leader().into_iter().collect(),
+        _ => vec![cluster.choose_item(&nodes)],
+    }
+}
+
+fn draw_fault(cluster: &Cluster, kind: u64, targets: &[NodeId]) -> Fault {
+    let draw_duration = |max_ms| Duration::from_millis(cluster.draw_number(1..=max_ms));
+    let (nodes, shards) = (cluster.chain.list_nodes(), cluster.chain.list_shards());
+    let draw_shards = || {
+        draw_subset(cluster, shards.iter().copied())
+            .into_iter()
+            .chain([cluster.choose_item(&shards)])
+            .collect()
+    };
+    match kind {
+        0 => Fault::Kill,
+        1 => Fault::PowerLoss,
+        2 => Fault::Pause,
+        3 => {
+            let is_partial = cluster.draw_percent(30);
+            let is_cut =
+                |id: &NodeId| !targets.contains(id) && (!is_partial || cluster.draw_percent(50));
+            let (blocks_outbound, blocks_inbound) =
+                cluster.choose_item(&[(true, true), (true, true), (true, false), (false, true)]);
+            Fault::Partition {
+                peers: nodes.into_iter().filter(is_cut).collect(),
+                blocks_outbound,
+                blocks_inbound,
+            }
+        }
+        4 => Fault::SlowNetwork(LinkConditions {
+            latency: draw_duration(300),
+            jitter: draw_duration(200),
+            loss_percent: cluster.draw_number(0..=20) as u8,
+        }),
+        5 => Fault::WipeDisk,
+        6 => Fault::RollBackDisk {
+            age_ms: cluster.draw_number(1..=10_000),
+        },
+        7 => Fault::DamageDisk {
+            bit_count: cluster.choose_item(&[1, 3, 30]),
+        },
+        8 => Fault::FailDisk {
+            operation_count: cluster.draw_number(0..=20),
+            is_during_recovery: cluster.draw_percent(50),
+        },
+        9 => Fault::FullDisk,
+        10 => Fault::SlowDisk(draw_duration(1_500)),
+        11 => Fault::SlowCpu(draw_duration(400)),
+        12 => Fault::ClockStep(draw_signed(cluster, 4_000)),
+        _ => Fault::Slices(SliceFault {
+            destinations: draw_shards(),
+            sources: draw_shards(),
+            discards: cluster.draw_percent(50),
+        }),
+    }
+}

@@ -1,0 +1,272 @@
+//! Byzantine collators and data providers.
+
+use bytes::Bytes;
+use rubicon_network::simulated::{Delivery, DeliveryKind};
+use rubicon_replica::protocol::{Proposal, ProvenSlice, REQUEST_CHANNEL, Request, SnapshotChunk};
+use rubicon_simulation::{Cluster, Fault, Traffic, run_scenario};
+use rubicon_types::{Header, NodeId, SecretKey, TICK_MS, decode, encode};
+
+use crate::mock_collator::MockCollator;
+use crate::sync::{wait_for_pruning, wait_until_ready};
+use crate::{
+    DESTINATION, SOURCE, assert_event, create_pruning_parameters, create_tiny_parameters,
+    get_header, warm_up,
+};
+
+#[test]
+fn verifiers_refuse_and_log_invalid_inputs() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        let (mock, verifiers) = (
+            MockCollator::start(cluster).await,
+            cluster.chain.list_verifiers(SOURCE),
+        );
+        cluster.sleep_ms(4_000).await;
+        for case in ["backdated", "signature", "work limit", "master_ref"] {
+            let mut proposal = mock.create_proposal().await;
+            let mut payments = vec![mock.create_payment(None)];
+            match case {
+                "backdated" => proposal.chain_time_ms -= 4 * TICK_MS,
+                "signature" => {
+                    payments.push(mock.create_payment(Some(&SecretKey::from_seed(&[1; 32]))))
+                }
+                "work limit" => payments.extend((0..80).map(|_| mock.create_payment(None))),
+                _ => proposal.master_ref -= 1,
+            }
+            let refusal_count = cluster.get_event_count("refused a proposal");
+            assert!(
+                mock.propose(&proposal, &payments, &verifiers)
+                    .await
+                    .is_empty(),
+                "{case}"
+            );
+            assert_eq!(
+                cluster.get_event_count("refused a proposal"),
+                refusal_count + 4,
+                "{case}"
+            );
+        }
+        let (proposal, payments) = (mock.create_proposal().await, [mock.create_payment(None)]);
+        let standby = cluster
+            .chain
+            .list_collators(SOURCE)
+            .into_iter()
+            .find(|id| *id != cluster.get_owner(SOURCE));
+        assert!(
+            mock.propose_as(standby.unwrap(), &proposal, &payments, &verifiers)
+                .await
+                .is_empty()
+        );
+        assert_eq!(
+            mock.propose(&proposal, &payments, &verifiers).await.len(),
+            4,
+            "valid inputs get votes"
+        );
+        mock.stop();
+    });
+}
+
+#[test]
+fn votes_certify_only_the_honestly_executed_block() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        let mock = MockCollator::start(cluster).await;
+        let (proposal, payments) = (mock.create_proposal().await, [mock.create_payment(None)]);
+        let votes = mock
+            .propose(&proposal, &payments, &cluster.chain.list_verifiers(SOURCE))
+            .await;
+        let honest = mock
+            .certify(mock.build_header(&proposal, &payments).await, &votes)
+            .unwrap();
+        // Wrong balances, skipped or reordered messages, and wrong outcomes each change one root.
+        let alterations: [fn(&mut Header); 3] = [
+            |header| header.state_root.0[0] ^= 1,
+            |header| header.groups_hash.0[0] ^= 1,
+            |header| header.outcomes_root.0[0] ^= 1,
+        ];
+        for alter in alterations {
+            let mut forged = honest.clone();
+            alter(&mut forged.header);
+            assert!(mock.certify(forged.header.clone(), &votes).is_none());
+            let submitter = cluster.chain.list_verifiers(SOURCE)[0];
+            cluster
+                .get_node(submitter)
+                .unwrap()
+                .master
+                .submit_certificate(forged);
+            cluster.sleep_ms(2 * TICK_MS).await;
+            assert_eq!(cluster.get_height(SOURCE), proposal.height - 1);
+        }
+        mock.stop();
+    });
+}
+
+#[test]
+fn equivocation_within_a_tick_gets_one_vote_per_verifier() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        let (mock, verifiers) = (
+            MockCollator::start(cluster).await,
+            cluster.chain.list_verifiers(SOURCE),
+        );
+        let proposal = mock.create_proposal().await;
+        let first_votes = mock
+            .propose(&proposal, &[mock.create_payment(None)], &verifiers[..2])
+            .await;
+        let second_votes = mock
+            .propose(&proposal, &[mock.create_payment(None)], &verifiers)
+            .await;
+        assert_eq!((first_votes.len(), second_votes.len()), (2, 2));
+        assert!(
+            second_votes
+                .iter()
+                .all(|(origin, _)| verifiers[2..].contains(origin))
+        );
+        assert_eq!(cluster.get_event_count("refused a proposal"), 2);
+        mock.stop();
+    });
+}
+
+#[test]
+fn two_certificates_at_one_height_make_one_block_final() {
+    for seed in 0..3 {
+        run_scenario(seed, create_tiny_parameters(), async |cluster| {
+            let (mock, verifiers) = (
+                MockCollator::start(cluster).await,
+                cluster.chain.list_verifiers(SOURCE),
+            );
+            let mut certificates = Vec::new();
+            for _ in 0..2 {
+                let (proposal, payments): (Proposal, _) =
+                    (mock.create_proposal().await, [mock.create_payment(None)]);
+                let votes = mock.propose(&proposal, &payments, &verifiers).await;
+                certificates.push(
+                    mock.certify(mock.build_header(&proposal, &payments).await, &votes)
+                        .unwrap(),
+                );
+            }
+            for (index, verifier) in verifiers.iter().enumerate() {
+                let certified = certificates[(index + seed as usize) % 2].clone();
+                cluster
+                    .get_node(*verifier)
+                    .unwrap()
+                    .master
+                    .submit_certificate(certified);
+            }
+            cluster.sleep_ms(4 * TICK_MS).await;
+            let header = get_header(cluster, SOURCE);
+            assert!(
+                certificates
+                    .iter()
+                    .any(|certified| certified.header == header)
+            );
+            mock.stop();
+        });
+    }
+}
+
+pub(crate) fn is_snapshot_request(delivery: &Delivery) -> bool {
+    matches!(decode_request(delivery), Some(Request::Snapshot { .. }))
+}
+
+fn decode_request(delivery: &Delivery) -> Option<Request> {
+    let is_request = delivery.channel == REQUEST_CHANNEL && delivery.kind == DeliveryKind::Request;
+    is_request.then(|| decode(&delivery.payload).ok()).flatten()
+}
+
+/// Passes the responses of every provider but the last verifier through `alter`.
+fn alter_responses(
+    cluster: &Cluster,
+    mut alter: impl FnMut(&[u8]) -> Option<Vec<u8>> + Send + 'static,
+) {
+    let honest_provider: NodeId = *cluster.chain.list_nodes().last().unwrap();
+    cluster.set_filter(move |delivery| {
+        let is_altered = delivery.channel == REQUEST_CHANNEL
+            && delivery.kind == DeliveryKind::Response
+            && delivery.origin != honest_provider;
+        Some(
+            is_altered
+                .then(|| alter(&delivery.payload))
+                .flatten()
+                .map_or(delivery.payload, Bytes::from),
+        )
+    });
+}
+
+#[test]
+fn well_formed_wrong_slice_is_refused_and_fetched_elsewhere() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        let mut stale_slice = None;
+        alter_responses(cluster, move |payload| {
+            let mut slices = decode::<Option<Vec<Option<ProvenSlice>>>>(payload).ok()??;
+            for slice in slices.iter_mut().flatten() {
+                *slice = stale_slice.get_or_insert_with(|| slice.clone()).clone();
+            }
+            Some(encode(&Some(slices)))
+        });
+        warm_up(cluster, Traffic::default()).await;
+        cluster.stop_traffic();
+        cluster
+            .wait_until("every payment settles", 10_000, || {
+                cluster.clients.is_idle()
+            })
+            .await;
+        assert_event(cluster, "refused a slice that does not match its header");
+    });
+}
+
+#[test]
+fn well_formed_wrong_snapshot_is_refused_and_fetched_elsewhere() {
+    run_scenario(1, create_pruning_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        wait_for_pruning(cluster).await;
+        // A consistent state of the right shard, on a block that never became final.
+        let replica = cluster
+            .get_replica(cluster.get_owner(DESTINATION), DESTINATION)
+            .unwrap();
+        let mut state = replica.lock_state().await.unwrap().clone();
+        let genesis = &cluster.chain.genesis;
+        let engine = rubicon_payments::PaymentsEngine::new(
+            rubicon_payments::Payments::new(genesis),
+            DESTINATION,
+            genesis.shard_count(),
+            genesis.limits.clone(),
+        );
+        let mut queue = rubicon_collator::InboundQueue::default();
+        let tip = state.tip_header().clone();
+        (0..=tip.master_ref).for_each(|height| {
+            queue.insert(
+                height,
+                std::sync::Arc::new(rubicon_collator::Segment { slices: Vec::new() }),
+            )
+        });
+        let inputs = rubicon_collator::BlockInputs {
+            chain_time_ms: tip.chain_time_ms + 1,
+            master_ref: tip.master_ref,
+            externals: Vec::new(),
+        };
+        engine
+            .build_block(&mut state, &inputs, &queue, None)
+            .unwrap();
+        while state.pending_count() > 0 {
+            state.finalize_oldest();
+        }
+        let mut forged_state = Vec::new();
+        state
+            .capture_snapshot()
+            .write_to(&mut forged_state)
+            .unwrap();
+        alter_responses(cluster, move |payload| {
+            let chunk = decode::<Option<SnapshotChunk>>(payload).ok()??;
+            let bytes = [chunk.bytes.get(..8)?, &forged_state].concat();
+            Some(encode(&Some(SnapshotChunk {
+                total_bytes: bytes.len() as u64,
+                bytes,
+                ..chunk
+            })))
+        });
+        for id in cluster.chain.list_collators(DESTINATION) {
+            cluster.inject_fault(&[id], Fault::WipeDisk, 1).await;
+            wait_until_ready(cluster, id, 10_000).await;
+        }
+        assert_event(cluster, "refused a snapshot");
+        assert_event(cluster, "installed a snapshot");
+    });
+}

@@ -1,0 +1,132 @@
+//! Recovery times, in simulated time.
+
+use rubicon_client::proto::PaymentStatus;
+use rubicon_replica::SliceFault;
+use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
+use rubicon_types::{ShardId, ShardSet, TICK_MS};
+
+use crate::{
+    DESTINATION, SOURCE, assert_event, create_tiny_parameters, get_header, wait_for_answer, warm_up,
+};
+
+/// Waits for a final block of each of `shards` whose tick is after this call.
+async fn wait_for_new_blocks(cluster: &Cluster, shards: &[ShardId], timeout_ms: u64) {
+    let now_ms = cluster.runtime.now_ms();
+    let are_new = || {
+        shards
+            .iter()
+            .all(|shard| get_header(cluster, *shard).chain_time_ms > now_ms)
+    };
+    cluster
+        .wait_until("a new block is final", timeout_ms, are_new)
+        .await;
+}
+
+#[test]
+fn standby_takes_over_within_three_seconds() {
+    for (seed, kind) in (0..5).enumerate() {
+        run_scenario(seed as u64, create_tiny_parameters(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let partition = Fault::create_partition(cluster.chain.list_nodes());
+            let faults = [
+                Fault::Kill,
+                Fault::PowerLoss,
+                Fault::Pause,
+                Fault::WipeDisk,
+                partition,
+            ];
+            let owner = cluster.get_owner(SOURCE);
+            cluster.sleep_ms(cluster.draw_number(0..=TICK_MS)).await;
+            cluster.start_fault(&[owner], faults[kind].clone(), 5_000);
+            wait_for_new_blocks(cluster, &[SOURCE], 3_000).await;
+            assert_ne!(cluster.get_owner(SOURCE), owner);
+            cluster.sleep_ms(5_000).await;
+            let overtaken_count = cluster.clients.count_answers(PaymentStatus::Superseded);
+            assert_eq!(overtaken_count, 0, "a later payment overtook a lost one");
+        });
+    }
+}
+
+#[test]
+fn finality_resumes_within_two_seconds_of_losing_the_leader() {
+    for (seed, fault) in (0..).zip([Fault::Kill, Fault::PowerLoss]) {
+        run_scenario(seed, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            cluster.start_fault(&[cluster.find_leader().unwrap()], fault, 5_000);
+            wait_for_new_blocks(cluster, &cluster.chain.list_shards(), 2_000).await;
+        });
+    }
+}
+
+#[test]
+fn blocks_resume_within_five_seconds_of_regaining_the_quorum() {
+    for (seed, fault) in (0..).zip([Fault::Kill, Fault::Pause, Fault::PowerLoss]) {
+        run_scenario(seed, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            cluster
+                .inject_fault(&cluster.chain.list_verifiers(SOURCE)[..2], fault, 8_000)
+                .await;
+            wait_for_new_blocks(cluster, &cluster.chain.list_shards(), 5_000).await;
+        });
+    }
+}
+
+#[test]
+fn losing_under_a_third_of_the_validators_keeps_the_cadence() {
+    let parameters = ChainParameters {
+        validator_count: 14,
+        committee_size: 14,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let mut validators = cluster.chain.list_verifiers(SOURCE);
+        validators.retain(|id| Some(*id) != cluster.find_leader());
+        let height = cluster.get_height(SOURCE);
+        cluster
+            .inject_fault(&validators[..4], Fault::PowerLoss, 10 * TICK_MS)
+            .await;
+        assert!(cluster.get_height(SOURCE) >= height + 9);
+    });
+}
+
+#[test]
+fn withheld_slices_execute_within_two_seconds_of_arriving() {
+    for discards in [false, true] {
+        run_scenario(1, create_tiny_parameters(), async |cluster| {
+            warm_up(
+                cluster,
+                Traffic {
+                    payments_per_s: 5,
+                    ..Traffic::default()
+                },
+            )
+            .await;
+            let fault = SliceFault {
+                destinations: ShardSet::from_iter([DESTINATION]),
+                sources: ShardSet::from_iter([SOURCE]),
+                discards,
+            };
+            let payment =
+                cluster.submit_payment(SOURCE, &[cluster.chain.get_address(DESTINATION, 0)], 1);
+            let height = cluster.get_height(DESTINATION);
+            cluster
+                .inject_fault(
+                    &cluster.chain.list_collators(DESTINATION),
+                    Fault::Slices(fault),
+                    6_000,
+                )
+                .await;
+            assert!(
+                cluster.get_height(DESTINATION) >= height + 9,
+                "externals go on meanwhile"
+            );
+            assert_ne!(
+                cluster.clients.get_answer(payment),
+                Some(PaymentStatus::Settled)
+            );
+            assert_event(cluster, "attempt aborted missing_slice");
+            wait_for_answer(cluster, payment, PaymentStatus::Settled, 2_000).await;
+        });
+    }
+}

@@ -1,0 +1,186 @@
+//! Stands in for both collators of `SOURCE`, and sends whatever a test chooses.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rubicon_collator::{BlockInputs, InboundQueue, Segment};
+use rubicon_master::{CertifiedHeader, Committees, VoteCollector};
+use rubicon_network::Network;
+use rubicon_payments::{Payments, PaymentsEngine};
+use rubicon_replica::protocol::{
+    BATCH_CHANNEL, PROPOSAL_CHANNEL, Proposal, VOTE_CHANNEL, VoteMessage,
+};
+use rubicon_simulation::Cluster;
+use rubicon_types::{
+    Action, Hash, Header, NodeId, Recipient, SecretKey, SignedPayment, TICK_MS, decode, encode,
+    encode_payments,
+};
+
+use crate::{DESTINATION, SOURCE, get_header};
+
+pub(crate) struct MockCollator<'a> {
+    cluster: &'a Cluster,
+    networks: BTreeMap<NodeId, Network>,
+    votes: Arc<Mutex<Vec<(NodeId, VoteMessage)>>>,
+}
+
+impl<'a> MockCollator<'a> {
+    /// Replaces the collators of an idle cluster.
+    pub(crate) async fn start(cluster: &'a Cluster) -> Self {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let votes = Arc::new(Mutex::new(Vec::new()));
+        let mut networks = BTreeMap::new();
+        for id in cluster.chain.list_collators(SOURCE) {
+            let (runtime, network) = cluster.start_process(id);
+            let (mut inbox, votes) = (network.register(VOTE_CHANNEL), votes.clone());
+            runtime.spawn("votes", async move {
+                while let Some((origin, bytes)) = inbox.recv().await {
+                    votes.lock().push((origin, decode(&bytes).unwrap()));
+                }
+            });
+            networks.insert(id, network);
+        }
+        Self {
+            cluster,
+            networks,
+            votes,
+        }
+    }
+
+    /// Restarts the real collators.
+    pub(crate) fn stop(self) {
+        self.networks
+            .keys()
+            .for_each(|id| self.cluster.start_node(*id));
+    }
+
+    /// Returns a transfer from the reserved account, signed by `key` if given.
+    pub(crate) fn create_payment(&self, key: Option<&SecretKey>) -> SignedPayment {
+        let sender = &self.cluster.chain.accounts[SOURCE.index()][0];
+        let recipient = Recipient {
+            address: self.cluster.chain.get_address(DESTINATION, 0),
+            amount: 5,
+        };
+        let content = self
+            .cluster
+            .create_content(sender, Action::Transfers(vec![recipient]));
+        self.cluster.sign_content(&content, key.unwrap_or(sender))
+    }
+
+    /// Waits for the middle of the next tick, and returns a valid proposal without payments.
+    pub(crate) async fn create_proposal(&self) -> Proposal {
+        let tick_ms = (self.cluster.runtime.now_ms() / TICK_MS + 1) * TICK_MS;
+        self.cluster
+            .runtime
+            .sleep_until_ms(tick_ms + TICK_MS / 2)
+            .await;
+        let parent = get_header(self.cluster, SOURCE);
+        Proposal {
+            shard: SOURCE,
+            term: self.cluster.get_master_state().shards[SOURCE.index()].term,
+            height: parent.height + 1,
+            parent_hash: parent.hash(),
+            chain_time_ms: tick_ms,
+            master_ref: parent.master_ref,
+            batch_hashes: Vec::new(),
+        }
+    }
+
+    /// Sends `proposal` with `payments` as the current owner, and returns the votes.
+    pub(crate) async fn propose(
+        &self,
+        proposal: &Proposal,
+        payments: &[SignedPayment],
+        verifiers: &[NodeId],
+    ) -> Vec<(NodeId, VoteMessage)> {
+        self.propose_as(
+            self.cluster.get_owner(SOURCE),
+            proposal,
+            payments,
+            verifiers,
+        )
+        .await
+    }
+
+    pub(crate) async fn propose_as(
+        &self,
+        sender: NodeId,
+        proposal: &Proposal,
+        payments: &[SignedPayment],
+        verifiers: &[NodeId],
+    ) -> Vec<(NodeId, VoteMessage)> {
+        let network = &self.networks[&sender];
+        let batch = encode_payments(payments);
+        let proposal = Proposal {
+            batch_hashes: vec![Hash::of(&batch)],
+            ..proposal.clone()
+        };
+        network.multicast(
+            verifiers,
+            BATCH_CHANNEL,
+            Bytes::from([&[SOURCE.0], &batch[..]].concat()),
+        );
+        network.multicast(verifiers, PROPOSAL_CHANNEL, encode(&proposal).into());
+        self.cluster.sleep_ms(100).await;
+        std::mem::take(&mut self.votes.lock())
+    }
+
+    /// Builds the header of `proposal` on a copy of a verifier's state.
+    pub(crate) async fn build_header(
+        &self,
+        proposal: &Proposal,
+        payments: &[SignedPayment],
+    ) -> Header {
+        let genesis = &self.cluster.chain.genesis;
+        let replica = self
+            .cluster
+            .get_replica(self.cluster.chain.list_verifiers(SOURCE)[0], SOURCE)
+            .unwrap();
+        let mut state = replica.lock_state().await.unwrap().clone();
+        while state.pending_count() > 0 {
+            state.revert_tip();
+        }
+        let mut queue = InboundQueue::default();
+        (0..=proposal.master_ref)
+            .for_each(|height| queue.insert(height, Arc::new(Segment { slices: Vec::new() })));
+        let inputs = BlockInputs {
+            chain_time_ms: proposal.chain_time_ms,
+            master_ref: proposal.master_ref,
+            externals: payments.to_vec(),
+        };
+        let engine = PaymentsEngine::new(
+            Payments::new(genesis),
+            SOURCE,
+            genesis.shard_count(),
+            genesis.limits.clone(),
+        );
+        engine
+            .build_block(&mut state, &inputs, &queue, None)
+            .unwrap()
+            .header
+    }
+
+    /// Aggregates `votes` into a certificate of `header`, if they suffice.
+    pub(crate) fn certify(
+        &self,
+        header: Header,
+        votes: &[(NodeId, VoteMessage)],
+    ) -> Option<CertifiedHeader> {
+        let mut collector =
+            VoteCollector::new(&Committees::new(&self.cluster.chain.genesis), &header);
+        let add_vote = |(origin, message): &(NodeId, VoteMessage)| {
+            collector.add(
+                self.cluster.chain.get_validator(*origin)?,
+                message.vote.clone(),
+            )
+        };
+        let certificate = votes.iter().find_map(add_vote)?;
+        Some(CertifiedHeader {
+            header,
+            certificate,
+            certified_at_ms: self.cluster.runtime.now_ms(),
+        })
+    }
+}

@@ -1,0 +1,206 @@
+//! Backlogs, ranges and throttles.
+
+use rubicon_client::proto::PaymentStatus;
+use rubicon_replica::SliceFault;
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_types::{Address, Limits, ShardSet, TICK_MS};
+
+use crate::{
+    DESTINATION, SOURCE, assert_event, create_hot_traffic, create_pruning_parameters,
+    create_tiny_parameters, get_header, wait_for_answer, warm_up,
+};
+
+#[test]
+fn accounts_turn_hot_and_cold_at_the_range_limit() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        for round in 0..6 {
+            let mut traffic = create_hot_traffic(cluster, &[DESTINATION], 8);
+            traffic.hot_accounts.rotate_left(round);
+            traffic.hot_accounts.truncate(5);
+            warm_up(
+                cluster,
+                Traffic {
+                    payments_per_s: 60,
+                    ..traffic
+                },
+            )
+            .await;
+        }
+        let blocks = cluster.history.list_blocks(DESTINATION);
+        let peak_range_count = blocks
+            .iter()
+            .map(|block| block.block.position.open_ranges.len())
+            .max();
+        assert_eq!(
+            peak_range_count,
+            Some(cluster.chain.parameters.limits.max_open_ranges as usize)
+        );
+    });
+}
+
+#[test]
+fn many_credits_create_one_account() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        let shard_count = cluster.chain.parameters.shard_count;
+        let account = Address([7; 32]);
+        cluster.wait_for_blocks(1, 10_000).await;
+        let payments: Vec<_> = cluster
+            .chain
+            .list_shards()
+            .into_iter()
+            .map(|shard| cluster.submit_payment(shard, &[account; 20], 1))
+            .collect();
+        for payment in payments {
+            wait_for_answer(cluster, payment, PaymentStatus::Settled, 20_000).await;
+        }
+        let shard = account.shard(shard_count);
+        let state = cluster
+            .get_replica(cluster.get_owner(shard), shard)
+            .unwrap()
+            .lock_state()
+            .await
+            .unwrap();
+        assert_eq!(
+            state.get_account(&account).map(|account| account.balance),
+            Some(60)
+        );
+    });
+}
+
+#[test]
+fn receiver_stalled_for_twenty_blocks_keeps_the_order() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        warm_up(cluster, create_hot_traffic(cluster, &[DESTINATION], 2)).await;
+        let (source_height, destination_height) =
+            (cluster.get_height(SOURCE), cluster.get_height(DESTINATION));
+        cluster
+            .inject_fault(
+                &cluster.chain.list_collators(DESTINATION),
+                Fault::Pause,
+                22 * TICK_MS,
+            )
+            .await;
+        assert!(cluster.get_height(SOURCE) >= source_height + 20);
+        assert!(cluster.get_height(DESTINATION) <= destination_height + 1);
+    });
+}
+
+#[test]
+fn backlog_older_than_retention_survives_pruning_and_a_restart() {
+    let mut parameters = create_pruning_parameters();
+    parameters.limits = Limits {
+        account_quota_work: 1,
+        max_account_work: 1,
+        ..parameters.limits
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(
+            cluster,
+            Traffic {
+                payments_per_s: 15,
+                ..Traffic::default()
+            },
+        )
+        .await;
+        let payment =
+            cluster.submit_payment(SOURCE, &[cluster.chain.get_address(DESTINATION, 0); 70], 1);
+        cluster.sleep_ms(2 * TICK_MS).await;
+        let nodes = cluster.chain.list_nodes();
+        let segments: Vec<_> = nodes
+            .iter()
+            .map(|id| cluster.get_node(*id).unwrap().store.current_segment())
+            .collect();
+        let is_pruned = || {
+            nodes.iter().zip(&segments).all(|(id, segment)| {
+                cluster.get_node(*id).unwrap().store.first_segment() > *segment
+            })
+        };
+        cluster
+            .wait_until("every node prunes the source block", 40_000, is_pruned)
+            .await;
+        assert!(get_header(cluster, DESTINATION).progress.open_range_count > 0);
+        assert_ne!(
+            cluster.clients.get_answer(payment),
+            Some(PaymentStatus::Settled)
+        );
+        cluster.inject_fault(&nodes, Fault::PowerLoss, 500).await;
+    });
+}
+
+#[test]
+fn slices_survive_destroying_the_source_right_after_finality() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let fault = SliceFault {
+            destinations: ShardSet::from_iter([DESTINATION]),
+            sources: ShardSet::from_iter([SOURCE]),
+            discards: true,
+        };
+        let replicas = [
+            cluster.chain.list_collators(DESTINATION),
+            cluster.chain.list_verifiers(DESTINATION),
+        ]
+        .concat();
+        let set_fault = |fault| {
+            replicas
+                .iter()
+                .filter_map(|id| cluster.get_node(*id))
+                .for_each(|node| node.replicas.set_slice_fault(fault))
+        };
+        set_fault(Some(fault));
+        cluster.submit_payment(SOURCE, &[cluster.chain.get_address(DESTINATION, 0)], 1);
+        cluster
+            .wait_until("the debit is final", 3_000, || {
+                get_header(cluster, SOURCE).external_count > 0
+            })
+            .await;
+        cluster.start_fault(
+            &cluster.chain.list_collators(SOURCE),
+            Fault::WipeDisk,
+            10_000,
+        );
+        cluster.sleep_ms(1).await;
+        set_fault(None);
+        cluster
+            .wait_until("the credit is final", 8_000, || {
+                get_header(cluster, DESTINATION).internal_count > 0
+            })
+            .await;
+    });
+}
+
+#[test]
+fn throttles_lift_after_mutual_and_fan_in_congestion() {
+    for (shard_count, hot_shards) in [(2, &[SOURCE, DESTINATION][..]), (8, &[DESTINATION])] {
+        run_scenario(
+            1,
+            ChainParameters {
+                shard_count,
+                ..create_tiny_parameters()
+            },
+            async |cluster| {
+                warm_up(
+                    cluster,
+                    Traffic {
+                        payments_per_s: 100,
+                        ..create_hot_traffic(cluster, hot_shards, 1)
+                    },
+                )
+                .await;
+                for shard in hot_shards {
+                    let is_congested = || {
+                        !get_header(cluster, *shard)
+                            .progress
+                            .congested_accounts
+                            .is_empty()
+                    };
+                    cluster
+                        .wait_until("the hot account is congested", 10_000, is_congested)
+                        .await;
+                }
+                cluster.sleep_ms(2_000).await;
+                assert_event(cluster, "result Refused DestinationCongested");
+            },
+        );
+    }
+}

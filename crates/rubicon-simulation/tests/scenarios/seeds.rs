@@ -1,0 +1,13 @@
+//! The quick set of random scenarios. The `rubicon-simulation` binary runs more.
+
+use rubicon_simulation::run_seed;
+
+#[test]
+fn first_seeds_pass() {
+    (0..6).for_each(|seed| drop(run_seed(seed)));
+}
+
+#[test]
+fn one_seed_run_twice_gives_the_same_report() {
+    assert_eq!(run_seed(6), run_seed(6));
+}
