@@ -13,7 +13,7 @@ use rubicon_node::{Node, NodeParts};
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
 use rubicon_store::{MemoryDisk, StoreConfig};
-use rubicon_types::{NodeId, ShardId};
+use rubicon_types::{Hash, NodeId, ShardId};
 use tracing::subscriber::DefaultGuard;
 
 use crate::events::EventCounter;
@@ -111,6 +111,8 @@ impl Cluster {
     }
 
     fn handle_delivery(&self, delivery: Delivery) -> Option<Bytes> {
+        let Delivery { kind, origin, channel, payload, .. } = &delivery;
+        tracing::trace!(?kind, %origin, channel = channel.id, length = payload.len(), hash = ?Hash::of(payload), "delivery");
         self.history
             .record_delivery(self.runtime.monotonic_us(), &delivery);
         match &mut *self.filter.lock() {
