@@ -268,5 +268,6 @@ impl Shard {
             status.final_master_height = chain.final_master_height;
             status.final_chain_time_ms = header.chain_time_ms;
         });
+        self.height_advanced.notify_waiters();
     }
 }

@@ -6,6 +6,8 @@ use rubicon_types::{ShardId, ShardSet};
 
 use crate::process::Process;
 
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 /// Withholds the slices from `sources` to `destinations`, wherever they come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SliceFault {
@@ -32,11 +34,15 @@ pub(crate) async fn pass_delivery(
         None => true,
         Some(fault) if fault.discards => false,
         Some(_) => {
-            let _ = process
+            // Polling releases concurrent deliveries in a reproducible order; a `watch` would not.
+            while process
                 .slice_fault
-                .subscribe()
-                .wait_for(|fault| !fault.as_ref().is_some_and(is_affected))
-                .await;
+                .borrow()
+                .as_ref()
+                .is_some_and(is_affected)
+            {
+                process.runtime.sleep(RELEASE_POLL_INTERVAL).await;
+            }
             let age = process
                 .master
                 .watch_state()

@@ -36,6 +36,8 @@ pub(crate) struct Shard {
     pub replay_cost: Mutex<u64>,
     /// Wakes the retention task after a sync, which leaves the outgoing slices incomplete.
     pub outbox_repair: Notify,
+    /// Wakes waiters in FIFO order. `status` wakes those of one task in an order that no seed controls.
+    pub height_advanced: Notify,
 }
 
 impl Shard {
@@ -61,6 +63,7 @@ impl Shard {
             snapshot_lock: Default::default(),
             replay_cost: Mutex::new(0),
             outbox_repair: Notify::new(),
+            height_advanced: Notify::new(),
             process,
         };
         (Arc::new(shard), mailbox)
@@ -113,16 +116,16 @@ impl Shard {
 
     /// Whether the block at `height` is final here, or becomes so within `timeout`.
     pub async fn wait_for_height(&self, height: u64, timeout: Duration) -> bool {
-        self.final_height() >= height
-            || self
-                .process
-                .runtime
-                .timeout(
-                    timeout,
-                    self.wait_for_status(|status| status.final_height >= height),
-                )
-                .await
-                .is_some()
+        let wait = async {
+            loop {
+                let advanced = self.height_advanced.notified();
+                if self.final_height() >= height {
+                    return;
+                }
+                advanced.await;
+            }
+        };
+        self.final_height() >= height || self.process.runtime.timeout(timeout, wait).await.is_some()
     }
 }
 

@@ -60,13 +60,13 @@ impl ChainParameters {
             max_block_work: 6_000,
             max_external_work: 1_500,
             max_external_bytes: 16 << 10,
-            account_quota_work: 60,
-            max_account_work: 160,
+            account_quota_work: 30,
+            max_account_work: 80,
             reserved_range_work: 700,
             max_open_ranges: 3,
             max_scanned_messages: 400,
             max_group_slots: 4,
-            max_slot_work: 60,
+            max_slot_work: 40,
             ..Limits::default()
         }
     }

@@ -111,7 +111,13 @@ impl Cluster {
     }
 
     fn handle_delivery(&self, delivery: Delivery) -> Option<Bytes> {
-        let Delivery { kind, origin, channel, payload, .. } = &delivery;
+        let Delivery {
+            kind,
+            origin,
+            channel,
+            payload,
+            ..
+        } = &delivery;
         tracing::trace!(?kind, %origin, channel = channel.id, length = payload.len(), hash = ?Hash::of(payload), "delivery");
         self.history
             .record_delivery(self.runtime.monotonic_us(), &delivery);

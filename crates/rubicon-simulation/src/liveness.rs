@@ -29,6 +29,11 @@ pub(crate) async fn check_recovery(cluster: &Cluster) {
     tracing::info!("all faults have ended");
 
     cluster.wait_for_blocks(2, RESUME_TIMEOUT_MS).await;
+    // A verifier waits for the tick on its own clock. If that is behind, blocks are final first.
+    for id in &nodes {
+        let clock_offset_ms = cluster.lock_machine(*id).clock_offset_ms;
+        cluster.step_clock(*id, -clock_offset_ms);
+    }
     let heights: Vec<_> = cluster
         .get_master_state()
         .shards

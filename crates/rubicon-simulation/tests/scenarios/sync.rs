@@ -35,21 +35,36 @@ pub(crate) async fn wait_until_ready(cluster: &Cluster, id: NodeId, timeout_ms: 
 
 #[test]
 fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
-    run_scenario(1, create_pruning_parameters(), async |cluster| {
-        warm_up(cluster, Traffic::default()).await;
+    // The small budget is below the master blocks that every node retains.
+    const BUDGET_BYTES: u64 = 2 << 20;
+    let parameters = ChainParameters {
+        disk_budgets_bytes: vec![BUDGET_BYTES],
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(
+            cluster,
+            Traffic {
+                payments_per_s: 50,
+                max_transfer_count: 20,
+                ..Traffic::default()
+            },
+        )
+        .await;
         let nodes = cluster.chain.list_nodes();
-        cluster.start_fault(&nodes, Fault::SlowDisk(Duration::from_millis(80)), 60_000);
-        for _ in 0..10 {
-            cluster.wait_for_blocks(9, 6_500).await;
+        cluster.start_fault(&nodes, Fault::SlowDisk(Duration::from_millis(80)), 120_000);
+        for _ in 0..20 {
+            cluster.wait_for_blocks(10, 6_600).await;
             for id in &nodes {
                 let used_bytes = cluster.get_disk(*id).get_used_bytes();
+                // Snapshots and the copies made while pruning are not part of the budget.
                 assert!(
-                    used_bytes < 4 * ChainParameters::SMALL_DISK_BUDGET_BYTES,
+                    used_bytes < BUDGET_BYTES * 3 / 2,
                     "node {id} uses {used_bytes} bytes"
                 );
             }
         }
-        wait_for_pruning(cluster).await;
+        assert!(cluster.get_event_count("requesting log pruning") >= 2 * nodes.len() as u64);
     });
 }
 
