@@ -57,16 +57,16 @@ impl ChainParameters {
     /// fourth credit and executes about 8 credits per block.
     pub fn create_tiny_limits() -> Limits {
         Limits {
-            max_block_work: 6_000,
+            max_block_work: 4_000,
             max_external_work: 1_500,
             max_external_bytes: 16 << 10,
-            account_quota_work: 30,
-            max_account_work: 80,
+            account_quota_work: 12,
+            max_account_work: 32,
             reserved_range_work: 700,
             max_open_ranges: 3,
             max_scanned_messages: 400,
             max_group_slots: 4,
-            max_slot_work: 40,
+            max_slot_work: 20,
             ..Limits::default()
         }
     }
