@@ -7,7 +7,8 @@ use rubicon_types::{Address, Limits, MAX_SHARDS, VoteScheme};
 
 use crate::{KeySource, files};
 
-/// Up to this committee size, a list of Ed25519 signatures costs less CPU than a BLS aggregate.
+/// Ed25519 lists cost less CPU than BLS aggregates, but above this committee size they add over
+/// 90 KB to a master block of 64 shards. See `journal/shard-certificates.md`.
 const MAX_ED25519_COMMITTEE_SIZE: u16 = 32;
 
 const MAX_PROCESS_COUNT: usize = 10_000;

@@ -8,6 +8,7 @@ use rubicon_deploy::{
     ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, OutputOptions, create_deployment,
     read_balances_file, read_limits_file,
 };
+use rubicon_types::VoteScheme;
 
 /// The arguments of `rubicon genesis`.
 #[derive(clap::Args)]
@@ -48,6 +49,9 @@ pub struct Arguments {
     /// Each shard's relative load, for spreading shards over a validator's processes.
     #[arg(long, value_name = "W,W,...", value_delimiter = ',')]
     shard_weights: Vec<u64>,
+    /// The signatures of shard certificates [default: ed25519 for committees of up to 32, else bls].
+    #[arg(long, value_name = "ed25519|bls", value_parser = parse_vote_scheme)]
+    vote_scheme: Option<VoteScheme>,
     /// The fee per transfer.
     #[arg(long, value_name = "AMOUNT", default_value_t = 1)]
     fee: u64,
@@ -130,6 +134,7 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
         gateway_count: arguments.gateways,
         indexer_count: arguments.indexers,
         shard_weights: arguments.shard_weights.clone(),
+        vote_scheme: arguments.vote_scheme,
         fee: arguments.fee,
         ..chain
     };
@@ -140,6 +145,10 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
         spec.opening_balances = read_balances_file(path)?;
     }
     Ok(spec)
+}
+
+fn parse_vote_scheme(text: &str) -> serde_json::Result<VoteScheme> {
+    serde_json::from_value(text.into())
 }
 
 fn print_summary(deployment: &Deployment) {

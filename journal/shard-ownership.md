@@ -1,0 +1,32 @@
+# When a shard changes owner
+
+## Problem
+
+A shard must finalize a standby's block within 2.5 s of its owner's death. But each change drops the owner's pool and
+closes client streams, so a master stall, a restart of the cluster or a slow start must not cause one.
+
+The figures below come from the scripted chain in `crates/rubicon-master/tests/master`, in which a certificate
+arrives 50 ms after its tick. The rejected options were reasoned about, not built.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Unit of the timeout | 1,350 ms of live time since the last final header. The leader proposes a block when it expires | Counting missed ticks: a header at +599 ms followed by one at +751 ms would count as two |
+| A master stall | A gap over 1 s counts as 300 ms; after one of 3 s, owners get at least 2.4 s | Counting nothing, or resetting the timers: a persistently slow master chain would never fail over |
+| Back-off | 1,350, 1,950, then 3,000 ms | Unbounded doubling: the quorum can return just after the shard passed to a dead collator, and blocks must resume in 5 s |
+| Evidence for a move | None | A statement from the standby: one more message that must arrive during a failure |
+| Hand-back | A signed statement after 4.8 s, doubled after each short term | Immediate: a crash-looping owner would interrupt the shard at every restart |
+| Stale `master_ref` | The standby's statement starts a 1,350 ms timer, which the owner cancels by catching up | Moving at once: late slices usually reach both collators together, so the move would come just as the owner resumes |
+
+## Results
+
+- The standby's block is final in the third tick after the owner's last: 1.8 s later.
+- A shard that misses every other tick keeps its owner.
+- After 64 seeded histories of stalls and failures, blocks resume within 7 ticks (4.2 s), whichever collator survives.
+- Hand-backs after successive short terms come after 9, 17 and 33 ticks.
+
+## Proposal schedule
+
+The leader proposes when every running shard is in, or 150 ms after the tick. Follow-ups are 80 ms apart, or 20 ms
+once the last shard is in. It stops waiting for a shard that has missed two ticks. These values are not tuned on a cluster.
