@@ -175,7 +175,7 @@ impl Workload {
     /// Multiplies phase durations, ramps and fault start times by `factor`. Fault durations stay.
     pub fn scale_durations(&mut self, factor: f64) -> Result<()> {
         for phase in &mut self.phases {
-            phase.duration_s *= factor;
+            phase.duration_s = (phase.duration_s * factor * 1e3).round() / 1e3;
             phase.ramp_s *= factor;
         }
         for fault in &mut self.faults {

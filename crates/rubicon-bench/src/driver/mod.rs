@@ -106,7 +106,7 @@ pub async fn run_workload(workload: Workload, options: &RunOptions) -> Result<Pa
         }
         .run(),
     );
-    run.send_load(&load, submitters, injector).await;
+    run.send_load(&load, submitters, &injector).await;
 
     let (audit, samples) = audit
         .finish(run.find_last_master_height().await, run.timeout)
@@ -122,6 +122,7 @@ pub async fn run_workload(workload: Workload, options: &RunOptions) -> Result<Pa
         load: std::mem::take(&mut load.statistics.lock()),
         blocks: complete_samples(samples, &finality_times, start_unix_ms),
         usage: std::mem::take(&mut usage.lock()),
+        fault_start_times_unix_ms: injector.list_start_times_unix_ms(),
         audit,
         errors: std::mem::take(&mut run.errors.0.lock()),
         workload: run.workload,
@@ -245,7 +246,7 @@ impl<'a> Run<'a> {
         &self,
         load: &Arc<LoadContext>,
         submitters: Vec<Submitter>,
-        injector: Arc<Injector>,
+        injector: &Arc<Injector>,
     ) {
         let (mut submitter_tasks, mut fault_tasks) = (JoinSet::new(), JoinSet::new());
         for submitter in submitters {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use rubicon_client::get_unix_time_ms;
 use rubicon_deploy::{FaultSettings, SliceFault, Supervisor};
 use rubicon_types::{NodeId, ShardId, ShardSet};
 
@@ -27,6 +28,8 @@ pub(crate) struct Injector {
     faults: Vec<Fault>,
     /// The processes of each fault in force, by fault index.
     active: Mutex<BTreeMap<usize, Vec<NodeId>>>,
+    /// When each fault hit its processes, by fault index.
+    start_times_unix_ms: Mutex<BTreeMap<usize, u64>>,
 }
 
 impl Injector {
@@ -47,11 +50,17 @@ impl Injector {
             cluster,
             faults,
             active: Mutex::default(),
+            start_times_unix_ms: Mutex::default(),
         })
     }
 
     pub fn count_faults(&self) -> usize {
         self.faults.len()
+    }
+
+    /// Returns when each fault that has started did so, by fault index.
+    pub fn list_start_times_unix_ms(&self) -> BTreeMap<usize, u64> {
+        self.start_times_unix_ms.lock().clone()
     }
 
     /// Runs fault `index` from its preparation to its end.
@@ -76,7 +85,11 @@ impl Injector {
                     fault.action,
                     fault.duration_s
                 );
-                clock.sleep_until(fault.at_s + fault.duration_s).await;
+                let start_ms =
+                    self.start_times_unix_ms.lock()[&index].saturating_sub(clock.start_unix_ms);
+                clock
+                    .sleep_until(start_ms as f64 / 1e3 + fault.duration_s)
+                    .await;
             }
             let ended = self
                 .run_step(move |injector| injector.end_fault(index))
@@ -132,6 +145,9 @@ impl Injector {
             _ => self.read_duties(index)?.list_targets(fault, index),
         };
         self.active.lock().insert(index, nodes.clone());
+        self.start_times_unix_ms
+            .lock()
+            .insert(index, get_unix_time_ms());
         match fault.action {
             Action::Kill | Action::WipeDisk | Action::RollbackDisk => {
                 self.kill_nodes(index, &nodes)?

@@ -45,6 +45,8 @@ pub struct FinalityGap {
 pub struct FaultReport {
     /// The fault's start, from the first phase's start.
     pub at_s: f64,
+    /// How late the fault hit. Resume times count from the actual start and end.
+    pub injection_delay_ms: i64,
     /// The fault's duration.
     pub duration_s: f64,
     /// The processes that it hit.
@@ -124,8 +126,10 @@ impl BlockHistory {
         gaps
     }
 
-    pub fn measure_fault(&self, fault: &Fault) -> FaultReport {
-        let start_ms = (fault.at_s * 1e3) as i64;
+    /// `actual_start_ms` is when the fault hit, if that is known.
+    pub fn measure_fault(&self, fault: &Fault, actual_start_ms: Option<i64>) -> FaultReport {
+        let scheduled_ms = (fault.at_s * 1e3) as i64;
+        let start_ms = actual_start_ms.unwrap_or(scheduled_ms);
         let end_ms = start_ms + (fault.duration_s * 1e3) as i64;
         let resume_times: Vec<(u8, Option<i64>)> = (fault
             .list_affected_shards(self.shards.len() as u8)
@@ -143,6 +147,7 @@ impl BlockHistory {
         let resume_ms = slowest.and_then(|(_, resume_ms)| resume_ms);
         FaultReport {
             at_s: fault.at_s,
+            injection_delay_ms: start_ms - scheduled_ms,
             duration_s: fault.duration_s,
             role: fault.role,
             action: fault.action,
@@ -233,7 +238,7 @@ mod tests {
             count: None,
             from_shard: None,
         };
-        let report = create_history().measure_fault(&fault);
+        let report = create_history().measure_fault(&fault, None);
         (report.resume_after_start_ms, report.resume_after_end_ms)
     }
 

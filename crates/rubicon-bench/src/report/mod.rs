@@ -151,6 +151,13 @@ impl Report {
         let history = BlockHistory::new(run.blocks.iter().copied(), last_scheduled_ms.collect());
         let timeline = Timeline::new(&run.workload);
         let faults = run.workload.faults.iter().chain(external_faults);
+        let measure_fault = |(index, fault)| {
+            let start_unix_ms = run.fault_start_times_unix_ms.get(&index);
+            history.measure_fault(
+                fault,
+                start_unix_ms.map(|time_ms| time_ms.saturating_sub(run.start_unix_ms) as i64),
+            )
+        };
         Ok(Self {
             name: run.workload.name.clone(),
             start_unix_ms: run.start_unix_ms,
@@ -158,7 +165,7 @@ impl Report {
             phases: (0..timeline.phases.len())
                 .map(|index| summarize_phase(&run, &timeline, &history, index))
                 .collect(),
-            faults: faults.map(|fault| history.measure_fault(fault)).collect(),
+            faults: faults.enumerate().map(measure_fault).collect(),
             peak_open_ranges: history
                 .list_blocks()
                 .map(|block| block.open_range_count)

@@ -1,5 +1,6 @@
 //! What one generator machine measured for its shards.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -24,6 +25,8 @@ pub struct PartialReport {
     pub(crate) load: LoadStatistics,
     pub(crate) blocks: Vec<BlockSample>,
     pub(crate) usage: UsageByRole,
+    /// When each fault that this part injected hit its processes, by fault index.
+    pub(crate) fault_start_times_unix_ms: BTreeMap<usize, u64>,
     pub(crate) audit: Vec<ShardSummary>,
     pub(crate) errors: Vec<String>,
 }
@@ -102,6 +105,8 @@ impl PartialReport {
             self.usage.entry(role).or_default().merge(&usage);
         }
         self.blocks.extend(part.blocks);
+        self.fault_start_times_unix_ms
+            .extend(part.fault_start_times_unix_ms);
         self.audit.extend(part.audit);
         self.errors.extend(part.errors);
         Ok(())
