@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rubicon_types::{Limits, SignedPayment};
+use rubicon_types::{Limits, SignedPayment, TICK_MS};
 
 use crate::{MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS, batch::Batch, protocol::MAX_BLOCK_BATCHES};
 
@@ -13,6 +13,8 @@ pub(super) type PooledBatch = (Arc<Batch>, u64);
 pub(super) struct Pool {
     batches: VecDeque<PooledBatch>,
     work: u64,
+    /// Set after a block got no certificate. Retrying at the same size could fail forever.
+    recovery_work: Option<u64>,
 }
 
 impl Pool {
@@ -33,13 +35,32 @@ impl Pool {
         }
     }
 
+    /// Limits the next blocks to a fraction of `batches`, which the committee did not certify in time.
+    pub fn record_timeout(&mut self, batches: &[PooledBatch]) {
+        self.recovery_work = Some(batches.iter().map(|batch| batch.1).sum::<u64>() / 4);
+    }
+
+    /// Scales the limit of [`Self::record_timeout`] to what the committee certifies in a tick, and
+    /// lifts it once the whole pool fits.
+    pub fn record_certificate(&mut self, batches: &[PooledBatch], certification_ms: u64) {
+        let work: u64 = batches.iter().map(|batch| batch.1).sum();
+        let scaled_work = work.saturating_mul(TICK_MS) / certification_ms.max(1);
+        self.recovery_work = self
+            .recovery_work
+            .filter(|_| scaled_work < self.work)
+            .map(|_| scaled_work);
+    }
+
     /// Removes the longest prefix that fits in one block.
     pub fn take_block(&mut self, limits: &Limits) -> Vec<PooledBatch> {
         let (mut work, mut bytes) = (0, 0);
         let fits = |(batch, batch_work): &&PooledBatch| {
+            let is_below_recovery_limit = work <= self.recovery_work.unwrap_or(u64::MAX);
             work += batch_work;
             bytes += batch.bytes.len() as u64;
-            work <= limits.max_external_work && bytes <= limits.max_external_bytes
+            is_below_recovery_limit
+                && work <= limits.max_external_work
+                && bytes <= limits.max_external_bytes
         };
         let count = self
             .batches

@@ -213,6 +213,7 @@ impl Term<'_> {
             if tick_ms < last.prepared.block.header.chain_time_ms + CERTIFICATE_TIMEOUT_MS {
                 return None;
             }
+            self.pool.record_timeout(&last.batches);
             self.abandon_from(self.attempts.len() - 1, "no_certificate");
         }
         let (final_header, final_hash) = self
@@ -333,6 +334,14 @@ impl Term<'_> {
             .and_then(|voting| voting.collector.add(validator, message.vote))
         {
             attempt.voting = None;
+            let certification_ms = self
+                .shard
+                .process
+                .runtime
+                .now_ms()
+                .saturating_sub(attempt.prepared.block.header.chain_time_ms);
+            self.pool
+                .record_certificate(&attempt.batches, certification_ms);
             let prepared = attempt.prepared.clone();
             self.commit_block(prepared, certificate);
         }
