@@ -7,7 +7,7 @@ use rubicon_types::{Address, Hash, SignedPayment};
 /// One observation about a shard.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
-    /// Some of the shard's accounts at genesis. All of them precede the first block.
+    /// The shard's next accounts at genesis, in order of creation. All precede the first block.
     OpeningBalances(Vec<(Address, u64)>),
     /// The next final block, starting at height 1.
     Block {

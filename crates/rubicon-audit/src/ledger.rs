@@ -4,14 +4,21 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use rubicon_types::{
-    Action, Address, FULL_SHARE_BASIS_POINTS, Genesis, MAX_FORWARD_HOPS, Outcome, SignedPayment,
-    Transfer, TransferKind,
+    Action, Address, FULL_SHARE_BASIS_POINTS, Genesis, Hash, MAX_FORWARD_HOPS, Outcome,
+    SignedPayment, Transfer, TransferKind, state_tree,
 };
+
+use crate::state_root::compute_state_root;
+
+const CLOSED_FLAG: u8 = 1;
+const FORWARDING_FLAG: u8 = 2;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Account {
     pub balance: u64,
     pub next_sequence: u64,
+    /// The index in order of creation.
+    index: usize,
 }
 
 /// How an account treats credits. Few accounts have a rule, so rules are in a separate map.
@@ -48,12 +55,14 @@ impl Ledger {
 
     /// Returns false, and changes nothing, if the account exists.
     pub fn create_account(&mut self, address: Address, balance: u64) -> bool {
+        let index = self.accounts.len();
         let Entry::Vacant(entry) = self.accounts.entry(address) else {
             return false;
         };
         entry.insert(Account {
             balance,
             next_sequence: 0,
+            index,
         });
         true
     }
@@ -72,6 +81,26 @@ impl Ledger {
             .values()
             .map(|account| u128::from(account.balance))
             .sum()
+    }
+
+    /// Returns the state root, assuming that no account has an execution digest.
+    pub fn compute_state_root(&self) -> Hash {
+        let mut leaves = vec![[0; state_tree::LEAF_BYTES]; self.accounts.len()];
+        let mut encoding = Vec::new();
+        for (address, account) in &self.accounts {
+            let rule = self.rules.get(address).copied().unwrap_or_default();
+            encoding.clear();
+            encoding.push(if rule.is_closed { CLOSED_FLAG } else { 0 });
+            encoding.extend(account.balance.to_le_bytes());
+            encoding.extend(account.next_sequence.to_le_bytes());
+            if rule.share_basis_points > 0 {
+                encoding[0] |= FORWARDING_FLAG;
+                encoding.extend(rule.target.0);
+                encoding.extend(rule.share_basis_points.to_le_bytes());
+            }
+            leaves[account.index] = state_tree::encode_leaf(address, &encoding);
+        }
+        compute_state_root(leaves)
     }
 
     pub fn apply_payment(&mut self, payment: &SignedPayment, chain_time_ms: u64) -> Outcome {
@@ -166,7 +195,11 @@ impl Ledger {
             let scaled_share = u128::from(transfer.amount) * u128::from(rule.share_basis_points);
             share = (scaled_share / u128::from(FULL_SHARE_BASIS_POINTS)) as u64;
         }
-        let account = self.accounts.entry(receiver).or_default();
+        let index = self.accounts.len();
+        let account = self.accounts.entry(receiver).or_insert(Account {
+            index,
+            ..Account::default()
+        });
         // Only a message that was never emitted can overflow, and that is reported separately.
         account.balance = account.balance.saturating_add(transfer.amount - share);
         if share == 0 {

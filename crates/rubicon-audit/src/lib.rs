@@ -16,6 +16,7 @@ mod position;
 mod record;
 mod schedule;
 mod shard;
+mod state_root;
 mod summary;
 mod violation;
 

@@ -3,9 +3,17 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use rubicon_types::{Address, Header, QueueKey, TracedMessage, TracedSource};
+use rubicon_types::{Address, Hash, Header, QueueKey, TracedMessage, TracedSource};
 
-use crate::violation::{Violations, check};
+use crate::{
+    ViolationKind,
+    violation::{Violations, check},
+};
+
+const GROUP_TAG: u8 = 0;
+const SLOT_TAG: u8 = 1;
+const EXTERNAL_TAG: u8 = 2;
+const INTERNAL_TAG: u8 = 3;
 
 /// Orders one account's messages in a block: internals by key, then externals by input index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,16 +41,20 @@ pub(crate) struct ScheduleChecker {
     /// The logical times of each message and its emitted messages.
     lt_intervals: Vec<Range<u64>>,
     max_inbound_lt: Option<u64>,
+    /// The input of `groups_hash` so far.
+    encoded_plan: Vec<u8>,
 }
 
 impl ScheduleChecker {
     pub fn start_group(&mut self) {
         self.finish_slot();
         self.group += 1;
+        self.encoded_plan.push(GROUP_TAG);
     }
 
     pub fn start_slot(&mut self, account: Address, violations: &mut Violations) {
         self.finish_slot();
+        self.encode_step((SLOT_TAG, account));
         let activity = self
             .finished_slots
             .get(&account)
@@ -62,6 +74,11 @@ impl ScheduleChecker {
                 ..activity
             },
         ));
+    }
+
+    fn encode_step(&mut self, step: impl borsh::BorshSerialize) {
+        step.serialize(&mut self.encoded_plan)
+            .expect("writing to a vector cannot fail");
     }
 
     fn finish_slot(&mut self) {
@@ -84,16 +101,21 @@ impl ScheduleChecker {
             self.slot.is_some(),
             "the message at lt {lt} is in no slot"
         );
-        let (account, activity) = self.slot.as_mut()?;
+
         let rank = match message.source {
-            TracedSource::External { input_index, .. } => MessageRank::External(input_index),
+            TracedSource::External { input_index, .. } => {
+                self.encode_step((EXTERNAL_TAG, input_index));
+                MessageRank::External(input_index)
+            }
             TracedSource::Internal {
                 key, emitted_lt, ..
             } => {
+                self.encode_step((INTERNAL_TAG, key));
                 self.max_inbound_lt = self.max_inbound_lt.max(Some(emitted_lt));
                 MessageRank::Internal(key)
             }
         };
+        let (account, activity) = self.slot.as_mut()?;
         let AccountActivity {
             last_rank, end_lt, ..
         } = *activity;
@@ -143,6 +165,15 @@ impl ScheduleChecker {
             "end_lt is {}; expected at least {minimum_lt}",
             header.end_lt
         );
+        self.encode_step(header.end_lt);
+        let expected = Hash::of(&self.encoded_plan);
+        violations.check_equal(
+            ViolationKind::Commitment,
+            "groups_hash",
+            header.groups_hash,
+            expected,
+        );
+        self.encoded_plan.clear();
         self.finished_slots.clear();
         (self.group, self.slot, self.max_inbound_lt) = (0, None, None);
     }

@@ -38,6 +38,7 @@ pub(crate) struct ShardAuditor {
     chain_id: Hash,
     opening: GenesisShard,
     limits: Limits,
+    has_execution_digests: bool,
     /// The last block's header, and the master block that finalized it.
     parent: Header,
     parent_master_height: u64,
@@ -74,6 +75,7 @@ impl ShardAuditor {
             chain_id,
             opening: genesis.shards[shard.index()].clone(),
             limits: genesis.limits.clone(),
+            has_execution_digests: genesis.execution_rounds > 0,
             parent: genesis.get_header(shard),
             parent_master_height: 0,
             ledger: Ledger::new(genesis),
@@ -157,6 +159,12 @@ impl ShardAuditor {
         );
         self.violations
             .check_equal(Balance, "opening supply", supply, opening.supply.into());
+        self.violations.check_equal(
+            Balance,
+            "opening state_root",
+            ledger.compute_state_root(),
+            opening.state_root,
+        );
     }
 
     fn add_block(&mut self, master_height: u64, trace: BlockTrace) {
@@ -501,6 +509,11 @@ impl ShardAuditor {
     pub fn finish(mut self) -> ShardSummary {
         if self.answers.blocks.is_empty() {
             self.check_opening_state();
+        } else if !self.has_execution_digests {
+            // Recomputing the digests would cost as much as running a verifier.
+            let expected = self.ledger.compute_state_root();
+            self.violations
+                .check_equal(Balance, "state_root", self.parent.state_root, expected);
         }
         self.verify_signatures();
         let outbound = self.outbox.finish(|key| self.answers.is_settled(key));

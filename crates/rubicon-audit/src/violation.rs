@@ -42,7 +42,7 @@ pub enum ViolationKind {
     Signature,
     /// A message's outcome or emitted messages differ from the replay.
     Execution,
-    /// An opening or reported balance is wrong.
+    /// An opening or reported balance, or the last state root, is wrong.
     Balance,
     /// Balances, amounts in flight and fees do not add up to the genesis supply.
     Conservation,

@@ -61,14 +61,15 @@ fn broken_header_chain() {
         record.shards[0].blocks[40].header.master_ref -= 2
     });
     let mut record = Scenario::create_mixed(0).generate_record();
-    record.shards[1].blocks[3].header.groups_hash.0[0] ^= 1;
+    record.shards[1].blocks[3].header.record_hash.0[0] ^= 1;
     assert_eq!(list_kinds(&record.run_audit()), [HeaderChain]);
 }
 
 #[test]
 fn wrong_header_commitments() {
     type Alteration = fn(&mut rubicon_types::Header);
-    let alterations: [(&str, Alteration); 7] = [
+    let alterations: [(&str, Alteration); 8] = [
+        ("groups_hash", |header| header.groups_hash.0[0] ^= 1),
         ("fees", |header| header.fees += 1),
         ("account_count", |header| header.account_count += 1),
         ("inputs", |header| header.external_count += 1),
@@ -92,7 +93,7 @@ fn reordered_credits() {
         };
         std::mem::swap(&mut first.source, &mut second.source);
     });
-    assert_eq!(list_kinds(&report), [Order]);
+    assert_eq!(list_kinds(&report), [Commitment, Order]);
 }
 
 #[test]
@@ -188,7 +189,7 @@ fn two_slots_of_one_account_in_a_group() {
             block.groups = vec![block.groups.concat()];
         }
     });
-    assert_eq!(list_kinds(&report), [ViolationKind::Slot]);
+    assert_eq!(list_kinds(&report), [Commitment, ViolationKind::Slot]);
 }
 
 #[test]
@@ -303,6 +304,19 @@ fn wrong_position_or_progress() {
 
 #[test]
 fn wrong_balances() {
+    assert_detected(Balance, "state_root", |record| {
+        record.shards[0]
+            .blocks
+            .last_mut()
+            .unwrap()
+            .header
+            .state_root
+            .0[0] ^= 1
+    });
+    assert_detected(Balance, "opening state_root", |record| {
+        record.shards[0].opening[0].1 += 1;
+        record.shards[0].opening[1].1 -= 1;
+    });
     assert_detected(Balance, "opening supply", |record| {
         record.shards[0].opening[0].1 += 1
     });
