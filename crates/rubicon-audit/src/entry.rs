@@ -7,7 +7,8 @@ use rubicon_types::{Address, Hash, SignedPayment};
 /// One observation about a shard.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
-    /// The shard's next accounts at genesis, in order of creation. All precede the first block.
+    /// Some of the shard's accounts at genesis. All precede the first block. They are in order of
+    /// creation, or in any order if that is the address order, as with `rubicon genesis`.
     OpeningBalances(Vec<(Address, u64)>),
     /// The next final block, starting at height 1.
     Block {

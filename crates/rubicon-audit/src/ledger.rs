@@ -83,6 +83,19 @@ impl Ledger {
             .sum()
     }
 
+    /// Makes ascending address order the order of creation.
+    pub fn sort_accounts(&mut self) {
+        let mut accounts: Vec<_> = self
+            .accounts
+            .iter_mut()
+            .map(|(address, account)| (*address, account))
+            .collect();
+        accounts.sort_unstable_by_key(|(address, _)| *address);
+        for (index, (_, account)) in accounts.into_iter().enumerate() {
+            account.index = index;
+        }
+    }
+
     /// Returns the state root, assuming that no account has an execution digest.
     pub fn compute_state_root(&self) -> Hash {
         let mut leaves = vec![[0; state_tree::LEAF_BYTES]; self.accounts.len()];

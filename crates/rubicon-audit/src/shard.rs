@@ -149,6 +149,12 @@ impl ShardAuditor {
     }
 
     fn check_opening_state(&mut self) {
+        // `rubicon genesis` creates accounts in address order, whatever order they were listed in.
+        let mut state_root = self.ledger.compute_state_root();
+        if state_root != self.opening.state_root {
+            self.ledger.sort_accounts();
+            state_root = self.ledger.compute_state_root();
+        }
         let (ledger, opening) = (&self.ledger, &self.opening);
         let (count, supply) = (ledger.count_accounts(), ledger.sum_balances());
         self.violations.check_equal(
@@ -162,7 +168,7 @@ impl ShardAuditor {
         self.violations.check_equal(
             Balance,
             "opening state_root",
-            ledger.compute_state_root(),
+            state_root,
             opening.state_root,
         );
     }

@@ -15,6 +15,7 @@ const MAX_LIFETIME_MS: u64 = 60_000;
 
 #[derive(Clone)]
 pub struct Scenario {
+    /// An odd seed also creates the opening accounts in address order.
     pub seed: u64,
     pub shard_count: u8,
     pub account_count: u64,
@@ -103,6 +104,11 @@ impl<'a> Chain<'a> {
             shards[address.shard(scenario.shard_count).index()]
                 .opening
                 .push((*address, OPENING_BALANCE));
+        }
+        if scenario.seed % 2 == 1 {
+            shards
+                .iter_mut()
+                .for_each(|shard| shard.opening.sort_unstable());
         }
         let create_state = |(index, shard): (u8, &ShardRecord)| {
             let accounts = shard

@@ -57,6 +57,13 @@ fn records_pass_with_early_and_late_answers() {
 }
 
 #[test]
+fn opening_balances_of_a_sorted_genesis_may_be_in_any_order() {
+    let mut record = Scenario::create_mixed(1).generate_record();
+    record.shards[0].opening.reverse();
+    assert_eq!(record.run_audit().violations, []);
+}
+
+#[test]
 fn messages_in_flight_are_counted_exactly_wherever_the_record_ends() {
     for tick_count in 1..25 {
         let mut scenario = Scenario {
