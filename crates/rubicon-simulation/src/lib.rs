@@ -14,6 +14,7 @@ mod events;
 mod faults;
 mod history;
 mod liveness;
+mod message_faults;
 mod monitor;
 mod random_scenario;
 mod traffic;

@@ -10,7 +10,9 @@ use rand::{RngExt, SeedableRng};
 use rubicon_network::simulated::LinkConditions;
 use rubicon_replica::SliceFault;
 use rubicon_types::{Limits, NodeId, VoteScheme};
+use tokio::sync::oneshot;
 
+use crate::message_faults::MessageFaults;
 use crate::{ChainParameters, Cluster, Fault, Report, Traffic, run_scenario};
 
 const FAULT_KIND_COUNT: u64 = 14;
@@ -27,15 +29,9 @@ pub fn run_seed(seed: u64) -> Report {
         for id in cluster.chain.list_nodes() {
             cluster.step_clock(id, draw_signed(cluster, max_skew_ms));
         }
-        if cluster.draw_percent(20) {
-            let (loss_percent, filter_cluster) = (cluster.draw_number(1..=15), cluster.clone());
-            cluster.set_filter(move |delivery| {
-                (delivery.origin == delivery.recipient
-                    || !filter_cluster.draw_percent(loss_percent))
-                .then_some(delivery.payload)
-            });
-        }
-        inject_random_faults(cluster).await;
+        let faulty_validators = draw_faulty_validators(cluster);
+        draw_message_faults(cluster, &faulty_validators).install(cluster);
+        inject_random_faults(cluster, &faulty_validators).await;
     })
 }
 
@@ -112,19 +108,43 @@ fn draw_traffic(cluster: &Cluster) -> Traffic {
     }
 }
 
-async fn inject_random_faults(cluster: &Cluster) {
+/// The fault model: fewer than a third of any committee are Byzantine or lose synced data.
+fn draw_faulty_validators(cluster: &Cluster) -> Vec<u16> {
+    let parameters = &cluster.chain.parameters;
+    let mut validators: Vec<u16> = (0..parameters.validator_count).collect();
+    validators.sort_by_cached_key(|_| cluster.runtime.random_u64());
+    validators.truncate(usize::from(parameters.committee_size - 1) / 3);
+    validators
+}
+
+/// Whether node `id` is a collator or belongs to one of `faulty_validators`.
+fn may_be_faulty(cluster: &Cluster, id: NodeId, faulty_validators: &[u16]) -> bool {
+    cluster
+        .chain
+        .get_validator(id)
+        .is_none_or(|validator| faulty_validators.contains(&validator))
+}
+
+fn draw_message_faults(cluster: &Cluster, faulty_validators: &[u16]) -> MessageFaults {
+    let mut byzantine_nodes = cluster.chain.list_nodes();
+    byzantine_nodes
+        .retain(|id| may_be_faulty(cluster, *id, faulty_validators) && cluster.draw_percent(70));
+    MessageFaults {
+        loss_percent: cluster.choose_item(&[0, 0, 0, 0, 2, 15]),
+        byzantine_nodes,
+        corruption_percent: cluster.choose_item(&[0, 0, 0, 0, 5, 40]),
+    }
+}
+
+async fn inject_random_faults(cluster: &Cluster, faulty_validators: &[u16]) {
     let mut kinds = draw_subset(cluster, 0..FAULT_KIND_COUNT);
     kinds.push(cluster.draw_number(0..=FAULT_KIND_COUNT - 1));
-    // The fault model: fewer than a third of any committee lose synced data.
-    let parameters = &cluster.chain.parameters;
-    let mut lossy_validators: Vec<u16> = (0..parameters.validator_count).collect();
-    lossy_validators.sort_by_cached_key(|_| cluster.runtime.random_u64());
-    lossy_validators.truncate(usize::from(parameters.committee_size - 1) / 3);
-
     let (end_ms, max_gap_ms) = (
         cluster.draw_number(10_000..=40_000),
         cluster.choose_item(&[1_000, 3_000, 8_000]),
     );
+    let repeat_percent = cluster.choose_item(&[0, 30, 60]);
+    let mut schedules = Vec::new();
     cluster.set_traffic(draw_traffic(cluster));
     while cluster.get_elapsed_ms() < end_ms {
         cluster.sleep_ms(cluster.draw_number(0..=max_gap_ms)).await;
@@ -134,12 +154,7 @@ async fn inject_random_faults(cluster: &Cluster) {
         let mut nodes = draw_targets(cluster);
         let fault = draw_fault(cluster, cluster.choose_item(&kinds), &nodes);
         if fault.loses_synced_data() {
-            nodes.retain(|id| {
-                cluster
-                    .chain
-                    .get_validator(*id)
-                    .is_none_or(|validator| lossy_validators.contains(&validator))
-            });
+            nodes.retain(|id| may_be_faulty(cluster, *id, faulty_validators));
         }
         // The longest outages leave a replica so far behind that it needs a snapshot.
         let is_long = nodes.len() == 1 && cluster.draw_percent(4);
@@ -148,10 +163,38 @@ async fn inject_random_faults(cluster: &Cluster) {
         } else {
             cluster.choose_item(&[300, 3_000, 8_000])
         };
-        cluster.start_fault(&nodes, fault, cluster.draw_number(1..=max_duration_ms));
+        let mut faults = vec![(fault, cluster.draw_number(1..=max_duration_ms))];
+        while cluster.draw_percent(repeat_percent) {
+            let crash = cluster.choose_item(&[Fault::Kill, Fault::PowerLoss]);
+            faults.push((crash, cluster.draw_number(1..=300)));
+        }
+        schedules.push(start_schedule(cluster, nodes, faults));
     }
-    // Lets the last fault begin.
-    cluster.sleep_ms(1).await;
+    futures::future::join_all(schedules).await;
+}
+
+/// Injects `faults` one after another, so that the later ones interrupt the recovery from the
+/// earlier ones. The returned receiver completes after the last.
+fn start_schedule(
+    cluster: &Cluster,
+    nodes: Vec<NodeId>,
+    faults: Vec<(Fault, u64)>,
+) -> oneshot::Receiver<()> {
+    let (sender, receiver) = oneshot::channel();
+    let task_cluster = cluster.clone();
+    cluster.runtime.spawn("fault_schedule", async move {
+        for (index, (fault, duration_ms)) in faults.into_iter().enumerate() {
+            if index > 0 {
+                let max_delay_ms = task_cluster.choose_item(&[30, 300, 3_000]);
+                task_cluster
+                    .sleep_ms(task_cluster.draw_number(0..=max_delay_ms))
+                    .await;
+            }
+            task_cluster.inject_fault(&nodes, fault, duration_ms).await;
+        }
+        drop(sender);
+    });
+    receiver
 }
 
 fn draw_targets(cluster: &Cluster) -> Vec<NodeId> {
