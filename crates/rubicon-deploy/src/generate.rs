@@ -150,17 +150,13 @@ fn plan_nodes(
     committees: &[Vec<u16>],
 ) -> Result<Vec<PlannedNode>> {
     let roles = list_roles(spec, committees);
-    let kinds: Vec<_> = roles
-        .iter()
-        .map(|(name, role)| (name.as_str(), RoleKind::from(*role)))
-        .collect();
-    let placement = hosts.place_nodes(&kinds)?;
+    let placement = hosts.place_nodes(&roles)?;
     let mut allocators: Vec<_> = hosts
         .hosts
         .iter()
         .map(|host| ports::SequentialPorts::new(host.first_port))
         .collect();
-    let keys: Vec<_> = kinds
+    let keys: Vec<_> = roles
         .par_iter()
         .map(|(name, _)| spec.keys.obtain_key(spec.seed, name))
         .collect();

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rubicon_types::Role;
 use serde::Deserialize;
 
 use crate::{RoleKind, files};
@@ -84,7 +85,7 @@ impl HostList {
 
     /// Returns the host index of each of `nodes`. Unlisted processes go to the eligible host with
     /// the fewest processes of their role per core, and then the fewest of any role.
-    pub(crate) fn place_nodes(&self, nodes: &[(&str, RoleKind)]) -> Result<Vec<usize>> {
+    pub(crate) fn place_nodes(&self, nodes: &[(String, Role)]) -> Result<Vec<usize>> {
         self.check_names()?;
         let mut placement = vec![None; nodes.len()];
         let mut role_counts = vec![[0u64; 4]; self.hosts.len()];
@@ -98,13 +99,24 @@ impl HostList {
                     placement[index].replace(host_index).is_none(),
                     "process {name} is listed twice"
                 );
-                role_counts[host_index][nodes[index].1 as usize] += 1;
+                role_counts[host_index][RoleKind::from(nodes[index].1) as usize] += 1;
             }
         }
-        let place_node = |(&(name, role), listed): (&(&str, RoleKind), Option<usize>)| {
-            if let Some(host_index) = listed {
-                return Ok(host_index);
-            }
+        // Consensus processes go first; interleaved with other verifiers, they could all share a host.
+        let mut unlisted: Vec<_> = (0..nodes.len())
+            .filter(|&index| placement[index].is_none())
+            .collect();
+        unlisted.sort_by_key(|&index| {
+            matches!(
+                nodes[index].1,
+                Role::Verifier {
+                    runs_consensus: false,
+                    ..
+                }
+            )
+        });
+        for node_index in unlisted {
+            let (name, role) = (&nodes[node_index].0, RoleKind::from(nodes[node_index].1));
             let get_load = |&index: &usize| {
                 let core_count = self.hosts[index].cores.map_or(1, usize::from) as u64;
                 let counts = role_counts[index];
@@ -116,9 +128,9 @@ impl HostList {
                 .min_by_key(get_load)
                 .with_context(|| format!("no host lists {name} or accepts the role {role}"))?;
             role_counts[host_index][role as usize] += 1;
-            Ok(host_index)
-        };
-        nodes.iter().zip(placement).map(place_node).collect()
+            placement[node_index] = Some(host_index);
+        }
+        Ok(placement.into_iter().flatten().collect())
     }
 
     fn check_names(&self) -> Result<()> {

@@ -392,6 +392,10 @@ fn read_log_tail(path: &Path) -> io::Result<Vec<u8>> {
     ))?;
     let mut tail = Vec::new();
     file.take(LOG_TAIL_BYTES).read_to_end(&mut tail)?;
+    if tail.len() as u64 == LOG_TAIL_BYTES {
+        let partial_line_end = tail.trim_ascii_end().iter().position(|&byte| byte == b'\n');
+        tail.drain(..partial_line_end.map_or(0, |index| index + 1));
+    }
     Ok(tail)
 }
 

@@ -180,6 +180,19 @@ fn owner_and_standby_never_share_a_host() {
 }
 
 #[test]
+fn consensus_processes_are_spread_over_the_hosts() {
+    let spec = ChainSpec {
+        verifiers_per_validator: 4,
+        ..ChainSpec::for_test_chain(1, 4, 4)
+    };
+    let (_directory, deployment) = generate_all(&spec, 4);
+    for index in 0..4 {
+        let nodes = deployment.list_host_nodes(&format!("host{index}")).unwrap();
+        assert!(nodes.contains(&deployment.topology.find_consensus_node(index).unwrap()));
+    }
+}
+
+#[test]
 fn placement_follows_names_roles_and_cores() {
     let hosts = toml::from_str(
         "host = [{ name = 'a', nodes = ['collator-2', 'gateway-0'], address = '::1', first_port = 9000 },
