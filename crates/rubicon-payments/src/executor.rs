@@ -21,6 +21,30 @@ pub fn declare_work(payment: &SignedPayment, execution_rounds: u32) -> u64 {
     DEBIT_WORK * count_fees(payment) + u64::from(execution_rounds)
 }
 
+/// The credits that `payment` emits if its outcome code is `outcome`, with their destinations.
+#[inline]
+pub fn list_credits(
+    payment: &SignedPayment,
+    outcome: u8,
+) -> impl Iterator<Item = (Address, Transfer)> {
+    let (payment_id, sender) = (*payment.id(), payment.sender());
+    let count = if outcome == Outcome::Executed as u8 {
+        usize::MAX
+    } else {
+        0
+    };
+    payment.recipients().take(count).map(move |recipient| {
+        let credit = Transfer {
+            kind: TransferKind::Credit,
+            hops: 0,
+            payment_id,
+            sender,
+            amount: recipient.amount,
+        };
+        (recipient.address, credit)
+    })
+}
+
 /// A payment costs one fee per transfer, and one if it has none.
 #[inline]
 fn count_fees(payment: &SignedPayment) -> u64 {
@@ -217,19 +241,8 @@ impl Executor for Payments {
 
     #[inline]
     fn emit_external(&self, payment: &SignedPayment, outcome: u8, outbox: &mut Outbox) {
-        if outcome != Outcome::Executed as u8 {
-            return;
-        }
-        let (payment_id, sender) = (*payment.id(), payment.sender());
-        for recipient in payment.recipients() {
-            let credit = Transfer {
-                kind: TransferKind::Credit,
-                hops: 0,
-                payment_id,
-                sender,
-                amount: recipient.amount,
-            };
-            outbox.send(recipient.address, &credit.encode());
+        for (destination, credit) in list_credits(payment, outcome) {
+            outbox.send(destination, &credit.encode());
         }
     }
 
