@@ -101,7 +101,7 @@ impl Client {
             None => ShardId(0),
         };
         let locator = &self.add_shard_hint(locator, shard);
-        call_any(&self.list_shard_servers(shard), |mut stub| async move {
+        self.call_with_history(&self.list_shard_servers(shard), |mut stub| async move {
             let locator = Some(locator.clone());
             stub.get_receipt(GetReceiptRequest { locator }).await
         })
@@ -113,7 +113,7 @@ impl Client {
         &self,
         height: Option<u64>,
     ) -> Result<GetMasterBlockResponse, ClientError> {
-        call_any(self.list_master_sources(), |mut stub| async move {
+        self.call_with_history(self.list_master_sources(), |mut stub| async move {
             stub.get_master_block(GetMasterBlockRequest { height })
                 .await
         })
@@ -137,6 +137,24 @@ impl Client {
             stub.get_statement(request.clone()).await
         })
         .await
+    }
+
+    /// Asks `servers`, and then the indexers if the data may be older than what `servers` keep.
+    async fn call_with_history<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        servers: &[Arc<Server>],
+        call: impl Fn(Stub) -> F,
+    ) -> Result<T, ClientError> {
+        match call_any(servers, &call).await {
+            Err(error)
+                if self.is_direct() && matches!(error.code, Code::OutOfRange | Code::NotFound) =>
+            {
+                let indexed = call_hedged(self.list_history_servers().unwrap_or_default(), &call);
+                let outcome = tokio::time::timeout(READ_TIMEOUT, indexed).await;
+                outcome.ok().and_then(Result::ok).ok_or(error)
+            }
+            outcome => outcome,
+        }
     }
 
     fn locate_shard(&self, locator: &PaymentLocator) -> Result<Option<ShardId>, ClientError> {

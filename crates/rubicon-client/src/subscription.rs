@@ -67,7 +67,7 @@ impl Client {
     /// Streams a shard's final blocks in height order, from a standby where possible.
     ///
     /// With `request.follow` it retries without limit. It fails with `OUT_OF_RANGE` if every
-    /// collator of the shard has pruned the next block.
+    /// collator of the shard has pruned the next block, and no indexer serves it.
     pub fn export_blocks(&self, request: ExportBlocksRequest) -> Subscription<ExportedBlock> {
         let client = self.clone();
         Subscription::start(|output| async move {
@@ -162,7 +162,8 @@ impl BlockFollower {
         to_height.is_some_and(|last_height| from_height > last_height)
     }
 
-    /// Tries the standbys, then the owner. The error is retryable if any server's was.
+    /// Tries the standbys, then the owner, then the indexers for a pruned block.
+    /// The error is retryable if any server's was.
     async fn read_from_any_server(&mut self) -> Result<(), ClientError> {
         let servers: Vec<Arc<Server>> = self.client.list_shard_servers(self.shard);
         let mut outcome: Result<(), ClientError> = Ok(());
@@ -177,6 +178,24 @@ impl BlockFollower {
             tracing::debug!(shard = %self.shard, url = server.url, %error, "export stream failed");
             if !outcome.as_ref().is_err_and(ClientError::is_retryable) {
                 outcome = Err(error);
+            }
+        }
+        if self.client.is_direct()
+            && outcome
+                .as_ref()
+                .is_err_and(|error| error.code == Code::OutOfRange)
+        {
+            let start_height = self.request.from_height;
+            for server in self
+                .client
+                .list_history_servers()
+                .unwrap_or_default()
+                .to_vec()
+            {
+                let _ = self.read_from_server(&server, u64::MAX).await;
+            }
+            if self.request.from_height > start_height {
+                return Ok(());
             }
         }
         outcome

@@ -7,6 +7,7 @@ use futures::{FutureExt, future::BoxFuture};
 use rubicon_admission::{CollatorService, describe_chain, serve_api};
 use rubicon_deploy::{NodeConfig, NodeSetup, RoleKind};
 use rubicon_gateway::{Gateway, GatewayConfig, TlsConfig};
+use rubicon_indexer::Indexer;
 use rubicon_master::Committees;
 use rubicon_network::{Identity, Network};
 use rubicon_replica::GenesisStateLoader;
@@ -215,6 +216,22 @@ async fn start_gateway(setup: &NodeSetup, config_path: &Path) -> Result<Service>
     })
 }
 
-async fn start_indexer(_setup: &NodeSetup) -> Result<Service> {
-    anyhow::bail!("this build has no indexer")
+async fn start_indexer(setup: &NodeSetup) -> Result<Service> {
+    let directory = setup.config.data_directory.join("history");
+    let indexer = Indexer::open(&directory, describe_chain(&setup.genesis, &setup.topology))
+        .with_context(|| format!("data_directory {}", directory.display()))?;
+    let listener = bind_listener("api_listen_address", setup.api_listen_address).await?;
+    let api = serve_api(listener, indexer.clone(), get_tls_config(&setup.config));
+    let ready_indexer = indexer.clone();
+    let task = async move {
+        tokio::select! {
+            result = indexer.follow_chain() => Ok(result?),
+            result = api => Ok(result?),
+        }
+    };
+    Ok(Service {
+        node: None,
+        is_ready: Box::new(move || ready_indexer.is_ready()),
+        task: task.boxed(),
+    })
 }

@@ -2,20 +2,21 @@
 
 use std::net::SocketAddr;
 
-use rubicon_client::proto::{MAX_REQUEST_BYTES, rubicon_server::RubiconServer};
+use rubicon_client::proto::{
+    MAX_REQUEST_BYTES,
+    rubicon_server::{Rubicon, RubiconServer},
+};
 use rubicon_listener::{Acceptor, Incoming, TlsConfig, TlsError};
 use tokio::net::TcpListener;
 use tonic::{codegen::http::Request, service::Routes};
 use tower::ServiceExt;
-
-use super::CollatorService;
 
 const MAX_CONNECTIONS: u32 = 2048;
 
 /// Serves `service` on `listener` until the future is dropped. Needs a Tokio runtime.
 pub async fn serve_api(
     listener: TcpListener,
-    service: CollatorService,
+    service: impl Rubicon,
     tls: Option<TlsConfig>,
 ) -> Result<(), TlsError> {
     let service = RubiconServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);

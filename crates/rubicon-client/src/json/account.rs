@@ -132,6 +132,9 @@ pub struct StatementJson {
     pub has_more: bool,
     /// The height of the account's shard that the indexer has reached.
     pub height: u64,
+    /// The first and last master height of each part of the chain that the indexer lacks.
+    /// Entries in them are missing from every page.
+    pub gaps: Vec<[u64; 2]>,
 }
 
 impl From<&StatementPage> for StatementJson {
@@ -141,6 +144,11 @@ impl From<&StatementPage> for StatementJson {
             next_cursor: hex::encode(&page.next_cursor),
             has_more: page.has_more,
             height: page.height,
+            gaps: page
+                .gaps
+                .iter()
+                .map(|gap| [gap.first_master_height, gap.last_master_height])
+                .collect(),
         }
     }
 }

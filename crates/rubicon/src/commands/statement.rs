@@ -84,7 +84,11 @@ fn format_page(page: &StatementJson) -> String {
     });
     let footer = match page.has_more {
         true => format!("More entries: --cursor {}", page.next_cursor),
-        false => format!("Complete up to height {}.", page.height),
+        false if page.gaps.is_empty() => format!("Complete up to height {}.", page.height),
+        false => format!(
+            "Up to height {}, without the master heights that the indexer lacks: {:?}.",
+            page.height, page.gaps
+        ),
     };
     format!("{}\n{footer}", format_table(header, rows))
 }
