@@ -63,8 +63,11 @@ impl WorkBudget {
         let certification_ms = self.certification_ms;
         let is_slow = certification_ms > SLOW_CERTIFICATION_MS;
         if is_slow && self.was_slow {
-            let percent = (SLOW_CERTIFICATION_MS * 100 / certification_ms).clamp(70, 90);
-            self.budget = self.budget.min(self.block_work.max(self.budget / 2)) * percent / 100;
+            // A stall admits nothing, and so says nothing about the capacity.
+            if self.block_work > 0 {
+                let percent = (SLOW_CERTIFICATION_MS * 100 / certification_ms).clamp(70, 90);
+                self.budget = self.budget.min(self.block_work.max(self.budget / 4)) * percent / 100;
+            }
         } else if certification_ms < FAST_CERTIFICATION_MS {
             // Far from the limit, as after a stall, the budget doubles; near it, it grows by 5%.
             let percent = (FAST_CERTIFICATION_MS * 100 / certification_ms.max(1)).clamp(105, 200);

@@ -59,11 +59,12 @@ impl Intake {
             max_account_work,
             ..
         } = shared.genesis.limits;
+        let shard_count = shared.genesis.shard_count();
         Self {
             started_us: shared.runtime.monotonic_us(),
             shared,
             term,
-            queue: FairQueue::default(),
+            queue: FairQueue::new(shard_count),
             pool: Pool::new(max_account_work.max(1)),
             budget: WorkBudget::new(max_external_work),
             schedule: FlushSchedule::new(),
@@ -128,6 +129,7 @@ impl Intake {
     /// Starts checks while payments are due, and the tick's budget and the CPU pool have room.
     pub fn dispatch_checks(&mut self, status: &ShardStatus, answers: &Answers) {
         while self.checks.len() <= self.shared.runtime.thread_count()
+            && status.paused_until_ms <= self.shared.runtime.now_ms()
             && answers.waiting_credit_count() < 2 * MAX_WAITING_CREDITS
             && let max_work @ 1.. = self
                 .budget

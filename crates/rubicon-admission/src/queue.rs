@@ -18,8 +18,9 @@ const BURST_TIMEOUT_US: u64 = 7_000_000;
 const OVERLOAD_TIMEOUT_US: u64 = 700_000;
 /// A connection counts as overloading until nothing has been shed from it for this long.
 const OVERLOAD_MEMORY_US: u64 = 3_000_000;
-/// The encoded size of all queued payments.
-const MAX_QUEUED_BYTES: usize = 192 << 20;
+/// The encoded size of the payments that all of a chain's shards queue together, and the least for one.
+const TOTAL_QUEUED_BYTES: usize = 192 << 20;
+const MIN_QUEUED_BYTES: usize = 32 << 20;
 /// The cost that a connection may use in one turn, in single-transfer payments of a shared batch.
 const TURN_COST: usize = 256;
 /// The encoded size that counts as one more payment.
@@ -87,9 +88,17 @@ pub(crate) struct FairQueue {
     first_copies: FirstCopies,
     payment_count: usize,
     byte_count: usize,
+    max_bytes: usize,
 }
 
 impl FairQueue {
+    pub fn new(shard_count: u8) -> Self {
+        Self {
+            max_bytes: (TOTAL_QUEUED_BYTES / usize::from(shard_count)).max(MIN_QUEUED_BYTES),
+            ..Self::default()
+        }
+    }
+
     pub fn payment_count(&self) -> usize {
         self.payment_count
     }
@@ -142,7 +151,7 @@ impl FairQueue {
                 .push_back((session, VecDeque::from([chunk]))),
         }
         let mut shed = Vec::new();
-        while self.byte_count > MAX_QUEUED_BYTES
+        while self.byte_count > self.max_bytes
             && let Some(&largest) = self
                 .turns
                 .iter()
@@ -288,7 +297,7 @@ mod tests {
 
     #[test]
     fn many_sessions_on_one_connection_get_one_share() {
-        let mut queue = FairQueue::default();
+        let mut queue = FairQueue::new(1);
         for session in 1..=20 {
             queue.push_chunk(1, create_chunk(session, 0..1000, 1), 0);
         }
@@ -302,7 +311,7 @@ mod tests {
 
     #[test]
     fn resend_waits_for_the_queued_original() {
-        let mut queue = FairQueue::default();
+        let mut queue = FairQueue::new(1);
         for (session, sequences) in [(1, 0..600), (2, 599..601)] {
             let candidates = sequences
                 .map(|sequence| create_candidate(create_payment(1, sequence), session, sequence));
@@ -324,7 +333,7 @@ mod tests {
 
     #[test]
     fn forging_connection_pays_for_its_single_checks() {
-        let mut queue = FairQueue::default();
+        let mut queue = FairQueue::new(1);
         queue.push_chunk(1, create_chunk(1, 0..2000, 1), 0);
         queue.push_chunk(2, create_chunk(2, 0..2000, 1), 0);
         queue.record_signatures(1, 500, 500);
@@ -337,7 +346,7 @@ mod tests {
 
     #[test]
     fn burst_waits_and_sustained_overload_is_shed() {
-        let mut queue = FairQueue::default();
+        let mut queue = FairQueue::new(1);
         for second in 0..8 {
             queue.push_chunk(
                 1,
@@ -359,12 +368,12 @@ mod tests {
 
     #[test]
     fn flood_is_bounded_at_the_cost_of_the_largest_connection() {
-        let mut queue = FairQueue::default();
+        let mut queue = FairQueue::new(1);
         queue.push_chunk(2, create_chunk(2, 0..1, 1 << 20), 0);
         let mut shed = Vec::new();
         for index in 0..4_000 {
             shed.extend(queue.push_chunk(1, create_chunk(1, index..index + 1, 1 << 20), 0));
-            assert!(queue.byte_count <= MAX_QUEUED_BYTES);
+            assert!(queue.byte_count <= TOTAL_QUEUED_BYTES);
         }
         assert!(list_indexes(&shed, 2).is_empty());
         assert_eq!(shed.len() + queue.payment_count(), 4_001);

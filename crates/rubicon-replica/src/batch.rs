@@ -6,7 +6,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use rubicon_runtime::Priority;
 use rubicon_types::{
     DecodeError, Hash, NodeId, ShardId, SignedPayment, decode_payments, verify_payments,
 };
@@ -151,15 +150,7 @@ impl Shard {
             self.archive.store_batch(batch);
         }
         if matches!(self.process.duty, Duty::Verifier { .. }) {
-            let (shard, hash) = (self.clone(), batch.hash);
-            // The job starts at once. It does nothing if the batch became final or expired meanwhile,
-            // so a verifier that is behind the quorum does not fall further behind.
-            drop(self.process.runtime.compute(Priority::Background, move || {
-                shard
-                    .batches
-                    .get(&hash)
-                    .map(|batch| batch.verify_signatures());
-            }));
+            self.start_signature_check(batch.hash);
         }
     }
 

@@ -44,6 +44,8 @@ pub struct ShardStatus {
     pub pool_work: u64,
     /// The time from tick to certificate of the owner's last block, or so far if it has none yet.
     pub certification_ms: u64,
+    /// Until this time no payments should be submitted, because the verifiers are behind with signatures.
+    pub paused_until_ms: u64,
     /// The height of the last block that this verifier voted for since it started.
     pub voted_height: u64,
 }

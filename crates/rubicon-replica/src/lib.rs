@@ -19,6 +19,7 @@ mod blocks;
 mod chain;
 mod faults;
 mod finality;
+mod flow_control;
 mod handle;
 mod inbound;
 mod owner;

@@ -15,7 +15,9 @@ use rubicon_types::{Genesis, Hash, SecretKey, ShardId, ShardSet, Topology};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    ShardHandle, SliceFault, finality, inbound, owner,
+    ShardHandle, SliceFault, finality,
+    flow_control::CheckQueue,
+    inbound, owner,
     peers::{ShardPeers, Suspects},
     recovery, retention, router, server,
     shard::Shard,
@@ -72,6 +74,7 @@ pub(crate) struct Process {
     /// Indexed by shard.
     pub peers: Vec<Arc<ShardPeers>>,
     pub suspects: Suspects,
+    pub checks: CheckQueue,
     /// Limits the snapshots that are downloaded at once.
     pub download_permits: Semaphore,
     pub slice_fault: watch::Sender<Option<SliceFault>>,
@@ -113,6 +116,7 @@ impl Replicas {
                 .map(|shard| Arc::new(ShardPeers::new(&config, shard)))
                 .collect(),
             suspects: Suspects::default(),
+            checks: CheckQueue::default(),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             slice_fault: watch::Sender::new(None),
             failure: watch::Sender::new(None),

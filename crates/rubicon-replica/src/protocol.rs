@@ -21,6 +21,11 @@ pub const VOTE_CHANNEL: Channel = Channel {
     id: 18,
     lane: Lane::Control,
 };
+/// Requests to pause and resume streaming, from a verifier to the owner.
+pub const FLOW_CHANNEL: Channel = Channel {
+    id: 20,
+    lane: Lane::Control,
+};
 /// [`Request`]s and their responses.
 pub const REQUEST_CHANNEL: Channel = Channel {
     id: 19,

@@ -9,8 +9,11 @@ use tokio::sync::Semaphore;
 
 use crate::{
     batch::Batch,
+    flow_control::FlowMessage,
     process::Process,
-    protocol::{BATCH_CHANNEL, PROPOSAL_CHANNEL, Proposal, VOTE_CHANNEL, VoteMessage},
+    protocol::{
+        BATCH_CHANNEL, FLOW_CHANNEL, PROPOSAL_CHANNEL, Proposal, VOTE_CHANNEL, VoteMessage,
+    },
     shard::Shard,
     verifier::log_refusal,
 };
@@ -22,6 +25,7 @@ const MAX_HELD_PROPOSALS: usize = 256;
 pub(crate) fn start(process: &Arc<Process>) {
     route_channel(process, BATCH_CHANNEL, handle_batch);
     route_channel(process, VOTE_CHANNEL, handle_vote);
+    route_channel(process, FLOW_CHANNEL, handle_flow_message);
     let held_proposals = Arc::new(Semaphore::new(MAX_HELD_PROPOSALS));
     route_channel(process, PROPOSAL_CHANNEL, move |process, origin, bytes| {
         handle_proposal(process, origin, &bytes, &held_proposals)
@@ -61,6 +65,13 @@ fn handle_vote(process: &Process, origin: NodeId, bytes: Bytes) -> Option<()> {
     shard
         .owner
         .submit_vote(*shard.peers.verifiers.get(&origin)?, message);
+    Some(())
+}
+
+fn handle_flow_message(process: &Process, origin: NodeId, bytes: Bytes) -> Option<()> {
+    let message: FlowMessage = decode(&bytes).ok()?;
+    let shard = process.get_shard(message.shard)?;
+    shard.handle_flow_message(*shard.peers.verifiers.get(&origin)?, &message);
     Some(())
 }
 

@@ -11,8 +11,8 @@ use tokio::sync::{Notify, RwLock, watch};
 
 use crate::{
     ShardStatus, archive::Archive, batch::LiveBatches, blocks::BlockCache, chain::Chain,
-    inbound::Inbound, owner, peers::ShardPeers, process::Process, proposals::Proposals,
-    snapshot::ServedSnapshot,
+    flow_control::FlowState, inbound::Inbound, owner, peers::ShardPeers, process::Process,
+    proposals::Proposals, snapshot::ServedSnapshot,
 };
 
 pub(crate) struct Shard {
@@ -25,6 +25,7 @@ pub(crate) struct Shard {
     pub chain: Arc<RwLock<Option<Chain>>>,
     pub status: watch::Sender<ShardStatus>,
     pub batches: LiveBatches,
+    pub flow: Mutex<FlowState>,
     pub blocks: BlockCache,
     pub inbound: Inbound,
     pub proposals: watch::Sender<Proposals>,
@@ -55,6 +56,7 @@ impl Shard {
             chain: Arc::default(),
             status: watch::Sender::default(),
             batches: LiveBatches::default(),
+            flow: Mutex::default(),
             blocks: BlockCache::default(),
             inbound: Inbound::default(),
             proposals: watch::Sender::default(),
