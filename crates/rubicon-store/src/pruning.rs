@@ -38,6 +38,7 @@ impl Pruner {
     ///
     /// `segment` may be lower or higher than the request. A segment is deleted once it is below
     /// the latest request and below every pruner's highest release.
+    /// No new request is made until every pruner has released the latest one in full.
     pub fn release(&self, segment: u64) {
         let mut state = self.pruning.state.lock();
         let holder = &mut state.holders[self.index];
