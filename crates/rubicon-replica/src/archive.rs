@@ -172,6 +172,12 @@ impl Archive {
                 .all(|hash| index.keeps(&(BATCH_KIND, 0, *hash)))
     }
 
+    /// Whether the log has a block at `height`, final or not.
+    pub fn has_block_at(&self, height: u64) -> bool {
+        let keys = (BLOCK_KIND, height, Hash::ZERO)..(BLOCK_KIND, height + 1, Hash::ZERO);
+        self.index.lock().locations.range(keys).next().is_some()
+    }
+
     /// The stored blocks from `height` upwards, final or not.
     pub fn list_blocks_from(&self, height: u64) -> Vec<(u64, Hash)> {
         let index = self.index.lock();

@@ -47,8 +47,9 @@ pub(crate) async fn run(shard: Arc<Shard>) {
         if lag > MAX_SYNCED_LAG_BLOCKS {
             set_synced(&shard, false);
         }
-        let needs_snapshot =
-            !has_state || lag > MAX_CATCH_UP_BLOCKS || failed_rounds >= MAX_FAILED_ROUNDS;
+        let is_far_behind =
+            lag > MAX_CATCH_UP_BLOCKS && !shard.archive.has_block_at(shard.final_height() + 1);
+        let needs_snapshot = !has_state || is_far_behind || failed_rounds >= MAX_FAILED_ROUNDS;
         // While no peer can serve a snapshot, for example after a restart of all of them, the log may still have the block.
         if (needs_snapshot && snapshot::sync_from_peers(&shard).await)
             || (has_state

@@ -3,7 +3,7 @@
 //! A snapshot is `master_height:u64` followed by the engine's state snapshot. The master height
 //! names the master block that made the snapshot's block final; it is 0 at genesis.
 
-use std::{io::Write, sync::Arc, time::Duration};
+use std::{convert::Infallible, io::Write, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rubicon_payments::PaymentsState;
@@ -147,6 +147,33 @@ pub(crate) async fn sync_from_peers(shard: &Arc<Shard>) -> bool {
     let Ok(_permit) = process.download_permits.acquire().await else {
         return false;
     };
+    tokio::select! {
+        biased;
+        is_installed = install_snapshot(shard) => is_installed,
+        never = store_new_blocks(shard) => match never {},
+    }
+}
+
+/// Logs each block that becomes final. The peers may prune it before a long download ends, and
+/// the snapshot could then never be brought up to date.
+async fn store_new_blocks(shard: &Arc<Shard>) -> Infallible {
+    let mut height = shard.read_master_entry(|entry| entry.header.height).max(1);
+    loop {
+        shard
+            .wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)
+            .await;
+        if let Some((prepared, _)) = shard
+            .fetch_from_providers(|peer| shard.fetch_block_from(peer, height, None))
+            .await
+        {
+            shard.archive.store_block(&prepared);
+        }
+        height += 1;
+    }
+}
+
+async fn install_snapshot(shard: &Arc<Shard>) -> bool {
+    let process = &shard.process;
     for peer in process.rank_providers(&shard.peers.providers) {
         let Some(bytes) = download_snapshot(shard, peer).await else {
             continue;

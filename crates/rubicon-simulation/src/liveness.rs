@@ -1,7 +1,7 @@
 //! The liveness checks, which run once the last fault has ended.
 
 use rubicon_client::proto::PaymentStatus;
-use rubicon_types::NodeId;
+use rubicon_types::{NodeId, TICK_MS};
 
 use crate::Cluster;
 
@@ -11,6 +11,8 @@ const RESUME_TIMEOUT_MS: u64 = 10_000;
 const CATCH_UP_TIMEOUT_MS: u64 = 60_000;
 /// Covers the longest payment lifetime and a backlog under tiny limits.
 const DRAIN_TIMEOUT_MS: u64 = 180_000;
+/// The hold-off of an owner that keeps failing doubles up to 512 ticks.
+const HAND_BACK_TIMEOUT_MS: u64 = 520 * TICK_MS;
 const SETTLE_TIMEOUT_MS: u64 = 10_000;
 
 pub(crate) async fn check_recovery(cluster: &Cluster) {
@@ -65,7 +67,7 @@ pub(crate) async fn check_recovery(cluster: &Cluster) {
     cluster
         .wait_until(
             "every shard returns to its preferred owner",
-            DRAIN_TIMEOUT_MS,
+            HAND_BACK_TIMEOUT_MS,
             is_handed_back,
         )
         .await;

@@ -162,11 +162,7 @@ fn two_certificates_at_one_height_make_one_block_final() {
     }
 }
 
-pub(crate) fn is_snapshot_request(delivery: &Delivery) -> bool {
-    matches!(decode_request(delivery), Some(Request::Snapshot { .. }))
-}
-
-fn decode_request(delivery: &Delivery) -> Option<Request> {
+pub(crate) fn decode_request(delivery: &Delivery) -> Option<Request> {
     let is_request = delivery.channel == REQUEST_CHANNEL && delivery.kind == DeliveryKind::Request;
     is_request.then(|| decode(&delivery.payload).ok()).flatten()
 }

@@ -1,14 +1,16 @@
 //! Pruning, snapshots and catch-up.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use rubicon_network::simulated::LinkConditions;
+use parking_lot::Mutex;
+use rubicon_replica::protocol::Request;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
-use rubicon_types::NodeId;
+use rubicon_types::{Action, Address, Hash, Limits, MAX_TRANSFERS, NodeId, Recipient};
 
+use crate::byzantine::decode_request;
 use crate::{
-    DESTINATION, SOURCE, assert_event, create_hot_traffic, create_pruning_parameters, get_header,
-    warm_up,
+    DESTINATION, SOURCE, create_hot_traffic, create_pruning_parameters, get_header, warm_up,
 };
 
 /// Runs until every node has pruned the start of its log, so that an empty disk needs a snapshot.
@@ -130,7 +132,7 @@ fn snapshot_taken_mid_range_passes_through_a_second_node() {
         cluster.set_filter(move |delivery| {
             let is_other_provider = delivery.origin == third
                 && delivery.recipient != second
-                && crate::byzantine::is_snapshot_request(&delivery);
+                && matches!(decode_request(&delivery), Some(Request::Snapshot { .. }));
             // A malformed request is answered at once, as if the provider had no snapshot.
             Some(if is_other_provider {
                 bytes::Bytes::new()
@@ -145,44 +147,117 @@ fn snapshot_taken_mid_range_passes_through_a_second_node() {
     });
 }
 
-#[test]
-fn sync_over_a_slow_link_outlasts_snapshot_rotation() {
-    run_scenario(1, create_pruning_parameters(), async |cluster| {
-        warm_up(
-            cluster,
-            Traffic {
-                payments_per_s: 100,
-                ..Traffic::default()
-            },
-        )
+/// Adds payments of the maximum size, each to new accounts of `DESTINATION`, to the pool of
+/// `SOURCE`'s owner, which bypasses admission's budget. Returns once they are all credited.
+async fn execute_largest_payments(cluster: &Cluster, payment_count: usize) {
+    let shard_count = cluster.chain.parameters.shard_count;
+    let addresses = (0u64..).map(|index| Address(Hash::of(&index.to_le_bytes()).0));
+    let mut recipients = addresses
+        .filter(|address| address.shard(shard_count) == DESTINATION)
+        .map(|address| Recipient { address, amount: 1 });
+    let key = &cluster.chain.accounts[SOURCE.index()][0];
+    let create_payment = |_| {
+        let action = Action::Transfers(recipients.by_ref().take(MAX_TRANSFERS).collect());
+        cluster.sign_content(&cluster.create_content(key, action), key)
+    };
+    let owner = cluster
+        .get_replica(cluster.get_owner(SOURCE), SOURCE)
+        .unwrap();
+    let term = cluster.get_master_state().shards[SOURCE.index()].term;
+    let expected_count =
+        get_header(cluster, DESTINATION).account_count + (payment_count * MAX_TRANSFERS) as u64;
+    owner.submit_batch(term, (0..payment_count).map(create_payment).collect());
+    let is_credited = || get_header(cluster, DESTINATION).account_count == expected_count;
+    cluster
+        .wait_until("every credit is final", 10_000, is_credited)
         .await;
-        wait_for_pruning(cluster).await;
+}
+
+#[test]
+fn block_at_the_work_limit_is_streamed_stored_and_fetched() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        const DEBIT_WORK: u64 = 20;
+        let payment_count =
+            Limits::default().max_external_work / (DEBIT_WORK * MAX_TRANSFERS as u64);
         let verifiers = cluster.chain.list_verifiers(SOURCE);
-        let list_snapshots = || {
-            cluster
-                .get_node(verifiers[1])
-                .unwrap()
-                .store
-                .list_snapshots(SOURCE.0)
-        };
-        let snapshots = list_snapshots();
-        cluster
-            .inject_fault(&verifiers[..1], Fault::WipeDisk, 1)
-            .await;
-        let conditions = LinkConditions {
-            latency: Duration::from_millis(100),
-            jitter: Duration::from_millis(50),
-            loss_percent: 2,
-        };
-        cluster.start_fault(&verifiers[..1], Fault::SlowNetwork(conditions), 20_000);
-        wait_until_ready(cluster, verifiers[0], 20_000).await;
-        assert_event(cluster, "installed a snapshot");
-        cluster
-            .wait_until("the provider rotates its snapshots", 20_000, || {
-                list_snapshots() != snapshots
-            })
-            .await;
+        cluster.wait_for_blocks(2, 10_000).await;
+        // On restart this verifier fetches the blocks, and the next one reads them from its log.
+        cluster.kill_node(verifiers[0]);
+        cluster.wait_for_blocks(3, 10_000).await;
+        execute_largest_payments(cluster, payment_count as usize).await;
+        let blocks = cluster.history.list_blocks(SOURCE);
+        let max_count = blocks
+            .iter()
+            .map(|block| block.block.header.external_count)
+            .max();
+        assert_eq!(max_count, Some(payment_count as u32));
+        cluster.crash_node(verifiers[1]);
     });
+}
+
+#[test]
+fn download_over_a_slow_link_outlasts_snapshot_rotation() {
+    let disk_budgets_bytes = vec![ChainParameters::SMALL_DISK_BUDGET_BYTES];
+    run_scenario(
+        1,
+        ChainParameters {
+            disk_budgets_bytes,
+            ..ChainParameters::default()
+        },
+        async |cluster| {
+            cluster.wait_for_blocks(1, 10_000).await;
+            execute_largest_payments(cluster, 400).await;
+            cluster.set_traffic(Traffic {
+                payments_per_s: 50,
+                max_transfer_count: 100,
+                ..Traffic::default()
+            });
+            let joiner = cluster.chain.list_verifiers(DESTINATION)[0];
+            let has_pruned_block_1 = |id| {
+                cluster
+                    .get_node(id)
+                    .is_some_and(|node| node.store.first_segment() > 100)
+            };
+            cluster
+                .wait_until("every node prunes", 60_000, || {
+                    cluster
+                        .chain
+                        .list_nodes()
+                        .into_iter()
+                        .all(has_pruned_block_1)
+                })
+                .await;
+
+            // The provider's stored snapshots at each chunk request.
+            let observations = Arc::new(Mutex::new(Vec::new()));
+            let (filter_cluster, filter_observations) = (cluster.clone(), observations.clone());
+            cluster.set_filter(move |delivery| {
+                if let Some(Request::Snapshot {
+                    shard: DESTINATION, ..
+                }) = decode_request(&delivery)
+                {
+                    let store = filter_cluster.get_node(delivery.recipient).unwrap().store;
+                    filter_observations
+                        .lock()
+                        .push(store.list_snapshots(DESTINATION.0));
+                }
+                Some(delivery.payload)
+            });
+            let set_rate = |rate| {
+                cluster
+                    .chain
+                    .list_nodes()
+                    .into_iter()
+                    .for_each(|id| cluster.fabric.set_uplink_rate(id, rate))
+            };
+            set_rate(Some(700_000));
+            cluster.inject_fault(&[joiner], Fault::WipeDisk, 1).await;
+            wait_until_ready(cluster, joiner, 40_000).await;
+            set_rate(None);
+            let observations = observations.lock();
+            assert_ne!(observations.first(), observations.last());
+        },
+    );
 }
 
 #[test]
