@@ -30,6 +30,17 @@ remember, and only nullifies through the next term's first view. That excludes e
 one: a nullify against a forgotten finalize that no responder has seen. Such a validator counts as
 faulty in the fault model.
 
+## Two holes in the first version
+
+- **Abstention was only in memory.** After a wipe, the peers' certificates went into the log. A plain
+  restart then found the log current and voted: finalize(194) after a forgotten nullify(194). This
+  crate's 500 random seeds missed it; seed 433 of the whole-cluster simulation found it. Each start
+  now first logs the view that the log had reached by itself, and that record applies until the
+  validator starts voting. The floors of a stall are logged too.
+- **After a stall, only the next term's first view was closed.** A forgotten nullify there covers the
+  whole term. Found by reading while fixing the above; the term now stays closed until a
+  finalization at or above that view.
+
 ## Results
 
 Simulator, 4 validators, 20 seeds: a wiped validator votes again after 610 to 1,210 ms.

@@ -19,8 +19,8 @@ pub(crate) enum RecordKind {
     Certificate = 3,
     /// The `VoteSubject` of the validator's own nullify or finalize vote, keyed by its view.
     Vote = 4,
-    /// No content. It shows that the validator has entered view 1, which has no certificate.
-    FirstView = 5,
+    /// The validator's `VotingStatus`. The last one in the log applies.
+    VotingStatus = 5,
 }
 
 impl RecordKind {

@@ -17,6 +17,9 @@ const MAX_TIME_LAG_MS: u64 = 2_000;
 impl Validator {
     /// Waits until a block is due, builds it, and returns its hash.
     pub(super) async fn propose_block(&self, view: u64, parent_hash: Hash) -> Hash {
+        self.chain
+            .wait_until(|| self.is_voting().then_some(()))
+            .await;
         let parent = self.obtain_state(parent_hash).await;
         // A term's first block is due at once: it shows everyone that the new leader is live.
         if view != compute_term_start(view) {

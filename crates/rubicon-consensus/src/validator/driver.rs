@@ -70,7 +70,7 @@ impl Driver {
         let mut driver = Self {
             key,
             engine: Engine::start(&validator, recovery.find_finalization()),
-            guard: VoteGuard::new(recovery.entered_view),
+            guard: VoteGuard::new(recovery.floors),
             outbox: Outbox::start(&validator.chain, journal.store().clone()),
             journal,
             pacemaker: Pacemaker::new(validator.node().monotonic_ms()),
@@ -250,6 +250,8 @@ impl Driver {
     fn retry_deferred_votes(&mut self) {
         if self.guard.is_voting() && !self.validator.is_voting.swap(true, Ordering::Relaxed) {
             tracing::info!(view = self.pacemaker.view(), "master voting started");
+            self.journal.record_voting_start(self.guard.floors());
+            self.validator.chain.notify_change();
         }
         for subject in std::mem::take(&mut self.deferred_votes) {
             self.cast_vote(subject);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::VoteSubject;
 
 use crate::schedule::{compute_next_term_start, compute_term_start};
@@ -25,28 +26,30 @@ enum Participation {
     Voting,
 }
 
+/// The highest views in which a forgotten vote rules out each kind of vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct VoteFloors {
+    pub notarize_view: u64,
+    pub finalize_view: u64,
+    pub nullify_view: u64,
+}
+
 pub(super) struct VoteGuard {
     participation: Participation,
     finalized_view: u64,
     /// This validator's known votes above `finalized_view`.
     votes: BTreeSet<VoteSubject>,
-    /// The highest views in which a forgotten vote rules out each kind of vote.
-    notarize_floor: u64,
-    finalize_floor: u64,
-    nullify_floor: u64,
+    floors: VoteFloors,
 }
 
 impl VoteGuard {
-    /// Creates a guard that abstains. Notarize votes are not logged, so `notarize_floor` is the
-    /// highest view that an earlier run is known to have entered.
-    pub fn new(notarize_floor: u64) -> Self {
+    /// Creates a guard that abstains.
+    pub fn new(floors: VoteFloors) -> Self {
         Self {
             participation: Participation::Unknown,
             finalized_view: 0,
             votes: BTreeSet::new(),
-            notarize_floor,
-            finalize_floor: 0,
-            nullify_floor: 0,
+            floors,
         }
     }
 
@@ -56,6 +59,10 @@ impl VoteGuard {
 
     pub fn finalized_view(&self) -> u64 {
         self.finalized_view
+    }
+
+    pub fn floors(&self) -> VoteFloors {
+        self.floors
     }
 
     /// Records a vote of an earlier run.
@@ -83,9 +90,10 @@ impl VoteGuard {
     /// only nullify votes are allowed; they suffice to reach a later term.
     pub fn resume_after_stall(&mut self) {
         if let Participation::AbstainingThrough(highest_view) = self.participation {
-            self.finalize_floor = compute_next_term_start(highest_view);
-            self.notarize_floor = self.notarize_floor.max(self.finalize_floor);
-            self.nullify_floor = highest_view - 1;
+            let (floors, covered_view) = (&mut self.floors, compute_next_term_start(highest_view));
+            floors.notarize_view = floors.notarize_view.max(covered_view);
+            floors.finalize_view = floors.finalize_view.max(covered_view);
+            floors.nullify_view = floors.nullify_view.max(highest_view - 1);
             self.participation = Participation::Voting;
         }
     }
@@ -105,9 +113,9 @@ impl VoteGuard {
     pub fn check_vote(&mut self, subject: VoteSubject) -> Verdict {
         let view = subject.view();
         let floor = match subject {
-            VoteSubject::Notarize(_) => self.notarize_floor,
-            VoteSubject::Finalize(_) => self.finalize_floor,
-            VoteSubject::Nullify(_) => self.nullify_floor,
+            VoteSubject::Notarize(_) => self.floors.notarize_view,
+            VoteSubject::Finalize(_) => self.floors.finalize_view,
+            VoteSubject::Nullify(_) => self.floors.nullify_view,
         };
         if view <= floor.max(self.finalized_view)
             || self.votes.iter().any(|vote| excludes(vote, &subject))
@@ -116,16 +124,21 @@ impl VoteGuard {
         }
         // Withholding notarize votes too stops a term that cannot finalize, so that all
         // validators nullify the same view.
-        let is_term_abandoned = !matches!(subject, VoteSubject::Nullify(_))
-            && (self.votes)
-                .range(VoteSubject::Nullify(compute_term_start(view))..=VoteSubject::Nullify(view))
-                .next()
-                .is_some();
+        let is_term_abandoned =
+            !matches!(subject, VoteSubject::Nullify(_)) && self.may_have_nullified_term(view);
         if is_term_abandoned || !self.is_voting() {
             return Verdict::Deferred;
         }
         self.votes.insert(subject);
         Verdict::Allowed
+    }
+
+    /// Whether a known or forgotten nullify vote may cover `view`, and no finalization has voided it.
+    fn may_have_nullified_term(&self, view: u64) -> bool {
+        let views = compute_term_start(view).max(self.finalized_view + 1)..=view;
+        views.contains(&self.floors.finalize_view)
+            || (self.votes.iter())
+                .any(|vote| matches!(vote, VoteSubject::Nullify(view) if views.contains(view)))
     }
 }
 
@@ -159,8 +172,11 @@ mod tests {
         }
     }
 
-    fn create_voting_guard(notarize_floor: u64) -> VoteGuard {
-        let mut guard = VoteGuard::new(notarize_floor);
+    fn create_voting_guard(notarize_view: u64) -> VoteGuard {
+        let mut guard = VoteGuard::new(VoteFloors {
+            notarize_view,
+            ..VoteFloors::default()
+        });
         guard.resume_voting();
         guard
     }
@@ -216,7 +232,7 @@ mod tests {
 
     #[test]
     fn abstention_ends_with_a_finalization_above_the_highest_view() {
-        let mut guard = VoteGuard::new(0);
+        let mut guard = VoteGuard::new(VoteFloors::default());
         assert_eq!(guard.check_vote(Nullify(1)), Deferred);
         guard.abstain_through(10);
         guard.handle_finalization(10);
@@ -228,7 +244,7 @@ mod tests {
 
     #[test]
     fn stall_allows_only_nullify_through_the_next_term_start() {
-        let mut guard = VoteGuard::new(0);
+        let mut guard = VoteGuard::new(VoteFloors::default());
         guard.abstain_through(10);
         guard.resume_after_stall();
         assert_eq!(guard.check_vote(Nullify(9)), Refused);
@@ -238,5 +254,10 @@ mod tests {
             assert_eq!(guard.check_vote(create_vote(covered)), Refused);
             assert_eq!(guard.check_vote(create_vote(later)), Allowed);
         }
+        // A forgotten nullify vote at the next term's start would cover that whole term.
+        let second_view = Finalize(create_proposal(TERM_LENGTH + 2, 1));
+        assert_eq!(guard.check_vote(second_view), Deferred);
+        guard.handle_finalization(TERM_LENGTH + 1);
+        assert_eq!(guard.check_vote(second_view), Allowed);
     }
 }

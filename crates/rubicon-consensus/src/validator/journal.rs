@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rubicon_master::{Finality, MasterBlock, QuorumCertificate, VoteSubject};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 
+use super::guard::VoteFloors;
 use crate::{
     chain::Head,
     record::{RecordKind, encode_record, read_record},
@@ -21,6 +22,16 @@ pub(super) fn compute_entered_view(subject: &VoteSubject) -> u64 {
     }
 }
 
+/// Carries the doubt about a log's completeness across restarts. Without it, the certificates
+/// that arrive after a disk loss would make the log look complete at the next start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct VotingStatus {
+    /// Until a run starts voting: the view that the log had reached before any peer advanced it,
+    /// or 0 if the log was damaged.
+    unconfirmed_view: Option<u64>,
+    floors: VoteFloors,
+}
+
 /// What [`Journal::open`] found.
 pub(super) struct Recovery {
     /// In ascending view order.
@@ -29,7 +40,9 @@ pub(super) struct Recovery {
     pub blocks: Vec<Arc<MasterBlock>>,
     /// The highest view that an earlier run is known to have entered; 0 on an empty disk.
     pub entered_view: u64,
-    pub is_damaged: bool,
+    /// The log holds all of this validator's votes only if no peer is above this view.
+    pub trusted_view: u64,
+    pub floors: VoteFloors,
 }
 
 impl Recovery {
@@ -73,24 +86,55 @@ impl Journal {
         let blocks = journal
             .load_records(records, RecordKind::Proposal, head.state.height)
             .await;
-        let first_views: Vec<()> = journal
-            .load_records(records, RecordKind::FirstView, head.view)
-            .await;
+        let status = journal.load_status(records).await;
         let entered_view = (certificates.iter())
             .map(|certificate| compute_entered_view(&certificate.subject))
             .max()
-            .unwrap_or(u64::from(!first_views.is_empty()));
-        if entered_view == 0 {
-            journal.append(RecordKind::FirstView, 1, &());
-        }
+            .unwrap_or(u64::from(status.is_some()));
+        let VotingStatus {
+            unconfirmed_view,
+            mut floors,
+        } = status.unwrap_or_default();
+        // Notarize votes are not logged, so any entered view may have one.
+        floors.notarize_view = floors.notarize_view.max(entered_view);
+        let trusted_view = match journal.is_damaged {
+            true => 0,
+            false => unconfirmed_view.unwrap_or(entered_view.max(1)),
+        };
+        journal.replace_status(VotingStatus {
+            unconfirmed_view: Some(trusted_view),
+            floors,
+        });
         let recovery = Recovery {
             certificates,
             votes,
             blocks,
             entered_view,
-            is_damaged: journal.is_damaged,
+            trusted_view,
+            floors,
         };
         (journal, recovery)
+    }
+
+    async fn load_status(&mut self, records: &[(RecordKey, Location)]) -> Option<VotingStatus> {
+        let (_, location) = RecordKind::VotingStatus.select_records(records).last()?;
+        let status = read_record(&self.store, location).await;
+        self.is_damaged |= status.is_none();
+        status
+    }
+
+    fn replace_status(&mut self, status: VotingStatus) {
+        self.live_records
+            .retain(|(kind, ..)| *kind != RecordKind::VotingStatus);
+        self.append(RecordKind::VotingStatus, 0, &status);
+    }
+
+    /// Logs that `floors` and the records so far account for every earlier vote.
+    pub fn record_voting_start(&mut self, floors: VoteFloors) {
+        self.replace_status(VotingStatus {
+            unconfirmed_view: None,
+            floors,
+        });
     }
 
     /// Reads the records of `kind` whose view or height is above `floor`.
@@ -142,6 +186,7 @@ impl Journal {
     /// Stops tracking the records that `head`, which is already in the log, has made obsolete.
     pub fn release_records(&mut self, head: &Head) {
         self.live_records.retain(|(kind, height, _)| match kind {
+            RecordKind::VotingStatus => true,
             RecordKind::Proposal => *height > head.state.height,
             _ => *height > head.view,
         });
@@ -164,5 +209,24 @@ impl Journal {
 
     pub fn release_segments(&self, segment: u64) {
         self.pruner.release(segment);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn voting_status_matches_golden_bytes() {
+        let status = VotingStatus {
+            unconfirmed_view: Some(2),
+            floors: VoteFloors {
+                notarize_view: 3,
+                finalize_view: 4,
+                nullify_view: 5,
+            },
+        };
+        let views = [2u64, 3, 4, 5].map(u64::to_le_bytes).concat();
+        assert_eq!(encode_record(&status), [&[1, 1], &views[..]].concat());
     }
 }

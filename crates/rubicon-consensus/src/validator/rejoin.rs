@@ -33,7 +33,7 @@ pub(super) struct Survey {
     pub certificates: Vec<QuorumCertificate>,
     /// This validator's own votes.
     pub votes: Vec<VoteSubject>,
-    /// Whether the log is undamaged and has reached `highest_view`.
+    /// Whether the log is undamaged and had reached `highest_view` by itself.
     pub is_log_current: bool,
     /// Whether at least one honest peer reports a stall.
     pub is_stalled: bool,
@@ -43,13 +43,13 @@ pub(super) struct Survey {
 pub(super) fn start_survey(validator: &Arc<Validator>, recovery: &Recovery) {
     let view = recovery.entered_view.max(1);
     let finalized_view = (recovery.find_finalization()).map_or(0, |entry| entry.subject.view());
-    let is_damaged = recovery.is_damaged;
+    let trusted_view = recovery.trusted_view;
     let runtime = &validator.node().runtime;
     let validator = Arc::clone(validator);
     runtime.spawn("master_survey", async move {
         while !validator.is_voting() {
             let responses = collect_responses(&validator, view, finalized_view).await;
-            let survey = summarize_responses(&validator, responses, view, is_damaged);
+            let survey = summarize_responses(&validator, responses, view, trusted_view);
             validator.send_event(Event::SurveyCompleted(survey));
             validator.node().runtime.sleep(STALL_CHECK_INTERVAL).await;
         }
@@ -98,7 +98,7 @@ fn summarize_responses(
     validator: &Validator,
     responses: Vec<SurveyResponse>,
     view: u64,
-    is_damaged: bool,
+    trusted_view: u64,
 ) -> Survey {
     let node = validator.node();
     let mut candidates: Vec<&QuorumCertificate> = (responses.iter())
@@ -131,7 +131,7 @@ fn summarize_responses(
         highest_view,
         certificates: finalization.into_iter().chain(entry).cloned().collect(),
         votes,
-        is_log_current: highest_view == view && !is_damaged,
+        is_log_current: highest_view == trusted_view,
         is_stalled: stalled_count > max_fault_count || responses.is_empty(),
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rubicon_consensus::{CONSENSUS_CHANNEL, decode_vote};
 use rubicon_network::simulated::LinkConditions;
 use rubicon_runtime::simulate;
 use rubicon_types::NodeId;
@@ -120,6 +121,35 @@ fn validator_with_an_empty_disk_abstains_until_it_has_surveyed_a_quorum() {
         cluster
             .wait_until("vote", 6_000, || cluster.count_votes(0) > vote_count)
             .await;
+    });
+}
+
+#[test]
+fn abstention_survives_a_second_restart() {
+    simulate(1, |context| async move {
+        let mut cluster = Cluster::start(context, 4).await;
+        // Without votes, nothing ends the abstention before the stall timeout.
+        cluster.observations.lock().filter = Some(Box::new(|delivery| {
+            let is_lost =
+                delivery.channel == CONSENSUS_CHANNEL && decode_vote(&delivery.payload).is_some();
+            (!is_lost).then(|| delivery.payload.clone())
+        }));
+        cluster.wipe_node(0);
+        for _ in 0..2 {
+            cluster.start_node(0).await;
+            cluster.sleep_ms(300).await;
+            let chain = cluster.get_chain(0);
+            assert!(chain.is_synced() && !chain.is_voting());
+            cluster
+                .get_process(0)
+                .store
+                .as_ref()
+                .unwrap()
+                .sync()
+                .await
+                .unwrap();
+            cluster.crash_node(0);
+        }
     });
 }
 
