@@ -1,137 +1,15 @@
 //! The command line against real processes, sockets and disks.
 
-use std::{
-    io::{BufRead, BufReader},
-    net::TcpStream,
-    path::Path,
-    process::{Child, Command, Stdio},
-    sync::mpsc,
-    thread,
-    time::{Duration, Instant},
-};
+mod common;
 
-use rubicon_deploy::Deployment;
+use std::path::Path;
+
+use common::{Devnet, create_command, parse_json, run_command};
 use rubicon_types::Address;
-use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use rustix::process::Signal;
 use tempfile::TempDir;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_rubicon");
-const TIMEOUT: Duration = Duration::from_secs(120);
 const SHARD_COUNT: u8 = 2;
-
-struct Devnet {
-    process: Child,
-    lines: mpsc::Receiver<String>,
-    deployment: Deployment,
-}
-
-impl Devnet {
-    /// Starts or resumes the chain in `directory`, and waits until it is ready.
-    fn start(directory: &Path, flags: &str) -> Self {
-        let mut command = create_command(
-            directory,
-            &format!("devnet --data-dir chain --api-port 0 {flags}"),
-        );
-        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
-        let (sender, lines) = mpsc::channel();
-        let stdout = BufReader::new(process.stdout.take().unwrap());
-        thread::spawn(move || {
-            stdout
-                .lines()
-                .map_while(Result::ok)
-                .try_for_each(|line| sender.send(line))
-        });
-        lines
-            .recv_timeout(TIMEOUT)
-            .expect("the devnet prints a line once its files exist");
-        let deployment = Deployment::open(&directory.join("chain")).unwrap();
-        let devnet = Self {
-            process,
-            lines,
-            deployment,
-        };
-        devnet.wait_for_line("ready");
-        devnet
-    }
-
-    fn wait_for_line(&self, expected: &str) {
-        while !self
-            .lines
-            .recv_timeout(TIMEOUT)
-            .expect(expected)
-            .contains(expected)
-        {}
-    }
-
-    /// Runs a client command against this chain.
-    fn run_client(&self, arguments: &str) -> String {
-        let url = self.deployment.get_gateway_url().unwrap();
-        run_command(
-            self.deployment.directory.parent().unwrap(),
-            &format!("{arguments} --api {url}"),
-        )
-    }
-
-    fn get_balance(&self, address: &Address) -> Value {
-        parse_json(&self.run_client(&format!("balance {address} --json")))["balance"].take()
-    }
-
-    fn pay_from_first_account(&self, recipient: &Address, amount: u64) -> Value {
-        let payment = parse_json(&self.run_client(&format!(
-            "pay --from chain/accounts/0.key --to {recipient} --amount {amount} --json"
-        )));
-        assert_eq!(payment["status"], "settled");
-        payment
-    }
-
-    /// Signals the devnet, and returns whether it exited successfully once all of its ports are closed.
-    fn stop(mut self, signal: Signal) -> bool {
-        kill_process(Pid::from_child(&self.process), signal).unwrap();
-        let status = self.process.wait().unwrap();
-        let deadline = Instant::now() + TIMEOUT;
-        for node in &self.deployment.topology.nodes {
-            while TcpStream::connect(&node.admin_address).is_ok() {
-                assert!(
-                    Instant::now() < deadline,
-                    "{} outlived the devnet",
-                    node.name
-                );
-                thread::sleep(Duration::from_millis(20));
-            }
-        }
-        status.success()
-    }
-}
-
-impl Drop for Devnet {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
-    }
-}
-
-fn create_command(directory: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(EXECUTABLE);
-    command
-        .current_dir(directory)
-        .args(arguments.split_whitespace());
-    command
-}
-
-fn run_command(directory: &Path, arguments: &str) -> String {
-    let output = create_command(directory, arguments).output().unwrap();
-    assert!(
-        output.status.success(),
-        "rubicon {arguments}: {}",
-        String::from_utf8_lossy(&output.stderr)
-    );
-    String::from_utf8(output.stdout).unwrap()
-}
-
-fn parse_json(text: &str) -> Value {
-    serde_json::from_str(text).unwrap()
-}
 
 /// Creates accounts until one is outside the shard of `other`.
 fn create_account_in_another_shard(directory: &Path, other: &Address) -> Address {

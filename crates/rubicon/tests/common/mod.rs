@@ -1,0 +1,136 @@
+//! A devnet, and commands that run against it.
+
+// Each test binary uses a different part.
+#![allow(dead_code)]
+
+use std::{
+    io::{BufRead, BufReader},
+    net::TcpStream,
+    path::Path,
+    process::{Child, Command, Stdio},
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use rubicon_deploy::Deployment;
+use rubicon_types::Address;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_rubicon");
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct Devnet {
+    process: Child,
+    lines: mpsc::Receiver<String>,
+    pub deployment: Deployment,
+}
+
+impl Devnet {
+    /// Starts or resumes the chain in `directory`, and waits until it is ready.
+    pub fn start(directory: &Path, flags: &str) -> Self {
+        let mut command = create_command(
+            directory,
+            &format!("devnet --data-dir chain --api-port 0 {flags}"),
+        );
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let (sender, lines) = mpsc::channel();
+        let stdout = BufReader::new(process.stdout.take().unwrap());
+        thread::spawn(move || {
+            stdout
+                .lines()
+                .map_while(Result::ok)
+                .try_for_each(|line| sender.send(line))
+        });
+        lines
+            .recv_timeout(TIMEOUT)
+            .expect("the devnet prints a line once its files exist");
+        let deployment = Deployment::open(&directory.join("chain")).unwrap();
+        let devnet = Self {
+            process,
+            lines,
+            deployment,
+        };
+        devnet.wait_for_line("ready");
+        devnet
+    }
+
+    pub fn wait_for_line(&self, expected: &str) {
+        while !self
+            .lines
+            .recv_timeout(TIMEOUT)
+            .expect(expected)
+            .contains(expected)
+        {}
+    }
+
+    /// Runs a client command against this chain.
+    pub fn run_client(&self, arguments: &str) -> String {
+        let url = self.deployment.get_gateway_url().unwrap();
+        run_command(
+            self.deployment.directory.parent().unwrap(),
+            &format!("{arguments} --api {url}"),
+        )
+    }
+
+    pub fn get_balance(&self, address: &Address) -> Value {
+        parse_json(&self.run_client(&format!("balance {address} --json")))["balance"].take()
+    }
+
+    pub fn pay_from_first_account(&self, recipient: &Address, amount: u64) -> Value {
+        let payment = parse_json(&self.run_client(&format!(
+            "pay --from chain/accounts/0.key --to {recipient} --amount {amount} --json"
+        )));
+        assert_eq!(payment["status"], "settled");
+        payment
+    }
+
+    /// Signals the devnet, and returns whether it exited successfully once all of its ports are closed.
+    pub fn stop(mut self, signal: Signal) -> bool {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+        let status = self.process.wait().unwrap();
+        let deadline = Instant::now() + TIMEOUT;
+        for node in &self.deployment.topology.nodes {
+            while TcpStream::connect(&node.admin_address).is_ok() {
+                assert!(
+                    Instant::now() < deadline,
+                    "{} outlived the devnet",
+                    node.name
+                );
+                thread::sleep(Duration::from_millis(20));
+            }
+        }
+        status.success()
+    }
+}
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+pub fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(EXECUTABLE);
+    command
+        .current_dir(directory)
+        .args(arguments.split_whitespace());
+    command
+}
+
+pub fn run_command(directory: &Path, arguments: &str) -> String {
+    let output = create_command(directory, arguments).output().unwrap();
+    assert!(
+        output.status.success(),
+        "rubicon {arguments}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    String::from_utf8(output.stdout).unwrap()
+}
+
+pub fn parse_json(text: &str) -> Value {
+    serde_json::from_str(text).unwrap()
+}
+
