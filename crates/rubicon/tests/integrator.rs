@@ -2,7 +2,14 @@
 
 mod common;
 
-use std::{collections::HashSet, fs, path::Path, process::Stdio, thread, time::{Duration, Instant}};
+use std::{
+    collections::HashSet,
+    fs,
+    path::Path,
+    process::Stdio,
+    thread,
+    time::{Duration, Instant},
+};
 
 use common::{Devnet, TIMEOUT, create_command, parse_json, run_command};
 use rubicon_client::{Proof, Verifier};
@@ -31,7 +38,10 @@ fn create_address(index: u64) -> Address {
 fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !condition() {
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
         thread::sleep(Duration::from_millis(10));
     }
 }
@@ -39,18 +49,29 @@ fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 fn check_concurrent_equal_payments_all_pay(devnet: &Devnet) {
     let recipient = create_address(1 << 32);
     let pay = || {
-        let arguments = format!("pay --from chain/accounts/1.key --to {recipient} --amount 5 --json");
+        let arguments =
+            format!("pay --from chain/accounts/1.key --to {recipient} --amount 5 --json");
         parse_json(&devnet.run_client(&arguments))["id"].take()
     };
-    let ids = thread::scope(|scope| [(); 3].map(|()| scope.spawn(pay)).map(|thread| thread.join().unwrap()));
+    let ids = thread::scope(|scope| {
+        [(); 3]
+            .map(|()| scope.spawn(pay))
+            .map(|thread| thread.join().unwrap())
+    });
     assert_eq!(HashSet::from(ids).len(), 3);
     assert_eq!(devnet.get_balance(&recipient), "15");
 }
 
 fn check_killed_batch_pays_nobody_twice(devnet: &Devnet, directory: &Path) {
     const ROW_COUNT: u64 = 3000;
-    let rows: String = (0..ROW_COUNT).map(|index| format!("{};7\r\n", create_address(index % 3))).collect();
-    fs::write(directory.join("payouts.csv"), format!("To;Amount\r\n{rows}")).unwrap();
+    let rows: String = (0..ROW_COUNT)
+        .map(|index| format!("{};7\r\n", create_address(index % 3)))
+        .collect();
+    fs::write(
+        directory.join("payouts.csv"),
+        format!("To;Amount\r\n{rows}"),
+    )
+    .unwrap();
     let arguments = "pay --from chain/accounts/2.key --batch payouts.csv --json";
     let url = devnet.deployment.get_gateway_url().unwrap();
     let mut command = create_command(directory, &format!("{arguments} --api {url}"));
@@ -64,7 +85,10 @@ fn check_killed_batch_pays_nobody_twice(devnet: &Devnet, directory: &Path) {
     first_run.wait().unwrap();
 
     for _ in 0..2 {
-        assert_eq!(parse_json(&devnet.run_client(arguments))["settled_count"], ROW_COUNT);
+        assert_eq!(
+            parse_json(&devnet.run_client(arguments))["settled_count"],
+            ROW_COUNT
+        );
     }
     for index in 0..3 {
         assert_eq!(devnet.get_balance(&create_address(index)), "7000");
@@ -72,7 +96,10 @@ fn check_killed_batch_pays_nobody_twice(devnet: &Devnet, directory: &Path) {
     let results = fs::read_to_string(directory.join("payouts.results.csv")).unwrap();
     assert_eq!(results.matches(",settled,").count() as u64, ROW_COUNT);
     let (_, last_id) = results.trim_end().rsplit_once(',').unwrap();
-    assert_eq!(parse_json(&devnet.run_client(&format!("status {last_id} --json")))["status"], "settled");
+    assert_eq!(
+        parse_json(&devnet.run_client(&format!("status {last_id} --json")))["status"],
+        "settled"
+    );
 }
 
 fn check_altered_proofs_fail(devnet: &Devnet, directory: &Path) {
@@ -80,46 +107,82 @@ fn check_altered_proofs_fail(devnet: &Devnet, directory: &Path) {
     let payment = devnet.pay_from_first_account(&recipient, 4321);
     let verifier = Verifier::new(devnet.deployment.genesis.clone().into());
     for (arguments, expected) in [
-        (format!("receipt {}", payment["id"].as_str().unwrap()), "is settled"),
-        (format!("balance {recipient} --proof"), "had the balance 4321"),
+        (
+            format!("receipt {}", payment["id"].as_str().unwrap()),
+            "is settled",
+        ),
+        (
+            format!("balance {recipient} --proof"),
+            "had the balance 4321",
+        ),
     ] {
         let text = devnet.run_client(&arguments);
         let verify = "verify proof.json --genesis chain/genesis.json";
         fs::write(directory.join("proof.json"), &text).unwrap();
         assert!(run_command(directory, verify).contains(expected));
-        fs::write(directory.join("proof.json"), text.replace("\"4321\"", "\"4322\"")).unwrap();
-        assert!(!create_command(directory, verify).output().unwrap().status.success());
+        fs::write(
+            directory.join("proof.json"),
+            text.replace("\"4321\"", "\"4322\""),
+        )
+        .unwrap();
+        assert!(
+            !create_command(directory, verify)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
 
         let proof: Proof = serde_json::from_str(&text).unwrap();
         for index in 0..proof.evidence.len() {
             let mut altered = proof.clone();
             altered.evidence[index] ^= 1 << (index % 8);
-            assert!(verifier.verify_proof(&altered).is_err(), "{arguments}: byte {index} is not covered");
+            assert!(
+                verifier.verify_proof(&altered).is_err(),
+                "{arguments}: byte {index} is not covered"
+            );
         }
     }
 }
 
 fn check_trace_follows_forward_and_bounce(devnet: &Devnet, directory: &Path) {
-    let [forwarder, closed] = [4, 5].map(|index| run_command(directory, &format!("address chain/accounts/{index}.key")));
-    devnet.run_client(&format!("forward --from chain/accounts/4.key --to {closed} --share-basis-points 2500"));
+    let [forwarder, closed] =
+        [4, 5].map(|index| run_command(directory, &format!("address chain/accounts/{index}.key")));
+    devnet.run_client(&format!(
+        "forward --from chain/accounts/4.key --to {closed} --share-basis-points 2500"
+    ));
     devnet.run_client("close --from chain/accounts/5.key --yes");
     let payment = parse_json(&devnet.run_client(&format!(
         "pay --from chain/accounts/3.key --to {forwarder} --amount 400 --reference order-9 --json"
     )));
     let mut trace = Value::Null;
     wait_until("the trace is complete", || {
-        trace = parse_json(&devnet.run_client(&format!("trace {} --json", payment["id"].as_str().unwrap())));
+        trace = parse_json(
+            &devnet.run_client(&format!("trace {} --json", payment["id"].as_str().unwrap())),
+        );
         trace["is_complete"] == true
     });
     let summarize = |page: &Value, fields: [&str; 3]| -> Vec<String> {
         let entries = page["entries"].as_array().unwrap().iter();
-        entries.map(|entry| fields.map(|field| entry[field].as_str().unwrap()).join(" ")).collect()
+        entries
+            .map(|entry| fields.map(|field| entry[field].as_str().unwrap()).join(" "))
+            .collect()
     };
     assert_eq!(
         summarize(&trace, ["kind", "amount", "outcome"]),
-        ["debit 400 executed", "credit 400 forwarded", "forward 100 bounced", "bounce 100 credited"]
+        [
+            "debit 400 executed",
+            "credit 400 forwarded",
+            "forward 100 bounced",
+            "bounce 100 credited"
+        ]
     );
-    let statement = parse_json(&devnet.run_client(&format!("statement {forwarder} --newest-first --limit 2 --json")));
-    assert_eq!(summarize(&statement, ["kind", "amount", "reference"]), ["bounce 100 order-9", "credit 400 order-9"]);
+    let statement = parse_json(&devnet.run_client(&format!(
+        "statement {forwarder} --newest-first --limit 2 --json"
+    )));
+    assert_eq!(
+        summarize(&statement, ["kind", "amount", "reference"]),
+        ["bounce 100 order-9", "credit 400 order-9"]
+    );
     assert_eq!(statement["has_more"], true);
 }

@@ -133,4 +133,3 @@ pub fn run_command(directory: &Path, arguments: &str) -> String {
 pub fn parse_json(text: &str) -> Value {
     serde_json::from_str(text).unwrap()
 }
-
