@@ -1,6 +1,7 @@
 """A client of the Rubicon Pay HTTP API. `docs/api.md` specifies the signing format."""
 
 import json
+import math
 import secrets
 import struct
 import time
@@ -123,9 +124,10 @@ class Client:
             except ApiError as error:
                 result = {"id": body["id"], "status": "unknown", "is_debited": None}
                 result |= {"message": str(error), "retry_after_ms": 1000}
-            if "retry_after_ms" not in result or time.monotonic() > deadline:
+            delay_s = max(result.get("retry_after_ms", math.inf), MIN_RESEND_DELAY_MS) / 1000
+            if time.monotonic() + delay_s > deadline:
                 return result
-            time.sleep(max(result["retry_after_ms"], MIN_RESEND_DELAY_MS) / 1000)
+            time.sleep(delay_s)
 
     def send_payment(self, key: Ed25519PrivateKey, to: str, amount: int) -> JsonObject:
         """Pay with the account's next sequence number, and return the result."""

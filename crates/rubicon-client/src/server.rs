@@ -40,7 +40,17 @@ impl Server {
             )
         };
         let endpoint = Endpoint::from_shared(url.to_owned()).map_err(|error| describe(&error))?;
-        let endpoint = match endpoint.uri().scheme_str() {
+        // The connector would silently use the scheme's default port instead.
+        let uri = endpoint.uri();
+        if uri.port().is_none()
+            && uri
+                .authority()
+                .zip(uri.host())
+                .is_some_and(|(authority, host)| !authority.as_str().ends_with(host))
+        {
+            return Err(describe(&"expected a port from 0 to 65535"));
+        }
+        let endpoint = match uri.scheme_str() {
             Some("http") => endpoint,
             Some("https") => endpoint
                 .tls_config(ClientTlsConfig::new().with_native_roots())
@@ -91,5 +101,29 @@ impl Backoff {
         let delay_ms = (1 << self.failure_count.min(7)).min(Self::MAX_DELAY_MS);
         self.failure_count = self.failure_count.saturating_add(1);
         tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalid_urls_are_refused_before_connecting() {
+        for url in [
+            "127.0.0.1:7700",
+            "http://127.0.0.1:7700x",
+            "http://[::1]:99999",
+            "",
+        ] {
+            assert_eq!(
+                Server::new(url).unwrap_err().code,
+                Code::InvalidArgument,
+                "{url}"
+            );
+        }
+        for url in ["http://127.0.0.1:7700/", "http://[::1]", "http://gateway"] {
+            assert!(Server::new(url).is_ok(), "{url}");
+        }
     }
 }

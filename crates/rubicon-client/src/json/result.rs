@@ -8,7 +8,9 @@ use crate::proto::{PaymentResult, PaymentStatus, Reason};
 /// What is known about a payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct ResultJson {
-    /// The payment id.
+    /// The payment id. Absent if the request was not a payment of this chain.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    #[schema(required = false)]
     pub id: String,
     /// Final: `settled`, `debited` (becomes `settled`), `failed`, `expired`, `superseded`.
     /// Not final: `pending`, `refused`, `unknown`, `pruned`.

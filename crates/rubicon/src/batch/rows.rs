@@ -171,6 +171,12 @@ fn parse_row(
             columns.count
         );
     }
+    if record
+        .iter()
+        .any(|cell| cell.contains(['\r', '\n']) && cell.contains("rub1"))
+    {
+        bail!("a quoted cell runs on into the next payout; check for an unclosed quote");
+    }
     let get_cell = |index| record.get(index).unwrap_or_default();
     let recipient = get_cell(columns.recipient);
     let reference = columns.reference.map_or("", get_cell);
@@ -187,7 +193,12 @@ fn parse_row(
         number,
         recipient: match recipient.parse() {
             Ok(address) => address,
-            Err(error) => bail!("{recipient:?}: {error}"),
+            Err(error) if recipient.to_lowercase().starts_with("rub") => {
+                bail!("{recipient:?}: {error}")
+            }
+            Err(_) => bail!(
+                "the recipient is {recipient:?}; expected an address (rub1...). Delete totals and notes"
+            ),
         },
         amount: parse_amount(get_cell(columns.amount))?,
         reference: reference.to_owned(),
@@ -211,6 +222,11 @@ fn parse_amount(text: &str) -> Result<u64> {
             && (1..=3).contains(&groups[0].len())
             && groups[1..].iter().all(|group| group.len() == 3));
     let digits = groups.concat();
+    if text.contains(['e', 'E']) && text.parse::<f64>().is_ok() {
+        bail!(
+            "amount {text:?} may have been rounded; format the column as a number and save it again"
+        );
+    }
     if matches!(
         (separator, decimal_mark, groups.len()),
         (Some('.' | ','), None, 2)
@@ -278,7 +294,9 @@ mod tests {
             ),
             ("to,amount\n@,1.000", "could be a fraction"),
             ("to,amount\n@,12.50", "expected a whole number"),
-            ("to,amount\n@,1.2E+15", "expected a whole number"),
+            ("to,amount\n@,1.2E+15", "may have been rounded"),
+            ("to,amount,name\n@,5,\"Ada\n@,6,Bob", "unclosed quote"),
+            ("to,amount\n@,5\nTotal,5", "Delete totals"),
             ("to,amount\n@,-5", "expected a whole number"),
             ("to,amount\n@,0", "expected a whole number"),
             ("to,amount\n@,1,000", "found 3 cells"),
