@@ -8,7 +8,7 @@ use std::{
     net::TcpStream,
     path::Path,
     process::{Child, Command, Stdio},
-    sync::mpsc,
+    sync::{Mutex, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -23,7 +23,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Devnet {
     process: Child,
-    lines: mpsc::Receiver<String>,
+    lines: Mutex<mpsc::Receiver<String>>,
     pub deployment: Deployment,
 }
 
@@ -49,7 +49,7 @@ impl Devnet {
         let deployment = Deployment::open(&directory.join("chain")).unwrap();
         let devnet = Self {
             process,
-            lines,
+            lines: lines.into(),
             deployment,
         };
         devnet.wait_for_line("ready");
@@ -57,8 +57,8 @@ impl Devnet {
     }
 
     pub fn wait_for_line(&self, expected: &str) {
-        while !self
-            .lines
+        let lines = self.lines.lock().unwrap();
+        while !lines
             .recv_timeout(TIMEOUT)
             .expect(expected)
             .contains(expected)
