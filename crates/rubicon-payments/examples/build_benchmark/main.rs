@@ -1,7 +1,7 @@
 //! Times `build_block` on synthetic traffic.
 //!
 //! `cargo run --release -p rubicon-payments --example build_benchmark -- [SUITE...]`, where a suite
-//! is `blocks`, `threads`, `groups`, `isolation` or `backlog`. The default is all of them.
+//! is `state`, `blocks`, `threads`, `groups`, `isolation` or `backlog`. The default is all of them.
 
 mod queueing;
 mod traffic;
@@ -10,7 +10,7 @@ use std::{hint::black_box, time::Instant};
 
 use rayon::ThreadPoolBuilder;
 use rubicon_collator::{BlockInputs, InboundQueue};
-use rubicon_payments::{Payments, PaymentsEngine};
+use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
 use rubicon_types::{Hash, Limits, ShardId};
 
 use crate::traffic::Traffic;
@@ -190,6 +190,38 @@ fn measure_groups() {
     }
 }
 
+/// The process's resident memory, on Linux.
+fn read_resident_bytes() -> Option<usize> {
+    let statistics = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(statistics.split(' ').nth(1)?.parse::<usize>().ok()? * 4096)
+}
+
+/// Times a restart's steps. The memory figure holds only if this suite runs first.
+fn measure_state() {
+    fn measure<T>(name: &str, run: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = run();
+        println!("{name}: {:.2?}", start.elapsed());
+        result
+    }
+    const ACCOUNT_COUNT: usize = 1_000_000;
+    let traffic = Traffic::new(ACCOUNT_COUNT, 1);
+    let start_bytes = read_resident_bytes();
+    let state = measure("create 1,000,000 accounts", || traffic.create_state());
+    if let Some((start_bytes, end_bytes)) = start_bytes.zip(read_resident_bytes()) {
+        println!(
+            "{} bytes of memory per account",
+            end_bytes.saturating_sub(start_bytes) / ACCOUNT_COUNT
+        );
+    }
+    let snapshot = measure("capture a snapshot", || state.capture_snapshot());
+    let mut bytes = Vec::new();
+    measure("encode it", || snapshot.write_to(&mut bytes))
+        .expect("writing to a vector cannot fail");
+    measure("load and check it", || PaymentsState::from_snapshot(&bytes))
+        .expect("the snapshot is valid");
+}
+
 fn main() {
     let names: Vec<String> = std::env::args().skip(1).collect();
     let measure_shapes = || {
@@ -197,7 +229,8 @@ fn main() {
             measure_blocks(shape, Limits::default(), 1);
         }
     };
-    let suites: [(&str, fn()); 5] = [
+    let suites: [(&str, fn()); 6] = [
+        ("state", measure_state),
         ("blocks", measure_shapes),
         ("threads", measure_threads),
         ("groups", measure_groups),
