@@ -9,12 +9,14 @@ mod generator;
 mod population;
 mod ranking;
 mod sampler;
+mod shard_weights;
 
 use rand::SeedableRng;
 use rubicon_types::Hash;
 
 pub(crate) use generator::{ShardGenerator, Submission, SubmissionKind, Tag};
 pub(crate) use population::Population;
+pub use shard_weights::estimate_shard_weights;
 
 type Random = rand::rngs::Xoshiro256PlusPlus;
 
