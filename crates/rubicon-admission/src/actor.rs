@@ -14,7 +14,7 @@ use crate::{
     follower::{BlockRead, list_outcomes, read_block, summarize_block, summarize_status},
     handle::{Lookup, PaymentQuery, Shared},
     intake::Intake,
-    queue::Chunk,
+    queue::{Chunk, FullFlag},
     session::{AdmissionError, ConnectionId, Outbox, SessionId, Ticket},
     window::{BlockSummary, OutcomeWindow, Resolution},
 };
@@ -31,7 +31,7 @@ pub(crate) enum Command {
     Open {
         connection: ConnectionId,
         outbox: Arc<Outbox>,
-        reply: oneshot::Sender<Result<SessionId, AdmissionError>>,
+        reply: oneshot::Sender<Result<(SessionId, FullFlag), AdmissionError>>,
     },
     Submit {
         session: SessionId,
@@ -120,8 +120,11 @@ impl Actor {
                 outbox,
                 reply,
             } => {
-                let _ = reply.send(match self.intake {
-                    Some(_) => Ok(self.answers.sessions.add_session(connection, outbox)),
+                let _ = reply.send(match &mut self.intake {
+                    Some(intake) => Ok((
+                        self.answers.sessions.add_session(connection, outbox),
+                        intake.queue.get_full_flag(connection),
+                    )),
                     None => Err(AdmissionError::NotOwner(self.shared.shard.shard())),
                 });
             }

@@ -3,12 +3,14 @@
 use rubicon_client::proto::Reason;
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::{Priority, Runtime};
-use rubicon_types::{SignedPayment, verify_payments};
+use rubicon_types::{SignedPayment, TICK_MS, verify_payments};
 
 use crate::{session::Ticket, window::BlockSummary};
 
 /// The size of the batches into which a failed batch is split, before single checks.
 const SMALL_BATCH_PAYMENTS: usize = 32;
+
+pub(crate) const OVERLOADED: Refusal = Refusal::new(Reason::Overloaded, 2 * TICK_MS);
 
 /// A non-final refusal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

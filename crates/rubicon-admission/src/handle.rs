@@ -108,7 +108,7 @@ impl Admission {
     ) -> Result<(SessionSender, SessionReceiver), AdmissionError> {
         let outbox = Outbox::new();
         let receiver = SessionReceiver(outbox.clone());
-        let session = self
+        let (session, is_full) = self
             .call_actor(|reply| Command::Open {
                 connection,
                 outbox: outbox.clone(),
@@ -120,6 +120,7 @@ impl Admission {
                 admission: self.clone(),
                 session,
                 outbox,
+                is_full,
                 next_index: 0,
             },
             receiver,

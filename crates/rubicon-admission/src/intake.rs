@@ -11,7 +11,7 @@ use rubicon_types::{Address, Limits, Outcome, SignedPayment, TICK_MS};
 use crate::{
     answers::Answers,
     capacity::{FlushSchedule, Phase, WorkBudget},
-    check::{Candidate, CheckedBatch, Refusal, SignatureState, check_batch},
+    check::{Candidate, CheckedBatch, OVERLOADED, Refusal, SignatureState, check_batch},
     follower::spawn_with_result,
     handle::Shared,
     pool::Pool,
@@ -28,13 +28,12 @@ const MAX_RECHECKS: usize = 1 << 18;
 const MAX_WAITING_CREDITS: usize = 4 << 20;
 /// How long gaps wait at the start of a term, while all clients reconnect and replay.
 const RECONNECT_WAIT_US: u64 = 250_000;
-const OVERLOADED: Refusal = Refusal::new(Reason::Overloaded, 2 * TICK_MS);
 
 pub(crate) struct Intake {
     shared: Arc<Shared>,
     pub term: u64,
     started_us: u64,
-    queue: FairQueue,
+    pub queue: FairQueue,
     pub pool: Pool,
     budget: WorkBudget,
     pub schedule: FlushSchedule,
@@ -105,6 +104,7 @@ impl Intake {
             answers.refuse_payment(candidate.ticket, OVERLOADED);
         }
         if phase == Phase::Tick {
+            self.queue.start_tick();
             self.pool.start_tick();
             self.budget.start_tick();
             self.report_metrics();
@@ -137,7 +137,9 @@ impl Intake {
                 .saturating_sub(self.checking_work)
             && self.has_due_payments()
         {
-            let mut candidates = self.queue.take_batch(BATCH_PAYMENTS, max_work);
+            let mut candidates =
+                self.queue
+                    .take_batch(BATCH_PAYMENTS, max_work, self.shared.runtime.monotonic_us());
             let now_ms = self.shared.runtime.now_ms();
             for candidate in &mut candidates {
                 // A copy of a pooled payment adds no load, and waits for that payment's result.

@@ -3,7 +3,13 @@
 //! A session also waits while its next payment is a copy of one that is queued elsewhere. A resend
 //! on a short queue would otherwise overtake, and so supersede, the original's predecessors.
 
-use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
+use std::{
+    collections::{BTreeMap, VecDeque, hash_map::Entry},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use foldhash::HashMap;
 
@@ -15,7 +21,11 @@ use crate::{
 /// How long a burst may wait, such as the replay after a failover or a stall.
 const BURST_TIMEOUT_US: u64 = 7_000_000;
 /// How long the payments of a connection may wait once it has exceeded [`BURST_TIMEOUT_US`].
-const OVERLOAD_TIMEOUT_US: u64 = 700_000;
+const OVERLOAD_TIMEOUT_US: u64 = 1_000_000;
+/// A queue that is longer than this many ticks of its best drain would exceed [`BURST_TIMEOUT_US`].
+const MAX_BURST_TICKS: usize = 12;
+/// The payments that an overloading connection may always queue.
+const MIN_OVERLOAD_PAYMENTS: usize = 1024;
 /// A connection counts as overloading until nothing has been shed from it for this long.
 const OVERLOAD_MEMORY_US: u64 = 3_000_000;
 /// The encoded size of the payments that all of a chain's shards queue together, and the least for one.
@@ -35,6 +45,9 @@ pub(crate) struct Chunk {
     pub byte_count: usize,
 }
 
+/// Set while a connection's queue is full. Its sessions then refuse payments without decoding them.
+pub(crate) type FullFlag = Arc<AtomicBool>;
+
 #[derive(Default)]
 struct Connection {
     /// The sessions with queued payments, in turn order. No chunk is empty.
@@ -43,6 +56,28 @@ struct Connection {
     bad_share: f32,
     overloading_until_us: u64,
     last_arrival_us: u64,
+    payment_count: usize,
+    is_full: FullFlag,
+    /// The payments taken in this tick, and the slowly decaying maximum over earlier ticks.
+    taken_count: usize,
+    peak_taken_count: usize,
+    /// The consecutive ticks in which payments were taken and the queue was never empty.
+    saturated_ticks: usize,
+}
+
+impl Connection {
+    fn update_full_flag(&mut self, now_us: u64) {
+        let limit = self.peak_taken_count.max(MIN_OVERLOAD_PAYMENTS);
+        let is_overloading = now_us < self.overloading_until_us;
+        let is_full = match is_overloading {
+            true => self.payment_count > limit,
+            false => self.saturated_ticks > 2 && self.payment_count > MAX_BURST_TICKS * limit,
+        };
+        if is_full {
+            self.overloading_until_us = now_us + OVERLOAD_MEMORY_US;
+        }
+        self.is_full.store(is_full, Ordering::Relaxed);
+    }
 }
 
 /// The first queued submission of each id, by the id's prefix. A collision only delays.
@@ -103,6 +138,27 @@ impl FairQueue {
         self.payment_count
     }
 
+    pub fn get_full_flag(&mut self, id: ConnectionId) -> FullFlag {
+        self.connections.entry(id).or_default().is_full.clone()
+    }
+
+    /// Updates each connection's drain rate.
+    pub fn start_tick(&mut self) {
+        for connection in self.connections.values_mut() {
+            let taken_count = std::mem::take(&mut connection.taken_count);
+            let is_saturated = taken_count > 0 && !connection.sessions.is_empty();
+            connection.saturated_ticks = if is_saturated {
+                connection.saturated_ticks + 1
+            } else {
+                0
+            };
+            if taken_count > 0 {
+                connection.peak_taken_count =
+                    taken_count.max(connection.peak_taken_count * 15 / 16);
+            }
+        }
+    }
+
     /// The arrival time of the oldest payment.
     pub fn get_oldest_arrival_us(&self) -> Option<u64> {
         let sessions = self
@@ -140,6 +196,8 @@ impl FairQueue {
         connection.byte_count += chunk.byte_count;
         self.byte_count += chunk.byte_count;
         self.payment_count += chunk.candidates.len();
+        connection.payment_count += chunk.candidates.len();
+        connection.update_full_flag(now_us);
         match connection
             .sessions
             .iter_mut()
@@ -178,7 +236,8 @@ impl FairQueue {
             });
         }
         self.connections.retain(|_, connection| {
-            !connection.sessions.is_empty()
+            Arc::strong_count(&connection.is_full) > 1
+                || !connection.sessions.is_empty()
                 || now_us < connection.last_arrival_us + BURST_TIMEOUT_US
         });
         shed
@@ -202,6 +261,7 @@ impl FairQueue {
                 connection.byte_count -= chunk.byte_count;
                 self.byte_count -= chunk.byte_count;
                 self.payment_count -= chunk.candidates.len();
+                connection.payment_count -= chunk.candidates.len();
                 for candidate in chunk.candidates {
                     self.first_copies.remove_candidate(&candidate);
                     shed.push(candidate);
@@ -209,13 +269,14 @@ impl FairQueue {
             }
             !chunks.is_empty()
         });
+        connection.update_full_flag(now_us);
         if connection.sessions.is_empty() {
             self.turns.retain(|queued| *queued != id);
         }
     }
 
     /// Takes payments round-robin until their cost reaches `max_cost` or their work `max_work`.
-    pub fn take_batch(&mut self, max_cost: usize, max_work: u64) -> Vec<Candidate> {
+    pub fn take_batch(&mut self, max_cost: usize, max_work: u64, now_us: u64) -> Vec<Candidate> {
         let mut batch = Vec::with_capacity(self.payment_count.min(max_cost));
         let (mut cost, mut work) = (0, 0);
         // The oldest payment never waits for a copy, so every round makes progress.
@@ -243,6 +304,8 @@ impl FairQueue {
                 cost += batching.get_cost() + candidate.payment.as_bytes().len() / BYTES_PER_COST;
                 work += candidate.work;
                 batch.push(candidate);
+                connection.payment_count -= 1;
+                connection.taken_count += 1;
                 if let Some(chunk) = chunks.pop_front_if(|chunk| chunk.candidates.is_empty()) {
                     connection.byte_count -= chunk.byte_count;
                     self.byte_count -= chunk.byte_count;
@@ -251,9 +314,11 @@ impl FairQueue {
             if !chunks.is_empty() {
                 connection.sessions.push_back((session, chunks));
             }
-            if !connection.sessions.is_empty() {
-                self.turns.push_back(id);
+            match connection.sessions.is_empty() {
+                true => connection.saturated_ticks = 0,
+                false => self.turns.push_back(id),
             }
+            connection.update_full_flag(now_us);
         }
         self.payment_count -= batch.len();
         batch
@@ -304,7 +369,7 @@ mod tests {
         queue.push_chunk(2, create_chunk(0, 0..300, 1), 0);
         queue.push_chunk(2, create_chunk(0, 300..1000, 1), 0);
         assert_eq!(
-            list_indexes(&queue.take_batch(1024, u64::MAX), 0),
+            list_indexes(&queue.take_batch(1024, u64::MAX, 0), 0),
             Vec::from_iter(0..512)
         );
     }
@@ -324,7 +389,7 @@ mod tests {
                 session,
             );
         }
-        let batch = queue.take_batch(1024, u64::MAX);
+        let batch = queue.take_batch(1024, u64::MAX, 0);
         assert!(
             batch.len() == 602 && batch.is_sorted_by_key(|candidate| candidate.payment.sequence())
         );
@@ -337,7 +402,7 @@ mod tests {
         queue.push_chunk(1, create_chunk(1, 0..2000, 1), 0);
         queue.push_chunk(2, create_chunk(2, 0..2000, 1), 0);
         queue.record_signatures(1, 500, 500);
-        let batch = queue.take_batch(1024, u64::MAX);
+        let batch = queue.take_batch(1024, u64::MAX, 0);
         assert_eq!(
             (list_indexes(&batch, 1).len(), list_indexes(&batch, 2).len()),
             (128, 512)
@@ -361,9 +426,32 @@ mod tests {
             list_indexes(&queue.shed_overdue(7_200_000), 1),
             [1, 2, 3, 4, 5, 6]
         );
-        assert_eq!(queue.take_batch(10, 10).len(), 2);
+        assert_eq!(queue.take_batch(10, 10, 7_200_000).len(), 2);
         queue.push_chunk(1, create_chunk(1, 8..9, 1), 11_000_000);
         assert!(queue.shed_overdue(16_000_000).is_empty());
+    }
+
+    #[test]
+    fn queue_that_cannot_drain_in_time_is_flagged_until_the_load_falls() {
+        let mut queue = FairQueue::new(1);
+        let is_full = queue.get_full_flag(1);
+        let mut run_tick = |tick: u64, offered_count| {
+            let was_full = is_full.load(Ordering::Relaxed);
+            if !was_full {
+                queue.push_chunk(1, create_chunk(1, 0..offered_count, 1), tick * 600_000);
+            }
+            queue.take_batch(2048, u64::MAX, tick * 600_000);
+            queue.shed_overdue(tick * 600_000);
+            queue.start_tick();
+            was_full
+        };
+        assert_eq!((0..10).find(|tick| run_tick(*tick, 10_240)), Some(4));
+        assert!(
+            (5..20)
+                .map(|tick| run_tick(tick, 1_000))
+                .skip(2)
+                .all(|was_full| !was_full)
+        );
     }
 
     #[test]

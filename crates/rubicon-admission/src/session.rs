@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
 };
 
 use bytes::Bytes;
@@ -13,9 +13,9 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::{
     actor::Command,
-    check::{Candidate, Refusal},
+    check::{Candidate, OVERLOADED, Refusal},
     handle::Admission,
-    queue::Chunk,
+    queue::{Chunk, FullFlag},
 };
 
 /// A session's submissions without a delivered result. At this count `submit` waits.
@@ -105,6 +105,7 @@ pub struct SessionSender {
     pub(crate) admission: Admission,
     pub(crate) session: SessionId,
     pub(crate) outbox: Arc<Outbox>,
+    pub(crate) is_full: FullFlag,
     pub(crate) next_index: u64,
 }
 
@@ -124,14 +125,15 @@ impl SessionSender {
         &mut self,
         wait_level: WaitLevel,
         payments: Vec<Bytes>,
-        refusal: Option<Reason>,
+        refusal: Option<Refusal>,
     ) -> Result<(), AdmissionError> {
         let mut payments = payments.into_iter();
         while let count @ 1.. = payments.len().min(CHUNK_PAYMENTS) {
             let permits = self.outbox.permits.acquire_many(count as u32).await;
             permits.map_err(|_| self.outbox.get_error())?.forget();
+            let refusal = refusal.or(self.is_full.load(Ordering::Relaxed).then_some(OVERLOADED));
             let mut chunk = Chunk {
-                candidates: VecDeque::with_capacity(count),
+                candidates: VecDeque::with_capacity(if refusal.is_some() { 0 } else { count }),
                 byte_count: 0,
             };
             let mut refused = Vec::new();
@@ -147,7 +149,7 @@ impl SessionSender {
                 chunk.byte_count += bytes.len();
                 match refusal.map_or_else(|| self.decode_candidate(bytes, ticket, now_ms), Err) {
                     Ok(candidate) => chunk.candidates.push_back(candidate),
-                    Err(reason) => refused.push((ticket, Refusal::new(reason, 0))),
+                    Err(refusal) => refused.push((ticket, refusal)),
                 }
             }
             self.admission
@@ -167,12 +169,12 @@ impl SessionSender {
         bytes: Bytes,
         ticket: Ticket,
         now_ms: u64,
-    ) -> Result<Candidate, Reason> {
+    ) -> Result<Candidate, Refusal> {
         let shared = &self.admission.0;
-        let payment =
-            SignedPayment::decode(&shared.chain_id, bytes).map_err(|_| Reason::Malformed)?;
+        let payment = SignedPayment::decode(&shared.chain_id, bytes)
+            .map_err(|_| Refusal::new(Reason::Malformed, 0))?;
         if payment.sender().shard(shared.genesis.shard_count()) != shared.shard.shard() {
-            return Err(Reason::WrongShard);
+            return Err(Refusal::new(Reason::WrongShard, 0));
         }
         let lifetime_ms = payment.expires_at_ms().saturating_sub(now_ms);
         let excess_ms = lifetime_ms.saturating_sub(shared.genesis.max_payment_lifetime_ms);

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tonic::{Request, Status, Streaming, codegen::BoxStream};
 
 use super::CollatorService;
-use crate::{AdmissionError, SessionSender};
+use crate::{AdmissionError, SessionSender, check::Refusal};
 
 fn identify_connection<T>(request: &Request<T>) -> u64 {
     foldhash::quality::FixedState::default().hash_one(request.extensions().get::<SocketAddr>())
@@ -117,7 +117,7 @@ async fn forward_requests(
         if !request.chain_id.is_empty() {
             is_this_chain = request.chain_id == chain_id;
         }
-        let refusal = (!is_this_chain).then_some(Reason::WrongChain);
+        let refusal = (!is_this_chain).then_some(Refusal::new(Reason::WrongChain, 0));
         if sender
             .submit_or_refuse(request.wait_level(), request.payments, refusal)
             .await
