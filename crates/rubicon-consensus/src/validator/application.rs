@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rubicon_master::{MasterBlock, MasterState};
 use rubicon_runtime::Priority;
-use rubicon_types::Hash;
+use rubicon_types::{Hash, ShardId, TICK_MS};
 
 use super::{Event, Validator};
 use crate::schedule::compute_term_start;
@@ -60,7 +60,7 @@ impl Validator {
         let find_block = || self.proposals.lock().get_block(&block_hash);
         let block = self.chain.wait_until(find_block).await;
         let parent = self.obtain_state(parent_hash).await;
-        match self.check_block(parent, Arc::clone(&block)).await {
+        match self.check_block(view, parent, Arc::clone(&block)).await {
             Ok(state) => {
                 (self.proposals.lock()).insert(block_hash, block, Some(Arc::new(state)));
                 true
@@ -78,19 +78,42 @@ impl Validator {
         }
     }
 
+    /// The inclusion duty. A leader is held to it once it has had a tick to receive this
+    /// validator's mempool.
+    fn find_omitted_shard(
+        &self,
+        view: u64,
+        parent: &MasterState,
+        block: &MasterBlock,
+    ) -> Option<ShardId> {
+        let (node, slack_ms) = (self.node(), self.get_slack_ms());
+        let (leader, supplied_at_ms) = *self.supplied_leader.lock();
+        if leader != node.schedule.get_leader(view)
+            || node.monotonic_ms() < supplied_at_ms + TICK_MS + slack_ms
+        {
+            return None;
+        }
+        let now_ms = node.runtime.now_ms().saturating_sub(slack_ms);
+        self.mempool
+            .lock()
+            .find_omitted_shard(parent, block, now_ms)
+    }
+
     async fn check_block(
         &self,
+        view: u64,
         parent: Arc<MasterState>,
         block: Arc<MasterBlock>,
     ) -> Result<MasterState, String> {
         let node = self.node();
         let (now_ms, time_ms) = (node.runtime.now_ms(), block.time_ms);
-        if now_ms.saturating_sub(time_ms) > MAX_TIME_LAG_MS {
+        let max_lag_ms = MAX_TIME_LAG_MS + self.get_slack_ms();
+        if now_ms.saturating_sub(time_ms) > max_lag_ms {
             return Err(format!(
-                "time_ms {time_ms} is over {MAX_TIME_LAG_MS} ms behind the clock ({now_ms})"
+                "time_ms {time_ms} is over {max_lag_ms} ms behind the clock ({now_ms})"
             ));
         }
-        if let Some(shard) = (self.mempool.lock()).find_omitted_shard(&parent, &block, now_ms) {
+        if let Some(shard) = self.find_omitted_shard(view, &parent, &block) {
             return Err(format!("it omits an overdue certificate of shard {shard}"));
         }
         let (genesis, committees) = (Arc::clone(&node.genesis), self.committees.clone());

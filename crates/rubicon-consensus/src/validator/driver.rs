@@ -18,7 +18,7 @@ use super::{
     guard::{Verdict, VoteGuard},
     journal::{Journal, Recovery, compute_entered_view},
     outbox::{Outbox, Recipients},
-    pacemaker::{Pacemaker, Routing},
+    pacemaker::{Conditions, Pacemaker, Routing},
     rejoin::{MAX_REMEMBERED_VOTES, Survey},
 };
 use crate::{
@@ -133,12 +133,16 @@ impl Driver {
         self.validator.node().schedule.get_leader(view)
     }
 
-    fn is_leader_suspected(&self) -> bool {
-        (self.validator).is_suspected(self.get_leader(self.pacemaker.view()))
+    fn get_conditions(&self) -> Conditions {
+        let leader = self.get_leader(self.pacemaker.view());
+        Conditions {
+            is_leader_suspected: self.validator.is_suspected(leader),
+            slack_ms: self.validator.get_slack_ms(),
+        }
     }
 
     fn get_timer_delay(&self) -> Duration {
-        let deadline_ms = self.pacemaker.get_deadline_ms(self.is_leader_suspected());
+        let deadline_ms = self.pacemaker.get_deadline_ms(self.get_conditions());
         let delay_ms = match self.guard.is_voting() {
             true => deadline_ms.saturating_sub(self.now_ms()),
             false => POLL_INTERVAL_MS,
@@ -200,7 +204,7 @@ impl Driver {
                 let (leader, next_leader) = (self.get_leader(view), self.get_leader(entered_view));
                 tracing::info!(view, leader, next_leader, "master term nullified");
                 metrics::counter!("rubicon_master_nullified_terms_total").increment(1);
-                (self.pacemaker).handle_nullification(self.is_leader_suspected(), now_ms);
+                (self.pacemaker).handle_nullification(self.validator.is_suspected(leader), now_ms);
             }
             self.pacemaker.enter_view(entered_view);
             self.entry_certificate = Some(certificate.clone());
@@ -313,8 +317,7 @@ impl Driver {
         if !self.guard.is_voting() {
             return;
         }
-        let Some(routing) =
-            (self.pacemaker).poll_nullify(self.is_leader_suspected(), self.now_ms())
+        let Some(routing) = (self.pacemaker).poll_nullify(self.get_conditions(), self.now_ms())
         else {
             return;
         };

@@ -89,13 +89,14 @@ async fn insert_batch(validator: &Validator, mut batch: Batch) {
 /// After each final block, drops what is obsolete, and forwards the rest if the leader changed.
 async fn prune_mempool(validator: Arc<Validator>) {
     let chain = &validator.chain;
-    let (mut head, mut leader) = (chain.get_head(), chain.get_leader());
+    let mut head = chain.get_head();
     loop {
         {
             let mut mempool = validator.mempool.lock();
             mempool.prune(&head.state);
-            if chain.get_leader() != leader {
-                leader = chain.get_leader();
+            let mut supplied_leader = validator.supplied_leader.lock();
+            if chain.get_leader() != supplied_leader.0 {
+                *supplied_leader = (chain.get_leader(), chain.node.monotonic_ms());
                 forward_certificates(&validator, mempool.list_certificates());
             }
         }

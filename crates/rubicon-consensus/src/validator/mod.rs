@@ -13,6 +13,7 @@ mod intake;
 mod journal;
 mod outbox;
 mod pacemaker;
+mod probe;
 mod proposals;
 mod rejoin;
 
@@ -20,7 +21,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -48,6 +49,10 @@ pub(crate) struct Validator {
     finalization: Mutex<Option<Arc<QuorumCertificate>>>,
     /// The upcoming leaders that failed their last probe.
     suspects: Mutex<BTreeSet<u16>>,
+    /// The allowance for measured network and CPU delay that extends every timeout.
+    slack_ms: AtomicU64,
+    /// The leader to which the mempool was last forwarded, and when, on the monotonic clock.
+    supplied_leader: Mutex<(u16, u64)>,
     is_voting: AtomicBool,
     events: mpsc::Sender<Event>,
 }
@@ -72,6 +77,10 @@ impl Validator {
 
     fn node(&self) -> &Node {
         &self.chain.node
+    }
+
+    fn get_slack_ms(&self) -> u64 {
+        self.slack_ms.load(Ordering::Relaxed)
     }
 
     /// Whether `validator` is probably unable to lead or to collect votes.
@@ -108,6 +117,8 @@ pub(crate) async fn start_validator(
         proposals: Mutex::default(),
         finalization: Mutex::default(),
         suspects: Mutex::default(),
+        slack_ms: AtomicU64::new(0),
+        supplied_leader: Mutex::new((chain.get_leader(), node.monotonic_ms())),
         is_voting: AtomicBool::new(false),
         events,
     });
@@ -115,7 +126,7 @@ pub(crate) async fn start_validator(
     rejoin::start_survey(&validator, &recovery);
     intake::start_intake(&validator);
     proposals::start_committing(&validator);
-    pacemaker::start_probing(&validator);
+    probe::start_probing(&validator);
     let driver = Driver::new(Arc::clone(&validator), key, journal, recovery);
     driver.start(event_receiver);
     validator

@@ -1,16 +1,11 @@
 //! Decides when a validator abandons the current leader.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::BTreeMap;
 
-use futures::future::join_all;
 use rubicon_master::PROPOSAL_DEADLINE_MS;
 use rubicon_types::TICK_MS;
 
-use super::Validator;
-use crate::{
-    message::{PEER_CHANNEL, PeerRequest},
-    schedule::compute_term_start,
-};
+use crate::schedule::compute_term_start;
 
 /// From a finalization to the next proposal: the longest regular gap, plus slack.
 const PROPOSAL_TIMEOUT_MS: u64 = TICK_MS + PROPOSAL_DEADLINE_MS + 250;
@@ -29,9 +24,13 @@ const RETRY_INTERVAL_MS: u64 = 200;
 const FIRST_BROADCAST_ATTEMPT: u64 = 4;
 const ATTEMPTS_PER_BROADCAST: u64 = 10;
 
-const PROBED_LEADER_COUNT: usize = 6;
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(400);
+/// What the probes and the network report.
+#[derive(Clone, Copy)]
+pub(super) struct Conditions {
+    pub is_leader_suspected: bool,
+    /// Added to every timeout.
+    pub slack_ms: u64,
+}
 
 /// How to send a due nullify vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,64 +118,37 @@ impl Pacemaker {
     }
 
     /// When the next nullify vote for the current view is due.
-    pub fn get_deadline_ms(&self, is_leader_suspected: bool) -> u64 {
+    pub fn get_deadline_ms(&self, conditions: Conditions) -> u64 {
+        if self.abandoned_view == self.view || self.attempt_count > 0 {
+            return self.retry_at_ms;
+        }
         let factor = (1 + self.slow_term_count / 2).min(MAX_TIMEOUT_FACTOR);
         let oldest_proposal = (self.proposed_at_ms)
             .range(compute_term_start(self.view)..=self.view)
             .next();
-        let deadline_ms = if self.abandoned_view == self.view || self.attempt_count > 0 {
-            0
-        } else if let Some((_, &proposed_at_ms)) = oldest_proposal {
+        let deadline_ms = if let Some((_, &proposed_at_ms)) = oldest_proposal {
             proposed_at_ms.max(self.progress_at_ms) + FINALIZATION_TIMEOUT_MS * factor
-        } else if is_leader_suspected && self.nullified_term_count < MAX_SKIPPED_TERMS {
+        } else if conditions.is_leader_suspected && self.nullified_term_count < MAX_SKIPPED_TERMS {
             self.progress_at_ms + SUSPECT_TIMEOUT_MS
         } else if self.nullified_term_count > 0 {
             self.progress_at_ms + FIRST_PROPOSAL_TIMEOUT_MS * factor
         } else {
             self.progress_at_ms + PROPOSAL_TIMEOUT_MS
         };
-        deadline_ms.max(self.retry_at_ms)
+        deadline_ms + conditions.slack_ms
     }
 
     /// Returns how to send a nullify vote for the current view, if one is due.
-    pub fn poll_nullify(&mut self, is_leader_suspected: bool, now_ms: u64) -> Option<Routing> {
-        if now_ms < self.get_deadline_ms(is_leader_suspected) {
+    pub fn poll_nullify(&mut self, conditions: Conditions, now_ms: u64) -> Option<Routing> {
+        if now_ms < self.get_deadline_ms(conditions) {
             return None;
         }
         let is_broadcast = self.attempt_count % ATTEMPTS_PER_BROADCAST == FIRST_BROADCAST_ATTEMPT;
         self.attempt_count += 1;
-        self.retry_at_ms = now_ms + RETRY_INTERVAL_MS;
+        self.retry_at_ms = now_ms + RETRY_INTERVAL_MS + conditions.slack_ms / 4;
         Some(match is_broadcast {
             true => Routing::Broadcast,
             false => Routing::Collectors,
         })
     }
-}
-
-/// Starts probing the next leaders, which identifies the failed ones before their terms begin
-/// and opens the connections to the others.
-pub(super) fn start_probing(validator: &Arc<Validator>) {
-    let runtime = &validator.node().runtime;
-    let validator = Arc::clone(validator);
-    runtime.spawn("master_probe", async move {
-        let node = validator.node();
-        loop {
-            let interval = node.runtime.sleep(PROBE_INTERVAL);
-            let view = validator.chain.get_head().view + 1;
-            let leaders = node.schedule.list_next_leaders(view);
-            let probes = (leaders.take(PROBED_LEADER_COUNT)).map(|leader| async move {
-                let response =
-                    node.request(leader, PEER_CHANNEL, PeerRequest::Probe, PROBE_TIMEOUT);
-                (response.await != Some(true)).then_some(leader)
-            });
-            let suspects = join_all(probes).await.into_iter().flatten();
-            let current_leader = validator.chain.get_leader();
-            let mut known_suspects = validator.suspects.lock().clone();
-            // The current leader's own messages clear its suspicion; a probe cannot renew it.
-            known_suspects.retain(|&suspect| suspect == current_leader);
-            known_suspects.extend(suspects.filter(|&suspect| suspect != current_leader));
-            *validator.suspects.lock() = known_suspects;
-            interval.await;
-        }
-    });
 }

@@ -220,6 +220,14 @@ impl Cluster {
             .count()
     }
 
+    pub fn count_nullify_votes(&self) -> usize {
+        let observations = self.observations.lock();
+        let votes = observations.votes.values().flatten();
+        votes
+            .filter(|vote| matches!(vote, VoteSubject::Nullify(_)))
+            .count()
+    }
+
     pub async fn start_all(&mut self) {
         for node in 0..self.node_count() {
             if self.processes[node].is_none() {

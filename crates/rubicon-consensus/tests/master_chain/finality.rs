@@ -1,9 +1,10 @@
 //! Finality with healthy and failing leaders.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use rubicon_consensus::{CONSENSUS_CHANNEL, TERM_LENGTH, decode_vote};
 use rubicon_master::{Finality, FinalityError, FinalityVerifier, VoteSubject};
+use rubicon_network::simulated::LinkConditions;
 use rubicon_runtime::simulate;
 use rubicon_types::{NodeId, TICK_MS};
 
@@ -25,12 +26,28 @@ fn every_tick_is_final_across_leader_changes() {
                 assert_eq!(end.header.height - start.header.height, tick_count);
             }
             assert!(leaders.len() >= validator_count.min(2));
-            let has_nullify = (cluster.observations.lock().votes.values().flatten())
-                .any(|vote| matches!(vote, VoteSubject::Nullify(_)));
-            assert!(!has_nullify, "a healthy term was abandoned");
+            assert_eq!(cluster.count_nullify_votes(), 0);
             cluster.check_history(cluster.get_gateway()).await;
         });
     }
+}
+
+#[test]
+fn timeouts_adapt_to_slow_links() {
+    simulate(1, |context| async move {
+        let cluster = Cluster::start(context, 16).await;
+        cluster.fabric.set_conditions(LinkConditions {
+            latency: Duration::from_millis(100),
+            jitter: Duration::from_millis(150),
+            loss_percent: 0,
+        });
+        cluster.sleep_ms(10_000).await;
+        cluster.observations.lock().votes.clear();
+        let height = cluster.get_height();
+        cluster.sleep_ms(30_000).await;
+        assert!(cluster.get_height() > height + 20);
+        assert_eq!(cluster.count_nullify_votes(), 0);
+    });
 }
 
 #[test]
