@@ -3,9 +3,13 @@
 use std::num::NonZeroUsize;
 use std::panic::catch_unwind;
 use std::process::ExitCode;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use clap::Parser;
 use rubicon_simulation::{EventCounts, Report, run_seed};
+
+const SLOW_SEED_DURATION: Duration = Duration::from_secs(60);
 
 /// Runs seeded simulations of a whole cluster under faults. Set SIMULATION_LOG=info to print logs.
 #[derive(Parser)]
@@ -80,6 +84,13 @@ fn main() -> ExitCode {
 /// Returns `None` if the seed fails. The panic hook has then printed the reason.
 fn check_seed(seed: u64, checks_determinism: bool) -> Option<Report> {
     CURRENT_SEED.set(seed);
+    // A task that never yields stops simulated time, so only the real clock can reveal it.
+    let (_completion_sender, completion) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        if completion.recv_timeout(SLOW_SEED_DURATION) == Err(RecvTimeoutError::Timeout) {
+            eprintln!("seed {seed} is still running after {SLOW_SEED_DURATION:?}");
+        }
+    });
     let result = catch_unwind(|| {
         let report = run_seed(seed);
         if checks_determinism {
