@@ -1,9 +1,10 @@
 //! Backlogs, ranges and throttles.
 
+use rubicon_admission::PaymentQuery;
 use rubicon_client::proto::PaymentStatus;
 use rubicon_replica::SliceFault;
 use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
-use rubicon_types::{Address, Limits, ShardSet, TICK_MS};
+use rubicon_types::{Action, Address, Limits, Recipient, ShardSet, TICK_MS};
 
 use crate::{
     DESTINATION, SOURCE, assert_event, create_hot_traffic, create_pruning_parameters,
@@ -203,4 +204,88 @@ fn throttles_lift_after_mutual_and_fan_in_congestion() {
             },
         );
     }
+}
+
+#[test]
+fn flood_at_twenty_times_capacity_keeps_the_cadence() {
+    let limits = Limits {
+        max_external_work: 400,
+        ..ChainParameters::create_tiny_limits()
+    };
+    run_scenario(
+        1,
+        ChainParameters {
+            limits: limits.clone(),
+            ..ChainParameters::default()
+        },
+        async |cluster| {
+            // Two shards of 20 payments per block take 67 per second.
+            warm_up(
+                cluster,
+                Traffic {
+                    payments_per_s: 20 * 67,
+                    max_transfer_count: 1,
+                    ..Traffic::default()
+                },
+            )
+            .await;
+            for _ in 0..3 {
+                cluster.wait_for_blocks(1, TICK_MS + 50).await;
+                let owner = cluster
+                    .get_replica(cluster.get_owner(SOURCE), SOURCE)
+                    .unwrap();
+                assert!(owner.watch_status().borrow().pool_work <= 2 * limits.max_external_work);
+            }
+            assert_event(cluster, "result Refused Overloaded");
+            cluster.stop_traffic();
+        },
+    );
+}
+
+#[test]
+fn status_flood_during_a_stall_keeps_the_cadence() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let fault = SliceFault {
+            destinations: ShardSet::from_iter([DESTINATION]),
+            sources: ShardSet::from_iter([SOURCE]),
+            discards: true,
+        };
+        cluster.start_fault(
+            &cluster.chain.list_collators(DESTINATION),
+            Fault::Slices(fault),
+            5_000,
+        );
+        let key = &cluster.chain.accounts[SOURCE.index()][0];
+        let recipient = Recipient {
+            address: cluster.chain.get_address(DESTINATION, 0),
+            amount: 1,
+        };
+        let content = cluster.create_content(key, Action::Transfers(vec![recipient]));
+        let payment = cluster.submit_content(&content, key);
+        let query = PaymentQuery::Payment(cluster.sign_content(&content, key));
+        let admission = cluster
+            .get_node(cluster.get_owner(SOURCE))
+            .unwrap()
+            .admissions[SOURCE.index()]
+        .clone();
+        let end_ms = cluster.get_elapsed_ms() + 4_000;
+        for _ in 0..200 {
+            let (cluster, admission, query) = (cluster.clone(), admission.clone(), query.clone());
+            cluster.runtime.clone().spawn("poller", async move {
+                while cluster.get_elapsed_ms() < end_ms {
+                    admission.get_status(&query).await.unwrap();
+                    cluster.sleep_ms(10).await;
+                }
+            });
+        }
+        cluster.wait_for_blocks(6, 6 * TICK_MS + 50).await;
+        assert_eq!(
+            cluster
+                .clients
+                .get_answer(payment)
+                .filter(|status| *status != PaymentStatus::Debited),
+            None
+        );
+    });
 }
