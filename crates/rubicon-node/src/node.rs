@@ -32,6 +32,8 @@ pub struct NodeParts {
     pub load_genesis_state: GenesisStateLoader,
     /// Runs a block's slots in parallel.
     pub slot_pool: Option<Arc<rayon::ThreadPool>>,
+    /// The size of each shard's cache of inbound slices, beyond those that its next blocks read.
+    pub inbound_cache_bytes: usize,
 }
 
 /// A running collator or verifier.
@@ -116,6 +118,7 @@ impl Node {
             duty,
             load_genesis_state: parts.load_genesis_state,
             slot_pool: parts.slot_pool,
+            inbound_cache_bytes: parts.inbound_cache_bytes,
         };
         let replicas = Replicas::start(config, &records, pruner);
         let admitted_shards = replicas

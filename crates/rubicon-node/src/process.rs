@@ -152,6 +152,7 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         topology: Arc::new(topology.clone()),
         signing_key: setup.validator_key.as_ref().unwrap_or(&setup.key).clone(),
         load_genesis_state: create_genesis_loader(config.clone()),
+        inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
         slot_pool: create_slot_pool(runtime.thread_count())?,
     })
     .await

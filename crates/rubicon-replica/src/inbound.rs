@@ -2,7 +2,7 @@
 //!
 //! A *read point* is a master height at which planning reads next: that of `read_to`, or of an open
 //! range. The cache holds the segments just after each read point, and the others only while they
-//! fit in [`CACHE_BYTES`]. A longer backlog stays on the source replicas' disks.
+//! fit in the configured size. A longer backlog stays on the source replicas' disks.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +21,8 @@ use tokio::sync::watch;
 
 use crate::{MissingSlice, shard::Shard, slices};
 
-const CACHE_BYTES: usize = 48 << 20;
+/// The default of [`crate::ReplicaConfig::inbound_cache_bytes`].
+pub const DEFAULT_INBOUND_CACHE_BYTES: usize = 48 << 20;
 /// The number of segments from each read point that are cached whatever their size.
 const LOOKAHEAD_SEGMENTS: u64 = 6;
 const MAX_CACHED_SEGMENTS: usize = 4096;
@@ -121,6 +122,9 @@ impl Demand {
 struct Cache {
     segments: BTreeMap<u64, (Arc<Segment>, usize)>,
     total_bytes: usize,
+    limit_bytes: usize,
+    /// Whether an unread segment was evicted since the last consumed one was dropped.
+    has_overflowed: bool,
 }
 
 impl Cache {
@@ -132,9 +136,11 @@ impl Cache {
 
     /// Drops consumed segments, and then, while over the limit, those farthest from a read point.
     fn evict(&mut self, demand: &Demand) {
+        let previous_count = self.segments.len();
         self.segments = self.segments.split_off(&demand.keep_from);
+        self.has_overflowed &= self.segments.len() == previous_count;
         self.total_bytes = self.segments.values().map(|(_, bytes)| bytes).sum();
-        while self.total_bytes > CACHE_BYTES || self.segments.len() > MAX_CACHED_SEGMENTS {
+        while self.total_bytes > self.limit_bytes || self.segments.len() > MAX_CACHED_SEGMENTS {
             let candidates = self
                 .segments
                 .keys()
@@ -145,15 +151,17 @@ impl Cache {
             else {
                 return;
             };
+            self.has_overflowed |= height >= demand.oldest();
             self.total_bytes -= self.segments.remove(&height).map_or(0, |(_, bytes)| bytes);
         }
     }
 
     /// The absent segments worth loading, most urgent first. Beyond the lookahead, loading stops at
-    /// half of the limit, so that a segment is not evicted and loaded again in a cycle.
+    /// half of the limit or after an eviction, so that a segment is not evicted and loaded again in a cycle.
     fn list_absent(&self, demand: &Demand, master_height: u64) -> Vec<u64> {
-        let has_room =
-            self.total_bytes < CACHE_BYTES / 2 && self.segments.len() < MAX_CACHED_SEGMENTS / 2;
+        let has_room = !self.has_overflowed
+            && self.total_bytes < self.limit_bytes / 2
+            && self.segments.len() < MAX_CACHED_SEGMENTS / 2;
         let span = if has_room {
             MAX_CACHED_SEGMENTS as u64 / 2
         } else {
@@ -200,7 +208,10 @@ pub(crate) async fn run(shard: Arc<Shard>) {
         shard.process.master.watch_state(),
         inbound.demand.subscribe(),
     );
-    let mut cache = Cache::default();
+    let mut cache = Cache {
+        limit_bytes: shard.process.inbound_cache_bytes,
+        ..Cache::default()
+    };
     let mut loads = FuturesUnordered::new();
     let mut loading: BTreeMap<u64, AbortHandle> = BTreeMap::new();
     loop {
@@ -232,14 +243,15 @@ pub(crate) async fn run(shard: Arc<Shard>) {
             inbound.view.send_replace(cache.create_view(&demand));
         }
         tokio::select! {
-                   biased;
-                   Some(result) = loads.next() => {
-        let Ok((height, segment)) = result else { continue };
-                       loading.remove(&height);
-                       cache.insert(height, segment);
-                   }
-                   _ = demand.changed() => {}
-                   Ok(()) = master_state.changed() => {}
-               }
+            biased;
+            Some(result) = loads.next() => {
+                if let Ok((height, segment)) = result {
+                    loading.remove(&height);
+                    cache.insert(height, segment);
+                }
+            }
+            _ = demand.changed() => {}
+            Ok(()) = master_state.changed() => {}
+        }
     }
 }

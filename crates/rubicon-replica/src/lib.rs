@@ -41,5 +41,6 @@ pub use batch::{MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
 pub use blocks::{FinalBlock, Finality, ReadError};
 pub use faults::SliceFault;
 pub use handle::{MissingSlice, ShardHandle, ShardStatus, StateGuard};
+pub use inbound::DEFAULT_INBOUND_CACHE_BYTES;
 pub use process::{Duty, GenesisStateLoader, ReplicaConfig, Replicas};
 pub use replay::{ReplayError, ReplayReport, StoredChain};

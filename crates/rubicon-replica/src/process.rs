@@ -65,6 +65,8 @@ pub struct ReplicaConfig {
     pub load_genesis_state: GenesisStateLoader,
     /// Runs a block's slots in parallel.
     pub slot_pool: Option<Arc<rayon::ThreadPool>>,
+    /// The size of each shard's cache of inbound slices, beyond those that its next blocks read.
+    pub inbound_cache_bytes: usize,
 }
 
 pub(crate) struct Process {

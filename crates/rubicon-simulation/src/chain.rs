@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rubicon_master::derive_validator_keys;
 use rubicon_payments::{Account, PaymentsState};
+use rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES;
 use rubicon_types::{
     Address, GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Limits, NodeEntry, NodeId, Role,
     SecretKey, ShardId, ShardSet, Topology, VoteScheme,
@@ -32,6 +33,8 @@ pub struct ChainParameters {
     pub limits: Limits,
     /// The log budgets, assigned to the nodes in rotation.
     pub disk_budgets_bytes: Vec<u64>,
+    /// The sizes of the inbound slice caches, assigned to the nodes in rotation.
+    pub inbound_caches_bytes: Vec<usize>,
 }
 
 impl Default for ChainParameters {
@@ -45,6 +48,7 @@ impl Default for ChainParameters {
             vote_scheme: VoteScheme::Ed25519,
             limits: Limits::default(),
             disk_budgets_bytes: vec![1 << 30],
+            inbound_caches_bytes: vec![DEFAULT_INBOUND_CACHE_BYTES],
         }
     }
 }

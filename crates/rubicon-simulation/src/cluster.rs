@@ -160,6 +160,7 @@ impl Cluster {
             &self.chain.parameters.disk_budgets_bytes,
             self.chain.opening_snapshots.clone(),
         );
+        let cache_sizes = &self.chain.parameters.inbound_caches_bytes;
         let parts = NodeParts {
             runtime: runtime.clone(),
             network,
@@ -173,6 +174,7 @@ impl Cluster {
             signing_key: self.chain.get_signing_key(id),
             load_genesis_state: Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
             slot_pool: None,
+            inbound_cache_bytes: cache_sizes[id.index() % cache_sizes.len()],
         };
         runtime.spawn("node", self.clone().run_node(id, parts));
     }

@@ -8,7 +8,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rubicon_network::simulated::LinkConditions;
-use rubicon_replica::SliceFault;
+use rubicon_replica::{DEFAULT_INBOUND_CACHE_BYTES, SliceFault};
 use rubicon_types::{Limits, NodeId, VoteScheme};
 use tokio::sync::oneshot;
 
@@ -81,6 +81,9 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         } else {
             Limits::default()
         },
+        inbound_caches_bytes: (0..3)
+            .map(|_| [1_000, 10_000, DEFAULT_INBOUND_CACHE_BYTES][rng.random_range(0..3)])
+            .collect(),
         disk_budgets_bytes: budgets.choose(&mut rng).cloned().unwrap_or_default(),
     }
 }

@@ -229,7 +229,8 @@ fn flood_at_twenty_times_capacity_keeps_the_cadence() {
                 },
             )
             .await;
-            for _ in 0..3 {
+            // Longer than admission lets a burst wait.
+            for _ in 0..10 {
                 cluster.wait_for_blocks(1, TICK_MS + 50).await;
                 let owner = cluster
                     .get_replica(cluster.get_owner(SOURCE), SOURCE)

@@ -71,12 +71,13 @@ fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
 }
 
 #[test]
-fn verifiers_with_different_budgets_agree() {
+fn verifiers_with_different_budgets_and_caches_agree() {
     let disk_budgets_bytes = vec![ChainParameters::SMALL_DISK_BUDGET_BYTES, 1 << 30];
     run_scenario(
         1,
         ChainParameters {
             disk_budgets_bytes,
+            inbound_caches_bytes: vec![1_000, 1 << 20],
             ..create_pruning_parameters()
         },
         async |cluster| {
