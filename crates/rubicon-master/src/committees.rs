@@ -160,13 +160,18 @@ impl Committees {
         }
     }
 
-    /// Verifies every signature in `block`. Call [`MasterState::apply`](crate::MasterState::apply)
-    /// first, which bounds their number.
-    pub fn verify_block(&self, block: &MasterBlock) -> Result<(), CertificateError> {
-        for readiness in &block.readiness {
+    /// Verifies part `part` of `part_count` of the signatures in `block`, so that callers can use
+    /// several threads. Call [`MasterState::apply`](crate::MasterState::apply) first, which bounds their number.
+    pub fn verify_block_part(
+        &self,
+        block: &MasterBlock,
+        part: usize,
+        part_count: usize,
+    ) -> Result<(), CertificateError> {
+        for readiness in block.readiness.iter().skip(part).step_by(part_count) {
             self.verify_readiness(readiness)?;
         }
-        self.verify_certificates(&block.headers)
+        self.verify_certificates(block.headers.iter().skip(part).step_by(part_count))
     }
 
     pub(crate) fn vote_scheme(&self) -> VoteScheme {

@@ -5,7 +5,7 @@
 //! 2. The shard's owner turns a quorum of votes into a [`Certificate`] with a [`VoteCollector`].
 //! 3. The master leader keeps verified certificates in a [`Mempool`], which says when to propose
 //!    a [`MasterBlock`] and what goes in it.
-//! 4. A validator accepts the proposal if [`MasterState::apply`] and [`Committees::verify_block`]
+//! 4. A validator accepts the proposal if [`MasterState::apply`] and [`Committees::verify_block_part`]
 //!    succeed. A follower of final blocks needs only the former.
 //! 5. Collators derive [`Congestion`] from the final [`MasterState`], and enforce it with a [`Throttle`].
 

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use rubicon_master::{MasterBlock, MasterState};
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, ShardId, TICK_MS};
@@ -13,6 +14,8 @@ use crate::schedule::compute_term_start;
 const MAX_TIME_LEAD_MS: u64 = 1_000;
 /// A voter refuses a proposal whose time is further behind its clock.
 const MAX_TIME_LAG_MS: u64 = 2_000;
+/// Smaller batches cost more per certificate than the parallelism gains.
+const MIN_CERTIFICATES_PER_JOB: usize = 16;
 
 impl Validator {
     /// Waits until a block is due, builds it, and returns its hash.
@@ -116,16 +119,31 @@ impl Validator {
         if let Some(shard) = self.find_omitted_shard(view, &parent, &block) {
             return Err(format!("it omits an overdue certificate of shard {shard}"));
         }
-        let (genesis, committees) = (Arc::clone(&node.genesis), self.committees.clone());
-        let verify = move || {
-            let state = (parent.apply(&genesis, &block)).map_err(|error| error.to_string())?;
-            (committees.verify_block(&block)).map_err(|error| error.to_string())?;
-            Ok(state)
-        };
-        let result = node.runtime.compute(Priority::Critical, verify).await;
+        let state = (parent.apply(&node.genesis, &block)).map_err(|error| error.to_string())?;
+        let result = self.verify_signatures(&block).await.map(|()| state);
         (node.runtime)
             .sleep_until_ms(time_ms.saturating_sub(MAX_TIME_LEAD_MS))
             .await;
         result
+    }
+
+    /// Verifies the block's signatures on all compute threads. The cores are idle at this point of
+    /// the tick, and every payment waits for the result.
+    async fn verify_signatures(&self, block: &Arc<MasterBlock>) -> Result<(), String> {
+        let runtime = &self.node().runtime;
+        let part_count = runtime
+            .thread_count()
+            .min(block.headers.len() / MIN_CERTIFICATES_PER_JOB)
+            .max(1);
+        let jobs = (0..part_count).map(|part| {
+            let (committees, block) = (self.committees.clone(), Arc::clone(block));
+            runtime.compute(Priority::Critical, move || {
+                committees.verify_block_part(&block, part, part_count)
+            })
+        });
+        try_join_all(jobs)
+            .await
+            .map(drop)
+            .map_err(|error| error.to_string())
     }
 }
