@@ -1,0 +1,71 @@
+# How a shard's replicas exchange and keep data
+
+The starting design left four things open, or had answers that would have needed a second mechanism each. These were
+decided by reasoning before any code ran; only the figures marked as measured are measurements.
+
+## How does a client learn that its credit is final?
+
+A payment is settled when the *receiver's* shard has executed it, but the client is connected to the sender's.
+
+| Option | Cost |
+|---|---|
+| The client subscribes to every destination shard | 64 streams per client, and every credit leaves its shard once more |
+| The destination sends an acknowledgement back to the source | A third message per payment, and a third tick of latency if it goes through the queue |
+| **Headers publish the processing position** | About 60 bytes per header, plus 61 per open range |
+
+The source knows each credit's queue key, and every process follows the master chain anyway, so the last option needs no
+message at all. A standby computes the same answers from the same final data, which is why a resend after a failover gets
+the original result. The price: a header lists at most 128 ranges. With more, `executed_to` drops to the oldest unlisted
+range, and `settled` is announced late (never early) for that shard. Also, the source cannot tell a credit from a
+bounce, so `settled` means "executed" and the trace has the rest.
+
+## Catch-up: re-execute, or apply commit records?
+
+Re-execution needs the inbound slices of every missed block, so sources would have to keep slices back to the oldest
+snapshot that any destination serves. Applying a record needs only the record, and the header's state root checks it.
+A replica never votes for a block that it applied, so P6 is not affected. Slices are then needed only from
+`retain_from_master_height` of the destination's last final header: normally one or two master heights.
+
+The same path serves a verifier that is slower than the quorum. It drops its signature checks for a block that became
+final without it and fetches the record (it already has the batches), so being behind makes it faster, not slower.
+
+Wrong guess: I expected that to be enough. On separate machines, a validator that returned from a 6 s partition still
+checked signatures for proposals whose parent it lacked, and stayed behind for 25 s. It now waits for the parent first.
+
+## Slices: push or pull?
+
+The design had subscriptions, with a fetch path for repair. That is two mechanisms, and the rarely used one is the one
+that matters in a failure. Pull alone costs one more round trip after finality, but the next tick is usually over 300 ms
+away. A provider holds a request for up to 400 ms until it has seen finality itself, which removes the race that would
+otherwise make most first requests fail. Measured with `faults.toml` on the first complete build: withheld messages
+executed 733 ms (delayed) and 322 ms (dropped) after the fault ended.
+
+## Where is a backlog stored?
+
+| Option | Problem |
+|---|---|
+| The destination logs every slice | 115 more bytes per payment per copy, on a disk that already binds first |
+| The destination spills only what it does not execute | A second store with its own recovery and sync |
+| **The source's replicas keep it; the destination caches 48 MiB** | A cold read decodes a whole source block to get one slice |
+
+A commit record does not contain plain credits: they are derived from the payments. So serving an old slice costs a
+decode of its block, up to 64 times more than the slice. Back-pressure keeps backlogs far below the cache size, so this is
+only paid after a restart or a long stall. When pruning reaches a block with a needed slice, that slice alone is copied
+forward.
+
+## One actor or several tasks?
+
+A single sans-IO state machine per shard would have needed explicit states for every wait (batch, parent, slice, master
+block, disk, snapshot chunk). Instead each concern is a linear async task over the simulated or real runtime, and every
+change to the state is one closure that runs on a compute thread under the write lock. Cancelling a task cannot
+interrupt such a closure, so any wait can be abandoned when a newer proposal or finality arrives. The lock is an async
+one: with a blocking lock, a 100 ms build would have stopped the thread that also routes votes.
+
+Cost of this choice, found by the simulator: several waiters on one `watch` channel wake in a random order, which broke
+the replay of seeds until the simulator ordered them itself.
+
+## Giving up on a certificate
+
+Abandoning an uncertified block at the next tick would livelock whenever a build takes over 600 ms. The owner waits
+1.8 s, the last tick at which verifiers still accept the proposal. That was not enough: under CPU starvation, the retry
+had the same size and failed again, for 39 s in one run. The retry now shrinks.
