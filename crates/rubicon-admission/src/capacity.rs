@@ -7,8 +7,9 @@ use rubicon_types::TICK_MS;
 const SLOW_CERTIFICATION_MS: u64 = 450;
 /// The budget grows only while certificates are faster than this.
 const FAST_CERTIFICATION_MS: u64 = 350;
-/// The budget never falls below this part of the block limit.
-const MIN_BUDGET_DIVISOR: u64 = 512;
+/// The budget always covers this many single transfers. They cost less than an empty block does,
+/// so a slower committee has another cause.
+const MIN_BUDGET_PAYMENTS: u64 = 256;
 
 const FLUSHES_PER_TICK: u64 = 4;
 const MIN_LEAD_US: u64 = 3_000;
@@ -18,6 +19,7 @@ const MAX_GAP_WAIT_US: u64 = 60_000;
 
 /// The declared work that one tick may admit, adapted to the committee's speed.
 pub(crate) struct WorkBudget {
+    min_work: u64,
     max_work: u64,
     budget: u64,
     admitted_work: u64,
@@ -28,8 +30,9 @@ pub(crate) struct WorkBudget {
 }
 
 impl WorkBudget {
-    pub fn new(max_work: u64) -> Self {
+    pub fn new(max_work: u64, transfer_work: u64) -> Self {
         Self {
+            min_work: max_work.min(MIN_BUDGET_PAYMENTS * transfer_work),
             max_work,
             budget: max_work,
             admitted_work: 0,
@@ -73,9 +76,7 @@ impl WorkBudget {
             let percent = (FAST_CERTIFICATION_MS * 100 / certification_ms.max(1)).clamp(105, 200);
             self.budget = self.budget.saturating_mul(percent) / 100;
         }
-        self.budget = self
-            .budget
-            .clamp(self.max_work.div_ceil(MIN_BUDGET_DIVISOR), self.max_work);
+        self.budget = self.budget.clamp(self.min_work, self.max_work);
         self.was_slow = is_slow;
         self.block_work = std::mem::take(&mut self.admitted_work);
     }
@@ -150,7 +151,7 @@ mod tests {
 
     #[test]
     fn budget_converges_below_the_tick_and_recovers() {
-        let mut budget = WorkBudget::new(600_000);
+        let mut budget = WorkBudget::new(600_000, 20);
         run_ticks(&mut budget, 20, 100);
         for _ in 0..50 {
             let certification_ms = run_ticks(&mut budget, 1, 100);
@@ -165,7 +166,7 @@ mod tests {
 
     #[test]
     fn one_slow_certificate_keeps_the_budget() {
-        let mut budget = WorkBudget::new(600_000);
+        let mut budget = WorkBudget::new(600_000, 20);
         budget.record_certification(2_000);
         budget.start_tick();
         assert_eq!(budget.get_available_work(100_000), 500_000);

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use futures::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use rubicon_client::proto::Reason;
 use rubicon_master::{Congested, Congestion, MasterState, Throttle};
+use rubicon_payments::DEBIT_WORK;
 use rubicon_replica::ShardStatus;
 use rubicon_types::{Address, Limits, Outcome, SignedPayment, TICK_MS};
 
@@ -58,6 +59,7 @@ impl Intake {
             max_account_work,
             ..
         } = shared.genesis.limits;
+        let transfer_work = DEBIT_WORK + u64::from(shared.genesis.execution_rounds);
         let shard_count = shared.genesis.shard_count();
         Self {
             started_us: shared.runtime.monotonic_us(),
@@ -65,7 +67,7 @@ impl Intake {
             term,
             queue: FairQueue::new(shard_count),
             pool: Pool::new(max_account_work.max(1)),
-            budget: WorkBudget::new(max_external_work),
+            budget: WorkBudget::new(max_external_work, transfer_work),
             schedule: FlushSchedule::new(),
             congestion: None,
             throttle: Throttle::default(),

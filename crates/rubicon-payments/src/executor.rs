@@ -9,7 +9,7 @@ use rubicon_types::{
 use crate::{Account, ForwardingRule};
 
 /// The work of one transfer of a payment, including the hashing and storage of its credit.
-const DEBIT_WORK: u64 = 20;
+pub const DEBIT_WORK: u64 = 20;
 /// The work of one credit on a loaded account.
 const CREDIT_WORK: u64 = 4;
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.

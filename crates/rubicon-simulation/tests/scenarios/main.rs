@@ -1,5 +1,6 @@
 //! Scripted fault scenarios. Each also ends with the full liveness and safety checks.
 
+mod admission;
 mod byzantine;
 mod crashes;
 mod failover;

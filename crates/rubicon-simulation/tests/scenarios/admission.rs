@@ -1,0 +1,332 @@
+//! What a client of one session sees under forgeries, resends, stalls and floods.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rubicon_admission::{Admission, PaymentQuery, SessionSender};
+use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason, WaitLevel};
+use rubicon_replica::protocol::FLOW_CHANNEL;
+use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
+use rubicon_types::{Action, Limits, PaymentContent, Recipient, SignedPayment, TICK_MS};
+
+use crate::{DESTINATION, SOURCE, get_header, wait_for_answer};
+
+/// The single-transfer payments that one block of [`create_small_parameters`] holds.
+const BLOCK_PAYMENTS: u64 = 100;
+
+fn create_small_parameters() -> ChainParameters {
+    let limits = Limits {
+        max_external_work: 20 * BLOCK_PAYMENTS,
+        ..Limits::default()
+    };
+    ChainParameters {
+        limits,
+        ..ChainParameters::default()
+    }
+}
+
+fn get_admission(cluster: &Cluster) -> Admission {
+    let mut admissions = cluster
+        .get_node(cluster.get_owner(SOURCE))
+        .unwrap()
+        .admissions
+        .into_iter();
+    admissions
+        .find(|admission| admission.shard().shard() == SOURCE)
+        .unwrap()
+}
+
+fn create_content(cluster: &Cluster, sender: usize, sequence: u64, amount: u64) -> PaymentContent {
+    let address = cluster.chain.get_address(DESTINATION, 1);
+    PaymentContent {
+        sender: cluster.chain.get_address(SOURCE, sender),
+        sequence,
+        allow_gaps: true,
+        expires_at_ms: cluster.runtime.now_ms() + 60_000,
+        reference: Vec::new(),
+        action: Action::Transfers(vec![Recipient { address, amount }]),
+    }
+}
+
+fn sign_content(cluster: &Cluster, signer: usize, content: &PaymentContent) -> SignedPayment {
+    cluster.sign_content(content, &cluster.chain.accounts[SOURCE.index()][signer])
+}
+
+/// A session with the owner of [`SOURCE`], and its results by index.
+struct Session {
+    sender: SessionSender,
+    submitted_count: usize,
+    results: Arc<Mutex<BTreeMap<u64, PaymentResult>>>,
+}
+
+impl Session {
+    async fn open(cluster: &Cluster, connection: u64) -> Self {
+        let (sender, mut receiver) = get_admission(cluster)
+            .open_session(connection)
+            .await
+            .unwrap();
+        let results = Arc::new(Mutex::new(BTreeMap::new()));
+        let collected = results.clone();
+        cluster.runtime.spawn("collect_results", async move {
+            while let Ok(Some(batch)) = receiver.receive_results().await {
+                for result in batch {
+                    assert_eq!(collected.lock().insert(result.index, result), None);
+                }
+            }
+        });
+        Self {
+            sender,
+            submitted_count: 0,
+            results,
+        }
+    }
+
+    async fn submit_payments(&mut self, payments: impl IntoIterator<Item = Bytes>) {
+        let payments = Vec::from_iter(payments);
+        self.submitted_count += payments.len();
+        self.sender
+            .submit_payments(WaitLevel::Settled, payments)
+            .await
+            .unwrap();
+    }
+
+    /// Submits `count` valid payments, which take their senders in rotation.
+    async fn submit_load(&mut self, cluster: &Cluster, count: u64) {
+        let first = self.submitted_count as u64;
+        let create = |sequence: u64| {
+            let sender = 1 + sequence as usize % 8;
+            sign_content(
+                cluster,
+                sender,
+                &create_content(cluster, sender, sequence, 1),
+            )
+            .as_bytes()
+            .clone()
+        };
+        self.submit_payments((first..first + count).map(create))
+            .await;
+    }
+
+    async fn wait_for_results(&self, cluster: &Cluster) -> Vec<PaymentResult> {
+        let is_complete = || self.results.lock().len() == self.submitted_count;
+        cluster
+            .wait_until("every submission has a result", 20_000, is_complete)
+            .await;
+        self.results.lock().values().cloned().collect()
+    }
+}
+
+fn list_statuses(results: &[PaymentResult]) -> Vec<(PaymentStatus, Reason)> {
+    results
+        .iter()
+        .map(|result| (result.status(), result.reason()))
+        .collect()
+}
+
+#[test]
+fn forged_copy_neither_displaces_nor_answers_for_the_genuine_payment() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let content = create_content(cluster, 1, 0, 5);
+        let [genuine, forged] =
+            [1, 2].map(|signer| sign_content(cluster, signer, &content).as_bytes().clone());
+        let mut session = Session::open(cluster, 100).await;
+        session
+            .submit_payments([&forged, &genuine, &forged, &genuine].map(Bytes::clone))
+            .await;
+        session.wait_for_results(cluster).await;
+        session.submit_payments([forged, genuine]).await;
+        let results = session.wait_for_results(cluster).await;
+        let expected = [
+            (PaymentStatus::Refused, Reason::BadSignature),
+            (PaymentStatus::Settled, Reason::None),
+        ];
+        assert_eq!(list_statuses(&results), expected.repeat(3));
+        assert!(results[1].height == results[3].height && results[1].height == results[5].height);
+    });
+}
+
+#[test]
+fn unusable_payments_get_typed_answers() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let now_ms = cluster.runtime.now_ms();
+        let create = |sender, edit: &dyn Fn(&mut PaymentContent)| {
+            let mut content = create_content(cluster, sender, 1, 1);
+            edit(&mut content);
+            sign_content(cluster, sender, &content).as_bytes().clone()
+        };
+        let refuse = |reason| (PaymentStatus::Refused, reason);
+        let (payments, expected): (Vec<_>, Vec<_>) = [
+            (Bytes::new(), refuse(Reason::Malformed)),
+            (
+                create(1, &|content| {
+                    content.sender = cluster.chain.get_address(DESTINATION, 1)
+                }),
+                refuse(Reason::WrongShard),
+            ),
+            (
+                create(1, &|content| content.sender.0[31] ^= 1),
+                refuse(Reason::UnknownSender),
+            ),
+            (
+                create(1, &|content| content.expires_at_ms = u64::MAX),
+                refuse(Reason::LifetimeTooLong),
+            ),
+            (
+                create(1, &|content| content.expires_at_ms = now_ms - 1),
+                refuse(Reason::Expiring),
+            ),
+            (
+                create(1, &|content| content.expires_at_ms = 0),
+                (PaymentStatus::Expired, Reason::None),
+            ),
+            (
+                create(2, &|content| content.allow_gaps = false),
+                refuse(Reason::SequenceGap),
+            ),
+            (create(3, &|_| {}), (PaymentStatus::Settled, Reason::None)),
+            (
+                create(3, &|content| content.reference = vec![1]),
+                refuse(Reason::SequencePending),
+            ),
+        ]
+        .into_iter()
+        .unzip();
+        let mut session = Session::open(cluster, 100).await;
+        session.submit_payments(payments.clone()).await;
+        assert_eq!(
+            list_statuses(&session.wait_for_results(cluster).await),
+            expected
+        );
+        session.submit_payments(payments.last().cloned()).await;
+        let results = session.wait_for_results(cluster).await;
+        assert_eq!(results[payments.len()].status(), PaymentStatus::Superseded);
+    });
+}
+
+#[test]
+fn failed_payment_does_not_run_after_its_sender_is_funded() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let whole_balance = sign_content(cluster, 1, &create_content(cluster, 1, 0, 1_000_000_001));
+        let mut session = Session::open(cluster, 100).await;
+        session
+            .submit_payments([whole_balance.as_bytes().clone()])
+            .await;
+        session.wait_for_results(cluster).await;
+        let funding = cluster.submit_payment(SOURCE, &[whole_balance.sender()], 1_000);
+        wait_for_answer(cluster, funding, PaymentStatus::Settled, 5_000).await;
+        session
+            .submit_payments([whole_balance.as_bytes().clone()])
+            .await;
+        let results = session.wait_for_results(cluster).await;
+        assert_eq!(
+            list_statuses(&results),
+            [(PaymentStatus::Failed, Reason::InsufficientFunds); 2]
+        );
+        assert_eq!(results[0].height, results[1].height);
+    });
+}
+
+#[test]
+fn flood_at_twenty_times_capacity_is_answered_and_spares_other_connections() {
+    run_scenario(1, create_small_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let before = get_header(cluster, SOURCE);
+        let mut flood = Session::open(cluster, 100).await;
+        let mut probes = Vec::new();
+        for _ in 0..20 {
+            flood.submit_load(cluster, 20 * BLOCK_PAYMENTS).await;
+            probes.push(cluster.submit_payment(
+                SOURCE,
+                &[cluster.chain.get_address(DESTINATION, 2)],
+                1,
+            ));
+            cluster.sleep_ms(TICK_MS).await;
+            if let Some(probe) = probes.iter().nth_back(4) {
+                assert_eq!(
+                    cluster.clients.get_answer(*probe),
+                    Some(PaymentStatus::Settled)
+                );
+            }
+        }
+        let after = get_header(cluster, SOURCE);
+        assert_eq!(
+            after.chain_time_ms - before.chain_time_ms,
+            (after.height - before.height) * TICK_MS
+        );
+        let unanswered_count = flood.submitted_count - flood.results.lock().len();
+        assert!(
+            unanswered_count < 50 * BLOCK_PAYMENTS as usize,
+            "{unanswered_count} payments are queued"
+        );
+        let results = flood.wait_for_results(cluster).await;
+        let (settled, refused): (Vec<_>, Vec<_>) = results
+            .iter()
+            .partition(|result| result.status() == PaymentStatus::Settled);
+        assert!(
+            settled.len() as u64 >= 18 * BLOCK_PAYMENTS,
+            "{} payments settled",
+            settled.len()
+        );
+        assert!(
+            refused
+                .iter()
+                .all(|result| result.reason() == Reason::Overloaded && result.retry_after_ms > 0)
+        );
+    });
+}
+
+#[test]
+fn five_second_stall_with_a_status_flood_refuses_nothing() {
+    run_scenario(1, create_small_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let mut session = Session::open(cluster, 100).await;
+        cluster.set_filter(|_| None);
+        let payment = sign_content(cluster, 9, &create_content(cluster, 9, 0, 1));
+        session.submit_payments([payment.as_bytes().clone()]).await;
+        let (admission, query) = (get_admission(cluster), PaymentQuery::Payment(payment));
+        for _ in 0..8 {
+            session.submit_load(cluster, BLOCK_PAYMENTS / 2).await;
+            cluster.sleep_ms(TICK_MS).await;
+            for _ in 0..2_000 {
+                assert_eq!(
+                    admission.get_status(&query).await.unwrap().status(),
+                    PaymentStatus::Pending
+                );
+            }
+        }
+        cluster.clear_filter();
+        let results = session.wait_for_results(cluster).await;
+        assert!(
+            results
+                .iter()
+                .all(|result| result.status() == PaymentStatus::Settled)
+        );
+    });
+}
+
+#[test]
+fn admission_pauses_only_for_enough_verifiers_to_block_a_certificate() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let owner = cluster.get_owner(SOURCE);
+        let statuses = cluster.get_replica(owner, SOURCE).unwrap().watch_status();
+        let verifiers = &cluster.chain.list_verifiers(SOURCE)[..2];
+        let mocks: Vec<_> = verifiers
+            .iter()
+            .map(|id| cluster.start_process(*id).1)
+            .collect();
+        for (mock, is_paused, expected) in [(0, true, false), (1, true, true), (0, false, false)] {
+            mocks[mock].send(owner, FLOW_CHANNEL, vec![SOURCE.0, is_paused.into()].into());
+            cluster.sleep_ms(100).await;
+            assert_eq!(
+                statuses.borrow().paused_until_ms > cluster.runtime.now_ms(),
+                expected
+            );
+        }
+        verifiers.iter().for_each(|id| cluster.start_node(*id));
+    });
+}
