@@ -2,13 +2,16 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Parser;
 use rubicon_client::{
-    Client, StreamOptions, Submission, get_unix_time_ms,
-    proto::{PaymentLocator, PaymentStatus},
+    Client, READ_TIMEOUT, StreamOptions, Submission, get_unix_time_ms,
+    proto::{ExportBlocksRequest, PaymentLocator, PaymentStatus},
 };
-use rubicon_types::{Action, Address, PaymentContent, Recipient, SignedPayment, TestAccounts};
+use rubicon_types::{
+    Action, Address, BlockTrace, PaymentContent, Recipient, SignedPayment, TestAccounts,
+    TraceEvent, TracedSource,
+};
 
 const SEND_INTERVAL: Duration = Duration::from_millis(5);
 const READ_INTERVAL: Duration = Duration::from_millis(2);
@@ -22,56 +25,56 @@ struct Arguments {
     seed: u64,
     #[arg(long, default_value_t = 10_000)]
     accounts: u64,
-    /// Payments per second over one gRPC stream; 0 measures only reads
+    /// Payments per second over one gRPC stream; 0 only reads, during other traffic
     #[arg(long, default_value_t = 50_000)]
     rate: usize,
     #[arg(long, default_value_t = 10)]
     duration_s: u64,
 }
 
-#[tokio::main(worker_threads = 4)]
-async fn main() -> Result<()> {
+fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let client = Client::connect(&arguments.api).await?;
+    let create_runtime = || {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+    };
     let accounts = TestAccounts::new(arguments.seed);
     let addresses = accounts.derive_addresses(0..arguments.accounts);
-    let duration = Duration::from_secs(arguments.duration_s);
-    let mut payments = sign_payments(
-        &client,
-        &accounts,
-        &addresses,
-        1 + arguments.rate * arguments.duration_s as usize,
-    )?;
-    let first_payment = payments.remove(0);
-    let result = client
-        .submit_payment(&first_payment, Default::default())
-        .await?;
-    ensure!(
-        result.status() == PaymentStatus::Settled,
-        "the first payment got {result:?}"
-    );
+    // Reads have their own thread and connection, so that sending does not delay them here.
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| create_runtime()?.block_on(time_reads(&arguments, &addresses)));
+        create_runtime()?.block_on(async {
+            let client = Client::connect(&arguments.api).await?;
+            let count = arguments.rate * arguments.duration_s as usize;
+            let payments = sign_payments(&client, &accounts, &addresses, count)?;
+            send_payments(client, payments, arguments.rate).await
+        })?;
+        reader.join().expect("the reader panicked")
+    })
+}
 
-    let reader = Client::connect(&arguments.api).await?;
-    let locator = PaymentLocator::from_id(first_payment.id(), Some(&first_payment.sender()));
-    let id_locator = PaymentLocator::from_id(first_payment.id(), None);
-    let sending = tokio::spawn(send_payments(client, payments, arguments.rate));
-    tokio::try_join!(
-        time_reads("balance", duration, async || {
-            Ok(reader
-                .get_account(&addresses[rand::random_range(..addresses.len())], false)
-                .await
-                .map(drop)?)
-        }),
-        time_reads("status with sender", duration, async || Ok(reader
-            .get_status(&locator)
-            .await
-            .map(drop)?)),
-        time_reads("status by id", duration, async || Ok(reader
-            .get_status(&id_locator)
-            .await
-            .map(drop)?)),
-    )?;
-    sending.await?
+/// Waits until shard 0 executes a payment, from this process or another.
+async fn find_payment(client: &Client) -> Result<SignedPayment> {
+    let mut blocks = client.export_blocks(ExportBlocksRequest {
+        from_height: client.get_summary().await?.shards[0].height + 1,
+        follow: true,
+        ..ExportBlocksRequest::default()
+    });
+    loop {
+        let block = tokio::time::timeout(READ_TIMEOUT, blocks.recv()).await??;
+        let trace = BlockTrace::decode(block.context("the export ended")?.trace)?;
+        for event in trace.events() {
+            if let TraceEvent::Message(message) = event?
+                && let TracedSource::External { bytes, .. } = message.source
+            {
+                return Ok(SignedPayment::decode(
+                    client.chain_id(),
+                    trace.bytes.slice_ref(bytes),
+                )?);
+            }
+        }
+    }
 }
 
 fn sign_payments(
@@ -135,19 +138,29 @@ async fn send_payments(client: Client, payments: Vec<SignedPayment>, rate: usize
     sending.await.context("the sender failed")?
 }
 
-async fn time_reads(
-    name: &str,
-    duration: Duration,
-    read: impl AsyncFn() -> Result<()>,
-) -> Result<()> {
-    let (start, mut latencies) = (Instant::now(), Vec::new());
-    while start.elapsed() < duration {
-        tokio::time::sleep(READ_INTERVAL).await;
-        let read_start = Instant::now();
-        read().await?;
-        latencies.push(read_start.elapsed());
+async fn time_reads(arguments: &Arguments, addresses: &[Address]) -> Result<()> {
+    let client = Client::connect(&arguments.api).await?;
+    let payment = find_payment(&client).await?;
+    let locators =
+        [Some(&payment.sender()), None].map(|sender| PaymentLocator::from_id(payment.id(), sender));
+    let mut series =
+        ["status with sender", "status by id", "balance"].map(|name| (name, Vec::new()));
+    let start = Instant::now();
+    while start.elapsed().as_secs() < arguments.duration_s {
+        for (index, (_, latencies)) in series.iter_mut().enumerate() {
+            tokio::time::sleep(READ_INTERVAL).await;
+            let address = &addresses[rand::random_range(..addresses.len())];
+            let read_start = Instant::now();
+            match locators.get(index) {
+                Some(locator) => drop(client.get_status(locator).await?),
+                None => drop(client.get_account(address, false).await?),
+            }
+            latencies.push(read_start.elapsed());
+        }
     }
-    print_percentiles(name, latencies);
+    series
+        .into_iter()
+        .for_each(|(name, latencies)| print_percentiles(name, latencies));
     Ok(())
 }
 
