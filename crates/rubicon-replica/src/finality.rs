@@ -19,14 +19,14 @@ const MAX_CATCH_UP_BLOCKS: u64 = 64;
 const MAX_SYNCED_LAG_BLOCKS: u64 = 8;
 /// How long to let a build that is slower than the quorum finish, before fetching its result.
 const OWN_BUILD_TIMEOUT: Duration = Duration::from_millis(100);
-/// After this many rounds in which no peer had the next block, it is taken to be pruned.
-const MAX_FAILED_ROUNDS: u32 = 10;
+/// Once no peer has had the next block, or its master block, for this long, it is taken to be pruned.
+const PRUNED_TIMEOUT_US: u64 = 600_000;
 const MASTER_SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) async fn run(shard: Arc<Shard>) {
     let process = &shard.process;
     let mut master_state = process.master.watch_state();
-    let mut failed_rounds = 0;
+    let mut failing_since_us = None;
     loop {
         if !process.master.is_synced() {
             process.runtime.sleep(MASTER_SYNC_POLL_INTERVAL).await;
@@ -49,7 +49,10 @@ pub(crate) async fn run(shard: Arc<Shard>) {
         }
         let is_far_behind =
             lag > MAX_CATCH_UP_BLOCKS && !shard.archive.has_block_at(shard.final_height() + 1);
-        let needs_snapshot = !has_state || is_far_behind || failed_rounds >= MAX_FAILED_ROUNDS;
+        let now_us = process.runtime.monotonic_us();
+        let is_pruned =
+            failing_since_us.is_some_and(|since_us| now_us >= since_us + PRUNED_TIMEOUT_US);
+        let needs_snapshot = !has_state || is_far_behind || is_pruned;
         // While no peer can serve a snapshot, for example after a restart of all of them, the log may still have the block.
         if (needs_snapshot && snapshot::sync_from_peers(&shard).await)
             || (has_state
@@ -57,9 +60,9 @@ pub(crate) async fn run(shard: Arc<Shard>) {
                     .await
                     .is_some())
         {
-            failed_rounds = 0;
+            failing_since_us = None;
         } else {
-            failed_rounds += 1;
+            failing_since_us.get_or_insert(now_us);
             process.runtime.sleep(RETRY_DELAY).await;
         }
     }
@@ -86,26 +89,32 @@ async fn finalize_next_blocks(shard: &Arc<Shard>, lag: u64, finalized_at: u64) -
         let status = shard.status.borrow();
         (status.final_height, status.final_master_height)
     };
-    let first_master_height = if lag == 1 {
+    let mut master_height = if lag == 1 {
         finalized_at
     } else {
         final_master_height.max(1)
     };
-    for master_height in first_master_height..=finalized_at {
-        let master_block = shard
-            .process
-            .master
-            .fetch_block(master_height, HISTORY_TIMEOUT)
-            .await?;
+    let master = &shard.process.master;
+    while master_height <= finalized_at {
+        let Some(master_block) = master.fetch_block(master_height, HISTORY_TIMEOUT).await else {
+            // After a long stall of this shard, the search can start in pruned master blocks.
+            let retained_height = master.get_state().retain_from_master_height();
+            master_height = (master_height < retained_height).then_some(retained_height)?;
+            continue;
+        };
         let is_new = |certified: &&CertifiedHeader| {
             certified.header.shard == shard.id && certified.header.height > final_height
         };
         for certified in master_block.block.headers.iter().filter(is_new) {
+            if certified.header.height != shard.final_height() + 1 {
+                return None;
+            }
             finalize_header(shard, master_height, certified).await?;
         }
         if shard.final_height() > final_height {
             return Some(());
         }
+        master_height += 1;
     }
     None
 }
