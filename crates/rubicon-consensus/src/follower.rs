@@ -51,7 +51,7 @@ async fn receive_blocks(chain: Arc<Chain>, mut inbox: Inbox) {
         };
         if block.block.height <= chain.get_height() + 1 {
             append_block(&chain, block).await;
-        } else if verify_finality(&chain.node, &block, Priority::Critical).await {
+        } else if verify_finality(&chain.node, &block, Priority::Consensus).await {
             request_update(&chain, provider, false, REQUEST_TIMEOUT).await;
         }
     }
@@ -133,7 +133,7 @@ pub(crate) async fn request_update(
     }
     if let Some(checkpoint) = update.checkpoint
         && checkpoint.state.is_result_of(&checkpoint.block.block)
-        && verify_finality(node, &checkpoint.block, Priority::Critical).await
+        && verify_finality(node, &checkpoint.block, Priority::Consensus).await
     {
         chain.commit(checkpoint);
     }
@@ -146,7 +146,7 @@ async fn append_block(chain: &Chain, block: Arc<FinalMasterBlock>) -> bool {
     if block.block.height <= parent.height {
         return true;
     }
-    if !verify_finality(node, &block, Priority::Critical).await {
+    if !verify_finality(node, &block, Priority::Consensus).await {
         return false;
     }
     let state = parent.apply(&node.genesis, &block.block).map(Arc::new);

@@ -48,7 +48,7 @@ pub(crate) async fn fetch_block(
             if let Some(block) = chain.read_block(height).await {
                 return block;
             }
-            if let Some(block) = download_block(chain, height, Priority::Critical).await {
+            if let Some(block) = download_block(chain, height, Priority::Consensus).await {
                 return block;
             }
             delay = (delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY);

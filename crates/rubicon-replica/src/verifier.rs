@@ -14,7 +14,7 @@ use crate::{
     Duty,
     archive::StoredBlock,
     batch::Batch,
-    chain::{PreparedBlock, ProposalError},
+    chain::{Chain, PreparedBlock, ProposalError},
     inbound::get_missing_master_height,
     peers::{HEDGE_DELAY, RETRY_DELAY},
     protocol::{Proposal, VOTE_CHANNEL, VoteMessage},
@@ -82,6 +82,7 @@ async fn verify_proposal(
     if process.runtime.now_ms() < proposal.chain_time_ms {
         process.runtime.sleep_until_ms(proposal.chain_time_ms).await;
     }
+    wait_for_parent(shard, proposal).await;
     let batches = wait_for_batches(shard, proposal, owner).await;
     let Duty::Verifier { signer } = &process.duty else {
         build_when_ready(shard, proposal, &batches).await?;
@@ -123,6 +124,18 @@ async fn verify_proposal(
         shard.record_phase(phase, proposal.chain_time_ms, at_ms);
     }
     Ok(Some(vote))
+}
+
+/// Waits until the proposal's parent may be here. A replica that is catching up would otherwise
+/// spend its cores on the signatures of blocks that become final before it can build them.
+async fn wait_for_parent(shard: &Shard, proposal: &Proposal) {
+    let find_parent = |chain: &Chain| chain.find_pending(proposal.parent_hash);
+    let is_parent_final = |final_height: u64| final_height + 1 >= proposal.height;
+    if !is_parent_final(shard.final_height()) && shard.read_chain(find_parent).await.is_none() {
+        shard
+            .wait_for_status(|status| is_parent_final(status.final_height))
+            .await;
+    }
 }
 
 fn encode_vote(signer: &VoteSigner, stored: &StoredBlock<'_>) -> Bytes {

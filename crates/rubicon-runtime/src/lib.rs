@@ -24,6 +24,9 @@ pub use simulated::{SIMULATION_START_MS, SimulatedContext, SimulatedProcess, sim
 /// Scheduling class of CPU work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
+    /// Short checks that master consensus waits for. Never queues behind shard work, of which a
+    /// restart or an outage leaves seconds.
+    Consensus,
     /// Work between a tick and finality. Never queues behind `Background` work.
     Critical,
     /// Work with slack. Runs on separate threads at a lower operating system priority.

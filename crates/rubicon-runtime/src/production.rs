@@ -54,6 +54,7 @@ pub fn run<F: Future>(
 
 pub(crate) struct TokioBackend {
     handle: tokio::runtime::Handle,
+    consensus_pool: Arc<Pool>,
     critical_pool: Arc<Pool>,
     background_pool: Arc<Pool>,
     pub(crate) blocking_pool: Arc<Pool>,
@@ -65,6 +66,7 @@ impl TokioBackend {
         let compute_thread_count = compute_thread_count.max(1);
         Self {
             handle: tokio::runtime::Handle::current(),
+            consensus_pool: Pool::new("consensus", compute_thread_count, 0),
             critical_pool: Pool::new("critical", compute_thread_count, 0),
             background_pool: Pool::new(
                 "background",
@@ -87,6 +89,7 @@ impl TokioBackend {
 
     pub(crate) fn get_pool(&self, priority: Priority) -> &Arc<Pool> {
         match priority {
+            Priority::Consensus => &self.consensus_pool,
             Priority::Critical => &self.critical_pool,
             Priority::Background => &self.background_pool,
         }

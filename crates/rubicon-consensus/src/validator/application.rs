@@ -137,7 +137,7 @@ impl Validator {
             .max(1);
         let jobs = (0..part_count).map(|part| {
             let (committees, block) = (self.committees.clone(), Arc::clone(block));
-            runtime.compute(Priority::Critical, move || {
+            runtime.compute(Priority::Consensus, move || {
                 committees.verify_block_part(&block, part, part_count)
             })
         });

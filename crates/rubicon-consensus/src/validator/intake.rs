@@ -70,7 +70,7 @@ async fn insert_batch(validator: &Validator, mut batch: Batch) {
         (batch.readiness).retain(|readiness| committees.verify_readiness(readiness).is_ok());
         batch
     };
-    let batch = node.runtime.compute(Priority::Critical, verify).await;
+    let batch = node.runtime.compute(Priority::Consensus, verify).await;
     if batch.needs_forwarding {
         // This validator will refuse proposals that omit them, so the leader must have them.
         forward_certificates(validator, batch.certificates.iter());
