@@ -30,11 +30,13 @@ pub(crate) struct WorkBudget {
 }
 
 impl WorkBudget {
-    pub fn new(max_work: u64, transfer_work: u64) -> Self {
+    /// Starts at one shard's part of `max_work`. After an outage all shards start at once, each
+    /// with a backlog, and they share the verifiers (`journal/cluster-rehearsal.md`).
+    pub fn new(max_work: u64, transfer_work: u64, shard_count: u8) -> Self {
         Self {
             min_work: max_work.min(MIN_BUDGET_PAYMENTS * transfer_work),
             max_work,
-            budget: max_work,
+            budget: max_work.div_ceil(shard_count.into()),
             admitted_work: 0,
             block_work: 0,
             certification_ms: 0,
@@ -151,7 +153,7 @@ mod tests {
 
     #[test]
     fn budget_converges_below_the_tick_and_recovers() {
-        let mut budget = WorkBudget::new(600_000, 20);
+        let mut budget = WorkBudget::new(600_000, 20, 1);
         run_ticks(&mut budget, 20, 100);
         for _ in 0..50 {
             let certification_ms = run_ticks(&mut budget, 1, 100);
@@ -165,8 +167,16 @@ mod tests {
     }
 
     #[test]
+    fn new_term_starts_at_its_share_and_doubles_while_certificates_are_fast() {
+        let mut budget = WorkBudget::new(640_000, 20, 64);
+        assert_eq!(budget.budget(), 10_000);
+        run_ticks(&mut budget, 6, 100_000);
+        assert_eq!(budget.budget(), 640_000);
+    }
+
+    #[test]
     fn one_slow_certificate_keeps_the_budget() {
-        let mut budget = WorkBudget::new(600_000, 20);
+        let mut budget = WorkBudget::new(600_000, 20, 1);
         budget.record_certification(2_000);
         budget.start_tick();
         assert_eq!(budget.get_available_work(100_000), 500_000);

@@ -67,7 +67,7 @@ impl Intake {
             term,
             queue: FairQueue::new(shard_count),
             pool: Pool::new(max_account_work.max(1)),
-            budget: WorkBudget::new(max_external_work, transfer_work),
+            budget: WorkBudget::new(max_external_work, transfer_work, shard_count),
             schedule: FlushSchedule::new(),
             congestion: None,
             throttle: Throttle::default(),

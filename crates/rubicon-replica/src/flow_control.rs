@@ -19,6 +19,8 @@ use crate::{protocol::FLOW_CHANNEL, shard::Shard};
 
 /// The queueing delay of signature checks at which a verifier asks for a pause.
 const MAX_CHECK_DELAY_MS: u64 = 100;
+/// A verifier that is further behind the master chain checks no signatures ahead of a proposal.
+const MAX_CHECK_LAG_BLOCKS: u64 = 1;
 /// A pause ends by itself after this long, in case the message that ends it is lost.
 const PAUSE_TIMEOUT_MS: u64 = TICK_MS;
 
@@ -70,10 +72,13 @@ impl Shard {
         // The job starts at once. It does nothing if the batch became final or expired meanwhile,
         // so a verifier that is behind the quorum does not fall further behind.
         drop(self.process.runtime.compute(Priority::Background, move || {
-            shard
-                .batches
-                .get(&hash)
-                .map(|batch| batch.verify_signatures());
+            let master_final_height = shard.read_master_entry(|entry| entry.header.height);
+            if master_final_height <= shard.final_height() + MAX_CHECK_LAG_BLOCKS {
+                shard
+                    .batches
+                    .get(&hash)
+                    .map(|batch| batch.verify_signatures());
+            }
             shard.process.checks.0.lock().remove(&(now_ms, hash));
             let mut flow = shard.flow.lock();
             flow.check_count -= 1;
