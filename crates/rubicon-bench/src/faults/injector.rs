@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rubicon_client::get_unix_time_ms;
-use rubicon_deploy::{FaultSettings, SliceFault, Supervisor};
+use rubicon_deploy::{FaultSettings, RoleKind, SliceFault, Supervisor};
 use rubicon_types::{NodeId, ShardId, ShardSet};
 
 use super::targets::Duties;
@@ -252,8 +252,12 @@ impl Injector {
         }
     }
 
-    /// Combines the faults in force on `node`. Returns `None` if it is down or paused.
+    /// Combines the faults in force on `node`. Returns `None` if it is down or paused, or has no peers.
     fn compute_settings(&self, node: NodeId) -> Option<FaultSettings> {
+        let role = self.cluster.topology.nodes[node.index()].role;
+        if matches!(role.into(), RoleKind::Gateway | RoleKind::Indexer) {
+            return None;
+        }
         let shard_count = self.cluster.client.shard_count();
         let list = |selection| -> ShardSet {
             list_shards(selection, shard_count)
