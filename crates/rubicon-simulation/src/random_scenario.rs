@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rubicon_network::simulated::LinkConditions;
 use rubicon_replica::{DEFAULT_INBOUND_CACHE_BYTES, SliceFault};
-use rubicon_types::{Limits, NodeId, VoteScheme};
+use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, VoteScheme};
 use tokio::sync::oneshot;
 
 use crate::message_faults::MessageFaults;
@@ -32,7 +32,33 @@ pub fn run_seed(seed: u64) -> Report {
         let faulty_validators = draw_faulty_validators(cluster);
         draw_message_faults(cluster, &faulty_validators).install(cluster);
         inject_random_faults(cluster, &faulty_validators).await;
+        cluster.clear_filter();
+        if cluster.draw_percent(50) {
+            check_progress_without(cluster, &faulty_validators).await;
+        }
     })
+}
+
+/// Recovery must not depend on the faulty validators or on any one collator.
+async fn check_progress_without(cluster: &Cluster, faulty_validators: &[u16]) {
+    // The documented bounds for a restart, a leader change and a collator failover, added up.
+    const TIMEOUT_MS: u64 = 10_000 + 2_000 + 3_000;
+    let collator =
+        NodeId(cluster.draw_number(0..=cluster.chain.genesis.collators.len() as u64 - 1) as u16);
+    let mut nodes = cluster.chain.list_nodes();
+    nodes.retain(|id| {
+        cluster
+            .chain
+            .get_validator(*id)
+            .map_or(*id == collator, |validator| {
+                faulty_validators.contains(&validator)
+            })
+    });
+    let fault = draw_fault(cluster, cluster.draw_number(0..=3), &nodes);
+    cluster.start_fault(&nodes, fault, TIMEOUT_MS);
+    cluster
+        .wait_for_blocks(MAX_UNFINALIZED_BLOCKS as u64 + 1, TIMEOUT_MS)
+        .await;
 }
 
 fn draw_parameters(seed: u64) -> ChainParameters {
