@@ -65,6 +65,7 @@ impl Validator {
         let parent = self.obtain_state(parent_hash).await;
         match self.check_block(view, parent, Arc::clone(&block)).await {
             Ok(state) => {
+                self.insert_certificates(&block);
                 (self.proposals.lock()).insert(block_hash, block, Some(Arc::new(state)));
                 true
             }
@@ -78,6 +79,15 @@ impl Validator {
                 self.send_event(Event::ProposalRefused(view));
                 false
             }
+        }
+    }
+
+    /// Keeps a verified block's certificates, so that a resubmission or a proposal in a later term
+    /// needs no second verification.
+    fn insert_certificates(&self, block: &MasterBlock) {
+        let (mut mempool, now_ms) = (self.mempool.lock(), self.node().runtime.now_ms());
+        for certified in &block.headers {
+            mempool.insert_certificate(certified.clone(), now_ms);
         }
     }
 
@@ -129,14 +139,18 @@ impl Validator {
 
     /// Verifies the block's signatures on all compute threads. The cores are idle at this point of
     /// the tick, and every payment waits for the result.
-    async fn verify_signatures(&self, block: &Arc<MasterBlock>) -> Result<(), String> {
+    async fn verify_signatures(&self, block: &MasterBlock) -> Result<(), String> {
+        let mut block = block.clone();
+        // Certificates in the mempool are already verified.
+        (block.headers).retain(|certified| !self.mempool.lock().contains(certified));
+        let block = Arc::new(block);
         let runtime = &self.node().runtime;
         let part_count = runtime
             .thread_count()
             .min(block.headers.len() / MIN_CERTIFICATES_PER_JOB)
             .max(1);
         let jobs = (0..part_count).map(|part| {
-            let (committees, block) = (self.committees.clone(), Arc::clone(block));
+            let (committees, block) = (self.committees.clone(), Arc::clone(&block));
             runtime.compute(Priority::Consensus, move || {
                 committees.verify_block_part(&block, part, part_count)
             })
