@@ -11,6 +11,9 @@ const FAST_CERTIFICATION_MS: u64 = 350;
 /// so a slower committee has another cause.
 const MIN_BUDGET_PAYMENTS: u64 = 256;
 
+/// Nor does it fall below this part of the block's inbound messages, which admission here cannot slow.
+const INBOUND_FLOOR_DIVISOR: u64 = 4;
+
 const FLUSHES_PER_TICK: u64 = 4;
 const MIN_LEAD_US: u64 = 3_000;
 const MAX_LEAD_US: u64 = 40_000;
@@ -19,7 +22,7 @@ const MAX_GAP_WAIT_US: u64 = 60_000;
 
 /// The declared work that one tick may admit, adapted to the committee's speed.
 pub(crate) struct WorkBudget {
-    min_work: u64,
+    transfer_work: u64,
     max_work: u64,
     budget: u64,
     admitted_work: u64,
@@ -34,7 +37,7 @@ impl WorkBudget {
     /// with a backlog, and they share the verifiers (`journal/cluster-rehearsal.md`).
     pub fn new(max_work: u64, transfer_work: u64, shard_count: u8) -> Self {
         Self {
-            min_work: max_work.min(MIN_BUDGET_PAYMENTS * transfer_work),
+            transfer_work,
             max_work,
             budget: max_work.div_ceil(shard_count.into()),
             admitted_work: 0,
@@ -63,8 +66,8 @@ impl WorkBudget {
         self.certification_ms = certification_ms;
     }
 
-    /// Adapts the budget and renews it.
-    pub fn start_tick(&mut self) {
+    /// Adapts the budget and renews it. The last final block executed `internal_count` inbound messages.
+    pub fn start_tick(&mut self, internal_count: u32) {
         let certification_ms = self.certification_ms;
         let is_slow = certification_ms > SLOW_CERTIFICATION_MS;
         if is_slow && self.was_slow {
@@ -78,7 +81,12 @@ impl WorkBudget {
             let percent = (FAST_CERTIFICATION_MS * 100 / certification_ms.max(1)).clamp(105, 200);
             self.budget = self.budget.saturating_mul(percent) / 100;
         }
-        self.budget = self.budget.clamp(self.min_work, self.max_work);
+        let min_payments =
+            MIN_BUDGET_PAYMENTS.max(u64::from(internal_count) / INBOUND_FLOOR_DIVISOR);
+        self.budget = self
+            .budget
+            .max(min_payments * self.transfer_work)
+            .min(self.max_work);
         self.was_slow = is_slow;
         self.block_work = std::mem::take(&mut self.admitted_work);
     }
@@ -146,7 +154,7 @@ mod tests {
             budget.record_admission(budget.get_available_work(0));
             certification_ms = budget.block_work / work_per_ms;
             budget.record_certification(certification_ms);
-            budget.start_tick();
+            budget.start_tick(0);
         }
         certification_ms
     }
@@ -175,10 +183,21 @@ mod tests {
     }
 
     #[test]
+    fn inbound_load_does_not_starve_the_shards_own_senders() {
+        let mut budget = WorkBudget::new(600_000, 20);
+        for _ in 0..20 {
+            budget.record_admission(6_000);
+            budget.record_certification(500);
+            budget.start_tick(24_000);
+        }
+        assert_eq!(budget.budget(), 6_000 * 20);
+    }
+
+    #[test]
     fn one_slow_certificate_keeps_the_budget() {
         let mut budget = WorkBudget::new(600_000, 20, 1);
         budget.record_certification(2_000);
-        budget.start_tick();
+        budget.start_tick(0);
         assert_eq!(budget.get_available_work(100_000), 500_000);
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct Intake {
     /// `None` while no destination is congested.
     congestion: Option<Congestion>,
     throttle: Throttle,
+    /// The inbound messages of the shard's last final block.
+    internal_count: u32,
     /// Results arrive in the order of dispatch, which keeps each session's order.
     checks: FuturesOrdered<BoxFuture<'static, CheckedBatch>>,
     checking_work: u64,
@@ -71,6 +73,7 @@ impl Intake {
             schedule: FlushSchedule::new(),
             congestion: None,
             throttle: Throttle::default(),
+            internal_count: 0,
             checks: FuturesOrdered::new(),
             checking_work: 0,
             rechecks: VecDeque::new(),
@@ -80,6 +83,9 @@ impl Intake {
     }
 
     pub fn apply_master_state(&mut self, state: &MasterState) {
+        self.internal_count = state.shards[self.shared.shard.shard().index()]
+            .header
+            .internal_count;
         let congestion = Congestion::new(&self.shared.genesis, state);
         self.congestion = (!congestion.is_empty()).then_some(congestion);
     }
@@ -108,7 +114,7 @@ impl Intake {
         if phase == Phase::Tick {
             self.queue.start_tick();
             self.pool.start_tick();
-            self.budget.start_tick();
+            self.budget.start_tick(self.internal_count);
             self.report_metrics();
         } else {
             self.flush_to_us = now_us;
