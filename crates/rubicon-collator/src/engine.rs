@@ -20,8 +20,9 @@ use crate::{
 
 /// Slots run in parallel if their work beyond the per-message overhead reaches this value (2 ms).
 const MIN_PARALLEL_WORK: u64 = 20_000;
-/// Loading, hashing and sorting run in parallel from this many messages (`journal/block_build.md`).
-const MIN_PARALLEL_MESSAGES: usize = 24_000;
+/// Loading, hashing and sorting run in parallel from this many accounts plus externals. Further
+/// credits to a loaded account are too cheap to count (`journal/block_build.md`).
+const MIN_PARALLEL_ITEMS: usize = 24_000;
 
 /// The rules of one shard. It holds no state, so one value can serve any number of threads.
 #[derive(Clone, Debug)]
@@ -83,7 +84,7 @@ impl<E: Executor> Engine<E> {
             queue,
         );
         let (plan, (externals_hash, owned_externals)) =
-            Workers::new(pool, 2 * externals.len() >= MIN_PARALLEL_MESSAGES).join(
+            Workers::new(pool, 2 * externals.len() >= MIN_PARALLEL_ITEMS).join(
                 || plan_block(&plan_inputs),
                 || (hash_externals(externals), externals.clone()),
             );
@@ -105,7 +106,10 @@ impl<E: Executor> Engine<E> {
             ..Header::default()
         };
 
-        let workers = Workers::new(pool, plan.steps.len() >= MIN_PARALLEL_MESSAGES);
+        let workers = Workers::new(
+            pool,
+            plan.accounts.len() + externals.len() >= MIN_PARALLEL_ITEMS,
+        );
         let mut loaded = state.load_accounts(&plan.accounts, workers);
         let execution = Execution {
             executor: &self.executor,
