@@ -60,3 +60,14 @@ verifiers got 9 to 12 of the 32 cores. All audits were clean. Proposal to final 
 validator had a p50 of 208, 592 and 275 ms (the first run without slack), so the 100 ms goal is not
 shown. In a profile, the largest costs were Ed25519 and BLS verification. Each voter verifies one BLS
 batch and two Ed25519 certificates per master block, 150 times over on one machine.
+
+One fault run with all of the changes above (150 validators, 4 shards, 300 payments/s, load average
+85, clean audit) had 90 ms at p50 and 413 ms at p99 from proposal to final, faults included. It is not
+comparable with the fixed-timeout run, which had 1,000 payments/s and a higher load.
+
+| Fault | Payments final again |
+|---|---|
+| Leader killed | 827 ms after the start |
+| Leader paused | 1,248 ms after the start |
+| 49 validators killed | 764 ms after the start |
+| All 154 processes killed | 2,912 ms after the restart began |
