@@ -15,6 +15,7 @@ mod error;
 mod execution;
 mod executor;
 mod planner;
+mod prefetch;
 mod queue;
 mod record;
 mod state;

@@ -1,7 +1,5 @@
 //! A shard's accounts in order of creation, with their index and Merkle tree.
 
-use std::hint::black_box;
-
 use rubicon_types::{Address, Hash};
 
 use super::{
@@ -9,10 +7,11 @@ use super::{
     pages::PagedArray,
     tree::{StateTree, TreeUndo},
 };
-use crate::{AccountState, workers::Workers};
-
-/// The lookups whose cache misses overlap.
-const PREFETCH_BATCH_LENGTH: usize = 64;
+use crate::{
+    AccountState,
+    prefetch::{BATCH_LENGTH, prefetch},
+    workers::Workers,
+};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Entry<A> {
@@ -47,13 +46,13 @@ pub(super) struct Accounts<A> {
 impl<A: AccountState> Accounts<A> {
     /// Stores `entries` in order. Fails with the first address that occurs twice.
     pub fn from_entries(entries: impl IntoIterator<Item = Entry<A>>) -> Result<Self, Address> {
-        const BATCH_LENGTH: usize = 1 << 14;
+        const CHUNK_LENGTH: usize = 1 << 14;
         let mut accounts = Self::default();
         let mut entries = entries.into_iter().peekable();
         while entries.peek().is_some() {
             let changes = Changes {
                 updated: Vec::new(),
-                created: entries.by_ref().take(BATCH_LENGTH).collect(),
+                created: entries.by_ref().take(CHUNK_LENGTH).collect(),
             };
             accounts.apply(changes, Workers::default())?;
         }
@@ -78,22 +77,21 @@ impl<A: AccountState> Accounts<A> {
     /// Looks up each of `addresses`, and calls `visit` with its index and account, if it exists.
     #[inline]
     pub fn find_all(&self, addresses: &[Address], mut visit: impl FnMut(Option<(u32, &A)>)) {
-        for batch in addresses.chunks(PREFETCH_BATCH_LENGTH) {
-            let hashes = self.prefetch_index(batch.iter());
-            let mut candidates = [None; PREFETCH_BATCH_LENGTH];
-            for (candidate, &hash) in candidates.iter_mut().zip(&hashes[..batch.len()]) {
-                *candidate = self.index.find(hash, |_| true);
+        // Three passes over each chunk: index entries, then accounts, are requested before use.
+        const CHUNK_LENGTH: usize = 4 * BATCH_LENGTH;
+        let (mut hashes, mut candidates) = ([0; CHUNK_LENGTH], [None; CHUNK_LENGTH]);
+        for chunk in addresses.chunks(CHUNK_LENGTH) {
+            hashes
+                .iter_mut()
+                .zip(chunk)
+                .for_each(|(hash, address)| *hash = self.index.prefetch(address));
+            for (candidate, &hash) in candidates.iter_mut().zip(&hashes[..chunk.len()]) {
+                *candidate = self
+                    .index
+                    .find(hash, |_| true)
+                    .inspect(|&index| prefetch(&self.entries[index as usize]));
             }
-            // An entry can span two cache lines; the next entry's start is in the second.
-            let get_byte = |index: u32| {
-                self.entries
-                    .get(index as usize)
-                    .map_or(0, |entry| entry.address.0[0])
-            };
-            black_box(candidates.iter().flatten().fold(0, |bits, &index| {
-                bits ^ get_byte(index) ^ get_byte(index + 1)
-            }));
-            for ((address, hash), candidate) in batch.iter().zip(hashes).zip(candidates) {
+            for ((address, &hash), &candidate) in chunk.iter().zip(&hashes).zip(&candidates) {
                 let index = match candidate {
                     Some(index) if self.entries[index as usize].address != *address => {
                         self.find_hashed(address, hash)
@@ -105,42 +103,19 @@ impl<A: AccountState> Accounts<A> {
         }
     }
 
-    /// Hashes one batch of addresses, and loads their index entries.
-    #[inline]
-    fn prefetch_index<'a>(
-        &self,
-        batch: impl ExactSizeIterator<Item = &'a Address>,
-    ) -> [u64; PREFETCH_BATCH_LENGTH] {
-        let length = batch.len();
-        let mut hashes = [0; PREFETCH_BATCH_LENGTH];
-        hashes
-            .iter_mut()
-            .zip(batch)
-            .for_each(|(hash, address)| *hash = self.index.hash_address(address));
-        black_box(
-            hashes[..length]
-                .iter()
-                .fold(0, |bits, &hash| bits ^ self.index.prefetch(hash)),
-        );
-        hashes
-    }
-
     /// Applies `changes`. Fails, without a change, with a created address that already exists.
     pub fn apply(&mut self, changes: Changes<A>, workers: Workers<'_>) -> Result<Undo<A>, Address> {
         let account_count = self.entries.len();
         self.create(changes.created)?;
         let mut accounts = changes.updated;
-        let swaps = accounts
-            .iter_mut()
-            .map(|(index, account)| (*index, account));
-        self.entries.update(swaps, |_, entry, account| {
-            std::mem::swap(&mut entry.account, account)
-        });
-        let created_indexes = account_count as u32..self.entries.len() as u32;
-        let changed_indexes = accounts
-            .iter()
-            .map(|&(index, _)| index)
-            .chain(created_indexes);
+        let updated_indexes: Vec<u32> = accounts.iter().map(|&(index, _)| index).collect();
+        self.entries
+            .update_scattered(&updated_indexes, &mut accounts, |entry, (_, account)| {
+                std::mem::swap(&mut entry.account, account)
+            });
+        let changed_indexes = updated_indexes
+            .into_iter()
+            .chain(account_count as u32..self.entries.len() as u32);
         let tree = self.tree.update(&self.entries, changed_indexes, workers);
         Ok(Undo {
             account_count,
@@ -156,10 +131,12 @@ impl<A: AccountState> Accounts<A> {
             "a shard holds fewer than 2^32 accounts"
         );
         self.entries.extend(created.into_iter());
-        for batch_start in (start..self.entries.len()).step_by(PREFETCH_BATCH_LENGTH) {
-            let batch = batch_start..self.entries.len().min(batch_start + PREFETCH_BATCH_LENGTH);
-            let hashes =
-                self.prefetch_index(batch.clone().map(|index| &self.entries[index].address));
+        let mut hashes = [0; BATCH_LENGTH];
+        for batch_start in (start..self.entries.len()).step_by(BATCH_LENGTH) {
+            let batch = batch_start..self.entries.len().min(batch_start + BATCH_LENGTH);
+            for (hash, index) in hashes.iter_mut().zip(batch.clone()) {
+                *hash = self.index.prefetch(&self.entries[index].address);
+            }
             for (index, hash) in batch.zip(hashes) {
                 let address = self.entries[index].address;
                 if self.find_hashed(&address, hash).is_some() {

@@ -7,15 +7,17 @@
 //! `index_gap` is the number of accounts skipped since the previous updated one. A created
 //! account's `change` is from the default state.
 
-use std::hint::black_box;
-
 use rubicon_types::{Address, ByteReader, DecodeError};
 
 use super::{
     accounts::{Changes, Entry},
     pages::PagedArray,
 };
-use crate::{AccountState, varint};
+use crate::{
+    AccountState,
+    prefetch::{pair_batches, prefetch},
+    varint,
+};
 
 impl<A: AccountState> Changes<A> {
     /// Selects the changes among the `accounts` that execution left. They correspond to
@@ -26,7 +28,6 @@ impl<A: AccountState> Changes<A> {
         indexes: &[Option<u32>],
         mut accounts: Vec<Option<A>>,
     ) -> Self {
-        const PREFETCH_BATCH_LENGTH: usize = 64;
         let mut changes = Self {
             updated: Vec::with_capacity(accounts.len()),
             created: Vec::new(),
@@ -44,10 +45,11 @@ impl<A: AccountState> Changes<A> {
             }
         }
         keys.sort_unstable();
-        for batch in keys.chunks(PREFETCH_BATCH_LENGTH) {
-            black_box(batch.iter().fold(0, |bits, key| {
-                bits ^ entries[(key >> 32) as usize].address.0[31]
-            }));
+        for (batch, upcoming) in pair_batches(&keys) {
+            for &key in upcoming {
+                prefetch(&entries[(key >> 32) as usize].account);
+                prefetch(&accounts[key as u32 as usize]);
+            }
             for &key in batch {
                 let (index, account) = ((key >> 32) as u32, accounts[key as u32 as usize].take());
                 let changed = account.filter(|account| *account != entries[index as usize].account);
@@ -64,10 +66,15 @@ impl<A: AccountState> Changes<A> {
         let mut output = Vec::with_capacity(10 * self.updated.len() + 40 * self.created.len() + 1);
         varint::write(&mut output, self.updated.len() as u64);
         let mut next_index = 0;
-        for (index, account) in &self.updated {
-            varint::write(&mut output, (index - next_index).into());
-            account.write_change(&entries[*index as usize].account, &mut output);
-            next_index = index + 1;
+        for (batch, upcoming) in pair_batches(&self.updated) {
+            upcoming
+                .iter()
+                .for_each(|(index, _)| prefetch(&entries[*index as usize].account));
+            for (index, account) in batch {
+                varint::write(&mut output, (index - next_index).into());
+                account.write_change(&entries[*index as usize].account, &mut output);
+                next_index = index + 1;
+            }
         }
         for entry in &self.created {
             output.extend_from_slice(&entry.address.0);

@@ -49,12 +49,13 @@ impl AddressIndex {
         self.hasher.hash_one(address.0)
     }
 
-    /// Loads the first entry that a lookup of `hash` reads, and returns an arbitrary value that
-    /// the caller must pass to [`std::hint::black_box`].
+    /// Returns the hash of `address`, and starts loading the first entry that its lookup reads.
     #[inline]
-    pub fn prefetch(&self, hash: u64) -> u32 {
+    pub fn prefetch(&self, address: &Address) -> u64 {
+        let hash = self.hash_address(address);
         let entries = &self.partitions[get_partition(hash)].entries;
-        entries[hash as usize & (entries.len() - 1)].hash
+        crate::prefetch::prefetch(&entries[hash as usize & (entries.len() - 1)]);
+        hash
     }
 
     /// The first account with `hash` for which `is_match` holds.

@@ -2,6 +2,8 @@
 
 use std::{ops::Index, sync::Arc};
 
+use crate::prefetch::{pair_batches, prefetch};
+
 const PAGE_LENGTH: usize = 512;
 
 /// Items beyond the length are the default value.
@@ -19,6 +21,32 @@ impl<T: Clone + Default> PagedArray<T> {
     #[inline]
     pub fn get(&self, index: usize) -> Option<&T> {
         (index < self.length).then(|| &self[index])
+    }
+
+    /// The aligned run of `N` items that is number `run_index`. It may extend beyond the length.
+    #[inline]
+    pub fn get_run<const N: usize>(&self, run_index: usize) -> &[T; N] {
+        const { assert!(PAGE_LENGTH.is_multiple_of(N)) };
+        &self.pages[run_index * N / PAGE_LENGTH].as_chunks().0[run_index % (PAGE_LENGTH / N)]
+    }
+
+    /// Calls `update` on the items at `indexes`, which should be ascending, with their `values`.
+    #[inline]
+    pub fn update_scattered<U>(
+        &mut self,
+        indexes: &[u32],
+        values: impl IntoIterator<Item = U>,
+        mut update: impl FnMut(&mut T, U),
+    ) {
+        let mut values = values.into_iter();
+        for (batch, upcoming) in pair_batches(indexes) {
+            upcoming
+                .iter()
+                .for_each(|&index| prefetch(&self[index as usize]));
+            self.update(batch.iter().copied().zip(&mut values), |_, item, value| {
+                update(item, value)
+            });
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {

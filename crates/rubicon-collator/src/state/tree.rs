@@ -1,7 +1,5 @@
 //! The incrementally updated Merkle tree of [`rubicon_types::state_tree`].
 
-use std::hint::black_box;
-
 use rubicon_types::{
     Hash,
     merkle::hash_blocks,
@@ -9,12 +7,14 @@ use rubicon_types::{
 };
 
 use super::{accounts::Entry, find_by_index, pages::PagedArray};
-use crate::{AccountState, workers::Workers};
+use crate::{
+    AccountState,
+    prefetch::{BATCH_LENGTH, pair_batches, prefetch},
+    workers::Workers,
+};
 
 /// The size of every node's input.
 const NODE_BYTES: usize = 128;
-/// The nodes hashed per call. Their inputs stay in the first-level cache.
-const BATCH_LENGTH: usize = 64;
 
 /// The nodes that a block overwrote, by level and ascending index.
 #[derive(Clone, Debug, Default)]
@@ -64,9 +64,9 @@ impl StateTree {
                 None => hash_bottom_nodes(entries, indexes),
                 Some(below) => hash_parent_nodes(&self.0[below], indexes),
             });
-            let mut overwritten = Vec::with_capacity(dirty.len());
-            self.0[level].update(dirty.iter().copied().zip(hashes), |index, node, hash| {
-                overwritten.push((index, std::mem::replace(node, hash)));
+            let mut overwritten: Vec<_> = dirty.iter().copied().zip(hashes).collect();
+            self.0[level].update_scattered(&dirty, &mut overwritten, |node, (_, hash)| {
+                std::mem::swap(node, hash)
             });
             undo.0.push(overwritten);
             dirty.iter_mut().for_each(|index| *index /= ARITY as u32);
@@ -101,10 +101,7 @@ fn hash_bottom_nodes<A: AccountState>(
     indexes: &[u32],
 ) -> Vec<Hash> {
     let mut encoding = Vec::new();
-    let prefetch = |index: usize| {
-        let get_byte = |leaf: usize| entries[index * LEAVES_PER_NODE + leaf].address.0[0];
-        get_byte(0) ^ get_byte(1)
-    };
+    let prefetch = |index| prefetch(entries.get_run::<LEAVES_PER_NODE>(index));
     hash_nodes(indexes, prefetch, |index, input| {
         for (leaf_index, leaf) in
             (index * LEAVES_PER_NODE..).zip(input.as_chunks_mut::<LEAF_BYTES>().0)
@@ -118,39 +115,35 @@ fn hash_bottom_nodes<A: AccountState>(
     })
 }
 
-/// A page holds whole sets of siblings, and nodes beyond a level's length are zeros.
+/// Nodes beyond a level's length are zeros.
 fn hash_parent_nodes(children: &PagedArray<Hash>, indexes: &[u32]) -> Vec<Hash> {
-    hash_nodes(
-        indexes,
-        |_| 0,
-        |index, input| {
-            for (child_index, child) in (index * ARITY..).zip(input.as_chunks_mut::<32>().0) {
-                *child = children[child_index].0;
-            }
-        },
-    )
+    let prefetch = |index| prefetch(children.get_run::<ARITY>(index));
+    hash_nodes(indexes, prefetch, |index, input| {
+        let pairs = children
+            .get_run::<ARITY>(index)
+            .iter()
+            .zip(input.as_chunks_mut::<32>().0);
+        pairs.for_each(|(child, bytes)| *bytes = child.0);
+    })
 }
 
-/// Hashes the input that `write_input` gives for each of `indexes`. A batch calls `prefetch` on
-/// all of them first, so that their cache misses overlap.
+/// Hashes the input that `write_input` gives for each of `indexes`. The next batch's memory, which
+/// `prefetch` requests, arrives while this one is hashed.
 #[inline]
 fn hash_nodes(
     indexes: &[u32],
-    prefetch: impl Fn(usize) -> u8,
+    prefetch: impl Fn(usize),
     mut write_input: impl FnMut(usize, &mut [u8; NODE_BYTES]),
 ) -> Vec<Hash> {
     let mut hashes = Vec::with_capacity(indexes.len());
     let mut inputs = [[0; NODE_BYTES]; BATCH_LENGTH];
-    for batch in indexes.chunks(BATCH_LENGTH) {
-        black_box(
-            batch
-                .iter()
-                .fold(0, |bits, &index| bits ^ prefetch(index as usize)),
-        );
-        batch
-            .iter()
-            .zip(&mut inputs)
-            .for_each(|(&index, input)| write_input(index as usize, input));
+    for (batch, upcoming) in pair_batches(indexes) {
+        for (position, (&index, input)) in batch.iter().zip(&mut inputs).enumerate() {
+            upcoming
+                .get(position)
+                .inspect(|&&index| prefetch(index as usize));
+            write_input(index as usize, input);
+        }
         hashes.extend(hash_blocks(&inputs[..batch.len()]));
     }
     hashes

@@ -1,0 +1,35 @@
+//! Software prefetching. A block touches scattered accounts and tree nodes, whose cache misses
+//! would otherwise be taken one at a time (`journal/block_build.md`).
+
+/// The items that a loop prefetches at once.
+pub(crate) const BATCH_LENGTH: usize = 32;
+
+/// Starts loading the cache lines of `value`, without waiting for them.
+#[inline]
+pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+    const LINE_BYTES: usize = 64;
+    let (start, length) = (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value));
+    (0..length)
+        .step_by(LINE_BYTES)
+        .for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+    prefetch_line(start.wrapping_add(length.saturating_sub(1)));
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn prefetch_line(address: *const i8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has SSE, and a prefetch has no effect on the program's state.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+#[inline]
+fn prefetch_line(_address: *const i8) {}
+
+/// Splits `items` into batches, and pairs each with the next, which the loop should prefetch.
+#[inline]
+pub(crate) fn pair_batches<T>(items: &[T]) -> impl Iterator<Item = (&[T], &[T])> {
+    let upcoming = items.chunks(BATCH_LENGTH).skip(1).chain([&[][..]]);
+    items.chunks(BATCH_LENGTH).zip(upcoming)
+}
