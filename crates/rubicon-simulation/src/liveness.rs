@@ -1,7 +1,7 @@
 //! The liveness checks, which run once the last fault has ended.
 
 use rubicon_client::proto::PaymentStatus;
-use rubicon_types::{NodeId, TICK_MS};
+use rubicon_types::{MAX_FORWARD_HOPS, NodeId, TICK_MS};
 
 use crate::Cluster;
 
@@ -125,11 +125,31 @@ async fn wait_for_empty_queues(cluster: &Cluster) {
             })
     };
     let are_drained = || cluster.chain.list_shards().into_iter().all(is_drained);
+    let timeout_ms = DRAIN_TIMEOUT_MS + compute_forwarding_time_ms(cluster);
     cluster
         .wait_until(
             "the queues drain and every throttle lifts",
-            DRAIN_TIMEOUT_MS,
+            timeout_ms,
             are_drained,
         )
         .await;
+}
+
+/// The time that the current backlog needs if one account forwards all of it to itself.
+fn compute_forwarding_time_ms(cluster: &Cluster) -> u64 {
+    const CREDIT_WORK: u64 = 4;
+    let master = cluster.get_master_state();
+    let backlog_count: u64 = master
+        .shards
+        .iter()
+        .map(|entry| entry.header.progress.backlog_count)
+        .sum();
+    let work = backlog_count * u64::from(MAX_FORWARD_HOPS) * CREDIT_WORK;
+    work / cluster
+        .chain
+        .genesis
+        .limits
+        .max_account_work
+        .max(CREDIT_WORK)
+        * TICK_MS
 }
