@@ -119,35 +119,80 @@ pub fn verify_signatures<'a>(
     namespace: &[u8],
     checks: impl IntoIterator<Item = SignatureCheck<'a>>,
 ) -> bool {
-    let items: Vec<(signing::VerifyingKey, &[u8], signing::Signature)> = checks
-        .into_iter()
-        .map(|check| {
-            (
-                decode_fixed(&check.public_key.0),
-                check.message,
-                decode_fixed(&check.signature.0),
-            )
-        })
-        .collect();
-    match items.as_slice() {
-        [] => true,
-        [(key, message, signature)] => key.verify(namespace, message, signature),
-        // The weights must be unpredictable to whoever assembled the batch. They do not affect the verdict.
-        _ => signing::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &items,
-            |_, (public_key, message, signature)| BatchEntry {
-                namespace,
-                message,
-                public_key,
-                signature,
-            },
-            &commonware_parallel::Sequential,
-        ),
+    let checks: Vec<_> = checks.into_iter().collect();
+    let verify_check = |check: &SignatureCheck<'_>| {
+        (check.public_key).verify(namespace, check.message, &check.signature)
+    };
+    match (has_avx512_ifma(), checks.len()) {
+        // Below these lengths, the fixed cost of a batch exceeds its gain.
+        (true, ..5) | (false, ..10) => checks.iter().all(verify_check),
+        (true, _) => verify_batch_with_library(namespace, &checks),
+        (false, _) => verify_batch_with_avx2(namespace, &checks)
+            .unwrap_or_else(|| verify_batch_with_library(namespace, &checks)),
     }
+}
+
+/// Whether the library uses its AVX-512 code, which is the fastest.
+fn has_avx512_ifma() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl"),
+        _ => false,
+    }
+}
+
+/// Returns `None` if the processor lacks AVX2.
+fn verify_batch_with_avx2<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> Option<bool> {
+    let create_item = |check: &SignatureCheck<'a>| rubicon_ed25519::BatchItem {
+        public_key: check.public_key.0,
+        signature: check.signature.0,
+        message: check.message,
+    };
+    let prefix = [&namespace.len().encode(), namespace].concat();
+    rubicon_ed25519::verify_batch(&prefix, &checks.iter().map(create_item).collect::<Vec<_>>())
+}
+
+fn verify_batch_with_library<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> bool {
+    let decode_check = |check: &SignatureCheck<'a>| {
+        let public_key: signing::VerifyingKey = decode_fixed(&check.public_key.0);
+        let signature: signing::Signature = decode_fixed(&check.signature.0);
+        (public_key, check.message, signature)
+    };
+    // The weights must be unpredictable to whoever assembled the batch. They do not affect the verdict.
+    signing::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &checks.iter().map(decode_check).collect::<Vec<_>>(),
+        |_, (public_key, message, signature)| BatchEntry {
+            namespace,
+            message,
+            public_key,
+            signature,
+        },
+        &commonware_parallel::Sequential,
+    )
 }
 
 /// The library's key and signature types accept any bytes of the right length.
 fn decode_fixed<T: DecodeExt<()>>(bytes: &[u8]) -> T {
     T::decode(commonware_codec::Copying(bytes)).expect("the length matches the type")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_batch_verifiers_frame_the_namespace_alike() {
+        let key = SecretKey::from_seed(&[1; 32]);
+        for namespace in [&[][..], b"short", &[7; 300]] {
+            let checks = [&b"first"[..], b"second"].map(|message| SignatureCheck {
+                public_key: key.public_key(),
+                message,
+                signature: key.sign(namespace, message),
+            });
+            for (namespace, expected) in [(namespace, true), (b"other", false)] {
+                assert_eq!(verify_batch_with_library(namespace, &checks), expected);
+                assert_ne!(verify_batch_with_avx2(namespace, &checks), Some(!expected));
+            }
+        }
+    }
 }

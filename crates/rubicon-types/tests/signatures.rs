@@ -21,20 +21,14 @@ fn verify_all_ways(public_key: PublicKey, message: &[u8], signature: Signature) 
         signature: other_key.sign(NAMESPACE, message),
     };
     assert_eq!(public_key.verify(NAMESPACE, message, &signature), expected);
-    assert_eq!(
-        verify_signatures(
-            NAMESPACE,
-            [
-                valid,
-                SignatureCheck {
-                    public_key,
-                    message,
-                    signature
-                }
-            ]
-        ),
-        expected
-    );
+    let check = SignatureCheck {
+        public_key,
+        message,
+        signature,
+    };
+    // Shorter batches are verified one signature at a time.
+    let batch = [valid; 15].into_iter().chain([check]);
+    assert_eq!(verify_signatures(NAMESPACE, batch), expected);
     expected
 }
 
