@@ -5,12 +5,15 @@
 //! those in order before any newer one. It never resends a payment that got a result, so it never
 //! retries a refusal.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use rubicon_types::{ShardId, SignedPayment};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::{Instant, sleep_until},
+};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status};
 
@@ -56,12 +59,17 @@ pub struct StreamOptions {
     /// [`PaymentSender::send`] waits while this many bytes (about 280 per plain payment) have no
     /// result that was read from the [`ResultReceiver`].
     pub max_unanswered_bytes: u32,
+    /// The least time between a lane's requests, unless they are full. Zero sends at once, which
+    /// suits a caller that batches by itself. 20 ms saves CPU when batches are small; see
+    /// `journal/gateway-forwarding.md`.
+    pub min_request_interval: Duration,
 }
 
 impl Default for StreamOptions {
     fn default() -> Self {
         Self {
             max_unanswered_bytes: 1 << 30,
+            min_request_interval: Duration::ZERO,
         }
     }
 }
@@ -167,6 +175,7 @@ impl PaymentSender {
                 window: Window::default(),
                 permit: None,
                 backoff: Backoff::default(),
+                min_request_interval: self.options.min_request_interval,
             };
             tokio::spawn(lane.run());
             sender
@@ -254,6 +263,7 @@ struct Lane {
     /// The capacity that the window's payments hold.
     permit: Option<OwnedSemaphorePermit>,
     backoff: Backoff,
+    min_request_interval: Duration,
 }
 
 impl Lane {
@@ -297,14 +307,25 @@ impl Lane {
         let requests = tokio_stream::once(opening).chain(ReceiverStream::new(requests));
         let call = async { stub.submit(requests).await.map(tonic::Response::into_inner) };
         let mut responses = std::pin::pin!(futures::stream::once(call).try_flatten());
+        let mut next_request_time = Instant::now();
         while !self.is_finished() {
+            let reserve_slot = async {
+                // An elapsed timer would still wait for the next millisecond.
+                if Instant::now() < next_request_time {
+                    sleep_until(next_request_time).await;
+                }
+                request_sender.reserve().await
+            };
             tokio::select! {
                 response = responses.next() => match response {
                     Some(response) => self.deliver_results(response?.results),
                     None => return Err(Status::unavailable("the server ended the stream")),
                 },
-                Ok(slot) = request_sender.reserve(), if self.window.has_unsent() => {
+                Ok(slot) = reserve_slot, if self.window.has_unsent() => {
                     slot.send(self.window.take_request());
+                    if !self.window.has_unsent() {
+                        next_request_time = Instant::now() + self.min_request_interval;
+                    }
                 }
                 Some(batch) = async { Some(self.batches.as_mut()?.recv().await) } => match batch {
                     Some(batch) => self.append_batch(batch),

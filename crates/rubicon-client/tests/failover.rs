@@ -95,6 +95,7 @@ async fn sender_waits_at_the_limit_until_results_are_read() {
     let client = Client::from_chain_info(chain_info).unwrap();
     let options = StreamOptions {
         max_unanswered_bytes: 300,
+        ..StreamOptions::default()
     };
     let (mut sender, mut receiver) = client.open_stream(options);
     sender.send(create_submissions(1..3)).await.unwrap();

@@ -1,6 +1,9 @@
 //! Times a gateway of a test chain: reads, and payments forwarded over one gRPC stream.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use clap::Parser;
@@ -124,7 +127,13 @@ async fn send_payments(client: Client, payments: Vec<SignedPayment>, rate: usize
         anyhow::Ok(())
     });
     let mut latencies = Vec::with_capacity(total_count);
+    let mut counts = BTreeMap::new();
     while let Some(results) = receiver.recv().await {
+        for result in &results {
+            *counts
+                .entry((result.status(), result.reason()))
+                .or_insert(0) += 1;
+        }
         let settled = results
             .iter()
             .filter(|result| result.status() == PaymentStatus::Settled);
@@ -134,7 +143,8 @@ async fn send_payments(client: Client, payments: Vec<SignedPayment>, rate: usize
                 .saturating_sub(SEND_INTERVAL * result.index as u32)
         }));
     }
-    print_percentiles(&format!("settled (of {total_count})"), latencies);
+    println!("results: {counts:?}");
+    print_percentiles("settled", latencies);
     sending.await.context("the sender failed")?
 }
 

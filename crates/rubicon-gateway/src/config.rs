@@ -25,6 +25,8 @@ pub struct GatewayConfig {
     pub max_exports: u32,
     /// How long a single submission waits before it returns the payment's current status.
     pub submit_timeout_ms: u64,
+    /// How long a busy `Submit` stream collects payments for one shard before forwarding them.
+    pub forward_interval_ms: u16,
     /// Serve HTTPS instead of HTTP.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsConfig>,
@@ -41,6 +43,7 @@ impl Default for GatewayConfig {
             max_subscriptions: 1024,
             max_exports: 256,
             submit_timeout_ms: 20_000,
+            forward_interval_ms: 20,
             tls: None,
         }
     }

@@ -1,5 +1,7 @@
 //! The gRPC service.
 
+use std::time::Duration;
+
 use axum::Router;
 use futures::{TryStreamExt, stream};
 use rubicon_client::{
@@ -46,6 +48,7 @@ impl Rubicon for Gateway {
         let permit = self.0.limits.submit_streams.acquire_permit()?;
         let (sender, results) = self.0.client.open_stream(StreamOptions {
             max_unanswered_bytes: self.0.config.max_unanswered_bytes.get(),
+            min_request_interval: Duration::from_millis(self.0.config.forward_interval_ms.into()),
         });
         let (local_sender, mut local_responses) = mpsc::channel(1);
         let chain_id = *self.0.client.chain_id();

@@ -85,6 +85,7 @@ impl Multiplexer {
     fn open_stream(&self) -> PaymentSender {
         let (sender, receiver) = self.client.open_stream(StreamOptions {
             max_unanswered_bytes: MAX_UNANSWERED_BYTES,
+            ..StreamOptions::default()
         });
         tokio::spawn(dispatch_results(receiver, self.waiters.clone()));
         sender

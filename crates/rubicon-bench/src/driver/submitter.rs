@@ -58,6 +58,7 @@ impl Submitter {
         let shard = generator.shard;
         let options = StreamOptions {
             max_unanswered_bytes: MAX_UNANSWERED_BYTES / local_shard_count as u32,
+            ..StreamOptions::default()
         };
         let (mut senders, receivers): (Vec<_>, _) =
             (0..2).map(|_| client.open_stream(options)).unzip();

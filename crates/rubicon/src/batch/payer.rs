@@ -116,6 +116,7 @@ impl Payer<'_> {
     ) -> Result<Undecided> {
         let (mut sender, mut receiver) = self.client.open_stream(StreamOptions {
             max_unanswered_bytes: MAX_UNANSWERED_BYTES,
+            ..StreamOptions::default()
         });
         let (client, key, rows) = (self.client, self.key, self.rows);
         let attempts = self.journal.attempts().to_vec();
