@@ -1,7 +1,7 @@
 //! The gateway: the client API for all shards, as gRPC and HTTP/JSON on one port.
 //!
 //! It holds no state that matters. Every call is forwarded through a direct
-//! [`Client`](rubicon_client::Client), which follows owner changes and asks the indexer for history.
+//! [`Client`], which follows owner changes and asks the indexer for history.
 
 mod activity;
 mod config;
