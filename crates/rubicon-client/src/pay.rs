@@ -182,7 +182,8 @@ impl Client {
             };
             match response.map_err(ClientError::from) {
                 Ok(response) => {
-                    let result = response.into_inner();
+                    let mut result = response.into_inner();
+                    self.resolve_pruned(payment.as_bytes(), &mut result).await;
                     self.observe_master_height(result.get_latest_master_height());
                     return Ok(result);
                 }

@@ -187,6 +187,25 @@ impl Client {
         locator
     }
 
+    /// Replaces a collator's `PRUNED` answer to the encoded `payment` by an indexer's final one.
+    pub(crate) async fn resolve_pruned(&self, payment: &Bytes, result: &mut PaymentResult) {
+        if !self.is_direct() || result.status() != PaymentStatus::Pruned {
+            return;
+        }
+        let locator = PaymentLocator {
+            id: Bytes::new(),
+            hint: Some(Hint::Payment(payment.clone())),
+        };
+        if let Some(indexed) = self.ask_indexer(&locator).await {
+            self.observe_master_height(indexed.get_latest_master_height());
+            *result = PaymentResult {
+                index: result.index,
+                id: result.id.clone(),
+                ..indexed
+            };
+        }
+    }
+
     /// Returns the indexer's answer if it is final.
     async fn ask_indexer(&self, locator: &PaymentLocator) -> Option<PaymentResult> {
         let call = ask_status(self.list_history_servers().ok()?, locator);

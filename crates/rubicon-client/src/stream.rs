@@ -18,14 +18,16 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status};
 
 use crate::{
-    Client, ClientError,
-    proto::{PaymentResult, SubmitRequest, WaitLevel},
+    Client, ClientError, READ_TIMEOUT,
+    proto::{PaymentResult, PaymentStatus, SubmitRequest, WaitLevel},
     server::{Backoff, Stub},
 };
 
 const MAX_REQUEST_PAYLOAD_BYTES: usize = 256 << 10;
 /// What an unanswered payment or an unread result occupies besides the payment's encoding.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// The concurrent requests to indexers for the `PRUNED` results of one response.
+const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
 /// A payment and the caller's name for it.
 #[derive(Clone, Debug)]
@@ -348,25 +350,51 @@ impl Lane {
 
     fn deliver_results(&mut self, mut results: Vec<PaymentResult>) {
         let (mut byte_count, mut master_height) = (0, 0);
+        let mut pruned = Vec::new();
         results.retain_mut(|result| {
             let Some(submission) = self.window.take_answered(result.index) else {
                 return false;
             };
             result.index = submission.tag;
+            if result.status() == PaymentStatus::Pruned {
+                pruned.push((submission, std::mem::take(result)));
+                return false;
+            }
             byte_count += submission.count_bytes();
             master_height = master_height.max(result.get_latest_master_height());
             true
         });
+        if !pruned.is_empty() {
+            self.deliver_pruned(pruned);
+        }
         if results.is_empty() {
             return;
         }
         self.backoff = Backoff::default();
         self.client.observe_master_height(master_height);
-        let permit = self
-            .permit
-            .as_mut()
-            .and_then(|held| held.split(byte_count.min(held.num_permits())));
+        let permit = self.split_permit(byte_count);
         // A dropped receiver ends the lane in `run`.
         let _ = self.results.send((results, permit));
+    }
+
+    /// Delivers results that the collator no longer knows after asking an indexer, which does not
+    /// delay the lane's other results.
+    fn deliver_pruned(&mut self, mut pruned: Vec<(Submission, PaymentResult)>) {
+        let permit = self.split_permit(pruned.iter().map(|entry| entry.0.count_bytes()).sum());
+        let (client, sender) = (self.client.clone(), self.results.clone());
+        tokio::spawn(async move {
+            let lookups = futures::stream::iter(&mut pruned)
+                .for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |(submission, result)| {
+                    client.resolve_pruned(&submission.payment, result)
+                });
+            let _ = tokio::time::timeout(READ_TIMEOUT, lookups).await;
+            let results = pruned.into_iter().map(|(_, result)| result).collect();
+            let _ = sender.send((results, permit));
+        });
+    }
+
+    fn split_permit(&mut self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        let held = self.permit.as_mut()?;
+        held.split(byte_count.min(held.num_permits()))
     }
 }

@@ -7,7 +7,10 @@ use futures::FutureExt;
 use mock::{read_payments, send_results, start_collators, wait_for};
 use rubicon_client::{
     Client, Code, ResultReceiver, StreamOptions, Submission,
-    proto::{ExportBlocksRequest, ExportedBlock, GetAccountResponse, PaymentStatus, WaitLevel},
+    proto::{
+        ExportBlocksRequest, ExportedBlock, GetAccountResponse, PaymentResult, PaymentStatus,
+        WaitLevel,
+    },
 };
 use rubicon_types::Address;
 use tonic::Status;
@@ -189,4 +192,33 @@ async fn read_skips_a_silent_owner_and_a_stale_answer() {
     let address = Address::default();
     let (account, ()) = tokio::join!(client.get_account(&address, false), answer_twice);
     assert_eq!(account.unwrap().balance, 7);
+}
+
+#[tokio::test]
+async fn pruned_result_is_replaced_by_the_indexers_final_one() {
+    let (mut chain_info, [owner, indexer]) = start_collators();
+    chain_info.indexer_urls = vec![chain_info.collator_urls[1].clone()];
+    let client = Client::from_chain_info(chain_info).unwrap();
+    let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
+    sender.send(create_submissions([10, 11])).await.unwrap();
+    let (mut requests, responder) = owner.submissions.accept_call().await;
+    read_payments(&mut requests, 2).await;
+    let cases = [
+        (0, PaymentStatus::Settled, PaymentStatus::Settled),
+        (1, PaymentStatus::Unknown, PaymentStatus::Pruned),
+    ];
+    for (index, indexed, expected) in cases {
+        send_results(&responder, &[index], PaymentStatus::Pruned);
+        let (_, status_responder) = indexer.statuses.accept_call().await;
+        let result = PaymentResult {
+            status: indexed.into(),
+            ..PaymentResult::default()
+        };
+        status_responder.send(Ok(result)).unwrap();
+        let results = wait_for(receiver.recv()).await.unwrap();
+        assert_eq!(
+            (results[0].index, results[0].status()),
+            (10 + index, expected)
+        );
+    }
 }

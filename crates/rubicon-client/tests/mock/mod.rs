@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use rubicon_client::proto::{
     ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
-    MasterSummary, PaymentResult, PaymentStatus, ShardSummary, SubmitRequest, SubmitResponse,
-    WatchRoutingRequest,
+    GetStatusRequest, MasterSummary, PaymentResult, PaymentStatus, ShardSummary, SubmitRequest,
+    SubmitResponse, WatchRoutingRequest,
     rubicon_server::{Rubicon, RubiconServer},
 };
 use rubicon_types::{
@@ -62,6 +62,7 @@ pub struct Collator {
     pub submissions: Calls<Streaming<SubmitRequest>, SubmitResponse>,
     pub exports: Calls<ExportBlocksRequest, ExportedBlock>,
     pub accounts: Calls<GetAccountRequest, GetAccountResponse>,
+    pub statuses: Calls<GetStatusRequest, PaymentResult>,
 }
 
 impl Collator {
@@ -98,6 +99,13 @@ impl Rubicon for Collator {
 
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
         let response = self.accounts.add_call(request).next().await;
+        response
+            .unwrap_or(Err(Status::unavailable("dropped")))
+            .map(Response::new)
+    }
+
+    async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<PaymentResult> {
+        let response = self.statuses.add_call(request).next().await;
         response
             .unwrap_or(Err(Status::unavailable("dropped")))
             .map(Response::new)
@@ -151,6 +159,7 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
             submissions: Calls::new(),
             exports: Calls::new(),
             accounts: Calls::new(),
+            statuses: Calls::new(),
         });
         collator.publish_summary(1, 0, 0);
         let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
