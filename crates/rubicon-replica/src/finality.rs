@@ -27,6 +27,7 @@ pub(crate) async fn run(shard: Arc<Shard>) {
     let process = &shard.process;
     let mut master_state = process.master.watch_state();
     let mut failing_since_us = None;
+    let mut snapshot_providers = shard.peers.providers.clone();
     loop {
         if !process.master.is_synced() {
             process.runtime.sleep(MASTER_SYNC_POLL_INTERVAL).await;
@@ -54,7 +55,7 @@ pub(crate) async fn run(shard: Arc<Shard>) {
             failing_since_us.is_some_and(|since_us| now_us >= since_us + PRUNED_TIMEOUT_US);
         let needs_snapshot = !has_state || is_far_behind || is_pruned;
         // While no peer can serve a snapshot, for example after a restart of all of them, the log may still have the block.
-        if (needs_snapshot && snapshot::sync_from_peers(&shard).await)
+        if (needs_snapshot && snapshot::sync_from_peers(&shard, &mut snapshot_providers).await)
             || (has_state
                 && finalize_next_blocks(&shard, lag, finalized_at)
                     .await

@@ -89,7 +89,7 @@ impl Shard {
     }
 
     fn send_flow_message(&self, is_paused: bool) {
-        if let Some(owner) = self.find_owner(self.read_master_entry(|entry| entry.term)) {
+        if let Some(owner) = self.find_current_owner() {
             let message = encode(&FlowMessage {
                 shard: self.id,
                 is_paused,

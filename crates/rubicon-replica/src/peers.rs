@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use borsh::BorshDeserialize;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use rubicon_network::RequestError;
 use rubicon_types::{Hash, NodeId, Role, ShardId, decode, encode};
 
 use crate::{
@@ -18,6 +19,8 @@ pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(150);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const SUSPECT_DURATION_MS: u64 = 3_000;
+/// Far above [`REQUEST_TIMEOUT`], so that waiting for some silent peers does not outlast the suspicion of others.
+const SILENT_SUSPECT_DURATION_MS: u64 = 60_000;
 const MAX_HEDGED_REQUESTS: usize = 3;
 
 /// The processes that hold one shard.
@@ -69,14 +72,27 @@ impl ShardPeers {
     }
 }
 
-/// Peers that recently failed to deliver in time, with the time of the failure.
+/// Peers that recently failed to deliver in time.
 #[derive(Default)]
-pub(crate) struct Suspects(Mutex<BTreeMap<NodeId, u64>>);
+pub(crate) struct Suspects(Mutex<BTreeMap<NodeId, Suspicion>>);
+
+#[derive(Clone, Copy, Default)]
+struct Suspicion {
+    failed_at_ms: u64,
+    expires_at_ms: u64,
+}
 
 impl Process {
     /// Moves `peer` to the end of the provider order for a while.
     pub fn suspect_peer(&self, peer: NodeId) {
-        self.suspects.0.lock().insert(peer, self.runtime.now_ms());
+        self.suspect_peer_for(peer, SUSPECT_DURATION_MS);
+    }
+
+    fn suspect_peer_for(&self, peer: NodeId, duration_ms: u64) {
+        let (now_ms, mut suspects) = (self.runtime.now_ms(), self.suspects.0.lock());
+        let suspicion = suspects.entry(peer).or_default();
+        suspicion.failed_at_ms = now_ms;
+        suspicion.expires_at_ms = suspicion.expires_at_ms.max(now_ms + duration_ms);
     }
 
     /// Orders `providers` with the suspects last, the most recent one at the very end.
@@ -98,9 +114,10 @@ impl Process {
     }
 
     fn get_suspicion(&self, peer: NodeId) -> (bool, Option<u64>) {
-        let failed_at_ms = self.suspects.0.lock().get(&peer).copied();
-        let recent_failure_ms =
-            failed_at_ms.filter(|at_ms| self.runtime.now_ms() < at_ms + SUSPECT_DURATION_MS);
+        let suspicion = self.suspects.0.lock().get(&peer).copied();
+        let recent_failure_ms = suspicion
+            .filter(|suspicion| self.runtime.now_ms() < suspicion.expires_at_ms)
+            .map(|suspicion| suspicion.failed_at_ms);
         (!self.network.is_reachable(peer), recent_failure_ms)
     }
 
@@ -119,6 +136,9 @@ impl Process {
                 REQUEST_TIMEOUT,
             )
             .await;
+        if response == Err(RequestError::Timeout) {
+            self.suspect_peer_for(peer, SILENT_SUSPECT_DURATION_MS);
+        }
         decode::<Option<T>>(&response.ok()?).ok()?
     }
 

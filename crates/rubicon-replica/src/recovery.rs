@@ -44,7 +44,9 @@ async fn load_newest_snapshot(shard: &Arc<Shard>) -> Option<Chain> {
         match result {
             Ok(chain) => return Some(chain),
             Err(error) => {
-                tracing::warn!(shard = shard.id.0, height, %error, "skipped a damaged snapshot")
+                tracing::warn!(shard = shard.id.0, height, %error, "skipped a damaged snapshot");
+                // Pruning trusts the newest snapshot. The store reports its own failure.
+                let _ = store.delete_snapshot(shard.id.0, height).await;
             }
         }
     }

@@ -49,10 +49,11 @@ fn route_channel(
     });
 }
 
+/// Only the owner may fill the batch cache. A batch that overtakes the start of its term is fetched later.
 fn handle_batch(process: &Process, origin: NodeId, bytes: Bytes) -> Option<()> {
     let shard = process
         .get_shard(ShardId(*bytes.first()?))
-        .filter(|shard| shard.peers.is_collator(origin))?;
+        .filter(|shard| shard.find_current_owner() == Some(origin))?;
     if shard.status.borrow().is_synced {
         shard.accept_batch(&Batch::decode(&process.chain_id, bytes.slice(1..)).ok()?);
     }

@@ -17,6 +17,10 @@ use crate::{
 /// A requester can learn of finality before this process does. Its request waits this long.
 const FINALITY_TIMEOUT_MS: u64 = 400;
 const MAX_REQUESTS_PER_PEER: usize = 256;
+/// Each read of batches holds up to `max_external_bytes` in memory. A peer's further ones wait.
+const MAX_BATCH_READS_PER_PEER: usize = 8;
+/// Above the size of a request for [`MAX_BLOCK_BATCHES`] batches or [`MAX_REQUESTED_SLICES`] slices.
+const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// A slice response is closed once it is this large. The requester asks again for the rest.
 const SLICE_RESPONSE_BYTES: usize = 8 << 20;
 
@@ -26,19 +30,27 @@ pub(crate) fn start(process: &Arc<Process>) {
         .topology
         .nodes
         .iter()
-        .map(|_| Arc::new(Semaphore::new(MAX_REQUESTS_PER_PEER)))
+        .map(|_| {
+            [MAX_REQUESTS_PER_PEER, MAX_BATCH_READS_PER_PEER]
+                .map(|count| Arc::new(Semaphore::new(count)))
+        })
         .collect();
     process.runtime.clone().spawn("server", async move {
         while let Some((peer, bytes, responder)) = requests.recv().await {
-            let (Ok(request), Ok(permit)) = (
-                decode(&bytes),
-                permits[peer.index()].clone().try_acquire_owned(),
+            let [request_permits, batch_permits] = permits[peer.index()].clone();
+            let (Some(Ok(request)), Ok(permit)) = (
+                (bytes.len() <= MAX_REQUEST_BYTES).then(|| decode(&bytes)),
+                request_permits.try_acquire_owned(),
             ) else {
                 responder.respond(encode(&None::<()>).into());
                 continue;
             };
             let task_process = process.clone();
             process.runtime.spawn("request", async move {
+                let _batch_permit = match request {
+                    Request::Batches { .. } => batch_permits.acquire().await.ok(),
+                    _ => None,
+                };
                 responder.respond(answer_request(&task_process, request).await.into());
                 drop(permit);
             });

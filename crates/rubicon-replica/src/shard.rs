@@ -86,6 +86,10 @@ impl Shard {
             .map(|(node, _)| *node)
     }
 
+    pub fn find_current_owner(&self) -> Option<NodeId> {
+        self.find_owner(self.read_master_entry(|entry| entry.term))
+    }
+
     pub fn final_height(&self) -> u64 {
         self.status.borrow().final_height
     }

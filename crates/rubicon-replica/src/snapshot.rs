@@ -20,7 +20,8 @@ use crate::{
 /// The newest, and one to fall back on if it is damaged.
 const KEPT_SNAPSHOTS: usize = 2;
 const CHUNK_BYTES: usize = 2 << 20;
-/// A snapshot is served until no chunk has been requested for this long.
+/// A snapshot is served until no chunk has been requested for this long, and for at most this long
+/// per chunk, so that a peer cannot keep an outdated one in service.
 const SERVED_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// An upper bound on a snapshot's size per account, which bounds what a peer can make this process download.
 const MAX_BYTES_PER_ACCOUNT: u64 = 256;
@@ -97,22 +98,20 @@ pub(crate) async fn serve_chunk(
             let mut bytes = Vec::new();
             write(&mut bytes).map(|()| bytes)
         };
-        let bytes = shard
+        let bytes: Bytes = shard
             .process
             .runtime
             .compute(Priority::Background, encode)
             .await
             .ok()?
             .into();
+        let release = release_served_snapshot(shard.clone(), bytes.len().div_ceil(CHUNK_BYTES));
         *served = Some(ServedSnapshot {
             height,
             bytes,
-            was_requested: true,
+            was_requested: false,
         });
-        shard
-            .process
-            .runtime
-            .spawn("served_snapshot", release_when_idle(shard.clone()));
+        shard.process.runtime.spawn("served_snapshot", release);
     }
     let served = served
         .as_mut()
@@ -127,29 +126,31 @@ pub(crate) async fn serve_chunk(
     })
 }
 
-async fn release_when_idle(shard: Arc<Shard>) {
-    loop {
-        let mut served = shard.served_snapshot.lock().await;
-        if served
-            .take_if(|served| !std::mem::take(&mut served.was_requested))
-            .is_some()
-        {
+async fn release_served_snapshot(shard: Arc<Shard>, chunk_count: usize) {
+    for remaining_count in (0..chunk_count).rev() {
+        shard.process.runtime.sleep(SERVED_IDLE_TIMEOUT).await;
+        let released =
+            shard.served_snapshot.lock().await.take_if(|served| {
+                remaining_count == 0 || !std::mem::take(&mut served.was_requested)
+            });
+        if released.is_some() {
             return;
         }
-        drop(served);
-        shard.process.runtime.sleep(SERVED_IDLE_TIMEOUT).await;
     }
 }
 
 /// Installs a peer's snapshot if it is final and ahead of the local state. Returns whether it did.
-pub(crate) async fn sync_from_peers(shard: &Arc<Shard>) -> bool {
+///
+/// `providers` is rotated past the peer that served it, because a Byzantine peer could otherwise
+/// serve one outdated snapshot after another.
+pub(crate) async fn sync_from_peers(shard: &Arc<Shard>, providers: &mut [NodeId]) -> bool {
     let process = &shard.process;
     let Ok(_permit) = process.download_permits.acquire().await else {
         return false;
     };
     tokio::select! {
         biased;
-        is_installed = install_snapshot(shard) => is_installed,
+        is_installed = install_snapshot(shard, providers) => is_installed,
         never = store_new_blocks(shard) => match never {},
     }
 }
@@ -172,9 +173,9 @@ async fn store_new_blocks(shard: &Arc<Shard>) -> Infallible {
     }
 }
 
-async fn install_snapshot(shard: &Arc<Shard>) -> bool {
+async fn install_snapshot(shard: &Arc<Shard>, providers: &mut [NodeId]) -> bool {
     let process = &shard.process;
-    for peer in process.rank_providers(&shard.peers.providers) {
+    for peer in process.rank_providers(providers) {
         let Some(bytes) = download_snapshot(shard, peer).await else {
             continue;
         };
@@ -188,6 +189,8 @@ async fn install_snapshot(shard: &Arc<Shard>) -> bool {
                 );
                 shard.install_chain(chain).await;
                 shard.outbox_repair.notify_one();
+                let index = providers.iter().position(|provider| *provider == peer);
+                providers.rotate_left(index.map_or(0, |index| index + 1));
                 return true;
             }
             Err(error) => {

@@ -5,6 +5,7 @@ mod byzantine;
 mod crashes;
 mod failover;
 mod mock_collator;
+mod providers;
 mod queues;
 mod seeds;
 mod sync;

@@ -1,0 +1,195 @@
+//! Peers that send only valid data, and use it to delay others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rubicon_replica::protocol::{BATCH_CHANNEL, REQUEST_CHANNEL, Request, SnapshotChunk};
+use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
+use rubicon_types::{Action, NodeId, decode, encode};
+
+use crate::byzantine::decode_request;
+use crate::sync::{wait_for_pruning, wait_until_ready};
+use crate::{SOURCE, assert_event, create_pruning_parameters, create_tiny_parameters, warm_up};
+
+/// Returns a list of the recipients of the later requests for which `is_match` holds.
+fn record_requests(
+    cluster: &Cluster,
+    is_match: impl Fn(&Request) -> bool + Send + 'static,
+) -> Arc<Mutex<Vec<NodeId>>> {
+    let recipients = Arc::new(Mutex::new(Vec::new()));
+    let filter_recipients = recipients.clone();
+    cluster.set_filter(move |delivery| {
+        if decode_request(&delivery).is_some_and(|request| is_match(&request)) {
+            filter_recipients.lock().push(delivery.recipient);
+        }
+        Some(delivery.payload)
+    });
+    recipients
+}
+
+/// Returns the response with which `provider` would now serve its whole snapshot of `SOURCE`.
+async fn capture_chunk(cluster: &Cluster, provider: NodeId) -> SnapshotChunk {
+    let replica = cluster.get_replica(provider, SOURCE).unwrap();
+    let state = replica.lock_state().await.unwrap();
+    let master_height = replica.watch_status().borrow().final_master_height;
+    let mut bytes = master_height.to_le_bytes().to_vec();
+    state.capture_snapshot().write_to(&mut bytes).unwrap();
+    SnapshotChunk {
+        height: state.final_header().height,
+        total_bytes: bytes.len() as u64,
+        bytes,
+    }
+}
+
+#[test]
+fn replica_catches_up_although_its_first_three_providers_never_answer() {
+    let parameters = ChainParameters {
+        validator_count: 10,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let joiner = cluster.chain.list_collators(SOURCE)[0];
+        cluster.inject_fault(&[joiner], Fault::Kill, 15_000).await;
+        let mut silent_peers = Vec::new();
+        cluster.set_filter(move |delivery| {
+            if delivery.origin != joiner || decode_request(&delivery).is_none() {
+                return Some(delivery.payload);
+            }
+            if silent_peers.len() < 3 && !silent_peers.contains(&delivery.recipient) {
+                silent_peers.push(delivery.recipient);
+            }
+            (!silent_peers.contains(&delivery.recipient)).then_some(delivery.payload)
+        });
+        wait_until_ready(cluster, joiner, 10_000).await;
+    });
+}
+
+#[test]
+fn endless_download_does_not_pin_an_outdated_snapshot() {
+    run_scenario(1, create_pruning_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let (runtime, network) = cluster.start_process(cluster.chain.list_verifiers(SOURCE)[0]);
+        for provider in cluster.chain.list_nodes() {
+            let (task_runtime, network) = (runtime.clone(), network.clone());
+            runtime.spawn("download", async move {
+                let (mut height, interval) = (None, Duration::from_secs(1));
+                loop {
+                    let request = encode(&Request::Snapshot {
+                        shard: SOURCE,
+                        height,
+                        offset: 0,
+                    });
+                    let response = network
+                        .request(provider, REQUEST_CHANNEL, request.into(), interval)
+                        .await;
+                    height = response
+                        .ok()
+                        .and_then(|bytes| decode::<Option<SnapshotChunk>>(&bytes).unwrap())
+                        .map(|chunk| chunk.height);
+                    task_runtime.sleep(interval).await;
+                }
+            });
+        }
+        cluster.wait_for_blocks(100, 120_000).await;
+        let joiner = cluster.chain.list_collators(SOURCE)[0];
+        cluster.inject_fault(&[joiner], Fault::WipeDisk, 1).await;
+        wait_until_ready(cluster, joiner, 30_000).await;
+        cluster.start_node(cluster.chain.list_verifiers(SOURCE)[0]);
+    });
+}
+
+#[test]
+fn series_of_outdated_snapshots_does_not_prevent_catching_up() {
+    run_scenario(1, create_pruning_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let mut chunks = Vec::new();
+        for _ in 0..15 {
+            chunks.push(capture_chunk(cluster, cluster.chain.list_verifiers(SOURCE)[0]).await);
+            cluster.wait_for_blocks(2, 10_000).await;
+        }
+        cluster.wait_for_blocks(70, 60_000).await;
+        wait_for_pruning(cluster).await;
+        let joiner = cluster.chain.list_collators(SOURCE)[0];
+        let providers = record_requests(cluster, |request| {
+            matches!(request, Request::Snapshot { shard: SOURCE, .. })
+        });
+        cluster.inject_fault(&[joiner], Fault::WipeDisk, 1).await;
+        wait_until_ready(cluster, joiner, 20_000).await;
+
+        let provider = providers.lock()[0];
+        let (task_cluster, mut chunks) = (cluster.clone(), chunks.into_iter());
+        let (runtime, network) = cluster.start_process(provider);
+        let mut requests = network.serve(REQUEST_CHANNEL);
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let honest = verifiers.into_iter().find(|id| *id != provider).unwrap();
+        // Other requests go to an honest verifier, so that nothing makes the provider a suspect.
+        runtime.clone().spawn("provider", async move {
+            while let Some((_, bytes, responder)) = requests.recv().await {
+                let is_snapshot =
+                    matches!(decode(&bytes), Ok(Request::Snapshot { shard: SOURCE, .. }));
+                let chunk = is_snapshot.then(|| chunks.next()).flatten();
+                let (cluster, network) = (task_cluster.clone(), network.clone());
+                runtime.spawn("request", async move {
+                    if chunk.is_some() {
+                        cluster.sleep_ms(4_000).await;
+                        return responder.respond(encode(&chunk).into());
+                    }
+                    let response =
+                        network.request(honest, REQUEST_CHANNEL, bytes, Duration::from_secs(1));
+                    responder.respond(response.await.unwrap_or_default());
+                });
+            }
+        });
+        providers.lock().clear();
+        cluster.inject_fault(&[joiner], Fault::WipeDisk, 1).await;
+        wait_until_ready(cluster, joiner, 30_000).await;
+        assert_eq!(providers.lock()[0], provider);
+        cluster.start_node(provider);
+    });
+}
+
+#[test]
+fn standby_cannot_displace_the_owners_batches() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let standby = cluster.chain.list_collators(SOURCE)[1];
+        let (_, network) = cluster.start_process(standby);
+        let fetches = record_requests(cluster, |request| {
+            matches!(request, Request::Batches { shard: SOURCE, .. })
+        });
+        let key = &cluster.chain.accounts[SOURCE.index()][0];
+        let payment = cluster.sign_content(&cluster.create_content(key, Action::Close), key);
+        let verifier = cluster.chain.list_verifiers(SOURCE)[0];
+        for index in 0..4_096u16 {
+            let mut message = [&[SOURCE.0], &payment.as_bytes()[..]].concat();
+            *message.last_chunk_mut().unwrap() = index.to_le_bytes();
+            network.send(verifier, BATCH_CHANNEL, message.into());
+            if index % 256 == 0 {
+                cluster.sleep_ms(10).await;
+            }
+        }
+        cluster.wait_for_blocks(5, 10_000).await;
+        assert_eq!(*fetches.lock(), []);
+        cluster.start_node(standby);
+    });
+}
+
+#[test]
+fn damaged_snapshot_is_deleted_so_that_pruning_does_not_rely_on_it() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let id = cluster.chain.list_verifiers(SOURCE)[0];
+        let get_store = || cluster.get_node(id).unwrap().store;
+        let height = cluster.get_height(SOURCE);
+        get_store()
+            .write_snapshot(SOURCE.0, height, |output| output.write_all(b"damaged"))
+            .await
+            .unwrap();
+        cluster.inject_fault(&[id], Fault::Kill, 1).await;
+        wait_until_ready(cluster, id, 5_000).await;
+        assert_event(cluster, "skipped a damaged snapshot");
+        assert!(!get_store().list_snapshots(SOURCE.0).contains(&height));
+    });
+}
