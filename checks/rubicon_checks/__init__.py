@@ -1,0 +1,1 @@
+"""Checks a chain against its promises. Written from the documents; shares no product code."""

@@ -1,0 +1,116 @@
+"""Tests the checker: each alteration of a record must add a violation of its kind."""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from .checker import check_record
+from .payments import Json
+from .record import Record, load_record
+
+
+def list_slots(record: Record) -> Iterator[list[Json]]:
+    for block in (block for blocks in record.blocks for block in blocks):
+        yield from (slot["messages"] for group in block["groups"] for slot in group["slots"])
+
+
+def find_credits(record: Record) -> list[Json]:
+    """Returns a slot that starts with two credits."""
+    slots = list_slots(record)
+    return next(s for s in slots if [m["outcome"] for m in s[:2]] == ["credited"] * 2)
+
+
+def find_message(record: Record, outcome: str) -> Json:
+    return next(m for slot in list_slots(record) for m in slot if m["outcome"] == outcome)
+
+
+def find_result(record: Record, status: str) -> Json:
+    return next(e for e in record.events["result"] if e["answer"].get("status") == status)
+
+
+def find_answer(record: Record, kind: str) -> Json:
+    answers: Iterator[Json] = (event["answer"] for event in record.events[kind])
+    return next(a for a in answers if a.get("entries") or a.get("balance", "0") != "0")
+
+
+def change_final_answer(record: Record) -> None:
+    event = find_result(record, "expired")
+    record.events["result"].append({**event, "answer": {**event["answer"], "status": "superseded"}})
+
+
+def settle_backlog_early(record: Record) -> None:
+    """Reports a backlogged payment as settled one master block before its last credit."""
+    for block in (block for blocks in record.blocks for block in blocks):
+        backlogged = {item["account"] for item in block["position"]["open_ranges"]}
+        for slot in (slot for group in block["groups"] for slot in group["slots"]):
+            if slot["account"] in backlogged:
+                payment_id = slot["messages"][-1]["source"].get("transfer", {}).get("payment_id")
+                for event in record.events["result"]:
+                    if event["id"] == payment_id and event["answer"].get("status") == "settled":
+                        event["answer"]["settled_master_height"] = block["master_height"] - 1
+                        return
+
+
+def read_stale_account(record: Record) -> None:
+    start = record.events["start"][0]
+    event = next(
+        e
+        for e in record.events["balance"]
+        if e["answer"].get("next_sequence") and e["address"] in start["balances"]
+    )
+    event["answer"].update(
+        height=0, next_sequence=0, balance=str(start["balances"][event["address"]])
+    )
+
+
+def stall_shard(record: Record) -> None:
+    for block in record.blocks[0]:
+        block["certified_at_ms"] = 0
+
+
+def forget_result(record: Record) -> None:
+    event = find_result(record, "settled")
+    record.events["result"].append({**event, "sent_ms": 2**62, "answer": {"status": "unknown"}})
+
+
+ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
+    ("exactly_once", lambda r: find_credits(r).append(find_credits(r)[0])),
+    ("message_lost", lambda r: find_credits(r).pop(0)),
+    ("order", lambda r: find_credits(r).insert(0, find_credits(r).pop(1))),
+    ("expiry", lambda r: find_message(r, "executed")["source"]["payment"].update(expires_at_ms=1)),
+    (
+        "signature",
+        lambda r: find_message(r, "executed")["source"]["payment"].update(signature="11" * 64),
+    ),
+    (
+        "execution",
+        lambda r: find_message(r, "forwarded")["emitted"][0]["transfer"].update(amount="0"),
+    ),
+    ("header_chain", lambda r: r.blocks[0][5]["header"].update(parent_hash="00")),
+    ("block_changed", lambda r: r.events["export"][0]["blocks"][3].reverse()),
+    ("answer_changed", change_final_answer),
+    ("answer_false", lambda r: find_result(r, "settled")["answer"].update(status="expired")),
+    ("answer_false", lambda r: find_result(r, "failed")["answer"].update(status="settled")),
+    ("settled_early", settle_backlog_early),
+    ("settled_early", lambda r: find_result(r, "settled").update(at_ms=1)),
+    ("result_lost", forget_result),
+    ("balance", lambda r: find_answer(r, "account").update(balance="1")),
+    ("conservation", lambda r: find_answer(r, "balance").update(balance="0")),
+    ("stale_read", read_stale_account),
+    ("statement", lambda r: find_answer(r, "statement")["entries"].pop()),
+    ("trace", lambda r: find_answer(r, "trace")["entries"][0].update(amount="0")),
+    ("proof", lambda r: r.events["proof"][0].update(is_altered_valid=True)),
+    ("block_resume", stall_shard),
+]
+
+
+def check_alterations(directory: Path) -> bool:
+    """Returns whether the checker detects every alteration of the record in `directory`."""
+    baseline = check_record(load_record(directory)).violations
+    missed_count = 0
+    for kind, alter_record in ALTERATIONS:
+        record = load_record(directory)
+        alter_record(record)
+        is_detected = len(check_record(record).violations[kind]) > len(baseline[kind])
+        print(f"{kind}: {'detected' if is_detected else 'MISSED'}", flush=True)
+        missed_count += not is_detected
+    return missed_count == 0

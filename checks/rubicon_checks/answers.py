@@ -1,0 +1,186 @@
+"""Checks what clients were told against the replayed chain."""
+
+from collections import defaultdict
+
+from .ledger import ENTRY_FIELDS, Entry, Ledger
+from .payments import Json, get_shard
+from .record import FINAL_STATUSES, Record, Report
+
+HTTP_CODES = {"settled": 200, "failed": 422, "expired": 422, "superseded": 422}
+
+
+class AnswerChecker:
+    def __init__(self, record: Record, ledger: Ledger, report: Report, clock_skew_ms: int) -> None:
+        self.events = record.events
+        self.ledger = ledger
+        self.report = report
+        self.require = report.require
+        self.clock_skew_ms = clock_skew_ms
+        self.final_answers: dict[str, Json] = {}
+        # By account: (when the gateway reported a change of it, the height of that change).
+        self.reported_heights: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
+
+    def check_answers(self) -> None:
+        for event in self.events["result"]:
+            self.check_result(event)
+        self.check_expectations()
+        for event in self.events["account"] + self.events["balance"]:
+            if event["code"] == 200:
+                self.check_account(event)
+        for event in self.events["proof"]:
+            self.check_proof(event)
+        for event in self.events["statement"]:
+            self.check_statement(event)
+        for event in self.events["trace"]:
+            if event["code"] == 200:
+                self.check_trace(event)
+        self.check_conservation()
+        self.check_history_is_kept()
+
+    def check_result(self, event: Json) -> None:
+        answer = event["answer"]
+        status = answer.get("status", "none")
+        reason = f"_{answer['reason']}" if status == "refused" else ""
+        self.report.statistics[f"answer_{status}{reason}"] += 1
+        if status not in FINAL_STATUSES:
+            self.require(answer.get("is_debited") is None, "answer_format", event)
+            return
+        is_debited = status in ("debited", "settled")
+        expected_code = HTTP_CODES.get(status, 200 if event["request"] == "debited" else 504)
+        is_valid = (answer["id"], answer["is_debited"]) == (event["id"], is_debited)
+        is_valid &= event["code"] == (200 if event["request"] == "status" else expected_code)
+        self.require(is_valid, "answer_format", event)
+        self.check_stability(event)
+        for entry in self.check_truth(event["id"], answer, event["at_ms"]):
+            self.reported_heights[entry.account].append((event["at_ms"], entry.block["height"]))
+
+    def check_stability(self, event: Json) -> None:
+        """Only `debited` and `settled` may both be given for one payment: each stays true."""
+        first = self.final_answers.setdefault(event["id"], event)
+        statuses = {first["answer"]["status"], event["answer"]["status"]}
+        is_stable = len(statuses) == 1 or statuses == {"debited", "settled"}
+        self.require(is_stable, "answer_changed", first, "then", event)
+
+    def check_truth(self, payment_id: str, answer: Json, at_ms: int) -> list[Entry]:
+        """Checks a final answer. Returns the entries that it reports as final."""
+        payment, status = self.ledger.payments[payment_id]["payment"], answer["status"]
+        entries = self.ledger.by_payment.get(payment_id, [])
+        shard = get_shard(payment["from"], self.ledger.shard_count)
+        if status in ("expired", "superseded"):
+            block = self.ledger.get_block(shard, answer["height"])
+            if status == "expired":
+                is_true = block and block["header"]["chain_time_ms"] > payment["expires_at_ms"]
+            else:
+                account = self.ledger.get_account(payment["from"], answer["height"])
+                is_true = account.next_sequence > payment["sequence"]
+            self.require(is_true and not entries, "answer_false", payment_id, answer)
+            return []
+        outcome = "insufficient_funds" if status == "failed" else "executed"
+        actual = [
+            (entry.outcome, entry.block["height"], entry.block["master_height"])
+            for entry in entries
+            if entry.kind == "debit"
+        ]
+        expected = [(outcome, answer["height"], answer["master_height"])]
+        if not self.require(actual == expected, "answer_false", payment_id, answer, actual):
+            return []
+        reported = entries[:1]
+        if status == "settled":
+            reported += [entry for entry in entries if entry.kind == "credit"]
+            is_complete = len(reported) == 1 + len(payment.get("transfers", []))
+            self.require(is_complete, "settled_lost", payment_id, answer)
+            last_height = max(entry.block["master_height"] for entry in reported)
+            is_covered = answer.get("settled_master_height", last_height) >= last_height
+            self.require(is_covered, "settled_early", payment_id, answer, "credited", last_height)
+        certified_at_ms = max(entry.block["certified_at_ms"] for entry in reported)
+        is_after = at_ms + self.clock_skew_ms >= certified_at_ms
+        self.require(is_after, "settled_early", payment_id, answer, at_ms, "<", certified_at_ms)
+        return list({entry.account: entry for entry in reported}.values())
+
+    def check_expectations(self) -> None:
+        """Requires a final result that the payment's traffic shape permits; none for a forgery."""
+        for payment_id, event in self.ledger.payments.items():
+            first = self.final_answers.get(payment_id)
+            statuses = [first["answer"]["status"].replace("debited", "settled")] if first else []
+            if event["expected"]:
+                is_expected = statuses and statuses[0] in event["expected"]
+                self.require(is_expected, "unexpected_result", statuses, event)
+            else:
+                self.require(payment_id not in self.ledger.by_payment, "forgery", event)
+        self.report.statistics["payments"] = len(self.ledger.payments)
+
+    def check_balance(self, address: str, height: int, claim: Json) -> None:
+        account = self.ledger.get_account(address, height)
+        expected = account.exists, str(account.balance), account.next_sequence, account.is_closed
+        fields = claim["balance"], claim["next_sequence"], claim["is_closed"]
+        is_equal = (claim.get("exists", True), *fields) == expected
+        self.require(is_equal, "balance", claim, "expected", account)
+        self.report.statistics["balances"] += 1
+
+    def check_account(self, event: Json) -> None:
+        address, height = event["address"], event["answer"]["height"]
+        self.check_balance(address, height, event["answer"])
+        for at_ms, reported_height in reversed(self.reported_heights[address]):
+            if at_ms <= event["sent_ms"] and reported_height > height:
+                self.require(False, "stale_read", event, "after", reported_height, "at", at_ms)
+                break
+
+    def check_proof(self, event: Json) -> None:
+        claim, block = event["claim"], event["block"]
+        self.require(event["is_valid"] and not event["is_altered_valid"], "proof", event)
+        subject = claim["address"] if claim["kind"] == "balance" else claim["payment"]["id"]
+        self.require(subject in event["path"], "proof", event)
+        if claim["kind"] == "balance":
+            self.check_balance(subject, block["height"], claim)
+        else:
+            self.check_truth(subject, {**block, "status": claim["status"]}, event["at_ms"])
+        self.report.statistics["proofs"] += 1
+
+    def check_statement(self, event: Json) -> None:
+        answer, entries = event["answer"], self.ledger.by_account[event["address"]]
+        expected = [e.get_fields() for e in entries if e.block["height"] <= answer["height"]]
+        actual = list_entries(answer)
+        difference = sorted(set(actual) ^ set(expected), key=str)
+        self.require(actual == expected, "statement", answer["gaps"], answer["height"], difference)
+        self.report.statistics["statements"] += 1
+
+    def check_trace(self, event: Json) -> None:
+        answer = event["answer"]
+        expected = {entry.get_fields() for entry in self.ledger.by_payment.get(event["id"], [])}
+        actual = list_entries(answer)
+        is_valid = set(actual) <= expected and len(set(actual)) == len(actual)
+        is_valid &= not answer["is_complete"] or set(actual) == expected
+        self.require(is_valid, "trace", event["id"], set(actual) ^ expected)
+        if answer["result"]["status"] in FINAL_STATUSES:
+            self.check_stability({**event, "answer": answer["result"]})
+            self.check_truth(event["id"], answer["result"], event["at_ms"])
+        self.report.statistics["traces"] += 1
+
+    def check_conservation(self) -> None:
+        """Adds up the balances that the gateway reported once the chain was idle."""
+        reads = [event["answer"] for event in self.events["balance"] if event["code"] == 200]
+        balances = {read["address"]: int(read["balance"]) for read in reads}
+        opening = sum(self.ledger.get_account(address, 0).balance for address in balances)
+        fees = sum(block["header"]["fees"] for blocks in self.ledger.blocks for block in blocks)
+        total = self.ledger.supply - opening + sum(balances.values()) + fees
+        self.require(total == self.ledger.supply, "conservation", total, "!=", self.ledger.supply)
+
+    def check_history_is_kept(self) -> None:
+        """After the faults, blocks are unchanged and every executed payment has its result."""
+        for event in self.events["export"]:
+            blocks = self.ledger.blocks[event["shard"]][: event["height"]]
+            is_equal = event["blocks"] == [[b["hash"], b["master_height"]] for b in blocks]
+            self.require(is_equal, "block_changed", "shard", event["shard"], event["error"])
+        for marker in self.events["final_reads"]:
+            for event in self.events["result"]:
+                if event["sent_ms"] >= marker["at_ms"] and event["id"] in self.ledger.by_payment:
+                    status = event["answer"].get("status")
+                    self.require(status in ("settled", "failed"), "result_lost", event)
+            for event in self.events["proof_error"]:
+                is_executed = event["path"].split("/")[3] in self.ledger.by_payment
+                is_lost = is_executed and event["at_ms"] >= marker["at_ms"]
+                self.require(not is_lost, "receipt_lost", event)
+
+
+def list_entries(answer: Json) -> list[tuple[object, ...]]:
+    return [tuple(entry[name] for name in ENTRY_FIELDS) for entry in answer["entries"]]

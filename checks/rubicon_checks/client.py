@@ -1,0 +1,101 @@
+"""An HTTP client of one gateway that records every request and answer."""
+
+import json
+import subprocess
+import threading
+import time
+from http.client import HTTPConnection, HTTPException
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from .payments import Json
+from .record import EventWriter, get_time_ms
+
+
+class RecordingClient:
+    def __init__(self, url: str, binary: Path, writer: EventWriter) -> None:
+        self.url = url
+        self.binary = binary
+        self.writer = writer
+        self.local = threading.local()
+        self.genesis_file = writer.directory / "genesis.json"
+
+    def open_connection(self, timeout_s: float) -> HTTPConnection:
+        return HTTPConnection(urlsplit(self.url).netloc, timeout=timeout_s)
+
+    def send_request(self, path: str, body: Json | None = None) -> tuple[int, Json]:
+        """Returns the HTTP status and the body; the status is 0 if the connection failed."""
+        if not hasattr(self.local, "connection"):
+            self.local.connection = self.open_connection(25)
+        connection: HTTPConnection = self.local.connection
+        try:
+            method, content = ("POST", json.dumps(body).encode()) if body else ("GET", None)
+            connection.request(method, path, content, {"content-type": "application/json"})
+            response = connection.getresponse()
+            return response.status, json.loads(response.read())
+        except (OSError, HTTPException, ValueError) as error:
+            connection.close()
+            time.sleep(0.2)
+            return 0, {"error": repr(error)}
+
+    def record_request(self, kind: str, path: str, body: Json | None = None, **fields: Any) -> Json:
+        sent_ms = get_time_ms()
+        code, answer = self.send_request(path, body)
+        self.writer.write_event(kind, sent_ms=sent_ms, code=code, answer=answer, **fields)
+        return answer
+
+    def submit_payment(self, payment: Json, wait: str = "settled") -> Json:
+        path = f"/v1/payments?wait={wait}"
+        return self.record_request("result", path, payment, id=payment["id"], request=wait)
+
+    def read_status(self, payment: Json, has_hint: bool) -> Json:
+        path = f"/v1/payments/{payment['id']}" + (f"?from={payment['from']}" if has_hint else "")
+        return self.record_request("result", path, id=payment["id"], request="status")
+
+    def read_trace(self, payment: Json) -> Json:
+        return self.record_request("trace", f"/v1/payments/{payment['id']}/trace", id=payment["id"])
+
+    def read_account(self, address: str, kind: str = "account") -> Json:
+        return self.record_request(kind, f"/v1/accounts/{address}", address=address)
+
+    def read_statement(self, address: str) -> bool:
+        """Records all pages as one event. Returns false if a request failed."""
+        entries, cursor = [], ""
+        while True:
+            path = f"/v1/accounts/{address}/statement?limit=317&cursor={cursor}"
+            code, page = self.send_request(path)
+            if code != 200:
+                return False
+            entries += page["entries"]
+            cursor = page["next_cursor"]
+            if not page["has_more"]:
+                answer = {**page, "entries": entries}
+                self.writer.write_event("statement", address=address, answer=answer)
+                return True
+
+    def read_proof(self, path: str) -> Json:
+        """Records a proof, and what `rubicon verify` says of it and of an altered claim."""
+        code, proof = self.send_request(path)
+        if code != 200:
+            self.writer.write_event("proof_error", path=path, code=code, answer=proof)
+            return proof
+        claim = proof["claim"]
+        if claim["kind"] == "balance":
+            altered = {**claim, "balance": str(int(claim["balance"]) + 1)}
+        else:
+            altered = {**claim, "status": "settled" if claim["status"] == "failed" else "failed"}
+        self.writer.write_event(
+            "proof",
+            path=path,
+            claim=claim,
+            block=proof["block"],
+            is_valid=self.verify_proof(proof),
+            is_altered_valid=self.verify_proof({**proof, "claim": altered}),
+        )
+        return proof
+
+    def verify_proof(self, proof: Json) -> bool:
+        command = [str(self.binary), "verify", "--genesis", str(self.genesis_file), "/dev/stdin"]
+        content = json.dumps(proof).encode()
+        return subprocess.run(command, input=content, capture_output=True).returncode == 0

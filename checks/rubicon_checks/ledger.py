@@ -1,0 +1,254 @@
+"""Replays the exported blocks by the rules of docs/protocol.md, and checks each message."""
+
+from bisect import bisect_right
+from collections import defaultdict, deque
+from dataclasses import dataclass, replace
+from itertools import groupby
+
+from .payments import Json, compute_id, decode_address, get_shard, has_valid_signature
+from .record import Record, Report
+
+QueueKey = tuple[int, int, int, int]
+Emission = tuple[str, Json]
+MAX_HOPS = 8
+
+
+def parse_key(key: Json) -> QueueKey:
+    return key["master_height"], key["source_shard"], key["source_height"], key["index_in_slice"]
+
+
+@dataclass
+class Account:
+    exists: bool = False
+    balance: int = 0
+    next_sequence: int = 0
+    is_closed: bool = False
+    forwarding: Json | None = None
+
+
+@dataclass
+class Entry:
+    """One message that changed an account."""
+
+    account: str
+    payment_id: str
+    kind: str
+    amount: int
+    outcome: str
+    lt: int
+    block: Json
+
+    def get_fields(self) -> tuple[object, ...]:
+        """Returns the values of `ENTRY_FIELDS`."""
+        position = self.block["height"], self.block["master_height"], self.lt
+        return self.account, self.payment_id, self.kind, str(self.amount), self.outcome, *position
+
+
+ENTRY_FIELDS = (
+    "account",
+    "payment_id",
+    "kind",
+    "amount",
+    "outcome",
+    "height",
+    "master_height",
+    "logical_time",
+)
+
+
+class Ledger:
+    def __init__(self, record: Record, report: Report) -> None:
+        start = record.events["start"][0]
+        self.report = report
+        self.blocks = record.blocks
+        self.genesis: Json = start["genesis"]
+        self.chain_id: str = start["chain"]["chain_id"]
+        self.shard_count = len(record.blocks)
+        self.opening_balances: dict[str, int] = start["balances"]
+        self.payments = {event["payment"]["id"]: event for event in record.events["payment"]}
+        # Accounts that the recorder never used belong to the background load, with equal funds.
+        self.own_accounts = set(self.opening_balances)
+        for event in self.payments.values():
+            transfers = event["payment"].get("transfers", [])
+            self.own_accounts.update([event["payment"]["from"]], (t["to"] for t in transfers))
+        shards = self.genesis["shards"]
+        self.supply = sum(shard["supply"] for shard in shards)
+        other_count = sum(shard["account_count"] for shard in shards) - len(self.opening_balances)
+        other_supply = self.supply - sum(self.opening_balances.values())
+        self.background_balance = other_supply // max(other_count, 1)
+        self.account_counts = [shard["account_count"] for shard in shards]
+        self.history: dict[str, list[tuple[int, Account]]] = {}
+        self.queues: list[dict[str, deque[tuple[QueueKey, int, Json]]]] = [{} for _ in shards]
+        self.by_account: defaultdict[str, list[Entry]] = defaultdict(list)
+        self.by_payment: defaultdict[str, list[Entry]] = defaultdict(list)
+        self.last_lts: dict[str, int] = {}
+        self.fees = 0
+
+    def get_history(self, address: str) -> list[tuple[int, Account]]:
+        if address not in self.history:
+            default = 0 if address in self.own_accounts else self.background_balance
+            balance = self.opening_balances.get(address, default)
+            self.history[address] = [(0, Account(balance > 0, balance))]
+        return self.history[address]
+
+    def get_account(self, address: str, height: int) -> Account:
+        history = self.get_history(address)
+        return history[bisect_right(history, height, key=lambda item: item[0]) - 1][1]
+
+    def get_block(self, shard: int, height: int) -> Json | None:
+        return self.blocks[shard][height - 1] if 0 < height <= len(self.blocks[shard]) else None
+
+    def replay_blocks(self) -> None:
+        for blocks in self.blocks:
+            self.check_header_chain(blocks)
+        ordered = sorted(
+            (block for blocks in self.blocks for block in blocks),
+            key=lambda block: (block["master_height"], block["shard"], block["height"]),
+        )
+        for _, group in groupby(ordered, key=lambda block: block["master_height"]):
+            for block, emitted in [(block, self.replay_block(block)) for block in group]:
+                self.enqueue_slices(block, emitted)
+        for queues in self.queues:
+            self.report.require(not queues, "message_lost", "never executed:", queues)
+
+    def check_header_chain(self, blocks: list[Json]) -> None:
+        for index, block in enumerate(blocks):
+            header, parent = block["header"], blocks[index - 1]
+            is_linked = index == 0 or (
+                header["parent_hash"] == parent["hash"]
+                and header["chain_time_ms"] > parent["header"]["chain_time_ms"]
+                and header["master_ref"] >= parent["header"]["master_ref"]
+                and block["master_height"] >= parent["master_height"]
+            )
+            is_valid = (
+                block["height"] == index + 1 and header["master_ref"] < block["master_height"]
+            )
+            self.report.require(is_linked and is_valid, "header_chain", header)
+
+    def replay_block(self, block: Json) -> list[Json]:
+        """Returns the block's emitted messages."""
+        shard, header, fees_before = block["shard"], block["header"], self.fees
+        emitted = []
+        for slot in (slot for group in block["groups"] for slot in group["slots"]):
+            address = slot["account"]
+            self.report.require(get_shard(address, self.shard_count) == shard, "shard", address)
+            history = self.get_history(address)
+            account = replace(history[-1][1])
+            for message in slot["messages"]:
+                self.replay_message(block, address, account, message)
+                emitted += message["emitted"]
+            self.account_counts[shard] += account.exists and not history[-1][1].exists
+            history.append((block["height"], account))
+        expected = self.fees - fees_before, self.account_counts[shard]
+        actual = header["fees"], header["account_count"]
+        self.report.require(actual == expected, "header_totals", expected, header)
+        self.check_position(block)
+        self.report.statistics["blocks"] += 1
+        return emitted
+
+    def replay_message(self, block: Json, address: str, account: Account, message: Json) -> None:
+        source, lt = message["source"], message["lt"]
+        context = f"shard {block['shard']} height {block['height']} lt {lt}:"
+        is_later = lt > max(self.last_lts.get(address, 0), source.get("emitted_lt", 0))
+        self.report.require(is_later, "logical_time", context, message)
+        self.last_lts[address] = max([lt, *(emitted["lt"] for emitted in message["emitted"])])
+        if source["type"] == "external":
+            payment = source["payment"]
+            payment_id, kind = payment["id"], "debit"
+            amount = sum(int(transfer["amount"]) for transfer in payment.get("transfers", []))
+            is_authentic = (payment["from"], payment["chain_id"]) == (address, self.chain_id)
+            is_authentic &= compute_id(payment) == payment_id and has_valid_signature(payment)
+            self.report.require(is_authentic, "signature", context, payment)
+            outcome, emissions = self.apply_payment(block, account, payment, amount)
+        else:
+            transfer = source["transfer"]
+            payment_id, amount = transfer["payment_id"], int(transfer["amount"])
+            kind = "forward" if transfer["kind"] == "credit" and transfer["hops"] else "credit"
+            kind = "bounce" if transfer["kind"] == "bounce" else kind
+            self.dequeue_message(block, address, source)
+            outcome, emissions = apply_transfer(address, account, transfer)
+        actual = [(emitted["destination"], emitted["transfer"]) for emitted in message["emitted"]]
+        violation = "expiry" if outcome == "expired" else "execution"
+        is_equal = (outcome, emissions) == (message["outcome"], actual)
+        self.report.require(is_equal, violation, context, "expected", outcome, emissions, message)
+        self.report.statistics[f"outcome_{outcome}"] += 1
+        if kind != "debit" or outcome in ("executed", "insufficient_funds"):
+            entry = Entry(address, payment_id, kind, amount, outcome, lt, block)
+            self.by_account[address].append(entry)
+            self.by_payment[payment_id].append(entry)
+
+    def apply_payment(
+        self, block: Json, account: Account, payment: Json, amount: int
+    ) -> tuple[str, list[Emission]]:
+        lifetime_ms = payment["expires_at_ms"] - block["header"]["chain_time_ms"]
+        gap = payment["sequence"] - account.next_sequence
+        for outcome, applies in [
+            ("expired", lifetime_ms < 0),
+            ("lifetime_too_long", lifetime_ms > self.genesis["max_payment_lifetime_ms"]),
+            ("unknown_sender", not account.exists),
+            ("stale_sequence", gap < 0),
+            ("sequence_gap", gap > 0 and not payment["allow_gaps"]),
+        ]:
+            if applies:
+                return outcome, []
+        transfers = payment.get("transfers", [])
+        fee = self.genesis["fee"] * max(len(transfers), 1)
+        account.next_sequence = payment["sequence"] + 1
+        if account.balance < amount + fee:
+            return "insufficient_funds", []
+        account.balance -= amount + fee
+        self.fees += fee
+        account.is_closed |= bool(payment.get("close"))
+        account.forwarding = payment.get("forwarding") or account.forwarding
+        credit = {"kind": "credit", "hops": 0, "payment_id": payment["id"]}
+        credit["sender"] = payment["from"]
+        return "executed", [(t["to"], {**credit, "amount": t["amount"]}) for t in transfers]
+
+    def enqueue_slices(self, block: Json, emitted: list[Json]) -> None:
+        lengths = [0] * self.shard_count
+        for message in sorted(emitted, key=lambda m: (decode_address(m["destination"]), m["lt"])):
+            shard = get_shard(message["destination"], self.shard_count)
+            key = block["master_height"], block["shard"], block["height"], lengths[shard]
+            lengths[shard] += 1
+            queue = self.queues[shard].setdefault(message["destination"], deque())
+            queue.append((key, message["lt"], message["transfer"]))
+
+    def dequeue_message(self, block: Json, address: str, source: Json) -> None:
+        """Requires `source` to be the oldest unexecuted message to `address` of a final block."""
+        queues = self.queues[block["shard"]]
+        queue = queues.get(address, deque())
+        message = parse_key(source["key"]), source["emitted_lt"], source["transfer"]
+        is_final = message[0][0] <= block["header"]["master_ref"]
+        self.report.require(is_final, "finality", source, block["header"])
+        if self.report.require(message in queue, "exactly_once", "not in the queue:", source):
+            self.report.require(queue[0] == message, "order", source, "overtook", queue[0])
+            queue.remove(message)
+            if not queue:
+                del queues[address]
+
+    def check_position(self, block: Json) -> None:
+        """Requires the open ranges to count exactly the unexecuted messages below `read_to`."""
+        read_to, ranges = parse_key(block["position"]["read_to"]), block["position"]["open_ranges"]
+        expected = {
+            address: sum(key < read_to for key, _, _ in queue)
+            for address, queue in self.queues[block["shard"]].items()
+            if queue[0][0] < read_to
+        }
+        actual = {item["account"]: item["pending_count"] for item in ranges}
+        self.report.require(actual == expected, "position", expected, block["position"])
+        self.report.track_maximum("max_open_ranges", len(ranges))
+        self.report.track_maximum("max_backlog", sum(actual.values()))
+
+
+def apply_transfer(address: str, account: Account, transfer: Json) -> tuple[str, list[Emission]]:
+    amount, is_credit = int(transfer["amount"]), transfer["kind"] == "credit"
+    account.exists = True
+    if is_credit and account.is_closed:
+        return "bounced", [(transfer["sender"], {**transfer, "kind": "bounce", "sender": address})]
+    rule = account.forwarding if is_credit and transfer["hops"] < MAX_HOPS else None
+    share = amount * rule["share_basis_points"] // 10_000 if rule else 0
+    account.balance += amount - share
+    if not (rule and share):
+        return "credited", []
+    forward = {**transfer, "hops": transfer["hops"] + 1, "sender": address, "amount": str(share)}
+    return "forwarded", [(rule["to"], forward)]

@@ -1,0 +1,176 @@
+"""Runs the simulated clients against a gateway, drains, and reads everything once more."""
+
+import json
+import random
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
+from pathlib import Path
+
+from .client import RecordingClient
+from .payments import OPENING_BALANCE, Json, derive_funded_wallets, get_shard
+from .record import EventWriter
+from .traffic import CLIENT_COUNTS, Shapes, SharedState
+
+DRAIN_TIMEOUT_S = 90
+
+
+def wait_until(condition: Callable[[], object], timeout_s: float, description: str) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{description}: timed out after {timeout_s} s")
+        time.sleep(0.2)
+
+
+class BlockFollower(threading.Thread):
+    """Writes a shard's blocks to the record as they become final."""
+
+    def __init__(self, client: RecordingClient, shard: int) -> None:
+        super().__init__(daemon=True)
+        self.client = client
+        self.shard = shard
+        self.height = 0
+        self.idle_block_count = 0
+        self.accounts: set[str] = set()
+        self.is_stopped = False
+        self.file = (client.writer.directory / f"shard-{shard}.jsonl").open("wb", buffering=0)
+
+    def run(self) -> None:
+        while not self.is_stopped:
+            connection = self.client.open_connection(5)
+            try:
+                path = f"/v1/shards/{self.shard}/blocks?from={self.height + 1}&follow=true"
+                connection.request("GET", path)
+                for line in connection.getresponse():
+                    if self.is_stopped or not self.store_block(line):
+                        break
+            except (OSError, HTTPException, ValueError):
+                pass
+            connection.close()
+            time.sleep(0.2)
+
+    def store_block(self, line: bytes) -> bool:
+        block = json.loads(line)
+        if "groups" not in block:
+            self.client.writer.write_event("export_error", shard=self.shard, answer=block)
+            return False
+        self.file.write(line.rstrip() + b"\n")
+        accounts = [slot["account"] for group in block["groups"] for slot in group["slots"]]
+        self.accounts.update(accounts)
+        self.idle_block_count = 0 if accounts else self.idle_block_count + 1
+        self.height = block["height"]
+        return True
+
+
+class Recorder:
+    """Needs a new chain whose genesis funds `derive_funded_wallets(seed)`."""
+
+    def __init__(self, url: str, binary: Path, writer: EventWriter, seed: int) -> None:
+        self.client = client = RecordingClient(url, binary, writer)
+        self.writer = writer
+        wait_until(lambda: client.send_request("/v1/status")[0] == 200, 60, f"connecting to {url}")
+        chain, genesis = (client.send_request(f"/v1/{name}")[1] for name in ("chain", "genesis"))
+        client.genesis_file.write_text(json.dumps(genesis))
+        self.wallets = derive_funded_wallets(seed)
+        balances = {wallet.address: OPENING_BALANCE for wallet in self.wallets}
+        writer.write_event("start", seed=seed, chain=chain, genesis=genesis, balances=balances)
+        self.shared = SharedState(client, chain, seed, self.wallets)
+        self.followers = [BlockFollower(client, shard) for shard in range(chain["shard_count"])]
+        for follower in self.followers:
+            follower.start()
+
+    def run_traffic(self, duration_s: float) -> None:
+        deadline = time.monotonic() + duration_s
+        shard_count = len(self.followers)
+        probes = {get_shard(wallet.address, shard_count): wallet for wallet in self.wallets}
+        others = (wallet for wallet in self.wallets if wallet not in probes.values())
+        clients: list[tuple[Callable[[Shapes], None], Shapes]]
+        clients = [(Shapes.run_probe, Shapes(self.shared, wallet)) for wallet in probes.values()]
+        for shape, count in CLIENT_COUNTS.items():
+            clients += [(shape, Shapes(self.shared, next(others))) for _ in range(count)]
+
+        def run_client(shape: Callable[[Shapes], None], shapes: Shapes) -> None:
+            try:
+                while time.monotonic() < deadline:
+                    shape(shapes)
+            except Exception as error:
+                self.writer.write_event("error", message=f"{shape.__name__}: {error!r}")
+
+        self.writer.write_event("traffic", duration_ms=int(duration_s * 1000))
+        with ThreadPoolExecutor(len(clients)) as executor:
+            for shape, shapes in clients:
+                executor.submit(run_client, shape, shapes)
+
+    def finish_record(self) -> None:
+        """Waits until the chain is idle, and reads every account and payment again."""
+        try:
+            self.wait_until_idle()
+            self.read_final_state()
+            self.wait_until_idle()
+            self.writer.write_event("end")
+        except TimeoutError as error:
+            self.writer.write_event("error", message=str(error))
+        for follower in self.followers:
+            follower.is_stopped = True
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(self.export_again, self.followers))
+
+    def wait_until_idle(self) -> None:
+        """Waits until the followers have the current heights, and 4 empty blocks at their ends."""
+        status: Json = {}
+
+        def is_idle() -> bool:
+            if "shards" not in status:
+                status.update(self.client.send_request("/v1/status")[1])
+                return False
+            return all(
+                follower.height > shard["height"] + 2 and follower.idle_block_count >= 4
+                for follower, shard in zip(self.followers, status["shards"], strict=True)
+            )
+
+        wait_until(is_idle, DRAIN_TIMEOUT_S, "draining")
+
+    def read_final_state(self) -> None:
+        client = self.client
+        accounts = sorted(set().union(*(follower.accounts for follower in self.followers)))
+        payments = self.shared.payments
+        sample = random.Random(self.shared.seed).sample(payments, min(len(payments), 100))
+
+        def read_account(address: str) -> None:
+            wait_until(lambda: "balance" in client.read_account(address, "balance"), 10, address)
+
+        def read_history(payment: Json) -> None:
+            client.read_trace(payment)
+            client.read_proof(f"/v1/payments/{payment['id']}/receipt")
+
+        def read_statement(address: str) -> None:
+            wait_until(lambda: client.read_statement(address), 10, f"statement of {address}")
+
+        with ThreadPoolExecutor(64) as executor:
+            list(executor.map(read_account, accounts))
+            self.writer.write_event("final_reads")
+            list(executor.map(client.submit_payment, payments))
+            list(executor.map(read_history, sample))
+            senders = {payment["from"] for payment in sample[:30]}
+            list(executor.map(read_statement, senders | set(self.shared.hot_accounts)))
+
+    def export_again(self, follower: BlockFollower) -> None:
+        command = [str(self.client.binary), "export", "--api", self.client.url, "--headers-only"]
+        command += ["--shard", str(follower.shard), "--to", str(follower.height)]
+        try:
+            process = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        except subprocess.TimeoutExpired as error:
+            self.writer.write_event("error", message=str(error))
+            return
+        blocks = [json.loads(line) for line in process.stdout.splitlines()]
+        self.writer.write_event(
+            "export",
+            shard=follower.shard,
+            height=int(command[-1]),
+            blocks=[[block["hash"], block["master_height"]] for block in blocks],
+            error=process.stderr,
+        )

@@ -1,0 +1,44 @@
+"""Checks that every shard makes blocks and settles payments whenever no fault is active."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from .payments import get_shard
+from .record import Record, Report
+
+MAX_BLOCK_GAP_MS = 5000
+# A payment that is sent when blocks resume has 1.5 s to settle.
+MAX_SETTLEMENT_GAP_MS = MAX_BLOCK_GAP_MS + 1500
+
+
+def list_quiet_periods(record: Record) -> Iterator[tuple[int, int]]:
+    traffic = record.events["traffic"][0]
+    start_ms, end_ms = traffic["at_ms"], traffic["at_ms"] + traffic["duration_ms"]
+    for fault in sorted(record.events["fault"], key=lambda fault: fault["start_ms"]):
+        if start_ms < fault["start_ms"] <= end_ms:
+            yield start_ms, fault["start_ms"]
+        start_ms = max(start_ms, fault["at_ms"])
+    if start_ms < end_ms:
+        yield start_ms, end_ms
+
+
+def check_resume_times(record: Record, report: Report) -> None:
+    shard_count = len(record.blocks)
+    senders = {e["payment"]["id"]: e["payment"]["from"] for e in record.events["payment"]}
+    settlement_times: list[list[int]] = [[] for _ in record.blocks]
+    for event in record.events["result"]:
+        if event["answer"].get("status") == "settled" and event["id"] in senders:
+            shard = get_shard(senders.pop(event["id"]), shard_count)
+            settlement_times[shard].append(event["at_ms"])
+    for start_ms, end_ms in list_quiet_periods(record):
+        for shard, blocks in enumerate(record.blocks):
+            for name, times, limit_ms in [
+                ("block", [block["certified_at_ms"] for block in blocks], MAX_BLOCK_GAP_MS),
+                ("settlement", settlement_times[shard], MAX_SETTLEMENT_GAP_MS),
+            ]:
+                inside = sorted(time for time in times if start_ms < time < end_ms)
+                gap_ms, at_ms = max((b - a, a) for a, b in pairwise([start_ms, *inside, end_ms]))
+                report.track_maximum(f"max_{name}_gap_ms", gap_ms)
+                details = f"shard {shard}: {gap_ms} ms from {at_ms}; no fault since {start_ms}"
+                report.require(gap_ms <= limit_ms, f"{name}_resume", details)
+    report.statistics["faults"] = len(record.events["fault"])
