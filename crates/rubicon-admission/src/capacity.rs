@@ -184,7 +184,7 @@ mod tests {
 
     #[test]
     fn inbound_load_does_not_starve_the_shards_own_senders() {
-        let mut budget = WorkBudget::new(600_000, 20);
+        let mut budget = WorkBudget::new(600_000, 20, 1);
         for _ in 0..20 {
             budget.record_admission(6_000);
             budget.record_certification(500);
