@@ -9,9 +9,13 @@ use crate::{
     state::check_extension,
 };
 
-/// How long after a tick the leader waits for the certificates of running shards.
+/// How long after a tick the leader waits at least for the certificates of running shards.
 pub const PROPOSAL_DEADLINE_MS: u64 = 150;
 
+/// How long it waits at most, when most shards are late.
+const MAX_PROPOSAL_DEADLINE_MS: u64 = 400;
+/// How long it waits for the rest once three quarters of the running shards are in.
+const STRAGGLER_TIMEOUT_MS: u64 = 60;
 /// The time between blocks of one tick while further stragglers are expected.
 const FOLLOW_UP_INTERVAL_MS: u64 = 80;
 
@@ -126,18 +130,20 @@ impl Mempool {
     pub fn get_proposal_time_ms(&self, parent: &MasterState, now_ms: u64) -> u64 {
         let latest_ms = now_ms.max(parent.time_ms);
         let tick_ms = latest_ms - latest_ms % TICK_MS;
-        let (mut has_headers, mut is_complete) = (false, true);
+        let (mut has_headers, mut running_count, mut arrivals_ms) = (false, 0, Vec::new());
         for (shard, entry) in self.shards.iter().zip(&parent.shards) {
             let pending_tip = shard.select_chain(entry, parent.height).pop();
             has_headers |= pending_tip.is_some();
             let tip = pending_tip.map_or(&entry.header, |pending| &pending.certified.header);
             // A shard that has missed two ticks has stopped, and the leader does not wait for it.
-            is_complete &=
-                !(tick_ms.saturating_sub(2 * TICK_MS)..tick_ms).contains(&tip.chain_time_ms);
+            running_count += usize::from(tip.chain_time_ms >= tick_ms.saturating_sub(2 * TICK_MS));
+            if tip.chain_time_ms >= tick_ms {
+                arrivals_ms.push(pending_tip.map_or(0, |pending| pending.received_at_ms));
+            }
         }
         let scheduled_ms = match (has_headers, parent.time_ms < tick_ms) {
-            (true, _) if is_complete => tick_ms,
-            (_, true) => tick_ms + PROPOSAL_DEADLINE_MS,
+            (true, _) if arrivals_ms.len() == running_count => tick_ms,
+            (_, true) => compute_deadline_ms(tick_ms, parent.time_ms, running_count, arrivals_ms),
             (true, false) => parent.time_ms + FOLLOW_UP_INTERVAL_MS,
             (false, false) => tick_ms + TICK_MS + PROPOSAL_DEADLINE_MS,
         };
@@ -227,6 +233,28 @@ impl Mempool {
                 .unwrap_or(0)
                 .saturating_sub(parent.clock.now_ms())
     }
+}
+
+/// The time of a tick's first block if some running shard stays out. On a loaded cluster, a fixed
+/// deadline splits a tick over three blocks, of which the last is late (`journal/rated-load.md`).
+fn compute_deadline_ms(
+    tick_ms: u64,
+    parent_time_ms: u64,
+    running_count: usize,
+    mut arrivals_ms: Vec<u64>,
+) -> u64 {
+    arrivals_ms.sort_unstable();
+    let majority_ms = match (running_count * 3 / 4).checked_sub(1) {
+        Some(index) => arrivals_ms.get(index).copied().unwrap_or(u64::MAX),
+        None => 0,
+    };
+    // Validators' timeouts assume that blocks are at most a tick and `PROPOSAL_DEADLINE_MS` apart.
+    let latest_ms =
+        (tick_ms + MAX_PROPOSAL_DEADLINE_MS).min(parent_time_ms + TICK_MS + PROPOSAL_DEADLINE_MS);
+    majority_ms
+        .saturating_add(STRAGGLER_TIMEOUT_MS)
+        .min(latest_ms)
+        .max(tick_ms + PROPOSAL_DEADLINE_MS)
 }
 
 impl PendingShard {

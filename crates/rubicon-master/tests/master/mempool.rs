@@ -35,16 +35,27 @@ fn leader_proposes_once_when_the_last_shard_is_in() {
 
 #[test]
 fn stragglers_get_follow_up_blocks_at_a_bounded_rate() {
-    let blocks = run_tick(&mut Chain::start(6), &[20, 160, 170, 200, 240, 260]);
-    assert_eq!(blocks, [(PROPOSAL_DEADLINE_MS, 1), (230, 3), (260, 2)]);
+    let arrivals_ms = [[20; 16].as_slice(), &[160, 170, 200, 240, 260]].concat();
+    let blocks = run_tick(&mut Chain::start(21), &arrivals_ms);
+    assert_eq!(blocks, [(PROPOSAL_DEADLINE_MS, 16), (230, 3), (260, 2)]);
+}
+
+#[test]
+fn deadline_follows_a_cluster_whose_shards_are_all_late() {
+    let mut chain = Chain::start(4);
+    assert_eq!(run_tick(&mut chain, &[160, 170, 180, 190]), [(190, 4)]);
+    assert_eq!(run_tick(&mut chain, &[200, 210, 220, 270]), [(270, 4)]);
+    assert_eq!(
+        run_tick(&mut chain, &[200, 210, 220, 400]),
+        [(280, 3), (400, 1)]
+    );
 }
 
 #[test]
 fn tick_without_certificates_has_an_empty_block() {
-    assert_eq!(
-        run_tick(&mut Chain::start(2), &[]),
-        [(PROPOSAL_DEADLINE_MS, 0)]
-    );
+    let mut chain = Chain::start(2);
+    let expected_ms = CERTIFICATION_MS + PROPOSAL_DEADLINE_MS;
+    assert_eq!(run_tick(&mut chain, &[]), [(expected_ms, 0)]);
 }
 
 #[test]
