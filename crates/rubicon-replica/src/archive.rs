@@ -159,13 +159,16 @@ impl Archive {
             .keeps(&create_slice_key(height, destination))
     }
 
-    /// Whether the next pruning keeps the block with all of its batches.
+    /// Whether the next pruning keeps the block with all of its batches and its finality record.
+    /// An earlier pruning may have copied the block past that record.
     pub async fn keeps_block(&self, height: u64, hash: Hash) -> bool {
         let Some(body) = self.read_body(height, hash).await else {
             return false;
         };
         let index = self.index.lock();
+        let finality_key = (FINALITY_KIND, height, hash);
         index.keeps(&(BLOCK_KIND, height, hash))
+            && (index.keeps(&finality_key) || !index.locations.contains_key(&finality_key))
             && body
                 .batch_hashes
                 .iter()
@@ -249,4 +252,40 @@ fn create_slice_key(height: u64, destination: ShardId) -> Key {
     let mut hash = Hash::ZERO;
     hash.0[0] = destination.0;
     (SLICE_KIND, height, hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rubicon_runtime::{SimulatedProcess, simulate};
+    use rubicon_store::{MemoryDisk, StoreConfig};
+
+    use super::*;
+
+    #[test]
+    fn block_is_not_kept_without_its_finality_record() {
+        simulate(1, |context| async move {
+            let runtime = SimulatedProcess::start(&context).runtime();
+            let config = StoreConfig {
+                budget_bytes: 1 << 20,
+                ..StoreConfig::default()
+            };
+            let (store, _) =
+                Store::open(runtime, Arc::new(MemoryDisk::new(1)), Hash::ZERO, config).unwrap();
+            let archive = Archive::new(store.clone(), ShardId(0), &[]);
+            // The order that a pruning leaves when it copies only the block.
+            archive.append_once((FINALITY_KIND, 1, Hash::ZERO), Bytes::new);
+            archive.append_once((BATCH_KIND, 0, Hash::ZERO), || vec![0; 100_000].into());
+            let body = BlockBody {
+                batch_hashes: Vec::new(),
+                record: Vec::new(),
+            };
+            archive.append_once((BLOCK_KIND, 1, Hash::ZERO), || encode(&body).into());
+            assert!(archive.keeps_block(1, Hash::ZERO).await);
+            archive.start_pruning(store.current_segment());
+            assert!(archive.index.lock().keeps(&(BLOCK_KIND, 1, Hash::ZERO)));
+            assert!(!archive.keeps_block(1, Hash::ZERO).await);
+        });
+    }
 }

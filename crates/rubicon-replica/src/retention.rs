@@ -171,7 +171,11 @@ async fn keep_slice(shard: &Arc<Shard>, header: &Header, destination: ShardId, m
     while is_needed() && !shard.archive.keeps_slice(header.height, destination) {
         let slice = match shard.read_outgoing_slice(header.height, destination).await {
             Some(slice) => Some(slice),
-            None => shard.fetch_from_providers(&fetch).await,
+            // A block that was voted for, and then skipped by a snapshot, has no finality record.
+            None => match shard.read_stored_block(header.height, header.hash()).await {
+                Some(stored) => ProvenSlice::from_diff(&stored.block.diff, destination),
+                None => shard.fetch_from_providers(&fetch).await,
+            },
         };
         match slice {
             Some(slice) => shard

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use rubicon_collator::{InboundSlice, Segment};
-use rubicon_types::{Header, NodeId, ShardId, Slice};
+use rubicon_types::{Header, NodeId, QueueDiff, ShardId, Slice};
 
 use crate::{
     MissingSlice,
@@ -34,11 +34,10 @@ impl Shard {
         if let Some(slice) = self.archive.read_slice(height, destination).await {
             return Some(slice);
         }
-        let diff = &self.read_local_block(height).await?.block.diff;
-        Some(ProvenSlice {
-            proof: diff.prove_slice(destination)?,
-            bytes: diff.get_slice(destination)?.as_bytes().to_vec(),
-        })
+        ProvenSlice::from_diff(
+            &self.read_local_block(height).await?.block.diff,
+            destination,
+        )
     }
 
     /// Whether the block at `height` is final here or becomes so soon. A replica that is catching up does not wait.
@@ -49,6 +48,14 @@ impl Shard {
 }
 
 impl ProvenSlice {
+    /// Returns the slice of `diff` for `destination`, if it is not empty.
+    pub(crate) fn from_diff(diff: &QueueDiff, destination: ShardId) -> Option<Self> {
+        Some(Self {
+            proof: diff.prove_slice(destination)?,
+            bytes: diff.get_slice(destination)?.as_bytes().to_vec(),
+        })
+    }
+
     /// Returns the slice if it is the one for `destination` of the block with `header`.
     pub(crate) fn verify(
         self,

@@ -1,12 +1,12 @@
 //! The safety checks.
 //!
 //! While the cluster runs, every node must agree on each final master state, block and trace, and
-//! no validator may cast conflicting consensus votes, even across the loss of its disk. At
+//! no honest validator may cast conflicting consensus votes, even across the loss of its disk. At
 //! the end a reference replica that never stopped re-executes every block and must produce the
 //! same bytes (P2, P3, P4), and the audit checks its traces and the clients' answers (P1, P5, P6, P7).
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry as MapEntry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -30,6 +30,8 @@ pub struct History(Mutex<HistoryState>);
 #[derive(Default)]
 struct HistoryState {
     digest: Hash,
+    /// Nodes whose payloads have been altered. One that lies in its survey can vote twice.
+    byzantine_nodes: BTreeSet<NodeId>,
     /// Each validator's first-round vote per view.
     notarize_votes: BTreeMap<(NodeId, u64), VoteSubject>,
     /// Each validator's finalize or nullify vote per view. The two exclude each other.
@@ -72,6 +74,7 @@ impl History {
         );
         state.digest = Hash::of_value("rubicon/simulation-digest", &(state.digest, event));
         if delivery.channel == CONSENSUS_CHANNEL
+            && !state.byzantine_nodes.contains(&delivery.origin)
             && let Some(vote) = decode_vote(&delivery.payload)
         {
             let votes = match vote {
@@ -85,6 +88,10 @@ impl History {
                 vote,
             );
         }
+    }
+
+    pub(crate) fn mark_byzantine(&self, id: NodeId) {
+        self.0.lock().byzantine_nodes.insert(id);
     }
 
     pub(crate) fn record_master_state(&self, master: Arc<MasterState>) {

@@ -53,6 +53,8 @@ impl MessageFaults {
             return Some(payload);
         }
         cluster.events.count_event("fault Corruption".into());
+        cluster.history.mark_byzantine(origin);
+        tracing::debug!(%origin, channel = channel.id, "corrupting a payload");
         match earlier_payloads.get(&channel) {
             Some(earlier_payload) if cluster.draw_percent(20) => Some(earlier_payload.clone()),
             _ => Some(corrupt_payload(cluster, payload.into()).into()),
