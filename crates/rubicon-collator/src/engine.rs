@@ -20,7 +20,7 @@ use crate::{
 
 /// Slots run in parallel if their work beyond the per-message overhead reaches this value (2 ms).
 const MIN_PARALLEL_WORK: u64 = 20_000;
-/// Loading, hashing and sorting run in parallel from this many accounts plus externals. Further
+/// Hashing and sorting run beside the state update from this many accounts plus externals. Further
 /// credits to a loaded account are too cheap to count (`journal/block_build.md`).
 const MIN_PARALLEL_ITEMS: usize = 24_000;
 
@@ -110,7 +110,7 @@ impl<E: Executor> Engine<E> {
             pool,
             plan.accounts.len() + externals.len() >= MIN_PARALLEL_ITEMS,
         );
-        let mut loaded = state.load_accounts(&plan.accounts, workers);
+        let mut loaded = state.load_accounts(&plan.accounts);
         let execution = Execution {
             executor: &self.executor,
             plan: &plan,
@@ -132,7 +132,7 @@ impl<E: Executor> Engine<E> {
             )
         };
         let (update, ((diff, credits), hashes)) = workers.join(
-            || state.store_accounts(&plan.accounts, loaded, workers),
+            || state.store_accounts(&plan.accounts, loaded),
             || {
                 workers.join(
                     || {

@@ -19,14 +19,6 @@ impl<'a> Workers<'a> {
         self.0.map_or(1, ThreadPool::current_num_threads)
     }
 
-    /// The number of items per chunk that divides `item_count` items among the threads.
-    pub fn get_chunk_length(self, item_count: usize) -> usize {
-        const MIN_CHUNK_LENGTH: usize = 4096;
-        item_count
-            .div_ceil(self.thread_count())
-            .max(MIN_CHUNK_LENGTH)
-    }
-
     /// Runs `first` on this thread and `second` beside it.
     pub fn join<A, B: Send>(
         self,
@@ -69,19 +61,5 @@ impl<'a> Workers<'a> {
             .into_iter()
             .map(|result| result.expect("every task ran"))
             .collect()
-    }
-
-    /// Maps chunks of `items` through `run`, and concatenates the results.
-    pub fn map_chunks<T: Sync, R: Send>(
-        self,
-        items: &[T],
-        run: impl Fn(&[T]) -> Vec<R> + Sync,
-    ) -> Vec<R> {
-        let chunks = items.chunks(self.get_chunk_length(items.len())).collect();
-        let mut parts = self.map(chunks, run).into_iter();
-        let mut results = parts.next().unwrap_or_default();
-        results.reserve(items.len().saturating_sub(results.len()));
-        parts.for_each(|part| results.extend(part));
-        results
     }
 }

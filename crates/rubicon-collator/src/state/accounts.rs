@@ -10,7 +10,6 @@ use super::{
 use crate::{
     AccountState,
     prefetch::{BATCH_LENGTH, prefetch},
-    workers::Workers,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -54,7 +53,7 @@ impl<A: AccountState> Accounts<A> {
                 updated: Vec::new(),
                 created: entries.by_ref().take(CHUNK_LENGTH).collect(),
             };
-            accounts.apply(changes, Workers::default())?;
+            accounts.apply(changes)?;
         }
         Ok(accounts)
     }
@@ -104,7 +103,7 @@ impl<A: AccountState> Accounts<A> {
     }
 
     /// Applies `changes`. Fails, without a change, with a created address that already exists.
-    pub fn apply(&mut self, changes: Changes<A>, workers: Workers<'_>) -> Result<Undo<A>, Address> {
+    pub fn apply(&mut self, changes: Changes<A>) -> Result<Undo<A>, Address> {
         let account_count = self.entries.len();
         self.create(changes.created)?;
         let mut accounts = changes.updated;
@@ -116,7 +115,7 @@ impl<A: AccountState> Accounts<A> {
         let changed_indexes = updated_indexes
             .into_iter()
             .chain(account_count as u32..self.entries.len() as u32);
-        let tree = self.tree.update(&self.entries, changed_indexes, workers);
+        let tree = self.tree.update(&self.entries, changed_indexes);
         Ok(Undo {
             account_count,
             accounts,

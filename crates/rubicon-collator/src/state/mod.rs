@@ -18,7 +18,7 @@ use rubicon_types::{
 
 use self::accounts::{Accounts, Changes, Entry, Undo};
 pub use self::snapshot::StateSnapshot;
-use crate::{AccountState, BlockError, Executor, error::check_field, workers::Workers};
+use crate::{AccountState, BlockError, Executor, error::check_field};
 
 /// The accounts, header and position of one shard.
 ///
@@ -230,31 +230,16 @@ impl<E: Executor> ShardState<E> {
         })
     }
 
-    pub(crate) fn load_accounts(
-        &self,
-        addresses: &[Address],
-        workers: Workers<'_>,
-    ) -> LoadedAccounts<E::Account> {
+    pub(crate) fn load_accounts(&self, addresses: &[Address]) -> LoadedAccounts<E::Account> {
         let mut loaded = LoadedAccounts {
-            accounts: vec![None; addresses.len()],
-            indexes: vec![None; addresses.len()],
+            accounts: Vec::with_capacity(addresses.len()),
+            indexes: Vec::with_capacity(addresses.len()),
         };
-        let chunk_length = workers.get_chunk_length(addresses.len());
-        let outputs = loaded
-            .accounts
-            .chunks_mut(chunk_length)
-            .zip(loaded.indexes.chunks_mut(chunk_length));
-        workers.map(
-            addresses.chunks(chunk_length).zip(outputs).collect(),
-            |(addresses, (accounts, indexes))| {
-                let mut outputs = accounts.iter_mut().zip(indexes);
-                self.accounts.find_all(addresses, |found| {
-                    if let (Some((account, index)), Some(found)) = (outputs.next(), found) {
-                        (*index, *account) = (Some(found.0), Some(found.1.clone()));
-                    }
-                });
-            },
-        );
+        self.accounts.find_all(addresses, |found| {
+            let (index, account) = found.unzip();
+            loaded.indexes.push(index);
+            loaded.accounts.push(account.cloned());
+        });
         loaded
     }
 
@@ -263,7 +248,6 @@ impl<E: Executor> ShardState<E> {
         &mut self,
         addresses: &[Address],
         loaded: LoadedAccounts<E::Account>,
-        workers: Workers<'_>,
     ) -> StateUpdate<E::Account> {
         let changes = Changes::select(
             &self.accounts.entries,
@@ -274,7 +258,7 @@ impl<E: Executor> ShardState<E> {
         let encoded_changes = changes.encode(&self.accounts.entries);
         let undo = self
             .accounts
-            .apply(changes, workers)
+            .apply(changes)
             .expect("a plan's accounts are distinct");
         let account_count = self.accounts.entries.len() as u64;
         StateUpdate {
@@ -313,10 +297,7 @@ impl<E: Executor> ShardState<E> {
             header.account_count,
             account_count,
         )?;
-        let undo = self
-            .accounts
-            .apply(changes, Workers::default())
-            .map_err(describe_duplicate)?;
+        let undo = self.accounts.apply(changes).map_err(describe_duplicate)?;
         if let Err(error) = check_field(
             "state_root",
             header.height,

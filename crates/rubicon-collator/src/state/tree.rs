@@ -10,7 +10,6 @@ use super::{accounts::Entry, find_by_index, pages::PagedArray};
 use crate::{
     AccountState,
     prefetch::{BATCH_LENGTH, pair_batches, prefetch},
-    workers::Workers,
 };
 
 /// The size of every node's input.
@@ -51,7 +50,6 @@ impl StateTree {
         &mut self,
         entries: &PagedArray<Entry<A>>,
         changed_indexes: impl Iterator<Item = u32>,
-        workers: Workers<'_>,
     ) -> TreeUndo {
         self.resize(entries.len());
         let mut dirty: Vec<u32> = changed_indexes
@@ -60,10 +58,10 @@ impl StateTree {
         let mut undo = TreeUndo::default();
         for level in 0..self.0.len() {
             dirty.dedup();
-            let hashes = workers.map_chunks(&dirty, |indexes| match level.checked_sub(1) {
-                None => hash_bottom_nodes(entries, indexes),
-                Some(below) => hash_parent_nodes(&self.0[below], indexes),
-            });
+            let hashes = match level.checked_sub(1) {
+                None => hash_bottom_nodes(entries, &dirty),
+                Some(below) => hash_parent_nodes(&self.0[below], &dirty),
+            };
             let mut overwritten: Vec<_> = dirty.iter().copied().zip(hashes).collect();
             self.0[level].update_scattered(&dirty, &mut overwritten, |node, (_, hash)| {
                 std::mem::swap(node, hash)

@@ -200,7 +200,7 @@ fn any_thread_count_builds_identical_bytes() {
         execution_rounds: 150,
         ..EXECUTOR
     };
-    // The last case is large enough for loading, hashing and sorting to run in parallel too.
+    // The last case is large enough for hashing and sorting to run in parallel too.
     let cases = [
         (costly, Limits::default(), 60, 400),
         (costly, narrow, 60, 400),

@@ -1,0 +1,60 @@
+# Building a block
+
+The roofline is about 1 µs per payment, debit and credit together, on one thread. Every replica pays it
+between the tick and its vote, so it is on the p99.
+
+The figures come from `cargo run --release -p rubicon-payments --example build_benchmark -- blocks threads`,
+which evicts the caches before each block and reports medians. The machine was shared, and the same
+binary varied by up to 2 times between runs; ranges show that.
+
+| Block | Accounts | Quietest run | Per two messages | Record bytes per two messages | Apply without executing |
+|---|---|---|---|---|---|
+| 2,400 payments + 2,400 credits, uniform | 78,000 | 2.2 ms | 0.93 µs | 14.8 | 1.0 ms |
+| The same, Zipf | 78,000 | 2.3 ms | 0.94 µs | 12.0 | 0.9 ms |
+| Uniform, plus 40,000 credits to one account | 78,000 | 5.8 ms | 0.26 µs | 1.6 | 1.4 ms |
+| Uniform, plus 150,000 | 78,000 | 9.2 ms | 0.12 µs | 0.5 | 1.1 ms |
+| 20,000 + 20,000, Zipf | 780,000 | 17.9 ms | 0.89 µs | 11.9 | 7.6 ms |
+| 60,000 + 60,000, Zipf | 1,000,000 | 53.4 ms | 0.89 µs | 11.7 | 20.2 ms |
+
+The first version already had flat lists instead of per-account buffers, no allocation per message,
+batched hashing (`state_tree.md`), and records that leave out a payment's credits. Those were not
+measured one by one.
+
+## Prefetching (926ec35)
+
+The first version overlapped cache misses by loading a batch's first bytes in a tight loop, in safe
+code. That waits for the batch, and later passes over a large block missed again. Prefetch instructions
+one batch ahead, in every pass, overlap the misses with hashing. Three alternating runs, in ms:
+
+| Block | Before | After |
+|---|---|---|
+| 2,400 + 2,400 | 4.3, 4.8, 3.0 | 3.5, 3.3, 2.9 |
+| 20,000 + 20,000 | 36.1, 42.1, 35.8 | 25.1, 25.4, 17.7 |
+| 60,000 + 60,000 | 115.8, 80.8, 75.4 | 63.9, 66.9, 72.1 |
+
+The profile is now flat; the largest item is BLAKE3, at about a fifth.
+
+## Threads
+
+Slots run in parallel from 2 ms of declared work. With 18,000 messages of 400 rounds and Zipf receivers:
+
+| Threads | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Quietest run | 931 ms | 482 ms | 260 ms (3.6 times) | 139 ms (6.7 times) |
+| Two runs with every core busy | 981, 948 | 539, 466 | 306, 263 | 251, 213 |
+
+The calling thread takes tasks too, so a slow wake-up of the pool does not delay the start.
+
+For large plain blocks I first split account loading and each tree level into chunks, besides running
+the diff and the hashes beside the state update (926ec35). Chunks gained nothing, presumably because
+they move the accounts between cores' caches and add a barrier per level, so I removed them. Four
+alternating runs on 4 threads, in ms:
+
+| Block | 1 thread | With chunks | Without |
+|---|---|---|---|
+| 60,000 + 60,000 | 48-72 | 50, 54, 50, 49 | 51, 53, 43, 40 |
+| 20,000 + 20,000 | 17-31 | 21, 19, 19, 22 | 17, 18, 15, 13 |
+
+Planning and the state update stay serial, so plain blocks gain only about a quarter from threads. Below
+24,000 accounts plus externals the pool is not touched. That threshold first counted messages, which sent
+a hot account's cheap credits to the pool: 8.1 ms on one thread, 11.5 ms on eight of a busy machine.
