@@ -24,7 +24,7 @@ one `watch`. Those waits now use a `Notify`. Afterwards 70 of 70 seeds gave the 
 | `8cf378b` | 5000-5149 | All passed. |
 | `345fdac`, with chunk, cache and retention constants reduced to a few blocks or kilobytes | 1000-1499 | All passed. |
 
-The lost slice took about 4,000 passing seeds to appear, so 2,000 clean seeds do not rule out a bug of
+The lost slice took more than 4,000 passing runs to appear, so 2,000 clean seeds do not rule out a bug of
 that rarity. Seeds replay only on their own commit.
 
 ## Bugs found
