@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use rubicon_master::{CertifiedHeader, Readiness};
 use rubicon_network::Inbox;
 use rubicon_runtime::Priority;
@@ -13,6 +13,8 @@ use crate::message::{SUBMISSION_CHANNEL, Submission};
 
 /// Bounds the messages in a batch, and the certificates taken from one message.
 const MAX_BATCH_SIZE: usize = 256;
+/// Smaller jobs lose the gain of batch verification.
+const MIN_CERTIFICATES_PER_JOB: usize = 4;
 
 #[derive(Default)]
 struct Batch {
@@ -64,13 +66,21 @@ async fn receive_submissions(validator: Arc<Validator>, mut inbox: Inbox) {
 }
 
 async fn insert_batch(validator: &Validator, mut batch: Batch) {
-    let (node, committees) = (validator.node(), validator.committees.clone());
-    let verify = move || {
-        batch.certificates = committees.retain_valid(batch.certificates);
-        (batch.readiness).retain(|readiness| committees.verify_readiness(readiness).is_ok());
-        batch
-    };
-    let batch = node.runtime.compute(Priority::Consensus, verify).await;
+    let node = validator.node();
+    // The leader proposes when the last certificate is checked, so the checks use every core.
+    let job_length = (batch
+        .certificates
+        .len()
+        .div_ceil(node.runtime.thread_count()))
+    .max(MIN_CERTIFICATES_PER_JOB);
+    let jobs = batch.certificates.chunks(job_length).map(|certificates| {
+        let (committees, certificates) = (validator.committees.clone(), certificates.to_vec());
+        node.runtime.compute(Priority::Consensus, move || {
+            committees.retain_valid(certificates)
+        })
+    });
+    batch.certificates = join_all(jobs).await.concat();
+    (batch.readiness).retain(|readiness| validator.committees.verify_readiness(readiness).is_ok());
     if batch.needs_forwarding {
         // This validator will refuse proposals that omit them, so the leader must have them.
         forward_certificates(validator, batch.certificates.iter());
