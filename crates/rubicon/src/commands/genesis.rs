@@ -13,7 +13,7 @@ use rubicon_types::VoteScheme;
 /// The arguments of `rubicon genesis`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The host list: a TOML file of [[host]] tables.
+    /// The host list: a TOML file of `[[host]]` tables.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     /// The directory to write.
