@@ -19,8 +19,8 @@ use crate::{
 const MAX_HELD_TICKS: u64 = 12;
 /// Above this encoded size of held payments, throttled senders are refused; above twice it, all are.
 const MAX_THROTTLED_BYTES: usize = 64 << 20;
-/// The number of submissions that may wait for one payment.
-const MAX_COPIES: usize = 64;
+/// The number of resent copies that may wait for pooled payments.
+const MAX_COPIES: usize = 1 << 20;
 
 /// The submissions that wait for one payment.
 pub(crate) struct Tickets {
@@ -55,6 +55,7 @@ pub(crate) struct Pool {
     max_sender_work: u64,
     tickets: HashMap<Hash, Tickets>,
     senders: HashMap<Address, Sender>,
+    copy_count: usize,
     held_bytes: usize,
     /// The senders of payments that were held for a gap, by arrival time.
     gaps: BTreeMap<u64, Vec<Address>>,
@@ -75,6 +76,7 @@ impl Pool {
             max_sender_work,
             tickets: HashMap::default(),
             senders: HashMap::default(),
+            copy_count: 0,
             held_bytes: 0,
             gaps: BTreeMap::new(),
             barrier_us: 0,
@@ -104,10 +106,11 @@ impl Pool {
         };
         let vacant = match self.tickets.entry(*candidate.payment.id()) {
             Entry::Vacant(vacant) => vacant,
-            Entry::Occupied(tickets) if tickets.get().copies.len() >= MAX_COPIES => {
+            Entry::Occupied(_) if self.copy_count >= MAX_COPIES => {
                 return refuse(Reason::Overloaded);
             }
             Entry::Occupied(tickets) => {
+                self.copy_count += 1;
                 tickets.into_mut().copies.push(candidate.ticket);
                 return false;
             }
@@ -201,6 +204,7 @@ impl Pool {
                 self.released.push(sender.release_payment(candidate));
             } else if let Some(tickets) = self.tickets.remove(candidate.payment.id()) {
                 sender.pending_count -= 1;
+                self.copy_count -= tickets.copies.len();
                 let refusal = Refusal::new(Reason::SequenceGap, TICK_MS);
                 self.refused
                     .extend(tickets.iter().map(|ticket| (ticket, refusal)));
@@ -214,6 +218,7 @@ impl Pool {
     /// Removes a payment that a final block gave `outcome`, and returns who waits for it.
     pub fn remove_payment(&mut self, payment: &SignedPayment, outcome: Outcome) -> Option<Tickets> {
         let tickets = self.tickets.remove(payment.id())?;
+        self.copy_count -= tickets.copies.len();
         let Entry::Occupied(mut entry) = self.senders.entry(payment.sender()) else {
             return Some(tickets);
         };
@@ -313,7 +318,7 @@ mod tests {
         let tickets = pool
             .remove_payment(&create_payment(1, 2), Outcome::Executed)
             .unwrap();
-        assert_eq!(tickets.iter().count(), 2);
+        assert_eq!((tickets.iter().count(), pool.copy_count), (2, 0));
     }
 
     #[test]
