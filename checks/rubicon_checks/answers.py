@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from .faults import DISK_FAULTS
 from .ledger import ENTRY_FIELDS, Entry, Ledger
 from .payments import Json, get_shard
 from .record import FINAL_STATUSES, Record, Report
@@ -16,6 +17,9 @@ class AnswerChecker:
         self.report = report
         self.require = report.require
         self.clock_skew_ms = clock_skew_ms
+        # The last master height of the history that the indexer reports as lost, or 0.
+        gaps = [gap for event in self.events["statement"] for gap in event["answer"]["gaps"]]
+        self.last_gap_height: int = max((last for _, last in gaps), default=0)
         self.final_answers: dict[str, Json] = {}
         # By account: (when the gateway reported a change of it, the height of that change).
         self.reported_heights: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
@@ -138,7 +142,14 @@ class AnswerChecker:
 
     def check_statement(self, event: Json) -> None:
         answer, entries = event["answer"], self.ledger.by_account[event["address"]]
-        expected = [e.get_fields() for e in entries if e.block["height"] <= answer["height"]]
+        expected = [
+            entry.get_fields()
+            for entry in entries
+            if entry.block["height"] <= answer["height"]
+            and not any(
+                first <= entry.block["master_height"] <= last for first, last in answer["gaps"]
+            )
+        ]
         actual = list_entries(answer)
         difference = sorted(set(actual) ^ set(expected), key=str)
         self.require(actual == expected, "statement", answer["gaps"], answer["height"], difference)
@@ -166,20 +177,40 @@ class AnswerChecker:
         self.require(total == self.ledger.supply, "conservation", total, "!=", self.ledger.supply)
 
     def check_history_is_kept(self) -> None:
-        """After the faults, blocks are unchanged and every executed payment has its result."""
+        """After the faults, blocks are unchanged and every executed payment has its result.
+
+        Only an indexer that lost its disk may have a gap, and only history up to it may be absent.
+        """
+        has_lost_disk = any(
+            fault.get("node", "").startswith("indexer") and fault["action"] in DISK_FAULTS
+            for fault in self.events["fault"]
+        )
+        self.require(has_lost_disk or not self.last_gap_height, "history_gap", self.last_gap_height)
+        self.report.statistics["last_gap_height"] = self.last_gap_height
         for event in self.events["export"]:
             blocks = self.ledger.blocks[event["shard"]][: event["height"]]
-            is_equal = event["blocks"] == [[b["hash"], b["master_height"]] for b in blocks]
-            self.require(is_equal, "block_changed", "shard", event["shard"], event["error"])
+            expected = [
+                [b["hash"], b["master_height"]]
+                for b in blocks
+                if b["master_height"] > self.last_gap_height
+            ]
+            self.require(
+                event["blocks"] == expected, "block_changed", event["shard"], event["error"]
+            )
         for marker in self.events["final_reads"]:
             for event in self.events["result"]:
-                if event["sent_ms"] >= marker["at_ms"] and event["id"] in self.ledger.by_payment:
+                if event["sent_ms"] >= marker["at_ms"] and self.must_be_kept(event["id"]):
                     status = event["answer"].get("status")
                     self.require(status in ("settled", "failed"), "result_lost", event)
             for event in self.events["proof_error"]:
-                is_executed = event["path"].split("/")[3] in self.ledger.by_payment
-                is_lost = is_executed and event["at_ms"] >= marker["at_ms"]
+                is_lost = event["at_ms"] >= marker["at_ms"] and self.must_be_kept(
+                    event["path"].split("/")[3]
+                )
                 self.require(not is_lost, "receipt_lost", event)
+
+    def must_be_kept(self, payment_id: str) -> bool:
+        entries = self.ledger.by_payment.get(payment_id)
+        return entries is not None and entries[0].block["master_height"] > self.last_gap_height
 
 
 def list_entries(answer: Json) -> list[tuple[object, ...]]:

@@ -52,12 +52,16 @@ class FaultInjector:
         count = self.random.choice([3, 5, 5, 8, 11, len(self.nodes)])
         remaining_disk_losses = (len(self.verifiers) - 1) // 3
         plan = {}
-        for node in self.random.sample(self.nodes, count):
+        # There is one gateway and one indexer, which would otherwise fail too rarely.
+        services = [node for node in self.nodes if node.role in ("gateway", "indexer")]
+        for node in dict.fromkeys(
+            [*self.random.sample(self.nodes, count), self.random.choice(services)]
+        ):
             # Gateways and indexers have no peer network to partition.
             actions = PROCESS_FAULTS + ["partition"] * (node.role in ("collator", "verifier"))
             if node.role == "collator":
                 actions += DISK_FAULTS * 2 + SLICE_FAULTS
-            elif node.role == "verifier" and remaining_disk_losses:
+            elif node.role == "indexer" or (node.role == "verifier" and remaining_disk_losses):
                 actions += DISK_FAULTS * 2
             plan[node] = self.random.choice(actions)
             remaining_disk_losses -= node.role == "verifier" and plan[node] in DISK_FAULTS
@@ -66,7 +70,7 @@ class FaultInjector:
     def inject_fault(self, node: Node, action: str, seed: float) -> None:
         generator = random.Random(seed)
         backup = node.directory / "backup"
-        if node.role in ("collator", "verifier") and not backup.exists():
+        if node.role != "gateway" and not backup.exists():
             node.copy_data(backup)
         time.sleep(generator.uniform(0, 4))
         start_ms, duration_s = get_time_ms(), generator.choice([0.1, 0.7, 1.5, 3, 6])
@@ -90,7 +94,17 @@ class FaultInjector:
                 time.sleep(generator.uniform(0.02, 1.5))
                 node.kill_process()
                 node.start_process()
+            if action == "damage" and node.role == "indexer":
+                self.rebuild_if_exited(node)
         self.writer.write_event("fault", node=node.name, action=action, start_ms=start_ms)
+
+    def rebuild_if_exited(self, indexer: Node) -> None:
+        """Does what docs/indexer.md asks of the operator of an indexer that refuses its data."""
+        time.sleep(3)
+        if indexer.process.poll() is not None:
+            self.writer.write_event("indexer_rebuilt")
+            indexer.erase_data()
+            indexer.start_process()
 
     def apply_hook(self, node: Node, action: str, duration_s: float) -> None:
         shards = list(range(sum(node.role == "collator" for node in self.nodes)))
@@ -105,7 +119,7 @@ class FaultInjector:
 
 def damage_files(node: Node, generator: random.Random) -> None:
     """Overwrites, truncates or deletes up to four files of a stopped node."""
-    paths = sorted(path for path in node.data_directory.iterdir() if path.is_file())
+    paths = sorted(path for path in node.data_directory.rglob("*") if path.is_file())
     for path in generator.sample(paths, min(len(paths), generator.randint(1, 4))):
         offset = generator.randrange(path.stat().st_size + 1)
         damage = generator.choice(["byte", "block", "truncate", "delete"])

@@ -5,6 +5,7 @@ import random
 import subprocess
 import threading
 import time
+from bisect import bisect_right
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
@@ -36,6 +37,7 @@ class BlockFollower(threading.Thread):
         self.height = 0
         self.idle_block_count = 0
         self.accounts: set[str] = set()
+        self.master_heights: list[int] = []
         self.is_stopped = False
         self.file = (client.writer.directory / f"shard-{shard}.jsonl").open("wb", buffering=0)
 
@@ -62,6 +64,7 @@ class BlockFollower(threading.Thread):
         accounts = [slot["account"] for group in block["groups"] for slot in group["slots"]]
         self.accounts.update(accounts)
         self.idle_block_count = 0 if accounts else self.idle_block_count + 1
+        self.master_heights.append(block["master_height"])
         self.height = block["height"]
         return True
 
@@ -159,8 +162,19 @@ class Recorder:
             list(executor.map(read_statement, senders | set(self.shared.hot_accounts)))
 
     def export_again(self, follower: BlockFollower) -> None:
+        """Records the hashes of the blocks after the indexer's last gap, if it has any."""
+        page = self.client.send_request(f"/v1/accounts/{self.wallets[0].address}/statement")[1]
+        last_gap_height = max((last for _, last in page.get("gaps", [])), default=0)
+        first_height = bisect_right(follower.master_heights, last_gap_height) + 1
         command = [str(self.client.binary), "export", "--api", self.client.url, "--headers-only"]
-        command += ["--shard", str(follower.shard), "--to", str(follower.height)]
+        command += [
+            "--shard",
+            str(follower.shard),
+            "--from",
+            str(first_height),
+            "--to",
+            str(follower.height),
+        ]
         try:
             process = subprocess.run(command, capture_output=True, text=True, timeout=60)
         except subprocess.TimeoutExpired as error:
