@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use rubicon_collator::{Block, BlockError, InboundQueue, PlanError};
+use rubicon_collator::{Block, BlockError, InboundQueue, PlanError, Segment};
 use rubicon_master::CertifiedHeader;
 use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_runtime::Priority;
@@ -20,7 +20,9 @@ use crate::{
 
 /// How long to look for an old master block or an old block's slices.
 pub(crate) const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
-const BLOCK_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// How long an old segment may take before asking whether it still exists. Longer than a tick.
+const PRUNING_CHECK_DELAY: Duration = Duration::from_millis(800);
+pub(crate) const BLOCK_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A collator's blocks are also read by admission and export; a verifier's only for their slices.
 const COLLATOR_RECENT_BLOCKS: usize = 8;
 const VERIFIER_RECENT_BLOCKS: usize = 2;
@@ -74,8 +76,8 @@ impl FinalBlock {
 /// A final block cannot be returned.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
-    /// Neither this replica nor a reachable peer has the block.
-    #[error("no reachable replica has the block; it has been pruned")]
+    /// Neither this replica nor a reachable peer has the block, or the slices that it read.
+    #[error("no reachable replica has the block or its inbound slices; it has been pruned")]
     Pruned,
     /// The block's inbound slices did not arrive in time.
     #[error("the block's inbound slices are unavailable")]
@@ -311,9 +313,31 @@ pub(crate) async fn replan_block<T: Send + 'static>(
         let BlockError::Plan(PlanError::MissingSegment { master_height }) = error else {
             return Err(ReadError::Inconsistent(error.to_string()));
         };
-        let segment = runtime
-            .timeout(HISTORY_TIMEOUT, slices::load_segment(shard, master_height))
-            .await;
-        queue.insert(master_height, segment.ok_or(ReadError::Unavailable)?);
+        queue.insert(master_height, load_old_segment(shard, master_height).await?);
+    }
+}
+
+/// Loads a segment that a final block has read. Its sources may have pruned it, although the block remains.
+async fn load_old_segment(
+    shard: &Arc<Shard>,
+    master_height: u64,
+) -> Result<Arc<Segment>, ReadError> {
+    let runtime = &shard.process.runtime;
+    let get_complete_height = || shard.inbound.get_view().complete_master_height;
+    let is_pruned = async {
+        let complete_height = get_complete_height();
+        runtime.sleep(PRUNING_CHECK_DELAY).await;
+        // While new segments do not arrive either, the cause may be an outage.
+        get_complete_height() > complete_height
+            && master_height
+                < shard.read_master_entry(|entry| entry.header.retain_from_master_height)
+            && slices::check_segment(shard, master_height).await.is_none()
+    };
+    let load = slices::load_segment(shard, master_height);
+    tokio::select! {
+        biased;
+        Some(segment) = runtime.timeout(HISTORY_TIMEOUT, load) => Ok(segment),
+        true = is_pruned => Err(ReadError::Pruned),
+        else => Err(ReadError::Unavailable),
     }
 }

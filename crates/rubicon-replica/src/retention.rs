@@ -11,11 +11,8 @@ use rubicon_store::{Pruner, StoreError};
 use rubicon_types::{Header, ShardId};
 
 use crate::{
-    blocks::HISTORY_TIMEOUT,
-    peers::RETRY_DELAY,
-    protocol::{ProvenSlice, Request},
-    shard::Shard,
-    snapshot::write_snapshot,
+    blocks::HISTORY_TIMEOUT, peers::RETRY_DELAY, protocol::ProvenSlice, shard::Shard,
+    slices::fetch_slice, snapshot::write_snapshot,
 };
 
 /// A snapshot is due when a restart would apply this many messages per account, plus up to half as
@@ -154,27 +151,13 @@ async fn keep_slice(shard: &Arc<Shard>, header: &Header, destination: ShardId, m
             .retain_from_master_height
             <= master_height
     };
-    let fetch = async |peer| {
-        let request = Request::Slices {
-            destination,
-            sources: vec![(shard.id, header.height)],
-        };
-        let slice = process
-            .request_from::<Vec<Option<ProvenSlice>>>(peer, &request)
-            .await?
-            .pop()??;
-        slice
-            .clone()
-            .verify(header, destination, peer)
-            .map(|_| slice)
-    };
     while is_needed() && !shard.archive.keeps_slice(header.height, destination) {
         let slice = match shard.read_outgoing_slice(header.height, destination).await {
             Some(slice) => Some(slice),
             // A block that was voted for, and then skipped by a snapshot, has no finality record.
             None => match shard.read_stored_block(header.height, header.hash()).await {
                 Some(stored) => ProvenSlice::from_diff(&stored.block.diff, destination),
-                None => shard.fetch_from_providers(&fetch).await,
+                None => fetch_slice(process, header, destination).await,
             },
         };
         match slice {

@@ -12,9 +12,10 @@ use rubicon_types::{Header, NodeId, QueueDiff, ShardId, Slice};
 
 use crate::{
     MissingSlice,
-    blocks::HISTORY_TIMEOUT,
+    blocks::{BLOCK_HEDGE_DELAY, HISTORY_TIMEOUT},
     faults,
     peers::{HEDGE_DELAY, RETRY_DELAY},
+    process::Process,
     protocol::{MAX_REQUESTED_SLICES, ProvenSlice, Request},
     shard::Shard,
 };
@@ -136,6 +137,57 @@ pub(crate) async fn load_segment(shard: &Arc<Shard>, master_height: u64) -> Arc<
             .map(create_entry)
             .collect(),
     })
+}
+
+/// Returns `None` if no reachable replica has master block `master_height`, or one of its slices for `shard`.
+pub(crate) async fn check_segment(shard: &Shard, master_height: u64) -> Option<()> {
+    let process = &shard.process;
+    let master_block = process
+        .master
+        .fetch_block(master_height, HISTORY_TIMEOUT)
+        .await?;
+    for certified in &master_block.block.headers {
+        let header = &certified.header;
+        if !header.destinations.contains(shard.id) {
+            continue;
+        }
+        if let Some(source) = process.get_shard(header.shard)
+            && source
+                .read_outgoing_slice(header.height, shard.id)
+                .await
+                .is_some()
+        {
+            continue;
+        }
+        fetch_slice(process, header, shard.id).await?;
+    }
+    Some(())
+}
+
+/// Asks each other holder of the block with `header` once for its slice for `destination`.
+pub(crate) async fn fetch_slice(
+    process: &Process,
+    header: &Header,
+    destination: ShardId,
+) -> Option<ProvenSlice> {
+    let request = Request::Slices {
+        destination,
+        sources: vec![(header.shard, header.height)],
+    };
+    let fetch = async |peer| {
+        let slice = process
+            .request_from::<Vec<Option<ProvenSlice>>>(peer, &request)
+            .await?
+            .pop()??;
+        slice
+            .clone()
+            .verify(header, destination, peer)
+            .map(|_| slice)
+    };
+    let providers = process.rank_providers(&process.peers[header.shard.index()].providers);
+    process
+        .fetch_hedged(providers, BLOCK_HEDGE_DELAY, &fetch)
+        .await
 }
 
 enum Event {

@@ -1,16 +1,19 @@
-//! Peers that send only valid data, and use it to delay others.
+//! Providers that send only valid data, but are silent, slow or have pruned what is needed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rubicon_replica::ReadError;
 use rubicon_replica::protocol::{BATCH_CHANNEL, REQUEST_CHANNEL, Request, SnapshotChunk};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{Action, NodeId, decode, encode};
 
 use crate::byzantine::decode_request;
 use crate::sync::{wait_for_pruning, wait_until_ready};
-use crate::{SOURCE, assert_event, create_pruning_parameters, create_tiny_parameters, warm_up};
+use crate::{
+    DESTINATION, SOURCE, assert_event, create_pruning_parameters, create_tiny_parameters, warm_up,
+};
 
 /// Returns a list of the recipients of the later requests for which `is_match` holds.
 fn record_requests(
@@ -191,5 +194,29 @@ fn damaged_snapshot_is_deleted_so_that_pruning_does_not_rely_on_it() {
         wait_until_ready(cluster, id, 5_000).await;
         assert_event(cluster, "skipped a damaged snapshot");
         assert!(!get_store().list_snapshots(SOURCE.0).contains(&height));
+    });
+}
+
+#[test]
+fn kept_block_whose_inbound_slices_were_pruned_is_reported_as_pruned() {
+    // Collator 2, the standby of `DESTINATION`, keeps everything, and does not hold `SOURCE`.
+    let mut disk_budgets_bytes = vec![ChainParameters::SMALL_DISK_BUDGET_BYTES; 7];
+    disk_budgets_bytes[2] = 1 << 30;
+    let parameters = ChainParameters {
+        disk_budgets_bytes,
+        ..create_tiny_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        cluster.submit_payment(SOURCE, &[cluster.chain.get_address(DESTINATION, 0)], 1);
+        cluster.wait_for_blocks(100, 120_000).await;
+        let replica = cluster.get_replica(NodeId(2), DESTINATION).unwrap();
+        let mut errors = Vec::new();
+        for height in 1..12 {
+            assert!(replica.read_final_block(height).await.is_ok());
+            errors.extend(replica.trace_block(height).await.err());
+        }
+        errors.dedup();
+        assert_eq!(errors, [ReadError::Pruned]);
     });
 }
