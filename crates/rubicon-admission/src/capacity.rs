@@ -14,7 +14,9 @@ const MIN_BUDGET_PAYMENTS: u64 = 256;
 /// Nor does it fall below this part of the block's inbound messages, which admission here cannot slow.
 const INBOUND_FLOOR_DIVISOR: u64 = 4;
 
-const FLUSHES_PER_TICK: u64 = 4;
+/// The flushes before the last one. The intervals shrink, so that few signatures remain to be
+/// verified at the tick (`journal/signature-batches.md`).
+const FLUSH_OFFSETS_MS: [u64; 3] = [200, 380, 520];
 const MIN_LEAD_US: u64 = 3_000;
 const MAX_LEAD_US: u64 = 40_000;
 /// How long a payment whose sequence number leaves a gap waits for a slower predecessor.
@@ -119,7 +121,9 @@ impl FlushSchedule {
     pub fn find_next(&self, now_ms: u64) -> (u64, Phase) {
         let offset_ms = now_ms % TICK_MS;
         let last_offset_ms = TICK_MS - self.lead_us.div_ceil(1000);
-        let regular_offset_ms = (offset_ms + 1).next_multiple_of(TICK_MS / FLUSHES_PER_TICK);
+        let regular_offset_ms = (FLUSH_OFFSETS_MS.into_iter())
+            .find(|flush_ms| *flush_ms > offset_ms)
+            .unwrap_or(TICK_MS);
         let (next_offset_ms, phase) = match offset_ms {
             _ if offset_ms >= last_offset_ms => (TICK_MS, Phase::Tick),
             _ if regular_offset_ms >= last_offset_ms => (last_offset_ms, Phase::LastFlush),
@@ -209,9 +213,9 @@ mod tests {
             Some(schedule.find_next(*at_ms))
         });
         let expected = [
-            (1_350, Phase::Flush),
-            (1_500, Phase::Flush),
-            (1_650, Phase::Flush),
+            (1_400, Phase::Flush),
+            (1_580, Phase::Flush),
+            (1_720, Phase::Flush),
             (1_789, Phase::LastFlush),
             (1_800, Phase::Tick),
         ];

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rubicon_types::{
     DecodeError, Hash, NodeId, ShardId, SignedPayment, decode_payments, verify_payments,
 };
@@ -27,6 +28,8 @@ pub(crate) struct Batch {
     pub bytes: Bytes,
     pub payments: Vec<SignedPayment>,
     has_valid_signatures: OnceLock<bool>,
+    /// Held while the signatures are verified, so that no other thread repeats the work.
+    check_lock: Mutex<()>,
 }
 
 impl Batch {
@@ -43,6 +46,7 @@ impl Batch {
             bytes,
             payments,
             has_valid_signatures: OnceLock::new(),
+            check_lock: Mutex::new(()),
         }))
     }
 
@@ -72,6 +76,7 @@ impl Batch {
                 bytes,
                 payments,
                 has_valid_signatures: OnceLock::new(),
+                check_lock: Mutex::new(()),
             }),
             message,
         )
@@ -79,6 +84,7 @@ impl Batch {
 
     /// Verifies the signatures once, however often it is called.
     pub fn verify_signatures(&self) -> bool {
+        let _guard = self.check_lock.lock();
         *self
             .has_valid_signatures
             .get_or_init(|| verify_payments(&self.payments))
@@ -86,6 +92,21 @@ impl Batch {
 
     pub fn get_verdict(&self) -> Option<bool> {
         self.has_valid_signatures.get().copied()
+    }
+}
+
+/// Gives a verdict to each of `batches` that has none and that no other thread is verifying. They
+/// are checked as one, and separately only if that fails.
+pub(crate) fn verify_batches(batches: &[Arc<Batch>]) {
+    let claimed: Vec<_> = (batches.iter())
+        .filter_map(|batch| Some((batch, batch.check_lock.try_lock()?)))
+        .filter(|(batch, _)| batch.get_verdict().is_none())
+        .collect();
+    let payments = claimed.iter().flat_map(|(batch, _)| &batch.payments);
+    let are_all_valid = claimed.len() > 1 && verify_payments(payments);
+    for (batch, _guard) in claimed {
+        (batch.has_valid_signatures)
+            .get_or_init(|| are_all_valid || verify_payments(&batch.payments));
     }
 }
 
@@ -150,7 +171,7 @@ impl Shard {
             self.archive.store_batch(batch);
         }
         if matches!(self.process.duty, Duty::Verifier { .. }) {
-            self.start_signature_check(batch.hash);
+            self.start_signature_check(batch);
         }
     }
 
@@ -207,5 +228,52 @@ impl Shard {
             })
         };
         batches.into_iter().zip(hashes).map(fill_gap).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::{Action, PaymentContent, derive_account_key};
+
+    use super::*;
+
+    /// A batch of account 0's payments. Account `last_signer` signs the last one.
+    fn create_batch(last_signer: u64) -> Arc<Batch> {
+        let sign_payment = |(sequence, signer)| {
+            let content = PaymentContent {
+                sender: derive_account_key(1, 0).address(),
+                sequence,
+                allow_gaps: false,
+                expires_at_ms: 0,
+                reference: Vec::new(),
+                action: Action::Close,
+            };
+            (content.sign(&Hash::ZERO, &derive_account_key(1, signer))).unwrap()
+        };
+        let payments: Vec<_> = (0..)
+            .zip([0, 0, 0, 0, 0, last_signer])
+            .map(sign_payment)
+            .collect();
+        Batch::encode(ShardId(0), &payments).0
+    }
+
+    #[test]
+    fn forged_signature_fails_only_its_own_batch() {
+        for signers in [&[0, 0, 0][..], &[0, 1, 0], &[1], &[0]] {
+            let batches: Vec<_> = signers.iter().copied().map(create_batch).collect();
+            verify_batches(&batches);
+            for (batch, signer) in batches.iter().zip(signers) {
+                assert_eq!(batch.get_verdict(), Some(*signer == 0));
+            }
+        }
+    }
+
+    #[test]
+    fn batch_that_another_thread_holds_gets_no_verdict() {
+        let batches = [0, 1, 0].map(create_batch);
+        let _guard = batches[1].check_lock.lock();
+        verify_batches(&batches);
+        let verdicts = batches.each_ref().map(|batch| batch.get_verdict());
+        assert_eq!(verdicts, [Some(true), None, Some(true)]);
     }
 }

@@ -4,23 +4,16 @@
 //! shard's checks are done. Admission waits while the paused verifiers could block a certificate.
 //! A committee that keeps up sends nothing (`journal/overload.md`).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
 use rubicon_master::compute_quorum;
-use rubicon_runtime::Priority;
-use rubicon_types::{Hash, ShardId, TICK_MS, encode};
+use rubicon_types::{ShardId, TICK_MS, encode};
 
 use crate::{protocol::FLOW_CHANNEL, shard::Shard};
 
 /// The queueing delay of signature checks at which a verifier asks for a pause.
 const MAX_CHECK_DELAY_MS: u64 = 100;
-/// A verifier that is further behind the master chain checks no signatures ahead of a proposal.
-const MAX_CHECK_LAG_BLOCKS: u64 = 1;
 /// A pause ends by itself after this long, in case the message that ends it is lost.
 const PAUSE_TIMEOUT_MS: u64 = TICK_MS;
 
@@ -30,10 +23,6 @@ pub(crate) struct FlowMessage {
     pub shard: ShardId,
     pub is_paused: bool,
 }
-
-/// A verifier process's unfinished signature checks, each with the time at which it was queued.
-#[derive(Default)]
-pub(crate) struct CheckQueue(Mutex<BTreeSet<(u64, Hash)>>);
 
 #[derive(Default)]
 pub(crate) struct FlowState {
@@ -46,19 +35,11 @@ pub(crate) struct FlowState {
 }
 
 impl Shard {
-    /// Checks the signatures of the live batch `hash` in the background.
-    pub fn start_signature_check(self: &Arc<Self>, hash: Hash) {
-        let now_ms = self.process.runtime.now_ms();
-        let is_behind = {
-            let mut checks = self.process.checks.0.lock();
-            checks.insert((now_ms, hash));
-            checks
-                .first()
-                .is_some_and(|(queued_at_ms, _)| queued_at_ms + MAX_CHECK_DELAY_MS < now_ms)
-        };
+    /// Counts a new check, and asks for a pause if the process's oldest unfinished one is overdue.
+    pub fn record_queued_check(&self, oldest_queued_at_ms: u64, now_ms: u64) {
         let mut flow = self.flow.lock();
         flow.check_count += 1;
-        if is_behind
+        if oldest_queued_at_ms + MAX_CHECK_DELAY_MS < now_ms
             && flow
                 .paused_at_ms
                 .is_none_or(|at_ms| at_ms + PAUSE_TIMEOUT_MS / 2 < now_ms)
@@ -67,25 +48,15 @@ impl Shard {
             metrics::counter!("rubicon_flow_pauses_total").increment(1);
             self.send_flow_message(true);
         }
-        drop(flow);
-        let shard = self.clone();
-        // The job starts at once. It does nothing if the batch became final or expired meanwhile,
-        // so a verifier that is behind the quorum does not fall further behind.
-        drop(self.process.runtime.compute(Priority::Background, move || {
-            let master_final_height = shard.read_master_entry(|entry| entry.header.height);
-            if master_final_height <= shard.final_height() + MAX_CHECK_LAG_BLOCKS {
-                shard
-                    .batches
-                    .get(&hash)
-                    .map(|batch| batch.verify_signatures());
-            }
-            shard.process.checks.0.lock().remove(&(now_ms, hash));
-            let mut flow = shard.flow.lock();
-            flow.check_count -= 1;
-            if flow.check_count == 0 && flow.paused_at_ms.take().is_some() {
-                shard.send_flow_message(false);
-            }
-        }));
+    }
+
+    /// Ends the pause after this shard's last check.
+    pub fn record_finished_check(&self) {
+        let mut flow = self.flow.lock();
+        flow.check_count -= 1;
+        if flow.check_count == 0 && flow.paused_at_ms.take().is_some() {
+            self.send_flow_message(false);
+        }
     }
 
     fn send_flow_message(&self, is_paused: bool) {

@@ -33,6 +33,7 @@ mod retention;
 mod router;
 mod server;
 mod shard;
+mod signatures;
 mod slices;
 mod snapshot;
 mod verifier;

@@ -15,12 +15,11 @@ use rubicon_types::{Genesis, Hash, SecretKey, ShardId, ShardSet, Topology};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    ShardHandle, SliceFault, finality,
-    flow_control::CheckQueue,
-    inbound, owner,
+    ShardHandle, SliceFault, finality, inbound, owner,
     peers::{ShardPeers, Suspects},
     recovery, retention, router, server,
     shard::Shard,
+    signatures::CheckQueue,
     verifier,
 };
 

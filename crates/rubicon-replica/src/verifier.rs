@@ -89,6 +89,9 @@ async fn verify_proposal(
         return Ok(None);
     };
     let received_at_ms = process.runtime.now_ms();
+    let prepared = build_when_ready(shard, proposal, &batches).await?;
+    let built_at_ms = process.runtime.now_ms();
+    // The background checks have usually finished during the build.
     let signature_checks: Vec<_> = batches
         .iter()
         .filter(|batch| batch.get_verdict() != Some(true))
@@ -99,8 +102,6 @@ async fn verify_proposal(
                 .compute(Priority::Critical, move || batch.verify_signatures())
         })
         .collect();
-    let prepared = build_when_ready(shard, proposal, &batches).await?;
-    let built_at_ms = process.runtime.now_ms();
     // The sync overlaps the last signature checks. A stored block is invisible until it is final.
     let (stored, verdicts) = futures::join!(
         shard.archive.sync_block(&prepared),
