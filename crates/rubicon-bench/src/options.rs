@@ -14,7 +14,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "DIR")]
     pub record: Option<PathBuf>,
     /// Send each shard's due payments together at multiples of this interval.
-    #[arg(long, value_name = "MS", default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=1000))]
+    #[arg(long, value_name = "MS", default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=1000))]
     pub batch_interval_ms: u64,
     /// Give up on set-up or on the drain after this long without progress.
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]

@@ -105,6 +105,7 @@ pub(crate) fn create_genesis_loader(config: NodeConfig) -> GenesisStateLoader {
 pub(crate) fn create_slot_pool(thread_count: usize) -> Result<Option<Arc<rayon::ThreadPool>>> {
     let builder = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count)
+        .start_handler(|_| rubicon_runtime::set_critical_thread_priority())
         .thread_name(|_| "slots".into());
     Ok((thread_count > 1)
         .then(|| builder.build())

@@ -96,10 +96,14 @@ impl Pool {
     }
 }
 
-/// Only Linux has a per-thread nice value; elsewhere `nice` would affect the whole process.
-fn lower_thread_priority(nice_increment: i32) {
+/// Sets the calling thread's nice value relative to the main thread's, because a new thread
+/// inherits that of whichever thread started it. Only Linux has a value per thread.
+pub(crate) fn lower_thread_priority(nice_increment: i32) {
     if cfg!(target_os = "linux") && nice_increment > 0 {
-        // SAFETY: `nice` has no memory effects. On failure the priority is unchanged.
-        unsafe { libc::nice(nice_increment) };
+        // SAFETY: neither call has memory effects. On failure the priority is unchanged.
+        unsafe {
+            let main_thread_nice = libc::getpriority(libc::PRIO_PROCESS, std::process::id() as _);
+            libc::setpriority(libc::PRIO_PROCESS, 0, main_thread_nice + nice_increment);
+        }
     }
 }

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use crate::pool::Pool;
+use crate::pool::{Pool, lower_thread_priority};
 use crate::{Priority, Runtime};
 
-/// Gives a background thread about a third of the CPU share of a critical one.
-const BACKGROUND_NICE_INCREMENT: i32 = 5;
+/// Each step of 5 leaves a thread a third of the CPU share. Async tasks, the log writer and
+/// consensus checks keep the process's own value, so that messages never wait for builds.
+const CRITICAL_NICE_INCREMENT: i32 = 5;
+const BACKGROUND_NICE_INCREMENT: i32 = 10;
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 
 /// Thread counts of a process.
@@ -52,6 +54,11 @@ pub fn run<F: Future>(
     Ok(output)
 }
 
+/// Gives the calling thread the operating system priority of [`Priority::Critical`] work.
+pub fn set_critical_thread_priority() {
+    lower_thread_priority(CRITICAL_NICE_INCREMENT);
+}
+
 pub(crate) struct TokioBackend {
     handle: tokio::runtime::Handle,
     consensus_pool: Arc<Pool>,
@@ -67,7 +74,7 @@ impl TokioBackend {
         Self {
             handle: tokio::runtime::Handle::current(),
             consensus_pool: Pool::new("consensus", compute_thread_count, 0),
-            critical_pool: Pool::new("critical", compute_thread_count, 0),
+            critical_pool: Pool::new("critical", compute_thread_count, CRITICAL_NICE_INCREMENT),
             background_pool: Pool::new(
                 "background",
                 compute_thread_count,

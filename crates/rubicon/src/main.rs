@@ -1,5 +1,6 @@
 //! The `rubicon` command line.
 
+mod allocator;
 mod batch;
 mod client_arguments;
 mod commands;
@@ -9,9 +10,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rubicon_deploy::RoleKind;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Rubicon Pay: a sharded payment chain.
 #[derive(Parser)]
@@ -100,6 +98,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    allocator::disable_purging();
     let command = Command::parse();
     // A node holds connections to hundreds of peers, more than the usual soft limit of 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {

@@ -20,7 +20,7 @@ use crate::load::Population;
 use crate::report::BlockSample;
 
 /// The audit may fall behind under overload; the generator and the servers may not.
-const AUDIT_NICENESS: i32 = 10;
+const AUDIT_NICENESS: i32 = 19;
 const MAX_AUDIT_THREADS: usize = 16;
 /// Batches of answers that may wait for a shard's auditor.
 const MAX_QUEUED_ANSWER_BATCHES: usize = 1 << 16;
