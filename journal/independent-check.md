@@ -1,0 +1,71 @@
+# The independent check
+
+**Problem.** The audit and the simulator were written beside the product and use its types, so they can share its mistakes.
+`checks/` was written from the documents by someone who had written none of the product. One rule came from the source, because
+no document had it: an address's shard. [docs/checking.md](../docs/checking.md) maps each rule to a violation.
+
+## Promises
+
+| Source | Promise | Checked from outside |
+|---|---|---|
+| P1 | Order per account; nothing skipped or run twice | Yes |
+| P2 | No shard sees an abandoned block; final blocks are durable | Yes |
+| P3 | Byte-identical blocks; a restart rebuilds the groups | Only as equal hashes in a second export, and no process exiting |
+| P4 | Missing data is never filled in; blocks resume within 5 s | Yes, from the end of a round's last fault. Logs are not checked |
+| P5 | Expired payments never run; no reordering | Yes, but not under overload or on a gRPC stream |
+| P6 | Validators re-execute and store before they sign | Only that every payment in a block is signed |
+| P7 | Conservation; final answers never change | Yes. `debited` after `settled` would be accepted |
+| api.md | A resend returns the original result and never pays twice; `failed` stays failed; `expired` and `superseded` are true; a refusal is not final; `settled` follows the last credit; `pruned` only if no indexer knows; status codes; reads reflect returned results; proofs verify offline | Yes |
+| protocol.md | Outcomes, fees, closing, bounces, forwarding, open ranges | Yes, without recomputing hashes |
+| indexer.md | Statements and traces are complete; a gap never causes a wrong answer | Yes |
+| architecture.md, storage.md | An old, empty or damaged disk catches up | Yes: ready within 49 s of a round |
+| deployment.md, operations.md | Failover timers, disk budgets, metrics, alerts, request limits, TLS | No |
+
+## Runs
+
+One busy 32-core machine, 8 shards, 7 validators, 500 background payments per second. Kills keep the page cache, so none of these tests `fdatasync`.
+
+| Seed | Traffic | Faults | Recorded payments | Result |
+|---|---|---|---|---|
+| 9101 | 110 s | 38 | 7,650 | Finding 1. No backlog formed, so the limits were lowered |
+| 9102 | 120 s | 52 | 7,976 | Finding 1 |
+| 9103, 9104 | 170 s | 94, 96 | 9,527, 10,395 | Clean, after fix 1 |
+| 9201 | 62 s | 3 rounds: all processes killed; disks of 2 validators and 4 collators lost; all collators wiped | 4,258 | Clean |
+| 9105, 9106 | 150 s | 59, 51, now also the indexer's disk | 9,735, 9,657 | Finding 2 |
+| 9105, 9106 | 150 s | 65, 51 | 9,444, 9,806 | Clean, after fix 2 |
+
+No run had a wrong or changed final answer, a lost, repeated or reordered message, or a wrong balance. Without an active fault, the
+longest gap between blocks was 807 ms, and between settled payments 3,051 ms. The checker detects all 21 alterations of a clean record.
+
+## Findings of the runs
+
+1. **A resend after 90 s got `pruned`** although the indexer had the result: 4,141 of 7,650 payments in the first run. Only status
+   reads asked the indexer. Single and streamed submissions now do too.
+2. **An indexer that was behind stopped forever.** A block can outlive the slices that it read, which are in other shards' logs. Export
+   called that `unavailable`, and the indexer retried without logging. It is now `pruned` if no reachable replica has a slice while new
+   slices do arrive; without that condition an outage could cause a permanent gap.
+3. The documents did not say that a JSON `reference` is text. The checker's first version took it for hexadecimal, and every payment was refused.
+
+## Review of `rubicon-replica`
+
+Each of the first five failed as a test in `scenarios/providers.rs` without its fix.
+
+| Bug | Fix |
+|---|---|
+| Three connected but silent providers took all hedging slots for 5 s per block, and their suspicion lasted only 3 s | A request timeout makes a peer a suspect for 60 s |
+| A peer that kept requesting a chunk pinned an outdated snapshot on every provider, so a wiped replica never caught up | A snapshot is served for at most 10 s per chunk |
+| A provider could serve one valid, outdated snapshot after another | The next download starts at the next provider |
+| A standby could fill the verifiers' batch cache | Only the owner's batches are accepted |
+| Pruning relied on a snapshot that recovery had found damaged | Recovery deletes it |
+| One peer could hold 256 reads of 24 MiB in memory (no test) | 8 batch reads per peer; requests have at most 64 KiB |
+
+**A wrong judgement.** The review considered a finality record that is pruned before its block, and dismissed it as unrealistic. The
+simulator then found that data loss ([simulation.md](simulation.md)).
+
+## Left as it is
+
+- A peer can hold 256 slice responses of 8 MiB. A lower limit would queue current slices behind a backlog's.
+- A Byzantine owner's batches delay a verifier's signature checks for all of its shards, which can pause their admission. Read, not measured.
+- A replica that cannot sync one shard does not prune its log.
+- An indexer with a damaged database may exit until an operator deletes it. The injector does that.
+- After an indexer has lost its disk, the check requires only the history after its last gap.
