@@ -5,6 +5,7 @@
 //! loopback ports.
 
 mod admin;
+mod block_size;
 mod committees;
 mod config;
 mod deployment;

@@ -151,7 +151,7 @@ impl ChainSpec {
             supply <= MAX_SUPPLY.into(),
             "the total supply is {supply}; the limit is {MAX_SUPPLY}"
         );
-        Ok(())
+        crate::block_size::check_block_size(&self.limits, self.execution_rounds)
     }
 }
 

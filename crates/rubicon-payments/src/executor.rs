@@ -11,7 +11,7 @@ use crate::{Account, ForwardingRule};
 /// The work of one transfer of a payment, including the hashing and storage of its credit.
 pub const DEBIT_WORK: u64 = 20;
 /// The work of one credit on a loaded account.
-const CREDIT_WORK: u64 = 4;
+pub const CREDIT_WORK: u64 = 4;
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
 const MALFORMED_PAYLOAD: u8 = u8::MAX;
 

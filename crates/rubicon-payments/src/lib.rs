@@ -7,7 +7,7 @@ mod account;
 mod executor;
 
 pub use account::{Account, ForwardingRule};
-pub use executor::{DEBIT_WORK, Payments, declare_work, list_credits};
+pub use executor::{CREDIT_WORK, DEBIT_WORK, Payments, declare_work, list_credits};
 
 /// The engine of a payments shard.
 pub type PaymentsEngine = rubicon_collator::Engine<Payments>;

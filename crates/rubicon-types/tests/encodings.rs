@@ -196,14 +196,25 @@ fn slice_decoder_checks_order_and_finds_runs() {
 
 #[test]
 fn batched_hashing_equals_plain_blake3() {
-    let blocks: Vec<[u8; 64]> = (0..150).map(|byte| [byte; 64]).collect();
-    assert_eq!(
-        merkle::hash_blocks(&blocks),
-        blocks
-            .iter()
-            .map(|block| Hash::of(block))
-            .collect::<Vec<_>>()
-    );
+    fn check_length<const N: usize>() {
+        let create_block =
+            |seed: usize| std::array::from_fn(|index| (seed + index * 7 + index / 64) as u8);
+        let blocks: Vec<[u8; N]> = (0..150).map(create_block).collect();
+        let expected: Vec<_> = blocks.iter().map(|block| Hash::of(block)).collect();
+        // The count selects the SIMD width.
+        for count in (0..=33).chain([64, 65, 150]) {
+            assert_eq!(
+                merkle::hash_blocks(&blocks[..count]),
+                expected[..count],
+                "{count} x {N}"
+            );
+        }
+    }
+    check_length::<64>();
+    check_length::<128>();
+    check_length::<256>();
+    check_length::<512>();
+    check_length::<1024>();
 }
 
 proptest! {

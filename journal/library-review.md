@@ -1,0 +1,48 @@
+# The code against its libraries
+
+Each use was read against the documentation and source of the version in `Cargo.lock`. This is a reading, not an audit:
+only the rows that name a test were also run. [client-trust.md](client-trust.md) has the faults found in the SDK.
+
+## Findings
+
+| Finding | Action |
+|---|---|
+| `rubicon genesis --limits` accepted any values. Twice the default `max_block_work` allows a slice above the network's 64 MiB, which would stop its destination shard forever | Refused at genesis: `block_size.rs`, `limits_that_exceed_a_message_are_refused`. A genesis edited by hand is not checked |
+| `merkle::hash_blocks` calls `blake3::platform`, "undocumented and unstable", under the requirement `1.8`. Only 64-byte inputs were compared with plain BLAKE3 | Version pinned. `batched_hashing_equals_plain_blake3` covers 64 to 1,024 bytes and every count up to 33 |
+| Under ZIP-215, anyone can sign for a key of small order, the all-zero address included | Stated in `docs/api.md` |
+
+## commonware-consensus 2026.10.0
+
+Against the module documentation of `simplex`, and `construct_notarize` and `construct_finalize` of the voter.
+
+| Simplex needs | Here |
+|---|---|
+| A quorum of `n - (n - 1) / 3` | `compute_quorum`, `2n / 3 + 1`, is equal for every `n`. Certificates need strictly ascending signers |
+| A vote only after the ancestry, verification and certification checks | The engine calls `Scheme::sign` only after them, and it has set its own "voted" flag by then, so returning `None` repeats nothing |
+| One notarize per view | The guard. The vote is not logged, but it is sent only after a sync that covers the view's entry certificate, and a restart refuses every entered view |
+| No nullify and finalize in one view | `excludes` in one order, `may_have_nullified_term` in the other. Both votes are synced before they are sent |
+| After nullify(u), no finalize later in the term until a finalization at or above u | The engine's own gate does not see the pacemaker's nullify votes, so the guard is the only one. It has the same condition |
+| The same terms on both sides | Both use `TERM_LENGTH`; the elector ignores its certificate input |
+| Votes at most one view, or one term start, ahead | Optimistic views are 0, and a `Dynamic` elector never pipelines a handoff |
+| `certify` is deterministic | It waits for the block and returns true |
+| Blocking a peer | Certificates are delivered under the local index, so an invalid one "blocks" the validator itself. Harmless: the blocker does nothing, and the batcher keeps no list |
+
+Two deliberate differences cost only liveness. The guard also withholds notarize votes in a nullified term, which the
+library never does, and a full event queue drops a vote request.
+
+One limit remains, as `docs/consensus.md` says: a disk rolled back to exactly the peers' highest view looks current.
+A nullify or finalize vote in that view, or a vote in the next, is then known only if a responding peer remembers it.
+
+## Other libraries
+
+| Library | Checked | Result |
+|---|---|---|
+| commonware SAKE | Version, timestamps, deadline | V1 binds both identities. With timestamps off, a `Syn` can be replayed, but the listener accepts nothing before the confirmation. The caller must set a deadline: 3 s. Chain id, lane and format version are in the transcript |
+| aws-lc-rs AES-256-GCM | Keys, nonces, replay | Fresh keys per connection, one label per direction, crossed correctly. The nonce is an implicit 96-bit counter, so a replayed, dropped or reordered record fails its tag. No rekeying within a connection |
+| commonware curve25519 | Single against batch | Both are cofactored, need `s < L` and accept non-canonical points. An empty batch is *false* there; `verify_signatures` never passes one. Weights come from `rand::rng()` |
+| `rubicon-ed25519` (AVX2) | The same rules | Same equation, hash input, decoding and scalar check; random 128-bit weights. Scalars are reduced mod L, which the cofactor makes harmless. It and the library are each tested against `ed25519-zebra` on edge cases. The field arithmetic was not re-derived, and the library's portable and NEON code was not run |
+| blst 0.3.17 | Subgroups, infinity, batches | Keys pass `key_validate` and a proof of possession at start. Signatures are group-checked in both paths. An aggregate key at infinity is refused by blst. Weights have 128 bits and hash the whole batch |
+| borsh 1.9.0 | Untrusted lengths | A vector reserves at most 4 KiB, or 1 MiB of bytes, before its data is read. Maps decode in any order, but `MasterState::hash` hashes the re-encoding |
+| fjall 3.1.14 | Durability | Rows and tip are one checksummed journal batch, synced before the tip is published. A write or sync error poisons the database and is returned |
+| tonic 0.14.11 | Message sizes | Sending is unlimited; clients accept 256 MiB. By calculation, a trace has at most about 115 MB with the default limits, and 200 MB with any that genesis accepts |
+| hyper 1.13.1, h2 0.4.21 | Keep-alive, flood limits | The server does not limit pings, so the SDK's 2 s interval is safe. h2 closes a connection after over 20 resets of unaccepted streams, which cancelled reads can cause; the SDK retries. Its budget for small frames, 8 MiB here, exceeds a full stream window of single payments |
