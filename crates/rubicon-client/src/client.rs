@@ -1,10 +1,7 @@
 //! Connecting to a chain, and choosing the server for each call.
 
 use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -12,9 +9,10 @@ use rubicon_types::{Genesis, Hash, ShardId};
 use tonic::Code;
 
 use crate::{
-    ClientError, RoutingReceiver, Verifier,
+    ClientError, RoutingReceiver, Verifier, get_unix_time_ms,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
-    routing::{Bounds, Routing, wait_for_summary},
+    reported_heights::ReportedHeights,
+    routing::{Routing, wait_for_summary},
     server::Server,
 };
 
@@ -43,8 +41,7 @@ struct Shared {
     collators: Vec<Arc<Server>>,
     indexers: Vec<Arc<Server>>,
     routing: OnceLock<Routing>,
-    /// The highest master height in any result that this client has returned.
-    observed_master_height: AtomicU64,
+    reported_heights: ReportedHeights,
 }
 
 /// Where a shard's payments go during one ownership term.
@@ -101,13 +98,13 @@ impl Client {
         Ok(Self(Arc::new(Shared {
             chain_id: genesis.compute_chain_id(),
             verifier: Verifier::new(genesis.clone()),
+            reported_heights: ReportedHeights::new(genesis.shard_count()),
             genesis,
             chain_info,
             gateway,
             collators,
             indexers,
             routing: OnceLock::new(),
-            observed_master_height: AtomicU64::new(0),
         })))
     }
 
@@ -136,33 +133,32 @@ impl Client {
         self.0.genesis.shard_count()
     }
 
-    /// Subscribes to the final master state: each shard's owner, height and backlog.
+    /// Subscribes to the final master state: each shard's owner, height and backlog. A direct
+    /// client has verified every summary against the genesis.
     pub fn watch_routing(&self) -> RoutingReceiver {
         let routing = self.0.routing.get_or_init(|| {
-            let bounds = Bounds {
-                shard_count: self.0.genesis.shards.len(),
-                collator_count: self.0.genesis.collators.len(),
-            };
-            Routing::start(self.list_master_sources(), bounds)
+            Routing::start(self.list_master_sources(), self.genesis(), self.is_direct())
         });
         routing.receiver.clone()
     }
 
     /// The newest master summary. It covers every result that this client has returned.
     pub async fn get_summary(&self) -> Result<Arc<MasterSummary>, ClientError> {
-        let minimum_height = self.0.observed_master_height.load(Ordering::Relaxed);
+        let reports = self.0.reported_heights.list_reports();
         let mut receiver = self.watch_routing();
         let summary = wait_for_summary(&mut receiver, |summary| {
-            summary.master_height >= minimum_height
+            reports.iter().all(|report| report.is_decided_by(summary))
         });
-        tokio::time::timeout(READ_TIMEOUT, summary)
-            .await
-            .map_err(|_| {
-                let message = format!(
-                    "no collator reported master height {minimum_height} or later within {READ_TIMEOUT:?}"
-                );
-                ClientError::new(Code::Unavailable, message)
-            })
+        let Ok(summary) = tokio::time::timeout(READ_TIMEOUT, summary).await else {
+            let heights = reports.iter().map(|report| report.master_height);
+            let message = format!(
+                "no collator reported master height {} or later within {READ_TIMEOUT:?}",
+                heights.max().unwrap_or(0)
+            );
+            return Err(ClientError::new(Code::Unavailable, message));
+        };
+        (self.0.reported_heights).ignore_refuted(&reports, &summary, get_unix_time_ms());
+        Ok(summary)
     }
 
     /// Converts a shard index from a request, checking its range.
@@ -180,10 +176,9 @@ impl Client {
         self.0.gateway.is_none()
     }
 
-    pub(crate) fn observe_master_height(&self, master_height: u64) {
-        self.0
-            .observed_master_height
-            .fetch_max(master_height, Ordering::Relaxed);
+    /// Makes later reads wait for `master_height`, from a result about a sender in `shard`.
+    pub(crate) fn observe_master_height(&self, shard: ShardId, master_height: u64) {
+        (self.0.reported_heights).record_height(shard, master_height, get_unix_time_ms());
     }
 
     pub(crate) fn list_master_sources(&self) -> &[Arc<Server>] {

@@ -13,6 +13,7 @@
 //! For high rates, use [`Client::connect_direct`] and [`Client::open_stream`].
 
 mod client;
+mod confirmation;
 mod error;
 pub mod json;
 mod key_file;
@@ -21,10 +22,12 @@ mod pay;
 mod proof;
 pub mod proto;
 mod reads;
+mod reported_heights;
 mod routing;
 mod server;
 mod stream;
 mod subscription;
+mod summary;
 
 pub use client::{Client, DEFAULT_API_URL, READ_TIMEOUT};
 pub use error::ClientError;

@@ -70,7 +70,8 @@ impl Client {
     /// Signs `action` with the account's next sequence number, sends it and waits for the result.
     ///
     /// If a concurrent payment takes the sequence number, a replacement is signed, but only after
-    /// a final block has superseded the original. `on_signed` sees each payment before it is sent.
+    /// a final block has superseded the original and an indexer, if any, has confirmed that.
+    /// `on_signed` sees each payment before it is sent.
     /// An error means that nothing was executed or can be.
     pub async fn execute_action(
         &self,
@@ -104,12 +105,51 @@ impl Client {
             let result = self
                 .submit_until_final(&payment, options.wait_level, timeout)
                 .await;
+            let result = match result.status() {
+                PaymentStatus::Superseded | PaymentStatus::Expired => {
+                    self.confirm_unexecuted(&payment, result, options.wait_level, deadline)
+                        .await
+                }
+                _ => result,
+            };
             if result.status() != PaymentStatus::Superseded
                 || tokio::time::Instant::now() >= deadline
             {
                 return Ok(SentPayment { payment, result });
             }
             content.sequence += 1;
+        }
+    }
+
+    /// Replaces `reported` by an indexer's result, or by `UNKNOWN` if none arrives by `deadline`.
+    /// A Byzantine owner could otherwise execute every replacement that its false results cause.
+    async fn confirm_unexecuted(
+        &self,
+        payment: &SignedPayment,
+        reported: PaymentResult,
+        wait_level: WaitLevel,
+        deadline: tokio::time::Instant,
+    ) -> PaymentResult {
+        let mut result = self.create_unknown_result(payment);
+        let confirm = async {
+            loop {
+                let indexed = self.wait_for_indexed_result(payment).await;
+                result = indexed.unwrap_or_else(|| reported.clone());
+                if result.status() != PaymentStatus::Debited || wait_level == WaitLevel::Debited {
+                    break;
+                }
+                tokio::time::sleep(MIN_RESEND_DELAY).await;
+            }
+        };
+        let _ = tokio::time::timeout_at(deadline, confirm).await;
+        result
+    }
+
+    fn create_unknown_result(&self, payment: &SignedPayment) -> PaymentResult {
+        PaymentResult {
+            id: Bytes::copy_from_slice(&payment.id().0),
+            shard: payment.sender().shard(self.shard_count()).0.into(),
+            ..PaymentResult::default()
         }
     }
 
@@ -132,11 +172,7 @@ impl Client {
         wait_level: WaitLevel,
         timeout: Duration,
     ) -> PaymentResult {
-        let mut result = PaymentResult {
-            id: Bytes::copy_from_slice(&payment.id().0),
-            shard: payment.sender().shard(self.shard_count()).0.into(),
-            ..PaymentResult::default()
-        };
+        let mut result = self.create_unknown_result(payment);
         let resend = async {
             loop {
                 if let Ok(answer) = self.submit_payment(payment, wait_level).await {
@@ -184,7 +220,7 @@ impl Client {
                 Ok(response) => {
                     let mut result = response.into_inner();
                     self.resolve_pruned(payment.as_bytes(), &mut result).await;
-                    self.observe_master_height(result.get_latest_master_height());
+                    self.observe_master_height(shard, result.get_latest_master_height());
                     return Ok(result);
                 }
                 Err(error) if error.is_retryable() => backoff.wait().await,

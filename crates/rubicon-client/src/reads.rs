@@ -79,7 +79,19 @@ impl Client {
                 None => self.ask_every_shard(locator).await?,
             },
         };
-        self.observe_master_height(result.get_latest_master_height());
+        Ok(result)
+    }
+
+    /// Returns what an indexer knows about a payment. It may lag, but trusts no collator.
+    pub async fn get_indexed_status(
+        &self,
+        locator: &PaymentLocator,
+    ) -> Result<PaymentResult, ClientError> {
+        let result = ask_status(self.list_history_servers()?, locator, true).await?;
+        self.observe_master_height(
+            self.parse_shard(result.shard)?,
+            result.get_latest_master_height(),
+        );
         Ok(result)
     }
 
@@ -175,7 +187,9 @@ impl Client {
         locator: &PaymentLocator,
     ) -> Result<PaymentResult, ClientError> {
         let locator = self.add_shard_hint(locator, shard);
-        ask_status(&self.list_shard_servers(shard), &locator).await
+        let result = ask_status(&self.list_shard_servers(shard), &locator, false).await?;
+        self.observe_master_height(shard, result.get_latest_master_height());
+        Ok(result)
     }
 
     /// A collator holds several shards, and must be told which one is meant.
@@ -197,7 +211,6 @@ impl Client {
             hint: Some(Hint::Payment(payment.clone())),
         };
         if let Some(indexed) = self.ask_indexer(&locator).await {
-            self.observe_master_height(indexed.get_latest_master_height());
             *result = PaymentResult {
                 index: result.index,
                 id: result.id.clone(),
@@ -208,12 +221,9 @@ impl Client {
 
     /// Returns the indexer's answer if it is final.
     async fn ask_indexer(&self, locator: &PaymentLocator) -> Option<PaymentResult> {
-        let call = ask_status(self.list_history_servers().ok()?, locator);
+        let call = self.get_indexed_status(locator);
         let result = tokio::time::timeout(INDEXER_STATUS_TIMEOUT, call).await;
-        result
-            .ok()?
-            .ok()
-            .filter(|result| result.status().is_final())
+        (result.ok()?.ok()).filter(|result| result.status().is_final())
     }
 
     /// A payment is unknown only if every shard says so.
@@ -253,10 +263,15 @@ fn is_known(result: &PaymentResult) -> bool {
 async fn ask_status(
     servers: &[Arc<Server>],
     locator: &PaymentLocator,
+    from_indexer: bool,
 ) -> Result<PaymentResult, ClientError> {
     call_any(servers, |mut stub| async move {
         let locator = Some(locator.clone());
-        stub.get_status(GetStatusRequest { locator }).await
+        stub.get_status(GetStatusRequest {
+            locator,
+            from_indexer,
+        })
+        .await
     })
     .await
 }

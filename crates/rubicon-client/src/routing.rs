@@ -1,24 +1,38 @@
 //! Follows the final master state, which names each shard's owner.
 //!
-//! A paused or partitioned server reports no error and no change. So several servers are watched
-//! at once, the highest master height wins, and a silent or lagging source is replaced.
+//! A collator may be Byzantine, so its summary is adopted only with a proof of finality. A paused
+//! or partitioned server reports no error and no change. So several servers are watched at once,
+//! the highest master height wins, and a silent or lagging source is replaced.
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::{sync::watch, task::JoinSet, time::timeout};
+use rubicon_master::{FinalityVerifier, MasterState, StateProof};
+use rubicon_types::{Genesis, decode};
+use tokio::{
+    sync::{Mutex, watch},
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
 
 use crate::{
+    get_unix_time_ms,
     proto::{MasterSummary, WatchRoutingRequest},
     server::{Backoff, Server},
 };
 
 const WATCHER_COUNT: usize = 4;
+/// How long a source may send no higher master height.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LAG_BLOCKS: u64 = 16;
+/// While the newest summary is older, sources are replaced, since all of them may withhold blocks.
+const MAX_SUMMARY_AGE_MS: u64 = 5_000;
+/// Several times the proof of a state with 64 shards that list all the accounts they may.
+const MAX_SUMMARY_BYTES: usize = 8 << 20;
+/// The pause after an invalid summary, which bounds the work that its source can cause.
+const INVALID_SUMMARY_DELAY: Duration = Duration::from_secs(1);
 
 /// The newest known master summary; `None` until a server has sent one.
 pub type RoutingReceiver = watch::Receiver<Option<Arc<MasterSummary>>>;
-type RoutingSender = watch::Sender<Option<Arc<MasterSummary>>>;
 
 /// Owns the watcher tasks, which end when it is dropped.
 #[derive(Debug)]
@@ -27,32 +41,22 @@ pub(crate) struct Routing {
     _watchers: JoinSet<()>,
 }
 
-/// What a summary must satisfy before it is used as an index.
-#[derive(Clone, Copy)]
-pub(crate) struct Bounds {
-    pub shard_count: usize,
-    pub collator_count: usize,
-}
-
-impl Bounds {
-    fn accepts(&self, summary: &MasterSummary) -> bool {
-        summary.shards.len() == self.shard_count
-            && summary
-                .shards
-                .iter()
-                .all(|shard| (shard.owner as usize) < self.collator_count)
-    }
-}
-
 impl Routing {
-    pub fn start(sources: &[Arc<Server>], bounds: Bounds) -> Self {
+    /// Watches `sources`. Without `requires_proof`, they are trusted: a gateway verifies by itself.
+    pub fn start(sources: &[Arc<Server>], genesis: &Arc<Genesis>, requires_proof: bool) -> Self {
         let (sender, receiver) = watch::channel(None);
+        let publisher = Arc::new(Publisher {
+            sender,
+            genesis: genesis.clone(),
+            verifier: requires_proof.then(|| FinalityVerifier::new(genesis)),
+            adoption: Mutex::new(()),
+        });
         let mut sources = sources.to_vec();
         rand::seq::SliceRandom::shuffle(&mut sources[..], &mut rand::rng());
         let mut watchers = JoinSet::new();
         for index in 0..WATCHER_COUNT.min(sources.len()) {
             let share = sources.iter().skip(index).step_by(WATCHER_COUNT).cloned();
-            watchers.spawn(watch_sources(share.collect(), sender.clone(), bounds));
+            watchers.spawn(watch_sources(share.collect(), publisher.clone()));
         }
         Self {
             receiver,
@@ -61,41 +65,117 @@ impl Routing {
     }
 }
 
-async fn watch_sources(sources: Vec<Arc<Server>>, sender: RoutingSender, bounds: Bounds) {
+/// Checks the watchers' messages and publishes the newest.
+struct Publisher {
+    sender: watch::Sender<Option<Arc<MasterSummary>>>,
+    genesis: Arc<Genesis>,
+    /// `None` if the source is trusted.
+    verifier: Option<FinalityVerifier>,
+    /// Held during a check, so that each master height is verified once, not once per watcher.
+    adoption: Mutex<()>,
+}
+
+impl Publisher {
+    /// Publishes `message` if it is newer and valid. Returns the newest summary.
+    async fn adopt_message(&self, message: MasterSummary) -> Result<Arc<MasterSummary>, String> {
+        let _guard = self.adoption.lock().await;
+        let newest = self.sender.borrow().clone();
+        if let Some(newest) = newest.filter(|newest| newest.master_height >= message.master_height)
+        {
+            return Ok(newest);
+        }
+        let summary = Arc::new(match &self.verifier {
+            Some(verifier) => self.verify_message(verifier, &message)?,
+            None => message,
+        });
+        self.check_bounds(&summary)?;
+        self.sender.send_replace(Some(summary.clone()));
+        Ok(summary)
+    }
+
+    /// Derives the summary from the proof alone.
+    fn verify_message(
+        &self,
+        verifier: &FinalityVerifier,
+        message: &MasterSummary,
+    ) -> Result<MasterSummary, String> {
+        let state = match message.master_height {
+            0 => Arc::new(MasterState::genesis(&self.genesis)),
+            _ => decode::<StateProof>(&message.proof)
+                .map_err(|error| error.to_string())?
+                .verify_state(verifier)
+                .map_err(|error| error.to_string())?,
+        };
+        if state.height != message.master_height {
+            return Err(format!("the proof is for master height {}", state.height));
+        }
+        Ok(MasterSummary::from_state(&state, false))
+    }
+
+    /// Checks the values that are used as indexes.
+    fn check_bounds(&self, summary: &MasterSummary) -> Result<(), String> {
+        let (shard_count, collator_count) =
+            (self.genesis.shards.len(), self.genesis.collators.len());
+        let mut owners = summary.shards.iter().map(|shard| shard.owner as usize);
+        if owners.len() != shard_count || owners.any(|owner| owner >= collator_count) {
+            return Err(format!(
+                "expected {shard_count} shards with owners below {collator_count}"
+            ));
+        }
+        Ok(())
+    }
+}
+
+async fn watch_sources(sources: Vec<Arc<Server>>, publisher: Arc<Publisher>) {
     let mut backoff = Backoff::default();
     for source in sources.iter().cycle() {
-        watch_source(source, &sender, bounds).await;
+        watch_source(source, &publisher).await;
         backoff.wait().await;
     }
 }
 
-/// Returns when the source fails, is silent or lags.
-async fn watch_source(source: &Server, sender: &RoutingSender, bounds: Bounds) -> Option<()> {
-    let mut stub = source.get_call_stub();
+/// Returns when the source fails, is silent, lags or sends an invalid summary.
+async fn watch_source(source: &Server, publisher: &Publisher) -> Option<()> {
+    let mut stub = (source.get_call_stub()).max_decoding_message_size(MAX_SUMMARY_BYTES);
     let request = WatchRoutingRequest {
-        owner_changes_only: false,
-        include_headers: false,
+        proof_only: publisher.verifier.is_some(),
+        ..WatchRoutingRequest::default()
     };
-    let response = timeout(SILENCE_TIMEOUT, stub.watch_routing(request)).await;
-    let mut summaries = response.ok()?.ok()?.into_inner();
-    loop {
-        let message = timeout(SILENCE_TIMEOUT, summaries.message()).await;
-        let summary = message.ok()?.ok()?.filter(|value| bounds.accepts(value))?;
-        let mut lag_blocks = 0;
-        sender.send_if_modified(|current| match current {
-            Some(newest) if newest.master_height >= summary.master_height => {
-                lag_blocks = newest.master_height - summary.master_height;
-                false
-            }
-            _ => {
-                *current = Some(Arc::new(summary));
-                true
-            }
-        });
-        if lag_blocks > MAX_LAG_BLOCKS {
-            return None;
+    let mut deadline = Instant::now() + SILENCE_TIMEOUT;
+    let response = timeout_at(deadline, stub.watch_routing(request)).await;
+    let mut messages = response.ok()?.ok()?.into_inner();
+    let mut previous_height = None;
+    while Instant::now() < deadline {
+        let message = timeout_at(deadline, messages.message())
+            .await
+            .ok()?
+            .ok()??;
+        let master_height = message.master_height;
+        if Some(master_height) <= previous_height {
+            continue;
         }
+        let newest = match publisher.adopt_message(message).await {
+            Ok(newest) => newest,
+            Err(reason) => {
+                tracing::warn!(
+                    url = source.url,
+                    master_height,
+                    reason,
+                    "master summary refused"
+                );
+                sleep(INVALID_SUMMARY_DELAY).await;
+                break;
+            }
+        };
+        // The first message is exempt, so that a stopped chain is polled once per silence timeout.
+        let is_outdated = previous_height.is_some()
+            && get_unix_time_ms().saturating_sub(newest.time_ms) > MAX_SUMMARY_AGE_MS;
+        if is_outdated || newest.master_height - master_height > MAX_LAG_BLOCKS {
+            break;
+        }
+        (previous_height, deadline) = (Some(master_height), Instant::now() + SILENCE_TIMEOUT);
     }
+    None
 }
 
 /// Waits until the newest summary satisfies `condition`, and returns it.

@@ -371,7 +371,7 @@ impl Lane {
             return;
         }
         self.backoff = Backoff::default();
-        self.client.observe_master_height(master_height);
+        self.client.observe_master_height(self.shard, master_height);
         let permit = self.split_permit(byte_count);
         // A dropped receiver ends the lane in `run`.
         let _ = self.results.send((results, permit));

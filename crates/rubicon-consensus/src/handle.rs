@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_master::{CertifiedHeader, FinalMasterBlock, MasterState, Readiness};
+use rubicon_master::{CertifiedHeader, FinalMasterBlock, MasterState, Readiness, StateProof};
 use tokio::sync::watch;
 
 use crate::{chain::Chain, history, submission::Submitter, validator::Validator};
@@ -33,6 +33,13 @@ impl MasterChain {
     /// Returns the latest final state.
     pub fn get_state(&self) -> Arc<MasterState> {
         self.chain.get_head().state
+    }
+
+    /// Returns the latest final state with its proof, which is `None` at height 0.
+    pub fn prove_state(&self) -> (Arc<MasterState>, Option<StateProof>) {
+        let head = self.chain.get_head();
+        let proof = (head.block).map(|block| StateProof::new(Arc::clone(&head.state), &block));
+        (head.state, proof)
     }
 
     /// Whether peers have confirmed, since the start, that this process has caught up.

@@ -85,8 +85,12 @@ impl Rubicon for Gateway {
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<PaymentResult> {
-        let locator = request.into_inner().locator.unwrap_or_default();
-        Ok(Response::new(self.0.client.get_status(&locator).await?))
+        let request = request.into_inner();
+        let locator = request.locator.unwrap_or_default();
+        Ok(Response::new(match request.from_indexer {
+            true => self.0.client.get_indexed_status(&locator).await?,
+            false => self.0.client.get_status(&locator).await?,
+        }))
     }
 
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
@@ -113,6 +117,11 @@ impl Rubicon for Gateway {
         if request.include_headers {
             return Err(Status::unimplemented(
                 "a gateway does not serve include_headers; use ExportBlocks with headers_only",
+            ));
+        }
+        if request.proof_only {
+            return Err(Status::unimplemented(
+                "a gateway does not serve proof_only; ask a collator",
             ));
         }
         let permit = self.0.limits.subscriptions.acquire_permit()?;

@@ -98,6 +98,12 @@ pub enum FinalityError {
         /// The hash of the block to prove.
         block_hash: Hash,
     },
+    /// The state is not the one that the block commits to.
+    #[error("the state is not the result of master block {block_hash}")]
+    WrongState {
+        /// The block's hash.
+        block_hash: Hash,
+    },
     /// The finalization lacks a quorum of valid signatures.
     #[error("the finalization of view {view} lacks {quorum} valid signatures")]
     InvalidCertificate {

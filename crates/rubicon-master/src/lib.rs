@@ -20,6 +20,7 @@ mod mempool;
 mod ownership;
 mod readiness;
 mod state;
+mod state_proof;
 mod throttle;
 mod vote;
 
@@ -35,5 +36,6 @@ pub use mempool::{Mempool, PROPOSAL_DEADLINE_MS};
 pub use ownership::{Failover, STALE_MASTER_REF_MS};
 pub use readiness::Readiness;
 pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};
+pub use state_proof::StateProof;
 pub use throttle::Throttle;
 pub use vote::{Certificate, CertifiedHeader, SignerSet, Vote, VoteSigner, derive_validator_keys};

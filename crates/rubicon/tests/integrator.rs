@@ -90,6 +90,19 @@ fn check_killed_batch_pays_nobody_twice(devnet: &Devnet, directory: &Path) {
             ROW_COUNT
         );
     }
+    // The journal entries that false results from a Byzantine collator would cause.
+    let journal_path = directory.join("payouts.csv.journal");
+    let mut journal = fs::read_to_string(&journal_path).unwrap();
+    for (index, status) in ["SUPERSEDED", "EXPIRED", "FAILED"].iter().enumerate() {
+        let status = format!("PAYMENT_STATUS_{status}");
+        let entry = serde_json::json!({"finished": {"status": status, "row_indexes": [index]}});
+        journal += &format!("{entry}\n");
+    }
+    fs::write(&journal_path, journal).unwrap();
+    assert_eq!(
+        parse_json(&devnet.run_client(arguments))["settled_count"],
+        ROW_COUNT
+    );
     for index in 0..3 {
         assert_eq!(devnet.get_balance(&create_address(index)), "7000");
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rubicon_client::proto;
-use rubicon_master::MasterState;
+use rubicon_consensus::MasterChain;
 use rubicon_replica::{ReadError, ShardHandle};
 use rubicon_types::encode;
 use tonic::{Status, codegen::BoxStream};
@@ -24,8 +24,8 @@ impl CollatorService {
         let mut states = self.master.watch_state();
         states.mark_changed();
         let summaries = stream::unfold(
-            (states, Vec::new(), permit),
-            move |(mut states, sent_terms, permit)| async move {
+            (self.master.clone(), states, Vec::new(), permit),
+            move |(master, mut states, sent_terms, permit)| async move {
                 loop {
                     states.changed().await.ok()?;
                     let state = states.borrow_and_update().clone();
@@ -35,10 +35,13 @@ impl CollatorService {
                         .map(|entry| (entry.owner, entry.term))
                         .collect();
                     if !request.owner_changes_only || terms != sent_terms {
-                        return Some((
-                            Ok(summarize_state(&state, request.include_headers)),
-                            (states, terms, permit),
-                        ));
+                        let summary = match request.proof_only {
+                            true => create_proof_message(&master),
+                            false => {
+                                proto::MasterSummary::from_state(&state, request.include_headers)
+                            }
+                        };
+                        return Some((Ok(summary), (master, states, terms, permit)));
                     }
                 }
             },
@@ -74,31 +77,9 @@ impl CollatorService {
     }
 }
 
-fn summarize_state(state: &MasterState, includes_headers: bool) -> proto::MasterSummary {
-    let shards = state.shards.iter().map(|entry| proto::ShardSummary {
-        shard: entry.header.shard.0.into(),
-        owner: entry.owner.into(),
-        term: entry.term,
-        height: entry.header.height,
-        chain_time_ms: entry.header.chain_time_ms,
-        finalized_at: entry.finalized_at,
-        backlog_count: entry.header.progress.backlog_count,
-        open_range_count: entry.header.progress.open_range_count,
-        external_count: entry.header.external_count,
-        internal_count: entry.header.internal_count,
-        is_congested: entry.header.progress.is_shard_congested
-            || !entry.header.progress.congested_accounts.is_empty(),
-        header: if includes_headers {
-            encode(&entry.header).into()
-        } else {
-            Bytes::new()
-        },
-    });
-    proto::MasterSummary {
-        master_height: state.height,
-        time_ms: state.time_ms,
-        shards: shards.collect(),
-    }
+fn create_proof_message(master: &MasterChain) -> proto::MasterSummary {
+    let (state, proof) = master.prove_state();
+    proto::MasterSummary::from_proof(state.height, proof.as_ref())
 }
 
 async fn export_block(

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use futures::StreamExt;
 use rubicon_client::proto::{
     ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
-    GetStatusRequest, MasterSummary, PaymentResult, PaymentStatus, ShardSummary, SubmitRequest,
-    SubmitResponse, WatchRoutingRequest,
+    GetReceiptRequest, GetStatusRequest, MasterSummary, PaymentResult, PaymentStatus, Receipt,
+    SubmitPaymentRequest, SubmitRequest, SubmitResponse, WatchRoutingRequest,
     rubicon_server::{Rubicon, RubiconServer},
 };
+use rubicon_master::{FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState, StateProof};
 use rubicon_types::{
-    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Limits, PublicKey, ValidatorKeys,
-    VoteScheme,
+    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Limits, PublicKey, SecretKey,
+    ValidatorKeys, VoteScheme,
 };
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio_stream::wrappers::{UnboundedReceiverStream, WatchStream};
@@ -52,14 +53,21 @@ impl<Q, T: Send + 'static> Calls<Q, T> {
         UnboundedReceiverStream::new(responses).boxed()
     }
 
+    async fn wait_for_response(&self, request: Request<Q>) -> Reply<T> {
+        let response = self.add_call(request).next().await;
+        (response.unwrap_or(Err(Status::unavailable("dropped")))).map(Response::new)
+    }
+
     pub async fn accept_call(&self) -> (Q, Responder<T>) {
         wait_for(self.1.lock().await.recv()).await.unwrap()
     }
 }
 
 pub struct Collator {
-    summary: watch::Sender<MasterSummary>,
+    pub summary: watch::Sender<MasterSummary>,
     pub submissions: Calls<Streaming<SubmitRequest>, SubmitResponse>,
+    pub payments: Calls<SubmitPaymentRequest, PaymentResult>,
+    pub receipts: Calls<GetReceiptRequest, Receipt>,
     pub exports: Calls<ExportBlocksRequest, ExportedBlock>,
     pub accounts: Calls<GetAccountRequest, GetAccountResponse>,
     pub statuses: Calls<GetStatusRequest, PaymentResult>,
@@ -67,18 +75,44 @@ pub struct Collator {
 
 impl Collator {
     /// Publishes a master state in which the shard has `height`, `owner` and `term`.
-    pub fn publish_summary(&self, height: u64, owner: u32, term: u64) {
-        self.summary.send_replace(MasterSummary {
-            master_height: height,
-            time_ms: rubicon_client::get_unix_time_ms(),
-            shards: vec![ShardSummary {
-                owner,
-                term,
-                height,
-                ..ShardSummary::default()
-            }],
-        });
+    pub fn publish_summary(&self, height: u64, owner: u16, term: u64) {
+        let state = create_state(height, owner, term);
+        let block = finalize_state(&state, &get_validator_key());
+        self.summary.send_replace(create_summary(state, &block));
     }
+}
+
+pub fn get_validator_key() -> SecretKey {
+    SecretKey::from_seed(&[7; 32])
+}
+
+/// A master state at `height` and the current time, whose shard has `height`, `owner` and `term`.
+pub fn create_state(height: u64, owner: u16, term: u64) -> MasterState {
+    let mut state = MasterState::genesis(&create_genesis());
+    (state.height, state.time_ms) = (height, rubicon_client::get_unix_time_ms());
+    let entry = &mut state.shards[0];
+    (entry.header.height, entry.owner, entry.term) = (height, owner, term);
+    state
+}
+
+/// A block that commits to `state`, with a finalization signed by `key`.
+pub fn finalize_state(state: &MasterState, key: &SecretKey) -> FinalMasterBlock {
+    let block = MasterBlock {
+        height: state.height,
+        time_ms: state.time_ms,
+        state_hash: state.hash(),
+        ..MasterBlock::default()
+    };
+    let verifier = FinalityVerifier::new(&create_genesis());
+    let proof = verifier.sign_proof(std::slice::from_ref(key), block.height, block.hash());
+    FinalMasterBlock { block, proof }
+}
+
+/// The message that claims `state` to be the result of `block`.
+pub fn create_summary(mut state: MasterState, block: &FinalMasterBlock) -> MasterSummary {
+    state.block_hash = block.block.hash();
+    let height = state.height;
+    MasterSummary::from_proof(height, Some(&StateProof::new(Arc::new(state), block)))
 }
 
 #[tonic::async_trait]
@@ -97,18 +131,20 @@ impl Rubicon for Collator {
         Ok(Response::new(self.exports.add_call(request)))
     }
 
+    async fn submit_payment(&self, request: Request<SubmitPaymentRequest>) -> Reply<PaymentResult> {
+        self.payments.wait_for_response(request).await
+    }
+
+    async fn get_receipt(&self, request: Request<GetReceiptRequest>) -> Reply<Receipt> {
+        self.receipts.wait_for_response(request).await
+    }
+
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
-        let response = self.accounts.add_call(request).next().await;
-        response
-            .unwrap_or(Err(Status::unavailable("dropped")))
-            .map(Response::new)
+        self.accounts.wait_for_response(request).await
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<PaymentResult> {
-        let response = self.statuses.add_call(request).next().await;
-        response
-            .unwrap_or(Err(Status::unavailable("dropped")))
-            .map(Response::new)
+        self.statuses.wait_for_response(request).await
     }
 
     async fn watch_routing(
@@ -157,6 +193,8 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
         let collator = Arc::new(Collator {
             summary: watch::Sender::default(),
             submissions: Calls::new(),
+            payments: Calls::new(),
+            receipts: Calls::new(),
             exports: Calls::new(),
             accounts: Calls::new(),
             statuses: Calls::new(),
@@ -190,7 +228,7 @@ fn create_genesis() -> Genesis {
         limits: Limits::default(),
         vote_scheme: VoteScheme::Ed25519,
         validators: vec![ValidatorKeys {
-            signing_key: PublicKey([0; 32]),
+            signing_key: get_validator_key().public_key(),
             bls_key: [0; 96],
             bls_proof: [0; 48],
         }],

@@ -166,6 +166,10 @@ async fn status_distinguishes_failed_superseded_expired_and_undecided() {
     let running = RunningIndexer::start(&chain, directory.path()).await;
     let client = &running.client;
     assert_eq!(get_status(client, &failed).await, PaymentStatus::Failed);
+    let mut false_result = rubicon_client::proto::PaymentResult::default();
+    false_result.set_status(PaymentStatus::Settled);
+    let proved = client.prove_result(&failed, &false_result, rubicon_client::READ_TIMEOUT);
+    assert_eq!(proved.await.unwrap().status(), PaymentStatus::Failed);
     assert_eq!(
         get_status(client, &skipped).await,
         PaymentStatus::Superseded

@@ -17,8 +17,8 @@ use rubicon_client::{
 use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
 use rubicon_indexer::Indexer;
 use rubicon_master::{
-    Certificate, CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterBlock, SignerSet,
-    derive_validator_keys,
+    Certificate, CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState,
+    SignerSet, StateProof, derive_validator_keys,
 };
 use rubicon_payments::{Account, Payments, PaymentsBlock, PaymentsEngine, PaymentsState};
 use rubicon_types::{
@@ -56,6 +56,8 @@ pub fn create_transfers(recipients: &[(u64, u64)]) -> Action {
 #[derive(Default)]
 pub struct History {
     pub master_blocks: Vec<FinalMasterBlock>,
+    /// The routing message of each master block.
+    summaries: Vec<proto::MasterSummary>,
     /// By height, then shard.
     pub traces: Vec<Vec<bytes::Bytes>>,
     /// Shard blocks up to this height are pruned.
@@ -107,24 +109,11 @@ impl Rubicon for MockCollator {
         let mut heights = self.height.clone();
         heights.mark_changed();
         Ok(Response::new(Box::pin(stream::unfold(
-            heights,
-            async |mut heights| {
+            (heights, Arc::clone(&self.history)),
+            async |(mut heights, history)| {
                 heights.changed().await.ok()?;
-                let height = *heights.borrow();
-                let describe = |shard| proto::ShardSummary {
-                    shard,
-                    height,
-                    ..Default::default()
-                };
-                let shards = (0..SHARD_COUNT.into()).map(describe).collect();
-                Some((
-                    Ok(proto::MasterSummary {
-                        master_height: height,
-                        time_ms: 0,
-                        shards,
-                    }),
-                    heights,
-                ))
+                let summary = history.lock().unwrap().summaries.last().cloned();
+                Some((Ok(summary.unwrap_or_default()), (heights, history)))
             },
         ))))
     }
@@ -371,8 +360,14 @@ impl MockChain {
             certificate: certificate.clone(),
             certified_at_ms: 0,
         };
+        let mut state = MasterState::genesis(&self.genesis);
+        (state.height, state.time_ms) = (height, rubicon_client::get_unix_time_ms());
+        for (entry, block) in state.shards.iter_mut().zip(&blocks) {
+            entry.header = block.header.clone();
+        }
         let block = MasterBlock {
             height,
+            state_hash: state.hash(),
             headers: blocks.into_iter().map(certify).collect(),
             ..MasterBlock::default()
         };
@@ -382,9 +377,11 @@ impl MockChain {
             block.hash(),
         );
         let mut history = self.history.lock().unwrap();
-        history
-            .master_blocks
-            .push(FinalMasterBlock { block, proof });
+        state.block_hash = block.hash();
+        let final_block = FinalMasterBlock { block, proof };
+        let state_proof = StateProof::new(Arc::new(state), &final_block);
+        (history.summaries).push(proto::MasterSummary::from_proof(height, Some(&state_proof)));
+        history.master_blocks.push(final_block);
         history.traces.push(traces);
         self.height.send_replace(height);
     }

@@ -1,4 +1,5 @@
-//! Pays a batch in rounds. A row gets a new payment only after a final block ruled out its last.
+//! Pays a batch in rounds. A row gets a new payment only after a final block ruled out its last,
+//! and an indexer, if there is one, has confirmed that.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -18,6 +19,7 @@ use super::{
 };
 
 const PAYMENTS_PER_REQUEST: usize = 1024;
+const MAX_CONCURRENT_LOOKUPS: usize = 128;
 const MAX_UNANSWERED_BYTES: u32 = 16 << 20;
 /// Random, so that equal rows of two concurrent batches do not share a payment id.
 const LIFETIME_MS: std::ops::Range<u64> = 240_000..300_000;
@@ -50,12 +52,15 @@ impl Payer<'_> {
         let mut is_first_round = true;
         loop {
             // A row that failed for lack of funds is tried again by the next run, not in a loop.
-            let unpaid = self.select_rows(|status| match status {
+            let is_unpaid = |status| match status {
                 None | Some(PaymentStatus::Expired | PaymentStatus::Superseded) => true,
                 Some(status) => status == PaymentStatus::Failed && is_first_round,
-            });
+            };
+            let confirmation_start = Instant::now();
+            self.confirm_rows(&self.select_rows(is_unpaid)).await?;
+            deadline += confirmation_start.elapsed();
+            self.sign_rows(self.select_rows(is_unpaid)).await?;
             is_first_round = false;
-            self.sign_rows(unpaid).await?;
             let mut indexes = self.select_rows(|status| status == Some(PaymentStatus::Unknown));
             if indexes.is_empty() {
                 return Ok(());
@@ -81,6 +86,46 @@ impl Payer<'_> {
         (0..attempts.len())
             .filter(|&index| predicate(attempts[index].map(|attempt| attempt.status)))
             .collect()
+    }
+
+    /// Journals an indexer's result for each sent row. A collator's has no proof, and a false one
+    /// would have the row paid twice.
+    async fn confirm_rows(&mut self, indexes: &[usize]) -> Result<()> {
+        for chunk in indexes.chunks(MAX_CONCURRENT_LOOKUPS) {
+            let lookups = chunk.iter().map(async |&index| {
+                let Some(attempt) = self.journal.attempts()[index] else {
+                    return anyhow::Ok(None);
+                };
+                let payment = sign_row(self.client, self.key, &self.rows[index], &attempt)?;
+                let result = loop {
+                    match self.client.wait_for_indexed_result(&payment).await {
+                        Some(result) if result.status() == PaymentStatus::Debited => {
+                            tokio::time::sleep(Duration::from_millis(MIN_ROUND_DELAY_MS.into()))
+                                .await;
+                        }
+                        result => break result,
+                    }
+                };
+                let correction = result.filter(|result| result.status() != attempt.status);
+                Ok(correction.map(|result| PaymentResult {
+                    index: index as u64,
+                    ..result
+                }))
+            });
+            let lookups =
+                tokio::time::timeout(self.timeout, futures::future::try_join_all(lookups));
+            let Ok(results) = lookups.await else {
+                bail!(
+                    "no indexer confirmed within {:?} that the remaining rows are unpaid",
+                    self.timeout
+                );
+            };
+            self.record_results(
+                results?.into_iter().flatten().collect(),
+                &mut Undecided::default(),
+            )?;
+        }
+        Ok(())
     }
 
     /// Checks the balance, and journals a new sequence number for each of the rows.
@@ -180,7 +225,7 @@ impl Payer<'_> {
 
     /// Asks the history for outcomes that the collators no longer remember.
     async fn look_up_rows(&mut self, indexes: &[usize]) -> Result<()> {
-        for chunk in indexes.chunks(PAYMENTS_PER_REQUEST / 8) {
+        for chunk in indexes.chunks(MAX_CONCURRENT_LOOKUPS) {
             let lookups = chunk.iter().map(async |&index| {
                 let attempt = self.journal.attempts()[index].expect("a sent row has an attempt");
                 let payment = sign_row(self.client, self.key, &self.rows[index], &attempt)?;

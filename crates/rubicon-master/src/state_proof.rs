@@ -1,0 +1,41 @@
+//! A master state with the evidence that it is final, for clients that do not follow the chain.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    BlockSummary, FinalMasterBlock, FinalityError, FinalityProof, FinalityVerifier, MasterState,
+};
+
+/// Proves the state after one final master block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateProof {
+    state: Arc<MasterState>,
+    summary: BlockSummary,
+    finality: FinalityProof,
+}
+
+impl StateProof {
+    /// Proves `state`, the result of `final_block`.
+    pub fn new(state: Arc<MasterState>, final_block: &FinalMasterBlock) -> Self {
+        Self {
+            state,
+            summary: final_block.block.summarize(),
+            finality: final_block.proof.clone(),
+        }
+    }
+
+    /// Returns the state if the block commits to it and is final.
+    pub fn verify_state(
+        self,
+        verifier: &FinalityVerifier,
+    ) -> Result<Arc<MasterState>, FinalityError> {
+        let block_hash = self.summary.hash();
+        if self.state.block_hash != block_hash || self.state.hash() != self.summary.state_hash {
+            return Err(FinalityError::WrongState { block_hash });
+        }
+        verifier.verify_proof(block_hash, &self.finality)?;
+        Ok(self.state)
+    }
+}
