@@ -1,0 +1,35 @@
+# Allocator settings
+
+## Problem
+
+The kernel's page zeroing was the largest single symbol outside the signatures: 2 to 6 µs per payment in
+`standard.toml`, and 13 µs during the ramp of `single_shard.toml`, where builds took 110 ms. On these
+virtual machines a first touch of memory is expensive, and its cost varies from run to run. A collator
+with 15 MB of state had 160 MiB resident.
+
+## Options
+
+`standard.toml --duration-scale 0.4`, one run each on a busy machine. Memory repeats well; CPU only
+within about 10%.
+
+| mimalloc 3.3 | Peak RSS of a collator, a verifier, the generator (MiB) | Server µs per payment |
+|---|---|---|
+| Default | 160, 1,289, 2,143 | 70.9 |
+| No purging | 210, 1,548, 2,850 | 71.6 |
+| No purging, no transparent huge pages | 111, 1,205, 2,161 | 78.4 |
+| Later commit: no purging | 216, 1,614, 2,641 | 69.2 |
+| Later commit: no purging, no 4 MiB allocator pages | 130, 1,070, 1,687 | 63.2 |
+
+- I expected purging to be the main cost. Turning it off alone saved under 1 µs of zeroing and took more
+  memory: most faults came from growth, not from reuse.
+- Without huge pages the zeroing left the profile, but everything that walks memory slowed down.
+- The growth came from the allocator's 4 MiB pages, one per thread and size class from 84 to 512 KiB.
+  Huge pages make them resident although they are mostly empty. `MI_ENABLE_LARGE_PAGES=0`, set in
+  `.cargo/config.toml`, gives such objects their own ranges of the shared arena.
+
+The last row is the default. In `single_shard.toml` it took a verifier from 1,345 to 441 MiB.
+
+## Cost
+
+Resident memory stays at its peak after an overload. `MIMALLOC_PURGE_DELAY=1000` restores purging. A build
+with its own `CFLAGS` must add the macro itself, or it gets the fourth row.
