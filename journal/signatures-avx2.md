@@ -30,7 +30,7 @@ signature_cost`. The range covers three runs; one had a busy host.
   four digit positions at once. It merges the terms of one sender. Scalars and SHA-512 stay with the
   libraries.
 
-I chose the last. The price is 550 lines of our own curve arithmetic, on which P6 depends on these
+I chose the last. The price is 600 lines of our own curve arithmetic, on which P6 depends on these
 processors. It handles no secrets, its limb bounds are in its types, and its tests compare it with big
 integers at those bounds and with zebra on forged, mixed-order and non-canonical inputs. It has had no
 external review. Drop it when the library gains an AVX2 backend.

@@ -1,0 +1,63 @@
+# Baseline
+
+The baseline is b7aedc4, the first commit that passed `smoke.toml` with a clean audit. The comparison is
+17a0018. Runs alternated, and every audit was clean. The baseline's generator sends every 4 ms and the
+later one every 10 ms; at 4 ms the later commit took 66.9 µs on Zen 5, with a p99 of 1,300 ms.
+
+## Zen 5, shared
+
+`rubicon bench workloads/standard.toml --duration-scale 0.5`. *Other load* is the cores that unrelated
+jobs used. It was higher in every baseline run, so this table overstates the gain: in quieter moments,
+commits close to the baseline took 68-70 µs with a p99 of about 1,315 ms.
+
+| Commit | Other load | Settled/s | p99, ms | Tick to final p50, ms | Server µs per payment | Verifier MiB |
+|---|---|---|---|---|---|---|
+| Baseline | 17.0 | 86,380 | Infinite (refusals) | 528 | 127.3 | 1,995 |
+| Later | 4.0 | 148,528 | 1,301 | 65 | 64.5 | 1,074 |
+| Baseline | 6.0 | 135,122 | 4,567 | 108 | 85.9 | 1,593 |
+| Later | 3.6 | 148,573 | 1,311 | 71 | 64.4 | 1,088 |
+| Baseline | 8.3 | 152,805 | 1,406 | 145 | 81.5 | 1,321 |
+| Later | 5.6 | 148,660 | 1,309 | 69 | 64.3 | 1,074 |
+
+## Zen 3, no AVX-512, nothing else running
+
+`rubicon bench workloads/standard.toml --duration-scale 0.4`.
+
+| Commit | Settled/s | p99, ms | Tick to final p50, ms | Server µs per payment | Verifier MiB |
+|---|---|---|---|---|---|
+| Baseline | 59,622 | Infinite | 1,893 | 475 | 2,094 |
+| Later | 152,105 | 1,338 | 97 | 115 | 1,067 |
+| Baseline | 109,458 | Infinite | 1,248 | 248 | 2,080 |
+| Later | 152,126 | 1,336 | 98 | 115 | 1,063 |
+| Baseline | 71,509 | Infinite | 1,490 | 390 | 2,544 |
+| Later | 152,056 | 1,337 | 96 | 116 | 1,069 |
+
+The [AVX2 verifier](signatures-avx2.md) alone had given a p99 of 2.2-2.3 s and 150-153 µs. Those runs
+waited about 80 s for the host's CPUs, against under 1 s here, so the remaining gain cannot all be
+credited to the [batches](signature-batches.md), [allocator](allocator.md) and
+[priorities](thread-priorities.md).
+
+## The highest rate
+
+`peak.toml` at 17a0018 on the Zen 5, every run:
+
+| Offered | Steady phase, s | Other load | Settled/s | p99, ms |
+|---|---|---|---|---|
+| 300,000 | 24 | 9.1 | 258,976 | Infinite |
+| 300,000 | 28 | 6.5 | 302,027 | 1,401 |
+| 350,000 | 24 | 5.0 | 293,042 | 4,951 |
+| 350,000 | 40 | 0 | 351,644 | 1,382 |
+| 400,000 | 24 | 6.1 | 314,358 | Infinite |
+| 400,000 | 24 | 0.1 | All | 4,759; under 1,500 in the last 10 s |
+
+At 400,000/s the ramp left a backlog that took 15 s to clear.
+
+## Not built
+
+I expected the disk to bind at `peak.toml`. It took 350,000/s, about 370 MB/s, for a minute, which is
+its nominal limit and above the target. So two savings stayed on paper: a compact stored form of batches (about 20 of 190
+bytes) and a standby that logs no externals (one of six copies). The second would also make a new owner
+depend on its peers for old blocks. On a slower disk they are the next step.
+
+The profile at the rated load is flat: outside the signatures, no function of the servers exceeds 2 µs per
+payment. Slice copies in the request server did not appear in it.
