@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_types::Genesis;
 use serde::{Deserialize, Serialize};

@@ -1,13 +1,18 @@
 //! The `rubicon` command line.
 
+// The standard macros panic on a closed pipe; see `output`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod allocator;
 mod batch;
 mod client_arguments;
 mod commands;
+mod output;
 mod send_arguments;
 
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use clap::Parser;
 use rubicon_deploy::RoleKind;
 
@@ -106,6 +111,7 @@ fn main() -> ExitCode {
     }
     match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE

@@ -11,7 +11,8 @@ use rubicon_client::{
 use rubicon_types::{Action, Address};
 use serde::Serialize;
 
-use crate::client_arguments::{ApiArguments, KeyArguments, OutputArguments};
+use crate::client_arguments::{ApiArguments, KeyArguments};
+use crate::output::OutputArguments;
 
 /// The arguments of every command that sends payments.
 #[derive(clap::Args)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anstream::eprintln;
 use parking_lot::Mutex;
 use rubicon_deploy::{ProcessUsage, RoleKind};
 use rubicon_types::NodeId;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rubicon_client::get_unix_time_ms;

@@ -18,7 +18,7 @@ use self::{
     rows::{Row, parse_rows},
 };
 use crate::{
-    client_arguments::{OutputArguments, format_table},
+    output::{OutputArguments, format_table},
     send_arguments::SendArguments,
 };
 

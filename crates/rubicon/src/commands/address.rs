@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
 use rubicon_client::read_key_file;
 
 /// The arguments of `rubicon address`.

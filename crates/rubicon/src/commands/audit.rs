@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
 use rubicon_audit::{AuditConfig, audit_record};
 
 /// The arguments of `rubicon audit`.

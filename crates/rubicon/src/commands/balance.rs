@@ -3,7 +3,8 @@
 use rubicon_client::json::AccountJson;
 use rubicon_types::Address;
 
-use crate::client_arguments::{ApiArguments, OutputArguments, print_json};
+use crate::client_arguments::ApiArguments;
+use crate::output::{OutputArguments, print_json};
 
 /// The arguments of `rubicon balance`.
 #[derive(clap::Args)]

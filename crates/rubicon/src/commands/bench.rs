@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_bench::{PartialReport, Report, RunOptions, Workload, run_workload};
 use tokio::signal::unix::{SignalKind, signal};

@@ -6,6 +6,7 @@ use std::{
     time::Instant,
 };
 
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_client::{Client, proto::PaymentStatus};
 use rubicon_deploy::{ChainSpec, Deployment, LocalCluster, LocalOptions, SupervisorEvent};

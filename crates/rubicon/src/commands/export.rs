@@ -2,7 +2,8 @@
 
 use rubicon_client::{json::BlockJson, proto::ExportBlocksRequest};
 
-use crate::client_arguments::{ApiArguments, print_json};
+use crate::client_arguments::ApiArguments;
+use crate::output::print_json;
 
 /// The arguments of `rubicon export`.
 #[derive(clap::Args)]

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
 use anyhow::{Context, Result};
 use rubicon_bench::Workload;
 use rubicon_deploy::{

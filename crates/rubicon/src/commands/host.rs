@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
+use anstream::{eprintln, println};
 use anyhow::Result;
 use rubicon_deploy::{Deployment, NodeSetup, Supervisor, SupervisorEvent, SupervisorOptions};
 use signal_hook::consts::{SIGINT, SIGTERM};

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use rubicon_client::write_key_file;
 use rubicon_types::SecretKey;
 
-use crate::client_arguments::OutputArguments;
+use crate::output::OutputArguments;
 
 /// The arguments of `rubicon keygen`.
 #[derive(clap::Args)]

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
+
 /// The arguments of `rubicon node-key`.
 #[derive(clap::Args)]
 pub struct Arguments {

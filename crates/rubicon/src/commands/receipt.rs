@@ -2,7 +2,8 @@
 
 use rubicon_types::Hash;
 
-use crate::client_arguments::{ApiArguments, print_json};
+use crate::client_arguments::ApiArguments;
+use crate::output::print_json;
 
 /// The arguments of `rubicon receipt`.
 #[derive(clap::Args)]

@@ -2,6 +2,7 @@
 
 use std::{num::NonZeroUsize, path::PathBuf};
 
+use anstream::println;
 use rubicon_types::ShardId;
 
 #[derive(clap::Args)]

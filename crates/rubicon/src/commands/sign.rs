@@ -3,7 +3,8 @@
 use rubicon_client::json::PaymentJson;
 use rubicon_types::{Action, Address, Hash, PaymentContent, Recipient};
 
-use crate::client_arguments::{ApiArguments, KeyArguments, print_json};
+use crate::client_arguments::{ApiArguments, KeyArguments};
+use crate::output::print_json;
 
 /// The arguments of `rubicon sign`.
 #[derive(clap::Args)]

@@ -6,7 +6,8 @@ use rubicon_client::{
 };
 use rubicon_types::Address;
 
-use crate::client_arguments::{ApiArguments, OutputArguments, format_table};
+use crate::client_arguments::ApiArguments;
+use crate::output::{OutputArguments, format_table};
 
 /// The arguments of `rubicon statement`.
 #[derive(clap::Args)]

@@ -8,7 +8,8 @@ use rubicon_client::{
 };
 use rubicon_types::Hash;
 
-use crate::client_arguments::{ApiArguments, OutputArguments, format_table};
+use crate::client_arguments::ApiArguments;
+use crate::output::{OutputArguments, format_table};
 
 /// The arguments of `rubicon status`.
 #[derive(clap::Args)]

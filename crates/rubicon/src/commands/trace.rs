@@ -4,7 +4,8 @@ use rubicon_client::{json::TraceJson, proto::GetTraceRequest};
 use rubicon_types::Hash;
 
 use super::status::format_result;
-use crate::client_arguments::{ApiArguments, OutputArguments, format_table};
+use crate::client_arguments::ApiArguments;
+use crate::output::{OutputArguments, format_table};
 
 /// The arguments of `rubicon trace`.
 #[derive(clap::Args)]

@@ -6,7 +6,7 @@ use anyhow::Context;
 use rubicon_client::{Claim, Proof, Verifier};
 use rubicon_types::Genesis;
 
-use crate::client_arguments::OutputArguments;
+use crate::output::OutputArguments;
 
 /// The arguments of `rubicon verify`.
 #[derive(clap::Args)]

@@ -1,0 +1,65 @@
+//! Prints results as text, tables or JSON.
+//!
+//! A reader such as `head` may close the pipe early. The functions here then fail with
+//! [`OutputClosed`], which ends a stream. Commands that must continue use `anstream::println`,
+//! which discards the line.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use serde::Serialize;
+
+/// The reader closed standard output. The process exits with status 0.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub struct OutputClosed;
+
+/// The output format.
+#[derive(clap::Args)]
+pub struct OutputArguments {
+    /// Print JSON instead of text
+    #[arg(long)]
+    json: bool,
+}
+
+impl OutputArguments {
+    /// Prints `value` as one line of JSON, or else the text that `format_text` makes of it.
+    pub fn print_value<T: Serialize>(
+        &self,
+        value: &T,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> Result<()> {
+        match self.json {
+            true => print_json(value),
+            false => print_line(format_text(value).trim_end()),
+        }
+    }
+}
+
+/// Prints `value` as one line of JSON.
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print_line(&serde_json::to_string(value)?)
+}
+
+fn print_line(line: &str) -> Result<()> {
+    writeln!(io::stdout(), "{line}").map_err(|error| match error.kind() {
+        io::ErrorKind::BrokenPipe => OutputClosed.into(),
+        _ => error.into(),
+    })
+}
+
+/// Aligns `rows` in columns under `header`.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = comfy_table::Table::new();
+    table
+        .load_preset(comfy_table::presets::NOTHING)
+        .set_header(header)
+        .add_rows(rows);
+    table.column_iter_mut().for_each(|column| {
+        column.set_padding((0, 2));
+    });
+    table.trim_fmt()
+}

@@ -1,0 +1,38 @@
+//! Commands whose reader has closed the pipe, as `head` does.
+
+mod common;
+
+use std::{fs, io, path::Path};
+
+use common::create_command;
+use tempfile::TempDir;
+
+fn run_with_closed_output(directory: &Path, arguments: &str) -> Option<i32> {
+    let (reader, writer) = io::pipe().unwrap();
+    drop(reader);
+    let mut command = create_command(directory, arguments);
+    command.stdout(writer.try_clone().unwrap()).stderr(writer);
+    command.status().unwrap().code()
+}
+
+#[test]
+fn closed_output_does_not_change_the_exit_status() {
+    let temporary = TempDir::new().unwrap();
+    let directory = temporary.path();
+    let hosts = "[[host]]\nname = 'alpha'\naddress = '127.0.0.1'";
+    fs::write(directory.join("hosts.toml"), hosts).unwrap();
+    for (arguments, expected) in [
+        (
+            "genesis --hosts hosts.toml --output chain --shards 2 --validators 4",
+            0,
+        ),
+        ("node-key --output node.key", 0),
+        ("keygen --output account.key --json", 0),
+        ("address account.key", 0),
+        ("address missing.key", 1),
+    ] {
+        let status = run_with_closed_output(directory, arguments);
+        assert_eq!(status, Some(expected), "rubicon {arguments}");
+    }
+    assert!(directory.join("chain/genesis.json").exists());
+}
