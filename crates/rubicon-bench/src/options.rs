@@ -16,7 +16,7 @@ pub struct RunOptions {
     /// Send each shard's due payments together at multiples of this interval.
     #[arg(long, value_name = "MS", default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=1000))]
     pub batch_interval_ms: u64,
-    /// Give up on set-up or on the drain after this long without progress.
+    /// Abort the set-up or the drain after this long without progress.
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     pub timeout_s: u64,
     /// Let the audit verify the signature of one in this many payments.

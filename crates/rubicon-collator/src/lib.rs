@@ -29,5 +29,4 @@ pub use error::{BlockError, BuildError, PlanError, SnapshotError};
 pub use executor::{AccountState, Cost, Executor, Outbox, SlotContext};
 pub use planner::BlockPlan;
 pub use queue::{InboundQueue, InboundSlice, Segment};
-pub use record::decode_record_header;
 pub use state::{ShardState, StateSnapshot};

@@ -137,11 +137,6 @@ impl Record {
     }
 }
 
-/// Decodes the header and position at the start of a commit record, and checks that they agree.
-pub fn decode_record_header(record: &[u8]) -> Result<(Header, ProcessingPosition), BlockError> {
-    read_prefix(&mut ByteReader::new(record), "record", VERSION)
-}
-
 /// Reads the version, header and position with which records and snapshots start.
 pub(crate) fn read_prefix(
     reader: &mut ByteReader<'_>,

@@ -83,14 +83,6 @@ impl Certificate {
             Self::Ed25519 { signers, .. } | Self::Bls { signers, .. } => signers,
         }
     }
-
-    /// The voters' validator indexes, given the shard's `committee`.
-    pub fn list_validators(&self, committee: &[u16]) -> Vec<u16> {
-        self.signers()
-            .iter()
-            .filter_map(|index| committee.get(index).copied())
-            .collect()
-    }
 }
 
 /// A shard header with its certificate.

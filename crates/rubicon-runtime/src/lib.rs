@@ -57,11 +57,6 @@ impl Runtime {
         }
     }
 
-    /// Returns whether this runtime is simulated, in which case callers must not start threads.
-    pub fn is_simulated(&self) -> bool {
-        matches!(self.backend, Backend::Simulated(_))
-    }
-
     /// Returns the wall clock in milliseconds since the Unix epoch.
     pub fn now_ms(&self) -> u64 {
         self.now_us() / 1000

@@ -2,7 +2,6 @@
 
 use std::{
     io::{self, BufWriter, Write},
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -60,14 +59,12 @@ impl Store {
     ///
     /// Returns [`StoreError::SnapshotNotFound`] or [`StoreError::SnapshotDamaged`].
     pub async fn read_snapshot(&self, shard: u8, height: u64) -> Result<Bytes> {
-        let SnapshotReader {
-            file,
-            name,
-            length_bytes,
-            ..
-        } = self.open_snapshot(shard, height).await?;
         let read = move |shared: &Shared| {
-            let payload_length = length_bytes as usize;
+            let name = FileName::Snapshot { shard, height }.to_string();
+            let file = shared.open_file(&name)?;
+            let file = file.ok_or(StoreError::SnapshotNotFound { shard, height })?;
+            let file_bytes = file.get_length().with_context("stat", &name)?;
+            let payload_length = (file_bytes as usize).saturating_sub(CHECKSUM_BYTES);
             let mut payload =
                 shared.read_file(&*file, &name, 0, payload_length + CHECKSUM_BYTES)?;
             let checksum = payload.split_off(payload_length.min(payload.len()));
@@ -83,30 +80,7 @@ impl Store {
         self.shared.run_io(read).await
     }
 
-    /// Opens a snapshot for reading in parts, without verifying its checksum.
-    ///
-    /// # Errors
-    ///
-    /// Returns [`StoreError::SnapshotNotFound`] if it does not exist.
-    pub async fn open_snapshot(&self, shard: u8, height: u64) -> Result<SnapshotReader> {
-        let store = self.shared.clone();
-        let open = move |shared: &Shared| {
-            let name = FileName::Snapshot { shard, height }.to_string();
-            let file = shared.open_file(&name)?;
-            let file = file.ok_or(StoreError::SnapshotNotFound { shard, height })?;
-            let file_bytes = file.get_length().with_context("stat", &name)?;
-            let length_bytes = file_bytes.saturating_sub(CHECKSUM_BYTES as u64);
-            Ok(SnapshotReader {
-                shared: store,
-                file,
-                name,
-                length_bytes,
-            })
-        };
-        self.shared.run_io(open).await
-    }
-
-    /// Deletes a snapshot if it exists. Open readers stay valid. A crash may undo the deletion.
+    /// Deletes a snapshot if it exists. A crash may undo the deletion.
     pub async fn delete_snapshot(&self, shard: u8, height: u64) -> Result<()> {
         self.shared.queue.lock().check_writable()?;
         let delete = move |shared: &Shared| {
@@ -117,37 +91,6 @@ impl Store {
                 .map_err(|error| shared.fail(error))
         };
         self.shared.run_io(delete).await
-    }
-}
-
-/// An open snapshot. It stays valid after the snapshot is deleted or replaced.
-#[derive(Clone)]
-pub struct SnapshotReader {
-    shared: Arc<Shared>,
-    file: Arc<dyn DiskFile>,
-    name: String,
-    length_bytes: u64,
-}
-
-impl SnapshotReader {
-    /// Returns the payload's length in bytes.
-    pub fn len(&self) -> u64 {
-        self.length_bytes
-    }
-
-    /// Returns whether the payload is empty.
-    pub fn is_empty(&self) -> bool {
-        self.length_bytes == 0
-    }
-
-    /// Reads `length` bytes of the payload at `offset`, or fewer if the payload ends first.
-    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
-        let offset = offset.min(self.length_bytes);
-        let length = (self.length_bytes - offset).min(length as u64) as usize;
-        let (file, name) = (self.file.clone(), self.name.clone());
-        self.shared
-            .run_io(move |shared| shared.read_file(&*file, &name, offset, length))
-            .await
     }
 }
 

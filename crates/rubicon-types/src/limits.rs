@@ -37,11 +37,6 @@ pub struct Limits {
     pub max_slot_work: u64,
 }
 
-impl Limits {
-    /// The number of work units in one microsecond of one core.
-    pub const WORK_PER_US: u64 = 10;
-}
-
 impl Default for Limits {
     fn default() -> Self {
         Self {

@@ -52,11 +52,6 @@ impl PartialReport {
         parse().with_context(|| format!("cannot read partial report {}", path.display()))
     }
 
-    /// Returns the first phase's start.
-    pub fn get_start_unix_ms(&self) -> u64 {
-        self.start_unix_ms
-    }
-
     /// Returns why this part is incomplete; empty if it is complete.
     pub fn get_errors(&self) -> &[String] {
         &self.errors

@@ -152,11 +152,6 @@ impl BlockPlan {
         }
     }
 
-    /// The number of execution groups.
-    pub fn group_count(&self) -> usize {
-        self.group_ends.len()
-    }
-
     /// The declared work of all messages.
     pub fn sum_work(&self) -> u64 {
         self.slots.iter().map(|slot| slot.work).sum()

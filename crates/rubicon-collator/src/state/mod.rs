@@ -124,11 +124,6 @@ impl<E: Executor> ShardState<E> {
         self.pending.len()
     }
 
-    /// The headers of the unfinalized blocks, oldest first.
-    pub fn pending_headers(&self) -> impl DoubleEndedIterator<Item = &Header> {
-        self.pending.iter().map(|block| &block.header)
-    }
-
     /// The account `address` at the tip.
     pub fn get_account(&self, address: &Address) -> Option<&E::Account> {
         self.get_account_before(self.pending.len(), self.accounts.find(address)?)

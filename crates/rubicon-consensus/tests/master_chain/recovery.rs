@@ -34,12 +34,12 @@ fn full_restart_resumes_while_one_validator_is_wiped_or_down() {
     for seed in 0..8 {
         simulate(seed, |context| async move {
             let mut cluster = Cluster::start(context, 4).await;
-            let victim = seed as usize / 2;
+            let faulty_node = seed as usize / 2;
             cluster.crash_all();
-            cluster.wipe_node(victim);
+            cluster.wipe_node(faulty_node);
             cluster.start_all().await;
             if seed % 2 == 0 {
-                cluster.crash_node(victim);
+                cluster.crash_node(faulty_node);
             }
             cluster.wait_for_progress(5_000).await;
             cluster.check_history(cluster.get_gateway()).await;
@@ -71,32 +71,32 @@ fn validator_with_a_lost_disk_votes_again_without_conflict() {
     for seed in 0..24 {
         simulate(seed, |context| async move {
             let mut cluster = Cluster::start(context, 4).await;
-            // Half of the victims lead. Repeating a proposal would be a conflicting vote.
-            let victim = (cluster.get_leader() + seed as usize % 2) % 4;
-            let old_disk = cluster.disks[victim].fork();
+            // Half of the faulty nodes lead. Repeating a proposal would be a conflicting vote.
+            let faulty_node = (cluster.get_leader() + seed as usize % 2) % 4;
+            let old_disk = cluster.disks[faulty_node].fork();
             let tick_ms = (cluster.runtime.now_ms() / 600 + 1 + seed % 4) * 600;
             cluster
                 .runtime
                 .sleep_until_ms(tick_ms + 20 + seed / 2)
                 .await;
-            cluster.crash_node(victim);
+            cluster.crash_node(faulty_node);
             match seed % 3 {
-                0 => cluster.wipe_node(victim),
-                1 => cluster.disks[victim] = old_disk,
-                _ => (0..8).for_each(|_| drop(cluster.disks[victim].flip_random_bit())),
+                0 => cluster.wipe_node(faulty_node),
+                1 => cluster.disks[faulty_node] = old_disk,
+                _ => (0..8).for_each(|_| drop(cluster.disks[faulty_node].flip_random_bit())),
             }
-            cluster.start_node(victim).await;
-            let chain = cluster.get_chain(victim);
+            cluster.start_node(faulty_node).await;
+            let chain = cluster.get_chain(faulty_node);
             cluster
                 .wait_until("voting", 5_000, || chain.is_voting())
                 .await;
-            cluster.check_history(victim).await;
+            cluster.check_history(faulty_node).await;
 
-            // The chain now depends on the victim's votes.
-            let vote_count = cluster.count_votes(victim);
-            cluster.crash_node((victim + 1) % 4);
+            // The chain now depends on the faulty node's votes.
+            let vote_count = cluster.count_votes(faulty_node);
+            cluster.crash_node((faulty_node + 1) % 4);
             cluster.wait_for_progress(3_000).await;
-            assert!(cluster.count_votes(victim) > vote_count);
+            assert!(cluster.count_votes(faulty_node) > vote_count);
         });
     }
 }
@@ -157,13 +157,13 @@ fn abstention_survives_a_second_restart() {
 fn validator_with_a_failed_disk_stops_voting() {
     simulate(1, |context| async move {
         let cluster = Cluster::start(context, 4).await;
-        let victim = (cluster.get_leader() + 1) % 4;
-        cluster.disks[victim].fail_after(0);
+        let faulty_node = (cluster.get_leader() + 1) % 4;
+        cluster.disks[faulty_node].fail_after(0);
         cluster.sleep_ms(1_500).await;
-        let vote_count = cluster.count_votes(victim);
+        let vote_count = cluster.count_votes(faulty_node);
         cluster.wait_for_headers(1_500).await;
         cluster.wait_for_headers(1_500).await;
-        assert_eq!(cluster.count_votes(victim), vote_count);
+        assert_eq!(cluster.count_votes(faulty_node), vote_count);
     });
 }
 

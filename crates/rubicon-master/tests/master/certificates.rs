@@ -120,12 +120,11 @@ fn only_committee_members_count_and_each_once() {
         let mut genesis = create_genesis(1, 7, scheme);
         genesis.shards[0].committee = vec![1, 3, 4, 6];
         let certified = certify_header(&genesis, 0, &[0, 2, 5, 6, 6, 6, 3, 1]);
-        assert_eq!(
-            certified
-                .certificate
-                .list_validators(&genesis.shards[0].committee),
-            [1, 3, 6]
-        );
+        let signers = certified.certificate.signers().iter();
+        let validators: Vec<_> = signers
+            .map(|index| genesis.shards[0].committee[index])
+            .collect();
+        assert_eq!(validators, [1, 3, 6]);
         assert_eq!(
             Committees::new(&genesis).verify_certificates([&certified]),
             Ok(())

@@ -1,7 +1,6 @@
 //! Stored formats: golden bytes, sizes, and decoders on damaged input.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rubicon_collator::decode_record_header;
 use rubicon_payments::{Account, Payments, PaymentsBlock, PaymentsState};
 use rubicon_types::{Hash, Header, Limits, TraceEvent, TracedSource, encode};
 
@@ -147,10 +146,6 @@ fn damaged_record_is_refused_or_has_another_header() {
                 &chain.shards[0].queue
             )
             .is_err()
-    );
-    assert_eq!(
-        decode_record_header(&block.record).unwrap(),
-        (block.header, block.position)
     );
 }
 
