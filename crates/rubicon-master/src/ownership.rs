@@ -79,6 +79,11 @@ impl Failover {
     pub fn deadline_ms(&self) -> u64 {
         self.deadline_ms
     }
+
+    /// The live time from which the preferred owner may take the shard back.
+    pub fn compute_hand_back_time_ms(&self) -> u64 {
+        self.term_started_ms + (HOLD_OFF_MS << self.hold_off_doublings)
+    }
 }
 
 /// The effect of a readiness statement.
@@ -124,9 +129,7 @@ impl ShardEntry {
         {
             return None;
         }
-        let hold_off_ms = HOLD_OFF_MS << self.failover.hold_off_doublings;
-        if collator == collators[0] && clock.now_ms() - self.failover.term_started_ms >= hold_off_ms
-        {
+        if collator == collators[0] && clock.now_ms() >= self.failover.compute_hand_back_time_ms() {
             return Some(ReadinessEffect::HandBack);
         }
         let can_claim = self.failover.claim.is_none() && self.header.height > 0;

@@ -136,6 +136,9 @@ impl Cluster {
             duration_ms,
             "fault"
         );
+        if fault.loses_synced_data() {
+            self.history.record_data_loss(id);
+        }
         self.begin_fault(id, fault);
         self.sleep_ms(duration_ms).await;
         self.end_fault(id, fault);

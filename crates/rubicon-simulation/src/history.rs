@@ -8,6 +8,7 @@
 use std::collections::btree_map::Entry as MapEntry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use rubicon_audit::{Audit, AuditConfig, AuditReport, Entry, merge_summaries};
 use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
 use rubicon_consensus::{CONSENSUS_CHANNEL, decode_vote};
 use rubicon_master::{MasterState, VoteSubject};
+use rubicon_network::Channel;
 use rubicon_network::simulated::Delivery;
 use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
 use rubicon_replica::FinalBlock;
@@ -23,6 +25,9 @@ use rubicon_types::{Hash, NodeId, ShardId, ShardSet};
 use crate::Cluster;
 use crate::chain::OPENING_BALANCE;
 
+/// The channel ids that are reserved for `rubicon-consensus`.
+const CONSENSUS_CHANNEL_IDS: Range<u8> = 0..16;
+
 /// What the nodes have reported as final.
 #[derive(Default)]
 pub struct History(Mutex<HistoryState>);
@@ -30,8 +35,10 @@ pub struct History(Mutex<HistoryState>);
 #[derive(Default)]
 struct HistoryState {
     digest: Hash,
-    /// Nodes whose payloads have been altered. One that lies in its survey can vote twice.
+    /// Nodes whose consensus payloads have been altered.
     byzantine_nodes: BTreeSet<NodeId>,
+    /// Nodes that have lost synced data.
+    nodes_with_data_loss: BTreeSet<NodeId>,
     /// Each validator's first-round vote per view.
     notarize_votes: BTreeMap<(NodeId, u64), VoteSubject>,
     /// Each validator's finalize or nullify vote per view. The two exclude each other.
@@ -73,8 +80,11 @@ impl History {
             &delivery.payload[..],
         );
         state.digest = Hash::of_value("rubicon/simulation-digest", &(state.digest, event));
+        // A validator recovers lost votes from its peers, which needs its own messages intact.
+        let may_vote_twice = state.byzantine_nodes.contains(&delivery.origin)
+            && state.nodes_with_data_loss.contains(&delivery.origin);
         if delivery.channel == CONSENSUS_CHANNEL
-            && !state.byzantine_nodes.contains(&delivery.origin)
+            && !may_vote_twice
             && let Some(vote) = decode_vote(&delivery.payload)
         {
             let votes = match vote {
@@ -90,8 +100,14 @@ impl History {
         }
     }
 
-    pub(crate) fn mark_byzantine(&self, id: NodeId) {
-        self.0.lock().byzantine_nodes.insert(id);
+    pub(crate) fn record_corruption(&self, origin: NodeId, channel: Channel) {
+        if CONSENSUS_CHANNEL_IDS.contains(&channel.id) {
+            self.0.lock().byzantine_nodes.insert(origin);
+        }
+    }
+
+    pub(crate) fn record_data_loss(&self, id: NodeId) {
+        self.0.lock().nodes_with_data_loss.insert(id);
     }
 
     pub(crate) fn record_master_state(&self, master: Arc<MasterState>) {

@@ -1,6 +1,8 @@
 //! The liveness checks, which run once the last fault has ended.
 
 use rubicon_client::proto::PaymentStatus;
+use rubicon_payments::CREDIT_WORK;
+use rubicon_replica::ShardStatus;
 use rubicon_types::{MAX_FORWARD_HOPS, NodeId, TICK_MS};
 
 use crate::Cluster;
@@ -11,8 +13,12 @@ const RESUME_TIMEOUT_MS: u64 = 10_000;
 const CATCH_UP_TIMEOUT_MS: u64 = 60_000;
 /// Covers the longest payment lifetime and a backlog under tiny limits.
 const DRAIN_TIMEOUT_MS: u64 = 180_000;
-/// The hold-off of an owner that keeps failing doubles up to 512 ticks.
-const HAND_BACK_TIMEOUT_MS: u64 = 520 * TICK_MS;
+/// The longest time without an executed message while a queue is not empty (P4).
+const EXECUTION_TIMEOUT_MS: u64 = 5_000;
+/// The hold-off of an owner that keeps failing doubles up to this.
+const MAX_HOLD_OFF_MS: u64 = 512 * TICK_MS;
+/// The time from the end of a hold-off until the hand-back is final.
+const HAND_BACK_TIMEOUT_MS: u64 = 8 * TICK_MS;
 const SETTLE_TIMEOUT_MS: u64 = 10_000;
 
 pub(crate) async fn check_recovery(cluster: &Cluster) {
@@ -31,25 +37,7 @@ pub(crate) async fn check_recovery(cluster: &Cluster) {
     tracing::info!("all faults have ended");
 
     cluster.wait_for_blocks(2, RESUME_TIMEOUT_MS).await;
-    // A verifier waits for the tick on its own clock. If that is behind, blocks are final first.
-    for id in &nodes {
-        let clock_offset_ms = cluster.lock_machine(*id).clock_offset_ms;
-        cluster.step_clock(*id, -clock_offset_ms);
-    }
-    let heights: Vec<_> = cluster
-        .get_master_state()
-        .shards
-        .iter()
-        .map(|entry| entry.header.height)
-        .collect();
-    let is_recovered = || nodes.iter().all(|id| has_recovered(cluster, *id, &heights));
-    cluster
-        .wait_until(
-            "every node catches up and votes",
-            CATCH_UP_TIMEOUT_MS,
-            is_recovered,
-        )
-        .await;
+    wait_for_catch_up(cluster).await;
 
     cluster.stop_traffic();
     cluster
@@ -58,19 +46,7 @@ pub(crate) async fn check_recovery(cluster: &Cluster) {
         })
         .await;
     wait_for_empty_queues(cluster).await;
-    let shards = cluster.chain.list_shards();
-    let is_handed_back = || {
-        shards
-            .iter()
-            .all(|shard| cluster.get_owner(*shard) == cluster.chain.list_collators(*shard)[0])
-    };
-    cluster
-        .wait_until(
-            "every shard returns to its preferred owner",
-            HAND_BACK_TIMEOUT_MS,
-            is_handed_back,
-        )
-        .await;
+    wait_for_hand_back(cluster).await;
 
     let probes = cluster.submit_probes();
     let is_settled = || {
@@ -88,22 +64,72 @@ pub(crate) async fn check_recovery(cluster: &Cluster) {
     wait_for_empty_queues(cluster).await;
 }
 
-/// Whether node `id` is ready and, if it is a verifier, has voted above `heights` in each shard.
-fn has_recovered(cluster: &Cluster, id: NodeId, heights: &[u64]) -> bool {
-    let is_verifier = cluster.chain.get_validator(id).is_some();
-    cluster.get_node(id).is_some_and(|node| {
-        let mut replicas = node.replicas.handles().iter();
-        node.is_ready()
-            && replicas.all(|replica| {
-                let status = replica.watch_status().borrow().clone();
-                let height = if is_verifier {
-                    status.voted_height
-                } else {
-                    status.final_height
-                };
-                height > heights[replica.shard().index()]
-            })
-    })
+/// Waits until every node is ready and has a new final block of each of its shards, and then
+/// until every verifier has voted for a new block of each.
+async fn wait_for_catch_up(cluster: &Cluster) {
+    let deadline_ms = cluster.get_elapsed_ms() + CATCH_UP_TIMEOUT_MS;
+    let master = cluster.get_master_state();
+    let has_new_blocks = |id: NodeId, get_height: fn(&ShardStatus) -> u64| {
+        cluster.get_node(id).is_some_and(|node| {
+            let mut replicas = node.replicas.handles().iter();
+            node.is_ready()
+                && replicas.all(|replica| {
+                    let header = &master.shards[replica.shard().index()].header;
+                    get_height(&replica.watch_status().borrow()) > header.height
+                })
+        })
+    };
+    let mut nodes = cluster.chain.list_nodes();
+    let have_caught_up = || {
+        nodes
+            .iter()
+            .all(|id| has_new_blocks(*id, |status| status.final_height))
+    };
+    cluster
+        .wait_until("every node catches up", CATCH_UP_TIMEOUT_MS, have_caught_up)
+        .await;
+
+    // A verifier waits for the tick on its own clock. If that is behind, blocks are final before
+    // it votes, so the clock skew is suspended for this check alone.
+    let get_offset = |id: &NodeId| (*id, cluster.lock_machine(*id).clock_offset_ms);
+    let offsets: Vec<_> = nodes.iter().map(get_offset).collect();
+    for &(id, offset_ms) in &offsets {
+        cluster.step_clock(id, -offset_ms);
+    }
+    nodes.retain(|id| cluster.chain.get_validator(*id).is_some());
+    let have_voted = || {
+        nodes
+            .iter()
+            .all(|id| has_new_blocks(*id, |status| status.voted_height))
+    };
+    let timeout_ms = deadline_ms.saturating_sub(cluster.get_elapsed_ms());
+    cluster
+        .wait_until("every verifier votes", timeout_ms, have_voted)
+        .await;
+    for (id, offset_ms) in offsets {
+        cluster.step_clock(id, offset_ms);
+    }
+}
+
+/// Waits until each shard is with its preferred owner, which is due when its own hold-off ends.
+async fn wait_for_hand_back(cluster: &Cluster) {
+    let (master, start_ms) = (cluster.get_master_state(), cluster.get_elapsed_ms());
+    let mut entries: Vec<_> = master.shards.iter().collect();
+    entries.sort_by_key(|entry| entry.failover.compute_hand_back_time_ms());
+    for entry in entries {
+        let shard = entry.header.shard;
+        let due_ms = entry.failover.compute_hand_back_time_ms();
+        let hold_off_ms = due_ms
+            .saturating_sub(master.clock.now_ms())
+            .min(MAX_HOLD_OFF_MS);
+        let deadline_ms = start_ms + hold_off_ms + HAND_BACK_TIMEOUT_MS;
+        let timeout_ms = deadline_ms.saturating_sub(cluster.get_elapsed_ms());
+        let description = format!("shard {shard} returns to its preferred owner");
+        let is_handed_back = || cluster.get_owner(shard) == cluster.chain.list_collators(shard)[0];
+        cluster
+            .wait_until(&description, timeout_ms, is_handed_back)
+            .await;
+    }
 }
 
 /// Waits until the last blocks of every shard are empty, and no throttle is published.
@@ -126,18 +152,34 @@ async fn wait_for_empty_queues(cluster: &Cluster) {
     };
     let are_drained = || cluster.chain.list_shards().into_iter().all(is_drained);
     let timeout_ms = DRAIN_TIMEOUT_MS + compute_forwarding_time_ms(cluster);
-    cluster
-        .wait_until(
-            "the queues drain and every throttle lifts",
-            timeout_ms,
-            are_drained,
-        )
-        .await;
+    let deadline_ms = cluster.get_elapsed_ms() + timeout_ms;
+    while !are_drained() {
+        assert!(
+            cluster.get_elapsed_ms() < deadline_ms,
+            "the queues did not drain within {timeout_ms} ms"
+        );
+        let executed_count = count_internal_messages(cluster);
+        cluster
+            .wait_until(
+                "a message executes, or the queues are empty and every throttle lifts",
+                EXECUTION_TIMEOUT_MS,
+                || are_drained() || count_internal_messages(cluster) > executed_count,
+            )
+            .await;
+    }
+}
+
+/// Counts the internal messages in all final blocks.
+fn count_internal_messages(cluster: &Cluster) -> u64 {
+    let shards = cluster.chain.list_shards().into_iter();
+    shards
+        .flat_map(|shard| cluster.history.list_blocks(shard))
+        .map(|block| u64::from(block.block.header.internal_count))
+        .sum()
 }
 
 /// The time that the current backlog needs if one account forwards all of it to itself.
 fn compute_forwarding_time_ms(cluster: &Cluster) -> u64 {
-    const CREDIT_WORK: u64 = 4;
     let master = cluster.get_master_state();
     let backlog_count: u64 = master
         .shards

@@ -53,7 +53,7 @@ impl MessageFaults {
             return Some(payload);
         }
         cluster.events.count_event("fault Corruption".into());
-        cluster.history.mark_byzantine(origin);
+        cluster.history.record_corruption(origin, channel);
         tracing::debug!(%origin, channel = channel.id, "corrupting a payload");
         match earlier_payloads.get(&channel) {
             Some(earlier_payload) if cluster.draw_percent(20) => Some(earlier_payload.clone()),

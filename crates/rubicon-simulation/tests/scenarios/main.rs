@@ -9,6 +9,7 @@ mod providers;
 mod queues;
 mod seeds;
 mod sync;
+mod votes;
 
 use rubicon_client::proto::PaymentStatus;
 use rubicon_simulation::{ChainParameters, Cluster, PaymentIndex, Traffic};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rubicon_payments::DEBIT_WORK;
 use rubicon_replica::protocol::Request;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{Action, Address, Hash, Limits, MAX_TRANSFERS, NodeId, Recipient};
@@ -55,15 +56,33 @@ fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
         .await;
         let nodes = cluster.chain.list_nodes();
         cluster.start_fault(&nodes, Fault::SlowDisk(Duration::from_millis(80)), 120_000);
-        for _ in 0..20 {
-            cluster.wait_for_blocks(10, 6_600).await;
+        let check_disks = || {
             for id in &nodes {
+                let log_bytes = cluster.get_node(*id).unwrap().store.get_log_bytes();
+                assert!(
+                    log_bytes <= BUDGET_BYTES,
+                    "node {id} has a log of {log_bytes} bytes"
+                );
                 let used_bytes = cluster.get_disk(*id).get_used_bytes();
-                // Snapshots and the copies made while pruning are not part of the budget.
+                // Snapshots are not part of the budget.
                 assert!(
                     used_bytes < BUDGET_BYTES * 3 / 2,
                     "node {id} uses {used_bytes} bytes"
                 );
+            }
+        };
+        for _ in 0..20 {
+            let blocks = cluster.wait_for_blocks(10, 6_600);
+            let sample_disks = async {
+                loop {
+                    check_disks();
+                    cluster.sleep_ms(50).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = blocks => {}
+                _ = sample_disks => {}
             }
         }
         assert!(cluster.get_event_count("requesting log pruning") >= 2 * nodes.len() as u64);
@@ -177,7 +196,6 @@ async fn execute_largest_payments(cluster: &Cluster, payment_count: usize) {
 #[test]
 fn block_at_the_work_limit_is_streamed_stored_and_fetched() {
     run_scenario(1, ChainParameters::default(), async |cluster| {
-        const DEBIT_WORK: u64 = 20;
         let payment_count =
             Limits::default().max_external_work / (DEBIT_WORK * MAX_TRANSFERS as u64);
         let verifiers = cluster.chain.list_verifiers(SOURCE);
