@@ -451,11 +451,10 @@ impl ShardAuditor {
             externals.len(),
             header.external_count
         );
-        let leaves: Vec<_> = externals
+        let outcomes = externals
             .iter()
-            .map(|(_, payment, outcome)| merkle::encode_outcome_leaf(payment.id(), *outcome))
-            .collect();
-        let outcomes_root = merkle::Tree::new(merkle::hash_blocks(&leaves)).root();
+            .map(|(_, payment, outcome)| (*payment.id(), *outcome));
+        let outcomes_root = merkle::build_outcome_tree(outcomes).root();
         violations.check_equal(
             Commitment,
             "outcomes_root",

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
-use rubicon_types::Genesis;
+use rubicon_types::{Genesis, MAX_SHARDS};
 use serde::{Deserialize, Serialize};
 
 use crate::faults::Fault;
@@ -120,7 +120,6 @@ pub struct Phase {
     pub ramp_s: f64,
 }
 
-const MAX_SHARDS: u8 = 64;
 /// A submission's tag holds its class index as a `u16`.
 const MAX_CLASSES: usize = 1 << 16;
 /// Bounds every time in a workload, so that conversions to microseconds cannot overflow.

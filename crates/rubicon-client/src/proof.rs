@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_master::{FinalityProof, FinalityVerifier, HeaderProof};
+use rubicon_master::{FinalMasterBlock, FinalityProof, FinalityVerifier, HeaderProof};
 use rubicon_payments::Account;
 use rubicon_types::{
     Address, DecodeError, Genesis, Hash, Header, Outcome, QueueKey, ShardId, SignedPayment, decode,
@@ -121,6 +121,18 @@ struct HeaderEvidence {
     header: Header,
     inclusion: HeaderProof,
     finality: FinalityProof,
+}
+
+impl FinalHeader {
+    /// Proves the header at `index` of `master`'s headers, if there is one.
+    pub fn prove(master: &FinalMasterBlock, index: usize) -> Option<Self> {
+        let inclusion = master.block.prove_header(index)?;
+        Some(Self {
+            header: encode(&master.block.headers[index].header).into(),
+            master_height: master.block.height,
+            master_proof: encode(&(inclusion, &master.proof)).into(),
+        })
+    }
 }
 
 impl HeaderEvidence {

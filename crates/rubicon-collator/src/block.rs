@@ -110,10 +110,8 @@ pub(crate) fn build_outcome_tree<E: Executor>(
     externals: &[E::External],
     outcomes: &[u8],
 ) -> merkle::Tree {
-    let encode_leaf =
-        |(external, &outcome)| merkle::encode_outcome_leaf(&E::get_id(external), outcome);
-    let leaves: Vec<_> = externals.iter().zip(outcomes).map(encode_leaf).collect();
-    merkle::Tree::new(merkle::hash_blocks(&leaves))
+    let ids = externals.iter().map(E::get_id);
+    merkle::build_outcome_tree(ids.zip(outcomes.iter().copied()))
 }
 
 pub(crate) fn hash_externals(externals: &[impl AsRef<[u8]>]) -> Hash {

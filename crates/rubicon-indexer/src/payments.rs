@@ -241,33 +241,21 @@ impl Reader<'_> {
                     payment,
                 } = message.source
                 {
-                    leaves.push((
-                        input_index,
-                        merkle::encode_outcome_leaf(
-                            reader.decode_payment(payment)?.id(),
-                            message.outcome,
-                        ),
-                    ));
+                    let id = *reader.decode_payment(payment)?.id();
+                    leaves.push((input_index, (id, message.outcome)));
                 }
                 Ok(())
             },
         )?;
         leaves.sort_unstable_by_key(|&(input_index, _)| input_index);
-        let leaves: Vec<_> = leaves.into_iter().map(|(_, leaf)| leaf).collect();
-        Ok(merkle::Tree::new(merkle::hash_blocks(&leaves)))
+        Ok(merkle::build_outcome_tree(
+            leaves.into_iter().map(|(_, leaf)| leaf),
+        ))
     }
 
     fn prove_header(&self, block: &BlockRow) -> Result<proto::FinalHeader> {
         let (master, index) = self.get_master_block(block)?;
-        let header_proof = master
-            .block
-            .prove_header(index)
-            .expect("the index is that of a header");
-        Ok(proto::FinalHeader {
-            header: encode(&block.header).into(),
-            master_height: block.master_height,
-            master_proof: encode(&(header_proof, &master.proof)).into(),
-        })
+        Ok(proto::FinalHeader::prove(&master, index).expect("the index is that of a header"))
     }
 
     /// Follows the payment `id`. It causes at most 255 chains of 10 messages.

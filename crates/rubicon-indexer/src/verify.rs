@@ -133,12 +133,10 @@ fn decode_payments(
         .iter()
         .map(decode)
         .collect::<Result<Vec<_>, _>>()?;
-    let encode_leaf = |(payment, &(_, outcome)): (&SignedPayment, &(_, u8))| {
-        merkle::encode_outcome_leaf(payment.id(), outcome)
-    };
-    let leaves: Vec<_> = payments.iter().zip(&externals).map(encode_leaf).collect();
+    let ids = payments.iter().map(|payment| *payment.id());
+    let outcomes = ids.zip(externals.iter().map(|&(_, outcome)| outcome));
     check(
-        merkle::Tree::new(merkle::hash_blocks(&leaves)).root() == trace.header.outcomes_root,
+        merkle::build_outcome_tree(outcomes).root() == trace.header.outcomes_root,
         "outcomes_root",
     )?;
     Ok(payments)

@@ -61,10 +61,17 @@ pub fn join_pair(left: &Hash, right: &Hash) -> [u8; 64] {
 /// The block whose hash is an external's leaf under
 /// [`Header::outcomes_root`](crate::Header::outcomes_root): `id:32 outcome:u8`, padded with zeros.
 #[inline]
-pub fn encode_outcome_leaf(id: &Hash, outcome: u8) -> [u8; 64] {
+fn encode_outcome_leaf(id: &Hash, outcome: u8) -> [u8; 64] {
     let mut block = join_pair(id, &Hash::ZERO);
     block[32] = outcome;
     block
+}
+
+/// Builds the tree of [`Header::outcomes_root`](crate::Header::outcomes_root) from each external's
+/// id and outcome, in input order.
+pub fn build_outcome_tree(outcomes: impl Iterator<Item = (Hash, u8)>) -> Tree {
+    let encode_leaf = |(id, outcome)| encode_outcome_leaf(&id, outcome);
+    Tree::new(hash_blocks(&outcomes.map(encode_leaf).collect::<Vec<_>>()))
 }
 
 /// Whether `siblings` prove that the external `id` at `index` of the block with `header` had `outcome`.

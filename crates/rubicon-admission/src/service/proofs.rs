@@ -47,19 +47,14 @@ impl CollatorService {
             .headers
             .iter()
             .position(|certified| certified.header == *header);
-        let header_proof = index
-            .and_then(|index| master.block.prove_header(index))
+        index
+            .and_then(|index| proto::FinalHeader::prove(&master, index))
             .ok_or_else(|| {
                 Status::internal(format!(
                     "master block {master_height} does not list shard {} at height {}",
                     header.shard, header.height
                 ))
-            })?;
-        Ok(proto::FinalHeader {
-            header: encode(header).into(),
-            master_height,
-            master_proof: encode(&(header_proof, &master.proof)).into(),
-        })
+            })
     }
 
     pub(super) async fn read_account(
