@@ -1,18 +1,18 @@
 //! Replays one shard's blocks.
 
+mod header;
+
 use std::sync::Arc;
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use rubicon_types::{
     Address, BlockTrace, DecodeError, Genesis, GenesisShard, Hash, Header, Limits, Message,
     Outcome, QueueKey, ShardId, SignedPayment, TraceEvent, TracedMessage, TracedSource, Transfer,
-    encode_payments, merkle, verify_payments,
 };
 
 use crate::{
     AuditConfig, Entry, ShardPosition, ShardSummary,
-    ViolationKind::{self, Balance, Commitment, HeaderChain, Malformed},
+    ViolationKind::{self, Balance, Malformed},
     answers::{AnswerChecker, PaymentKey},
     ledger::Ledger,
     outbox::{EmittedMessage, MessageTotals, Outbox},
@@ -20,9 +20,6 @@ use crate::{
     schedule::ScheduleChecker,
     violation::{Violations, check},
 };
-
-/// Smaller signature batches cost more per signature, so payments are collected across blocks.
-const SIGNATURE_BATCH_SIZE: usize = 1024;
 
 /// What the replay of one block has collected so far.
 struct BlockReplay<'a> {
@@ -208,49 +205,6 @@ impl ShardAuditor {
         (self.parent, self.parent_master_height) = (trace.header, master_height);
     }
 
-    fn check_header_chain(&mut self, master_height: u64, header: &Header) {
-        let (parent, violations) = (&self.parent, &mut self.violations);
-        violations.check_equal(HeaderChain, "shard", header.shard, self.shard);
-        violations.check_equal(HeaderChain, "epoch", header.epoch, parent.epoch);
-        violations.check_equal(
-            HeaderChain,
-            "height",
-            header.height,
-            parent.height.wrapping_add(1),
-        );
-        violations.check_equal(
-            HeaderChain,
-            "parent_hash",
-            header.parent_hash,
-            parent.hash(),
-        );
-        check!(
-            violations,
-            HeaderChain,
-            header.chain_time_ms > parent.chain_time_ms,
-            "chain_time_ms is {}; the parent's is {}",
-            header.chain_time_ms,
-            parent.chain_time_ms
-        );
-        check!(
-            violations,
-            HeaderChain,
-            header.master_ref >= parent.master_ref,
-            "master_ref is {}; the parent's is {}",
-            header.master_ref,
-            parent.master_ref
-        );
-        check!(
-            violations,
-            Finality,
-            master_height > header.master_ref && master_height >= self.parent_master_height,
-            "the block is final at master height {master_height}; its master_ref is {}, \
-             and its parent is final at {}",
-            header.master_ref,
-            self.parent_master_height
-        );
-    }
-
     fn replay_events(&mut self, replay: &mut BlockReplay<'_>) -> Result<(), DecodeError> {
         for event in replay.trace.events() {
             match event? {
@@ -396,119 +350,6 @@ impl ShardAuditor {
             actual.eq(expected),
             "account {account} emitted the wrong messages at lt {lt}; expected {emitted:?}"
         );
-    }
-
-    fn check_totals(&mut self, replay: &BlockReplay<'_>) {
-        let BlockTrace {
-            header, position, ..
-        } = replay.trace;
-        let (violations, ledger) = (&mut self.violations, &mut self.ledger);
-        violations.check_equal(
-            Commitment,
-            "fees",
-            header.fees,
-            std::mem::take(&mut ledger.fees),
-        );
-        violations.check_equal(
-            Commitment,
-            "account_count",
-            header.account_count,
-            ledger.count_accounts(),
-        );
-        violations.check_equal(
-            Commitment,
-            "internal_count",
-            header.internal_count,
-            replay.internal_count,
-        );
-        violations.check_equal(
-            Commitment,
-            "position_hash",
-            header.position_hash,
-            position.hash(),
-        );
-        let (range_count, limit) = (position.open_ranges.len(), self.limits.max_open_ranges);
-        check!(
-            violations,
-            Limit,
-            range_count <= limit as usize,
-            "{range_count} ranges are open; max_open_ranges is {limit}"
-        );
-        self.fees += u128::from(header.fees);
-    }
-
-    fn check_externals(&mut self, header: &Header, mut externals: Vec<(u32, SignedPayment, u8)>) {
-        let violations = &mut self.violations;
-        externals.sort_unstable_by_key(|(input_index, ..)| *input_index);
-        check!(
-            violations,
-            Commitment,
-            externals
-                .iter()
-                .map(|(input_index, ..)| *input_index)
-                .eq(0..header.external_count),
-            "the {} externals are not one each of the {} inputs",
-            externals.len(),
-            header.external_count
-        );
-        let outcomes = externals
-            .iter()
-            .map(|(_, payment, outcome)| (*payment.id(), *outcome));
-        let outcomes_root = merkle::build_outcome_tree(outcomes).root();
-        violations.check_equal(
-            Commitment,
-            "outcomes_root",
-            header.outcomes_root,
-            outcomes_root,
-        );
-        let payments: Vec<_> = externals
-            .into_iter()
-            .map(|(_, payment, _)| payment)
-            .collect();
-        let encoded: Bytes = encode_payments(&payments);
-        violations.check_equal(
-            Commitment,
-            "externals_hash",
-            header.externals_hash,
-            Hash::of(&encoded),
-        );
-        let limit = self.limits.max_external_bytes;
-        check!(
-            violations,
-            Limit,
-            encoded.len() as u64 <= limit,
-            "the externals have {} bytes; max_external_bytes is {limit}",
-            encoded.len()
-        );
-        for payment in payments {
-            self.external_count += 1;
-            if self
-                .external_count
-                .is_multiple_of(self.signature_check_interval)
-            {
-                self.unverified_payments.push(payment);
-            }
-        }
-        // A payment keeps its whole trace in memory, so none waits for long.
-        if self.unverified_payments.len() >= SIGNATURE_BATCH_SIZE || header.height.is_multiple_of(4)
-        {
-            self.verify_signatures();
-        }
-    }
-
-    fn verify_signatures(&mut self) {
-        if !verify_payments(&self.unverified_payments) {
-            for payment in &self.unverified_payments {
-                check!(
-                    self.violations,
-                    Signature,
-                    verify_payments([payment]),
-                    "payment {} in one of the last 4 blocks has an invalid signature",
-                    payment.id()
-                );
-            }
-        }
-        self.unverified_payments.clear();
     }
 
     pub fn finish(mut self) -> ShardSummary {
