@@ -13,7 +13,7 @@ Only the last was built. The two numbers determine the payment, so the journal n
 identical bytes. A row gets a new payment only after a final `expired`, `superseded` or `failed`. Rows use `allow_gaps`, so a refused row
 blocks no other. An outcome older than the collators' window comes from the indexer; without one, that row stays `unknown`.
 
-100,000 rows on a shared 32-core machine:
+100,000 rows on a busy 32-core machine:
 
 | Case | Result |
 |---|---|

@@ -4,7 +4,8 @@ Targets: one gateway core forwards 50,000 payments/s, and a read takes under 2 m
 The first is met. The second is not.
 
 All figures are from `examples/measure_api.rs` in `rubicon-gateway`, against a devnet on a 32-core EPYC (Zen 5) virtual
-machine that ran builds and simulations at the same time (load average 50 to 180).
+machine that ran builds and simulations at the same time (load average 50 to 180). Run it with
+`cargo run --release -p rubicon-gateway --example measure_api -- --seed N`, with the seed in the devnet's `opening.json`.
 
 ## Collecting a stream's payments
 
@@ -50,4 +51,4 @@ With the owner paused and the gateway killed during a payout of 100,000 rows, ev
 | Balance over gRPC, 64 shards, 50,000/s through the same one-core gateway | 1.3-1.8 | 8-17 |
 
 A request that does nothing already takes 0.3 ms here, so waking threads on two hops probably explains most of the idle time.
-No figure exists for `standard.toml`: the benchmark starts no gateway, and the shared machine did not sustain its rate in that attempt.
+No figure exists for `standard.toml`: the benchmark starts no gateway, and the busy machine did not sustain its rate in that attempt.

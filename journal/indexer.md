@@ -19,7 +19,7 @@ when it runs.
 
 ## Measured
 
-`rubicon bench workloads/standard.toml --indexer` at ae41998, one run of 50 s on the shared 32-core machine
+`rubicon bench workloads/standard.toml --indexer` at ae41998, one run of 50 s on a 32-core machine
 with the whole cluster beside it. The chain settled 149,307 payments/s at p99 1,377 ms with a clean audit,
 and the indexer's payment count rose at the same rate.
 

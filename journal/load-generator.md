@@ -40,6 +40,6 @@ host of `scale.toml` generates its files in 36 s.
 On separate machines at 150,000 payments/s, the bench took 2.75 cores (18 µs per payment): generation,
 gRPC, export and the audit with every signature. At 250,000/s with `--audit-signature-interval 16
 --batch-interval-ms 8` it took 2.81 cores (11 µs); the two flags were not measured apart. Lag p99 was
-5.3 ms on `smoke.toml`, of which 4 ms is batching, and 10 ms at 75,000/s per 4-core machine. On the
-shared machine, while others compiled, it was 55 ms, and 26% of the bench's CPU samples were the kernel
+5.3 ms on `smoke.toml`, of which 4 ms is batching, and 10 ms at 75,000/s per 4-core machine. On a
+machine that was also compiling, it was 55 ms, and 26% of the bench's CPU samples were the kernel
 zeroing huge pages. Set-up of `standard.toml` took 6.2 s there.

@@ -22,7 +22,7 @@ not used, because it includes the parent's memory at the fork, and a load genera
 
 ## Genesis size
 
-`rubicon genesis --test-chain --shards 64`, on a shared 32-core EPYC (Zen 5) at a load average of about 15.
+`rubicon genesis --test-chain --shards 64`, on a busy 32-core EPYC (Zen 5) at a load average of about 15.
 
 | Accounts | Setting | Wall time | Peak memory |
 |---|---|---|---|

@@ -50,6 +50,8 @@ store's code either way.
 Pruning and snapshots did not move the median. One pruning run had a p99 of 133 ms. The file system is
 mounted with `discard`, and other jobs were writing to the disk; I did not isolate the cause.
 
+Opening a log of 180-330 MB from the page cache took 13-54 ms.
+
 ## Torn tail or damage
 
 Cutting at the first bad record would drop synced records after a flipped bit. Keeping every valid

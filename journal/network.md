@@ -10,7 +10,7 @@ behind 64 MiB messages, and an idle process must cost nothing.
 
 | Option | Finding |
 |---|---|
-| `commonware-p2p` `lookup` | Not built or measured. From the design notes: it drops on a full mailbox or quota, panics on an oversized send, limits handshakes per IP address (220 processes share one here), and its recommended configuration waits 60 s between dials. |
+| `commonware-p2p` `lookup` | Not built or measured. It drops on a full mailbox or quota, panics on an oversized send, limits handshakes per IP address (220 processes share one in `wide.toml`), and its recommended configuration waits 60 s between dials. |
 | `commonware-stream` | Not built. It is generic over commonware's runtime types, and the cipher that the library ships is ChaCha20-Poly1305, which costs six times as much as AES-256-GCM here (below). |
 | commonware's key exchange (SAKE) with our own records | Chosen. The handshake is the library's. A record is a length and AES-256-GCM from `aws-lc-rs`. |
 

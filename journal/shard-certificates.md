@@ -7,7 +7,7 @@ vote. Every process then receives that block. Both costs are inside the 300 ms f
 
 ## Measurements
 
-`cargo run --release -p rubicon-master --example certificate_cost`, one core of a shared 32-core EPYC (Zen 5),
+`cargo run --release -p rubicon-master --example certificate_cost`, one core of a busy 32-core EPYC (Zen 5),
 fastest of nine. Each certificate has exactly a quorum of signers, a different set per shard.
 
 | Scheme | Committee | Sign (ms) | Collect (ms) | Verify 64, batched (ms) | Verify 64, singly (ms) | Bytes of 64 |
