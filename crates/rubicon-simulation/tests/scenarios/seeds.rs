@@ -1,4 +1,4 @@
-//! The quick set of random scenarios. The `rubicon-simulation` binary runs more.
+//! The quick set of random scenarios. The `run_seeds` example runs more.
 
 use rubicon_simulation::run_seed;
 
