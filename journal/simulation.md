@@ -40,15 +40,31 @@ that rarity. Seeds replay only on their own commit.
 
 ## Checks that were wrong
 
-Each was changed after its failure was diagnosed. No one else has reviewed these changes.
+Each was changed after its failure was diagnosed, and then reviewed (next section).
 
-| Check | Why it was wrong | Now |
+| Check | Why it was wrong | First replacement |
 |---|---|---|
 | Every verifier votes again | One whose clock is 200 ms behind waits for its own tick, and by then the block is final | Clock skew ends before this check, after the check that blocks resume |
 | Hand-back within 180 s | The hold-off doubles up to 307 s by design | 312 s |
 | Queues drain within 180 s | An account that forwards to itself executes its backlog nine times, at 8 credits per block under tiny limits | The bound adds that time |
 | No validator votes twice | A validator whose own survey requests were altered is Byzantine | Nodes are exempt from their first altered payload |
 | A 128 KiB budget bounds the disk | Every node retains 300 master blocks, which are larger | The soak uses 2 MiB, and allows 1.5 times that instead of 4 |
+
+## Review of the replacements
+
+A second model, which had not written them, compared each with the documented promise. All five diagnoses hold,
+but each replacement was looser than its diagnosis required.
+
+| Check | What the replacement no longer noticed | Now |
+|---|---|---|
+| Every verifier votes again | Catch-up, draining, hand-back and the last payments all ran without clock skew | Every node must catch up with its skew. The skew is suspended only for the vote, within the same 60 s |
+| Hand-back | A hand-back that is minutes late, since most hold-offs are 4.8 s | Each shard returns within 8 ticks of the end of its own hold-off |
+| Queues drain | A queue that stalls for minutes; P4 allows 5 s | The total bound stays, and a message must also execute every 5 s |
+| No validator votes twice | Double votes with an intact disk, or after an altered shard message | A node is exempt only if it lost synced data and one of its consensus payloads was altered |
+| The budget bounds the disk | A log 50% over its budget, or any excess between two samples 6 s apart | The log is also sampled every 50 ms, and may exceed the budget by one segment, as in the store's own test |
+
+The review's first bound for the log was the budget itself. That failed by 1.2%, and is more than `docs/storage.md`
+promises: pruning starts at up to 95% of the budget and copies before it deletes.
 
 ## Does it notice a bug?
 

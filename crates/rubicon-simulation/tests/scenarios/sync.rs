@@ -40,6 +40,8 @@ pub(crate) async fn wait_until_ready(cluster: &Cluster, id: NodeId, timeout_ms: 
 fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
     // The small budget is below the master blocks that every node retains.
     const BUDGET_BYTES: u64 = 2 << 20;
+    // Retained records are copied forward before their segments are deleted.
+    const SEGMENT_BYTES: u64 = BUDGET_BYTES / 16;
     let parameters = ChainParameters {
         disk_budgets_bytes: vec![BUDGET_BYTES],
         ..ChainParameters::default()
@@ -60,7 +62,7 @@ fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
             for id in &nodes {
                 let log_bytes = cluster.get_node(*id).unwrap().store.get_log_bytes();
                 assert!(
-                    log_bytes <= BUDGET_BYTES,
+                    log_bytes <= BUDGET_BYTES + SEGMENT_BYTES,
                     "node {id} has a log of {log_bytes} bytes"
                 );
                 let used_bytes = cluster.get_disk(*id).get_used_bytes();

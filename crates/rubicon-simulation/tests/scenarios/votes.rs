@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rubicon_consensus::{CONSENSUS_CHANNEL, decode_vote};
 use rubicon_master::VoteSubject;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
-use rubicon_types::NodeId;
+use rubicon_types::{NodeId, TICK_MS};
 
 use crate::warm_up;
 
@@ -46,4 +46,20 @@ fn leader_that_forgot_its_proposal_does_not_propose_again_in_that_view() {
             cluster.wait_for_blocks(3, 5_000).await;
         });
     }
+}
+
+#[test]
+fn restarted_leader_is_not_reported_as_an_equivocator() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        // The offsets from the tick cover the proposal, its notarization and its finalization.
+        for offset_ms in (0..120).step_by(5) {
+            let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
+            cluster.runtime.sleep_until_ms(tick_ms + offset_ms).await;
+            let leader = cluster.find_leader().unwrap();
+            cluster.inject_fault(&[leader], Fault::PowerLoss, 1).await;
+            cluster.wait_for_blocks(3, 5_000).await;
+        }
+        assert_eq!(cluster.get_event_count("blocking equivocator"), 0);
+    });
 }
