@@ -8,7 +8,7 @@ signature, and every machine that needs the addresses pays a derivation per acco
 
 ## Options
 
-One core of the shared 32-core EPYC, release build, three passes that agreed within 3%:
+One core of a busy 32-core EPYC, release build, three passes that agreed within 3%:
 
 | Operation | Ordinary Ed25519 | Consecutive scalars (`TestAccounts`) |
 |---|---|---|

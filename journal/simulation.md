@@ -61,10 +61,11 @@ but each replacement was looser than its diagnosis required.
 | Hand-back | A hand-back that is minutes late, since most hold-offs are 4.8 s | Each shard returns within 8 ticks of the end of its own hold-off |
 | Queues drain | A queue that stalls for minutes; P4 allows 5 s | The total bound stays, and a message must also execute every 5 s |
 | No validator votes twice | Double votes with an intact disk, or after an altered shard message | A node is exempt only if it lost synced data and one of its consensus payloads was altered |
-| The budget bounds the disk | A log 50% over its budget, or any excess between two samples 6 s apart | The log is also sampled every 50 ms, and may exceed the budget by one segment, as in the store's own test |
+| The budget bounds the disk | A log 50% over its budget, or any excess between two samples 6 s apart | The disk is sampled every 50 ms, and the log must also be back within the budget after 2 s |
 
-The review's first bound for the log was the budget itself. That failed by 1.2%, and is more than `docs/storage.md`
-promises: pruning starts at up to 95% of the budget and copies before it deletes.
+The review first guessed two instantaneous bounds for the log, the budget and the budget plus one segment. They failed
+at 101% and 107%, and both were wrong: pruning starts at the first rotation above up to 95% of the budget, and copies
+the retained master blocks before it deletes anything. What the store promises is that the excess ends.
 
 ## Does it notice a bug?
 
@@ -74,6 +75,9 @@ promises: pruning starts at up to 95% of the budget and copies before it deletes
 | No check of client signatures | Fails | Not finished within the time limit |
 | No check of slice proofs | Fails | 4 fail |
 | No retention of outgoing slices | Fails | 1 fails |
-| No abstention after a disk loss | Passes | All pass |
+| No abstention after a disk loss | Fails, with two proposals in one view | All pass |
+
+At first no scenario noticed the missing abstention, because peers return the votes that they have seen. The one in
+`votes.rs` wipes a leader whose proposal reached no one.
 
 The seeds in `cargo test` are therefore a smoke test; changes to recovery or pruning need the long run.

@@ -40,8 +40,8 @@ pub(crate) async fn wait_until_ready(cluster: &Cluster, id: NodeId, timeout_ms: 
 fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
     // The small budget is below the master blocks that every node retains.
     const BUDGET_BYTES: u64 = 2 << 20;
-    // Retained records are copied forward before their segments are deleted.
-    const SEGMENT_BYTES: u64 = BUDGET_BYTES / 16;
+    // Pruning copies retained records before it deletes, so the log exceeds the budget meanwhile.
+    const PRUNING_TIMEOUT_MS: u64 = 2_000;
     let parameters = ChainParameters {
         disk_budgets_bytes: vec![BUDGET_BYTES],
         ..ChainParameters::default()
@@ -58,15 +58,20 @@ fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
         .await;
         let nodes = cluster.chain.list_nodes();
         cluster.start_fault(&nodes, Fault::SlowDisk(Duration::from_millis(80)), 120_000);
-        let check_disks = || {
-            for id in &nodes {
+        let mut within_budget_at_ms = vec![cluster.get_elapsed_ms(); nodes.len()];
+        let mut check_disks = || {
+            let now_ms = cluster.get_elapsed_ms();
+            for (id, within_budget_at_ms) in nodes.iter().zip(&mut within_budget_at_ms) {
                 let log_bytes = cluster.get_node(*id).unwrap().store.get_log_bytes();
+                if log_bytes <= BUDGET_BYTES {
+                    *within_budget_at_ms = now_ms;
+                }
                 assert!(
-                    log_bytes <= BUDGET_BYTES + SEGMENT_BYTES,
-                    "node {id} has a log of {log_bytes} bytes"
+                    now_ms - *within_budget_at_ms <= PRUNING_TIMEOUT_MS,
+                    "node {id} still has a log of {log_bytes} bytes"
                 );
                 let used_bytes = cluster.get_disk(*id).get_used_bytes();
-                // Snapshots are not part of the budget.
+                // Snapshots and the copies made while pruning are not part of the budget.
                 assert!(
                     used_bytes < BUDGET_BYTES * 3 / 2,
                     "node {id} uses {used_bytes} bytes"
