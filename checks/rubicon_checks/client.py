@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import socket
 import threading
 import time
 from http.client import HTTPConnection, HTTPException
@@ -13,6 +14,17 @@ from .payments import Json
 from .record import EventWriter, get_time_ms
 
 
+class KeepAliveConnection(HTTPConnection):
+    """Probes an idle socket each second. A host that loses power does not close its connections,
+    so without probes a pending request would block its thread until the timeout."""
+
+    def connect(self) -> None:
+        super().connect()
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+        self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+
+
 class RecordingClient:
     def __init__(self, url: str, binary: Path, writer: EventWriter) -> None:
         self.url = url
@@ -22,7 +34,7 @@ class RecordingClient:
         self.genesis_file = writer.directory / "genesis.json"
 
     def open_connection(self, timeout_s: float) -> HTTPConnection:
-        return HTTPConnection(urlsplit(self.url).netloc, timeout=timeout_s)
+        return KeepAliveConnection(urlsplit(self.url).netloc, timeout=timeout_s)
 
     def send_request(self, path: str, body: Json | None = None) -> tuple[int, Json]:
         """Returns the HTTP status and the body; the status is 0 if the connection failed."""
