@@ -1,8 +1,8 @@
 """An HTTP client of one gateway that records every request and answer."""
 
 import json
-import subprocess
 import socket
+import subprocess
 import threading
 import time
 from http.client import HTTPConnection, HTTPException
