@@ -69,3 +69,18 @@ simulator then found that data loss ([simulation.md](simulation.md)).
 - A replica that cannot sync one shard does not prune its log.
 - An indexer with a damaged database may exit until an operator deletes it. The injector does that.
 - After an indexer has lost its disk, the check requires only the history after its last gap.
+
+## On separate machines, with real power loss
+
+Commit abc2530, on 11 machines: 7 validators, 8 collators on two, a gateway with the indexer, and the recorder. Six rounds of
+overlapping faults in 160 s: power loss of every server, twice in a row during recovery too; wiped and rolled-back validators;
+a partition without a quorum; all collators losing their disks.
+
+The first run had no safety violation, but 14 settlement gaps of up to 13 s while blocks came every 610 ms. The recorder was
+at fault: 80-87 of its requests were waiting out a 25 s timeout on connections to a gateway that had lost power, so it sent
+almost nothing. The SDK's background load, which has keepalives, settled at its full rate meanwhile. The recorder now uses TCP
+keepalive; limits, faults and seed are unchanged. A second model reviewed the record and agreed on all 14, noting that the dead
+sockets are inferred from timing. `docs/api.md` now tells HTTP clients the same.
+
+The second run had no violation: 8,601 payments, 20,790 balance reads, 468 proofs, and outside faults a longest block gap of
+610 ms and a longest settlement gap of 1,256 ms.

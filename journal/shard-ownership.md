@@ -30,3 +30,9 @@ arrives 50 ms after its tick. The rejected options were reasoned about, not buil
 
 The leader proposes when every running shard is in, or 150 ms after the tick. Follow-ups are 80 ms apart, or 20 ms
 once the last shard is in. It stops waiting for a shard that has missed two ticks. These values are not tuned on a cluster.
+
+## The timeout before a shard's first block
+
+It was 12 s, so that a slow start would not move ownership. Simulation seed 20581 showed the cost: on a new chain whose
+first owner was cut off, the shard stayed idle past the liveness bound. It is now 4.8 s, within the 5 s in which blocks
+must resume. A start that takes longer can begin on the standby, and hand-back corrects that.

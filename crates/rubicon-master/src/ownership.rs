@@ -19,7 +19,7 @@ const TIMEOUTS_MS: [u64; 3] = [
 ];
 
 /// The timeout before a shard's first block, while its processes load the genesis state.
-const FIRST_BLOCK_TIMEOUT_MS: u64 = 20 * TICK_MS;
+const FIRST_BLOCK_TIMEOUT_MS: u64 = 8 * TICK_MS;
 
 /// A gap this long between master blocks means that processes may have restarted.
 pub(crate) const OUTAGE_GAP_MS: u64 = 5 * TICK_MS;

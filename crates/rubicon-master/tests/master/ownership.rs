@@ -72,7 +72,7 @@ fn timeout_expires_even_if_every_master_block_is_late() {
 #[test]
 fn slow_start_keeps_the_owner_and_a_missing_owner_is_replaced() {
     let mut chain = Chain::new(1);
-    chain.run_ticks(19, |_, _| false);
+    chain.run_ticks(7, |_, _| false);
     assert_eq!(chain.get_ownership(), (0, 0));
     assert!(count_ticks_until_progress(&mut chain, &[1]) <= 3);
 }
