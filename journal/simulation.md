@@ -81,3 +81,8 @@ At first no scenario noticed the missing abstention, because peers return the vo
 `votes.rs` wipes a leader whose proposal reached no one.
 
 The seeds in `cargo test` are therefore a smoke test; changes to recovery or pruning need the long run.
+
+## Runs on the finished system
+
+Seeds 20000-21999 at abc2530: three runs of 500 passed, and the fourth stopped at seed 20581, where a new shard waited 12 s for its
+first owner (`shard-ownership.md`). With that fixed and the tightened checks, all 2,000 passed at 0cd2e9f.
