@@ -51,4 +51,5 @@ With the owner paused and the gateway killed during a payout of 100,000 rows, ev
 | Balance over gRPC, 64 shards, 50,000/s through the same one-core gateway | 1.3-1.8 | 8-17 |
 
 A request that does nothing already takes 0.3 ms here, so waking threads on two hops probably explains most of the idle time.
-No figure exists for `standard.toml`: the benchmark starts no gateway, and the busy machine did not sustain its rate in that attempt.
+During `standard.toml` on an otherwise idle machine (`rubicon host` with a gateway, `bench --api`, `--rate 0`), 690 reads each: balance
+p50 0.96 ms and p99 7.3 ms; status with the sender 1.03 and 4.5 ms. The tail is probably the builds at the tick, which hold the state's lock.
