@@ -43,3 +43,10 @@ Batch weights for BLS are 128-bit hashes of the batch, so the crate needs no ran
 
 Not built: one pairing for all certificates with the same signers. Certificates hold the first quorum to arrive, so
 signer sets rarely repeat in large committees, and waiting for all votes would add the slowest validator's latency.
+
+## Job size
+
+The leader's intake split certificates into jobs of at least 4, and a voter into jobs of at least 16. One function now
+serves both, with 4. By the table above, a BLS job costs about 0.55 ms plus 0.4 ms per certificate. So a voter with 16
+idle threads needs 2.2 ms instead of 7 ms for 64 certificates, and spends 34 ms of CPU instead of 28. With at most 4
+threads, a full block splits as before. These figures are calculated, not measured.

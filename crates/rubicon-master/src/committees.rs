@@ -8,7 +8,7 @@ use rubicon_types::{
 };
 
 use crate::{
-    Certificate, CertifiedHeader, MasterBlock, Readiness, SignerSet, bls,
+    Certificate, CertifiedHeader, Readiness, SignerSet, bls,
     vote::{VOTE_NAMESPACE, VoteMessage, encode_vote_message},
 };
 
@@ -158,20 +158,6 @@ impl Committees {
             Some(key) if readiness.verify(&self.0.chain_id, key) => Ok(()),
             _ => Err(CertificateError::InvalidReadiness { shard, collator }),
         }
-    }
-
-    /// Verifies part `part` of `part_count` of the signatures in `block`, so that callers can use
-    /// several threads. Call [`MasterState::apply`](crate::MasterState::apply) first, which bounds their number.
-    pub fn verify_block_part(
-        &self,
-        block: &MasterBlock,
-        part: usize,
-        part_count: usize,
-    ) -> Result<(), CertificateError> {
-        for readiness in block.readiness.iter().skip(part).step_by(part_count) {
-            self.verify_readiness(readiness)?;
-        }
-        self.verify_certificates(block.headers.iter().skip(part).step_by(part_count))
     }
 
     pub(crate) fn vote_scheme(&self) -> VoteScheme {

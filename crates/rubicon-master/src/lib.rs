@@ -5,8 +5,8 @@
 //! 2. The shard's owner turns a quorum of votes into a [`Certificate`] with a [`VoteCollector`].
 //! 3. The master leader keeps verified certificates in a [`Mempool`], which says when to propose
 //!    a [`MasterBlock`] and what goes in it.
-//! 4. A validator accepts the proposal if [`MasterState::apply`] and [`Committees::verify_block_part`]
-//!    succeed. A follower of final blocks needs only the former.
+//! 4. A validator accepts the proposal if [`MasterState::apply`] succeeds and [`Committees`] accepts
+//!    its signatures. A follower of final blocks needs only the former.
 //! 5. Collators derive [`Congestion`] from the final [`MasterState`], and enforce it with a [`Throttle`].
 
 mod block;

@@ -129,7 +129,7 @@ impl MasterState {
     }
 
     /// Returns the state after `block`. It verifies no signature and reads no clock: a voter also
-    /// calls [`Committees::verify_block_part`](crate::Committees::verify_block_part) and checks `time_ms`.
+    /// checks the signatures with [`Committees`](crate::Committees), and `time_ms`.
     pub fn apply(&self, genesis: &Genesis, block: &MasterBlock) -> Result<Self, TransitionError> {
         let mut next = self.compute_transition(genesis, block)?;
         let state_hash = next.hash();

@@ -2,9 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
 use rubicon_master::{MasterBlock, MasterState};
-use rubicon_runtime::Priority;
 use rubicon_types::{Hash, ShardId, TICK_MS};
 
 use super::{Event, Validator};
@@ -14,8 +12,6 @@ use crate::schedule::compute_term_start;
 const MAX_TIME_LEAD_MS: u64 = 1_000;
 /// A voter refuses a proposal whose time is further behind its clock.
 const MAX_TIME_LAG_MS: u64 = 2_000;
-/// Smaller batches cost more per certificate than the parallelism gains.
-const MIN_CERTIFICATES_PER_JOB: usize = 16;
 
 impl Validator {
     /// Waits until a block is due, builds it, and returns its hash.
@@ -137,27 +133,23 @@ impl Validator {
         result
     }
 
-    /// Verifies the block's signatures on all compute threads. The cores are idle at this point of
-    /// the tick, and every payment waits for the result.
+    /// Verifies the signatures of a block whose size `MasterState::apply` has bounded.
     async fn verify_signatures(&self, block: &MasterBlock) -> Result<(), String> {
-        let mut block = block.clone();
+        for readiness in &block.readiness {
+            (self.committees.verify_readiness(readiness)).map_err(|error| error.to_string())?;
+        }
         // Certificates in the mempool are already verified.
-        (block.headers).retain(|certified| !self.mempool.lock().contains(certified));
-        let block = Arc::new(block);
-        let runtime = &self.node().runtime;
-        let part_count = runtime
-            .thread_count()
-            .min(block.headers.len() / MIN_CERTIFICATES_PER_JOB)
-            .max(1);
-        let jobs = (0..part_count).map(|part| {
-            let (committees, block) = (self.committees.clone(), Arc::clone(&block));
-            runtime.compute(Priority::Consensus, move || {
-                committees.verify_block_part(&block, part, part_count)
-            })
-        });
-        try_join_all(jobs)
-            .await
-            .map(drop)
-            .map_err(|error| error.to_string())
+        let is_unverified = |certified: &&_| !self.mempool.lock().contains(certified);
+        let unverified: Vec<_> = block
+            .headers
+            .iter()
+            .filter(is_unverified)
+            .cloned()
+            .collect();
+        let valid = self.select_valid_certificates(&unverified).await;
+        match unverified.len() - valid.len() {
+            0 => Ok(()),
+            invalid_count => Err(format!("{invalid_count} shard certificates are invalid")),
+        }
     }
 }

@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures::{FutureExt, future::join_all};
+use futures::FutureExt;
 use rubicon_master::{CertifiedHeader, Readiness};
 use rubicon_network::Inbox;
-use rubicon_runtime::Priority;
 use rubicon_types::{Hash, decode};
 
 use super::Validator;
@@ -13,8 +12,6 @@ use crate::message::{SUBMISSION_CHANNEL, Submission};
 
 /// Bounds the messages in a batch, and the certificates taken from one message.
 const MAX_BATCH_SIZE: usize = 256;
-/// Smaller jobs lose the gain of batch verification.
-const MIN_CERTIFICATES_PER_JOB: usize = 4;
 
 #[derive(Default)]
 struct Batch {
@@ -67,19 +64,9 @@ async fn receive_submissions(validator: Arc<Validator>, mut inbox: Inbox) {
 
 async fn insert_batch(validator: &Validator, mut batch: Batch) {
     let node = validator.node();
-    // The leader proposes when the last certificate is checked, so the checks use every core.
-    let job_length = (batch
-        .certificates
-        .len()
-        .div_ceil(node.runtime.thread_count()))
-    .max(MIN_CERTIFICATES_PER_JOB);
-    let jobs = batch.certificates.chunks(job_length).map(|certificates| {
-        let (committees, certificates) = (validator.committees.clone(), certificates.to_vec());
-        node.runtime.compute(Priority::Consensus, move || {
-            committees.retain_valid(certificates)
-        })
-    });
-    batch.certificates = join_all(jobs).await.concat();
+    batch.certificates = validator
+        .select_valid_certificates(&batch.certificates)
+        .await;
     (batch.readiness).retain(|readiness| validator.committees.verify_readiness(readiness).is_ok());
     if batch.needs_forwarding {
         // This validator will refuse proposals that omit them, so the leader must have them.

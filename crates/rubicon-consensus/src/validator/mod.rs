@@ -25,8 +25,12 @@ use std::{
     },
 };
 
+use futures::future::join_all;
 use parking_lot::Mutex;
-use rubicon_master::{Committees, Mempool, Proposal, QuorumCertificate, VoteSubject};
+use rubicon_master::{
+    CertifiedHeader, Committees, Mempool, Proposal, QuorumCertificate, VoteSubject,
+};
+use rubicon_runtime::Priority;
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::SecretKey;
 use tokio::sync::mpsc;
@@ -37,6 +41,8 @@ use journal::Journal;
 use proposals::Proposals;
 
 const MAX_QUEUED_EVENTS: usize = 4096;
+/// Smaller jobs lose the gain of batch verification (`journal/shard-certificates.md`).
+const MIN_CERTIFICATES_PER_JOB: usize = 4;
 
 /// The state that a validator's tasks share.
 pub(crate) struct Validator {
@@ -87,6 +93,22 @@ impl Validator {
     fn is_suspected(&self, validator: u16) -> bool {
         validator != self.index
             && (!self.node().is_reachable(validator) || self.suspects.lock().contains(&validator))
+    }
+
+    /// Returns the valid members of `certificates`. The checks use every compute thread, because
+    /// the cores are idle at this point of the tick and every payment waits for the result.
+    async fn select_valid_certificates(
+        &self,
+        certificates: &[CertifiedHeader],
+    ) -> Vec<CertifiedHeader> {
+        let runtime = &self.node().runtime;
+        let job_length = certificates.len().div_ceil(runtime.thread_count());
+        let chunks = certificates.chunks(job_length.max(MIN_CERTIFICATES_PER_JOB));
+        let jobs = chunks.map(|chunk| {
+            let (committees, chunk) = (self.committees.clone(), chunk.to_vec());
+            runtime.compute(Priority::Consensus, move || committees.retain_valid(chunk))
+        });
+        join_all(jobs).await.into_iter().flatten().collect()
     }
 
     /// A dropped event can cost a view, but not safety.
