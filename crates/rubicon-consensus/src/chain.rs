@@ -34,16 +34,29 @@ pub(crate) struct Head {
     pub state: Arc<MasterState>,
     /// The view of the finalization in the block's proof; 0 at height 0.
     pub view: u64,
+    /// The height of the block that was finalized in `view`: this block or a descendant.
+    finalized_height: u64,
 }
 
 impl Head {
     fn new(Checkpoint { block, state }: Checkpoint) -> Self {
-        let finality = Finality::decode(&block.proof);
+        let (view, descendant_count) = Finality::decode(&block.proof).map_or((0, 0), |finality| {
+            (
+                finality.finalization.subject.view(),
+                finality.descendants.len() as u64,
+            )
+        });
         Self {
-            view: finality.map_or(0, |finality| finality.finalization.subject.view()),
+            view,
+            finalized_height: state.height + descendant_count,
             block: Some(block),
             state,
         }
+    }
+
+    /// The highest possible height of a block proposed in `view`. Each view adds at most one.
+    pub fn compute_max_height(&self, view: u64) -> u64 {
+        self.finalized_height + view.saturating_sub(self.view)
     }
 
     pub fn create_checkpoint(&self) -> Option<Checkpoint> {
@@ -120,6 +133,7 @@ impl Chain {
                 block: None,
                 state: Arc::new(MasterState::genesis(&node.genesis)),
                 view: 0,
+                finalized_height: 0,
             },
             cache: BTreeMap::new(),
             locations: BTreeMap::new(),

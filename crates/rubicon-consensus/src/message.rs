@@ -100,7 +100,8 @@ pub(crate) enum ProviderRequest {
 pub(crate) struct Update {
     pub is_synced: bool,
     pub height: u64,
-    /// The consecutive blocks after the requester's height, if they are few.
+    /// The consecutive blocks after the requester's height, if they are few. Large ones take
+    /// several updates.
     pub blocks: Vec<Arc<FinalMasterBlock>>,
     /// Otherwise, the head.
     pub checkpoint: Option<Checkpoint>,

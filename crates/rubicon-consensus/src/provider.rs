@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use rubicon_master::FinalMasterBlock;
 use rubicon_network::{Requests, Responder};
 use rubicon_types::{NodeId, decode, encode};
 
@@ -16,6 +17,8 @@ use crate::{
 pub(crate) const SUBSCRIPTION_DURATION_MS: u64 = 3_000;
 /// A requester that is further behind gets a checkpoint.
 const MAX_UPDATE_BLOCKS: u64 = 8;
+/// An update ends before the block that would exceed this size, unless that is its first.
+const MAX_UPDATE_BYTES: usize = 2 << 20;
 const MAX_CONCURRENT_REQUESTS: usize = 32;
 
 struct Provider {
@@ -112,7 +115,19 @@ impl Provider {
             is_synced,
             height,
             checkpoint: head.create_checkpoint().filter(|_| blocks.is_none()),
-            blocks: blocks.unwrap_or_default(),
+            blocks: truncate_blocks(blocks.unwrap_or_default()),
         }
     }
+}
+
+/// Keeps an update within the limit of a message. The requester asks again for the rest.
+fn truncate_blocks(mut blocks: Vec<Arc<FinalMasterBlock>>) -> Vec<Arc<FinalMasterBlock>> {
+    let mut total_bytes = 0;
+    let is_within_limit = |block: &&Arc<FinalMasterBlock>| {
+        total_bytes += borsh::object_length(block).expect("a block can be encoded");
+        total_bytes <= MAX_UPDATE_BYTES
+    };
+    let block_count = blocks.iter().take_while(is_within_limit).count();
+    blocks.truncate(block_count.max(1));
+    blocks
 }

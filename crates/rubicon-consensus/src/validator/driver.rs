@@ -384,10 +384,10 @@ impl Driver {
         else {
             return;
         };
-        // A block's height cannot exceed its view, so the head soon passes and drops a bad one.
+        // A block is held until the head reaches its height, so a faulty leader must not choose that freely.
         if peer == self.get_leader(view)
             && self.is_in_window(view)
-            && block.height <= view
+            && block.height <= self.validator.chain.get_head().compute_max_height(view)
             && block.hash() == block_hash
             && self.pacemaker.handle_proposal(view, self.now_ms())
         {

@@ -18,8 +18,8 @@ use rubicon_network::simulated::{Delivery, Fabric};
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
 use rubicon_store::{MemoryDisk, Store, StoreConfig};
 use rubicon_types::{
-    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Header, Limits, NodeEntry, NodeId, Role,
-    SecretKey, ShardSet, TICK_MS, Topology, VoteScheme,
+    Address, GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Header, Limits, NodeEntry,
+    NodeId, OpenRange, QueueKey, Role, SecretKey, ShardSet, TICK_MS, Topology, VoteScheme,
 };
 
 const COLLATOR_COUNT: usize = 2;
@@ -51,6 +51,8 @@ pub struct Observations {
     /// The hash of each final master block, and when it was first seen.
     pub blocks: BTreeMap<u64, (Hash, u64)>,
     pub votes: BTreeMap<(NodeId, u64), BTreeSet<VoteSubject>>,
+    /// The number of open ranges that new headers list, which sets their size.
+    pub listed_range_count: usize,
     /// Returns the payload to deliver, if any.
     pub filter: Option<Filter>,
 }
@@ -193,6 +195,10 @@ impl Cluster {
         self.node_count() - 1
     }
 
+    pub fn is_running(&self, node: usize) -> bool {
+        self.processes[node].is_some()
+    }
+
     pub fn get_process(&self, node: usize) -> &Process {
         self.processes[node].as_ref().expect("process is running")
     }
@@ -274,6 +280,7 @@ impl Cluster {
                 chain.clone(),
                 Arc::clone(&self.genesis),
                 index,
+                Arc::clone(&self.observations),
             );
             runtime.spawn("collator", task);
         }
@@ -391,7 +398,13 @@ impl Cluster {
 }
 
 /// Certifies a child of the shard's final header at each tick.
-async fn produce_headers(runtime: Runtime, chain: MasterChain, genesis: Arc<Genesis>, shard: u16) {
+async fn produce_headers(
+    runtime: Runtime,
+    chain: MasterChain,
+    genesis: Arc<Genesis>,
+    shard: u16,
+    observations: Arc<Mutex<Observations>>,
+) {
     let committees = Committees::new(&genesis);
     let signers: Vec<_> = (genesis.shards[usize::from(shard)].committee.iter())
         .map(|&validator| VoteSigner::new(&genesis, &derive_key(validator.into())))
@@ -401,7 +414,7 @@ async fn produce_headers(runtime: Runtime, chain: MasterChain, genesis: Arc<Gene
         runtime.sleep_until_ms(tick_ms + 20).await;
         let state = chain.get_state();
         let parent = &state.shards[usize::from(shard)].header;
-        let header = Header {
+        let mut header = Header {
             height: parent.height + 1,
             parent_hash: parent.hash(),
             chain_time_ms: tick_ms,
@@ -409,6 +422,12 @@ async fn produce_headers(runtime: Runtime, chain: MasterChain, genesis: Arc<Gene
             retain_from_master_height: parent.master_ref,
             ..parent.clone()
         };
+        let range = OpenRange {
+            account: Address::default(),
+            from: QueueKey::default(),
+            pending_count: 1,
+        };
+        header.progress.oldest_ranges = vec![range; observations.lock().listed_range_count];
         let mut collector = VoteCollector::new(&committees, &header);
         let certificate = (0..)
             .zip(&signers)

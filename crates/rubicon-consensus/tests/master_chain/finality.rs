@@ -3,10 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use rubicon_consensus::{CONSENSUS_CHANNEL, TERM_LENGTH, decode_vote};
-use rubicon_master::{Finality, FinalityError, FinalityVerifier, VoteSubject};
-use rubicon_network::simulated::LinkConditions;
+use rubicon_master::{
+    Finality, FinalityError, FinalityVerifier, MasterBlock, Proposal, VoteSubject,
+};
+use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_runtime::simulate;
-use rubicon_types::{NodeId, TICK_MS};
+use rubicon_types::{NodeId, Signature, TICK_MS, decode, encode};
 
 use crate::cluster::Cluster;
 
@@ -177,6 +179,51 @@ fn leader_that_omits_a_shard_is_replaced() {
         }));
         cluster.wait_for_headers(4_000).await;
         assert_ne!(cluster.get_leader(), leader);
+    });
+}
+
+/// A validator holds a proposal until its head reaches that height.
+#[test]
+fn proposal_above_the_highest_possible_height_is_not_stored() {
+    const PEER_CHANNEL: Channel = Channel {
+        id: 2,
+        ..CONSENSUS_CHANNEL
+    };
+    const PROPOSAL_TAG: u8 = 0;
+    const GET_PROPOSAL_TAG: u8 = 2;
+    simulate(1, |context| async move {
+        let mut cluster = Cluster::start(context, 7).await;
+        // The nullified term leaves the heights far below the views.
+        cluster.crash_node(cluster.get_leader());
+        cluster.wait_for_progress(2_000).await;
+        let leader = cluster.get_leader();
+        let peer = (0..7).find(|&node| node != leader && cluster.is_running(node));
+        let peer = NodeId(peer.unwrap() as u16);
+        cluster.crash_node(leader);
+        let network = (cluster.fabric).start_node(&cluster.runtime, NodeId(leader as u16));
+        let cases = [
+            (2 * TERM_LENGTH, 2 * TERM_LENGTH, false),
+            (2 * TERM_LENGTH - 1, TERM_LENGTH, true),
+        ];
+        for (view, height, expected) in cases {
+            let block = MasterBlock {
+                height,
+                ..MasterBlock::default()
+            };
+            let block_hash = block.hash();
+            let vote = VoteSubject::Notarize(Proposal {
+                view,
+                parent_view: view - 1,
+                block_hash,
+            });
+            let proposal = encode(&(PROPOSAL_TAG, vote, Signature([0; 64]), block));
+            network.send(peer, CONSENSUS_CHANNEL, proposal.into());
+            cluster.sleep_ms(20).await;
+            let request = encode(&(GET_PROPOSAL_TAG, block_hash)).into();
+            let response = network.request(peer, PEER_CHANNEL, request, Duration::from_secs(1));
+            let stored: Option<MasterBlock> = decode(&response.await.unwrap()).unwrap();
+            assert_eq!(stored.is_some(), expected, "height {height}");
+        }
     });
 }
 

@@ -144,3 +144,21 @@ fn validators_restore_history_so_that_wiping_each_in_turn_loses_none() {
         cluster.check_history(gateway).await;
     });
 }
+
+#[test]
+fn validator_catches_up_on_blocks_that_together_exceed_a_message() {
+    simulate(1, |context| async move {
+        let mut cluster = Cluster::start(context, 4).await;
+        let [lagging, stopped] = [1, 2].map(|offset| (cluster.get_leader() + offset) % 4);
+        cluster.crash_node(lagging);
+        // A block has 1.8 MB, like one with 86 headers of congested shards.
+        cluster.observations.lock().listed_range_count = 15_000;
+        let height = cluster.get_height() + 6;
+        let has_advanced = || cluster.get_height() == height;
+        cluster.wait_until("6 blocks", 6_000, has_advanced).await;
+        // The chain cannot advance until the lagging validator has those blocks.
+        cluster.crash_node(stopped);
+        cluster.start_node(lagging).await;
+        cluster.wait_for_progress(10_000).await;
+    });
+}
