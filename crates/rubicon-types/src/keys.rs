@@ -178,6 +178,13 @@ fn decode_fixed<T: DecodeExt<()>>(bytes: &[u8]) -> T {
 
 #[cfg(test)]
 mod tests {
+    use curve25519_dalek::{
+        Scalar,
+        constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION},
+        edwards::CompressedEdwardsY,
+    };
+    use sha2::{Digest, Sha512};
+
     use super::*;
 
     #[test]
@@ -193,6 +200,67 @@ mod tests {
                 assert_eq!(verify_batch_with_library(namespace, &checks), expected);
                 assert_ne!(verify_batch_with_avx2(namespace, &checks), Some(!expected));
             }
+        }
+    }
+
+    /// Whichever verifier this processor selects, another validator's may select a different one.
+    #[test]
+    fn all_verifiers_agree_on_unusual_points_and_scalars() {
+        let mut points = EIGHT_TORSION.map(|point| point.compress().0).to_vec();
+        // The values of y from p - 1 to 2^255 - 1, of which some are not on the curve.
+        points.extend((0xec..=0xff).map(|low_byte| {
+            let mut bytes = [0xff; 32];
+            (bytes[0], bytes[31]) = (low_byte, 0x7f);
+            bytes
+        }));
+        for mut point in points.clone() {
+            point[31] ^= 0x80;
+            points.push(point);
+        }
+        let mut group_order = (-Scalar::ONE).to_bytes();
+        group_order[0] += 1;
+        let mut cases = Vec::new();
+        for (&key, &commitment) in points
+            .iter()
+            .flat_map(|key| points.iter().map(move |commitment| (key, commitment)))
+        {
+            let has_small_order = |bytes| {
+                CompressedEdwardsY(bytes)
+                    .decompress()
+                    .is_some_and(|point| point.is_small_order())
+            };
+            cases.push((
+                key,
+                commitment,
+                [0; 32],
+                has_small_order(key) && has_small_order(commitment),
+            ));
+        }
+        cases.push((points[0], points[0], group_order, false));
+        // Both secret scalars are 1, and both points have a component of small order.
+        let mixed_points =
+            EIGHT_TORSION.map(|point| (point + ED25519_BASEPOINT_POINT).compress().0);
+        for (key, commitment) in
+            (0..64).map(|index| (mixed_points[index / 8], mixed_points[index % 8]))
+        {
+            let digest = Sha512::digest([&commitment[..], &key, b"\0message"].concat());
+            let response = Scalar::ONE + Scalar::from_bytes_mod_order_wide(&digest.into());
+            cases.push((key, commitment, response.to_bytes(), true));
+        }
+        for (key, commitment, response, expected) in cases {
+            let check = SignatureCheck {
+                public_key: PublicKey(key),
+                message: b"message",
+                signature: Signature([commitment, response].concat().try_into().unwrap()),
+            };
+            let verdicts = [
+                check
+                    .public_key
+                    .verify(b"", check.message, &check.signature),
+                verify_batch_with_library(b"", &[check; 5]),
+                verify_batch_with_avx2(b"", &[check; 5]).unwrap_or(expected),
+            ];
+            assert_eq!(verdicts, [expected; 3], "{check:?}");
         }
     }
 }
