@@ -2,10 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use rubicon_store::{Location, MASTER_SNAPSHOT_SHARD, RecordKey, Store};
+use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Hash, decode, encode};
 
 const FORMAT_VERSION: u8 = 1;
+/// The shard number in the keys of the master chain's records.
+const MASTER_SHARD: u8 = 255;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecordKind {
@@ -27,7 +29,7 @@ impl RecordKind {
     pub fn create_key(self, height: u64) -> RecordKey {
         RecordKey {
             kind: self as u8,
-            shard: MASTER_SNAPSHOT_SHARD,
+            shard: MASTER_SHARD,
             height,
             hash: Hash::ZERO,
         }

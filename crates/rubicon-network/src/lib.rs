@@ -97,18 +97,18 @@ pub struct Network {
 }
 
 impl Network {
-    /// Listens on `listen_address` (`host:port`) and reaches the peers of `topology` over TCP.
+    /// Listens on `listen_address` and reaches the peers of `topology` over TCP.
     ///
     /// # Errors
     ///
     /// Returns an error if the address cannot be bound or `identity` does not match `topology`.
-    pub async fn bind(
+    pub fn bind(
         runtime: &Runtime,
         identity: Identity,
         topology: &Topology,
-        listen_address: &str,
+        listen_address: std::net::SocketAddr,
     ) -> std::io::Result<Self> {
-        let listener = tcp::bind_listener(listen_address).await?;
+        let listener = tcp::bind_listener(listen_address)?;
         Self::from_listener(runtime, identity, topology, listener)
     }
 

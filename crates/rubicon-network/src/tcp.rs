@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,25 +36,14 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const LISTEN_BACKLOG: u32 = 2048;
 const READ_BUFFER_BYTES: usize = 4 << 10;
 
-pub(crate) async fn bind_listener(listen_address: &str) -> io::Result<TcpListener> {
-    let bind = async {
-        let mut addresses = tokio::net::lookup_host(listen_address).await?;
-        let address = addresses.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()?
-        } else {
-            TcpSocket::new_v6()?
-        };
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
-    bind.await.map_err(|error: io::Error| {
-        io::Error::new(
-            error.kind(),
-            format!("cannot listen on {listen_address}: {error}"),
-        )
-    })
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 pub(crate) fn start_endpoint(

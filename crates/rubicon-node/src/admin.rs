@@ -78,7 +78,7 @@ async fn collect_status(admin: &Admin) -> NodeStatus {
         ..NodeStatus::default()
     };
     if let Some(node) = &admin.node {
-        let state = node.master.watch_state().borrow().clone();
+        let state = node.master.get_state();
         status.master_height = state.height;
         status.master_leader = node.master.get_leader();
         status.shard_owners = state.shards.iter().map(|entry| entry.owner).collect();

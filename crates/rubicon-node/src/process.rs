@@ -89,9 +89,8 @@ pub fn run_process(config_path: &Path, role: RoleKind) -> Result<()> {
 }
 
 async fn bind_listener(key: &str, address: Option<SocketAddr>) -> Result<TcpListener> {
-    let address = address.with_context(|| {
-        format!("{key} is not set, and the topology has no api_url for this process")
-    })?;
+    let address =
+        address.with_context(|| format!("{key}: the topology has no api_url for this process"))?;
     TcpListener::bind(address)
         .await
         .with_context(|| format!("{key}: cannot listen on {address}"))
@@ -129,21 +128,12 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         local_id: setup.node_id,
         secret_key: setup.key.clone(),
     };
-    let network = Network::bind(
-        runtime,
-        identity,
-        topology,
-        &setup.peer_listen_address.to_string(),
-    )
-    .await;
+    let peer_address = setup.peer_listen_address;
+    let network = Network::bind(runtime, identity, topology, peer_address)
+        .with_context(|| format!("peer_listen_address: cannot listen on {peer_address}"))?;
     let node = Node::start(NodeParts {
         runtime: runtime.clone(),
-        network: network.with_context(|| {
-            format!(
-                "peer_listen_address: cannot listen on {}",
-                setup.peer_listen_address
-            )
-        })?,
+        network,
         disk: Arc::new(disk),
         store_config: StoreConfig {
             budget_bytes: config.disk_budget_bytes(),

@@ -40,7 +40,7 @@ pub(crate) fn update_process_gauges(status: &NodeStatus) {
 
 /// Sets the gauges of a collator's or verifier's shards.
 pub(crate) fn update_shard_gauges(node: &Node, now_ms: u64) {
-    let state = node.master.watch_state().borrow().clone();
+    let state = node.master.get_state();
     gauge!("rubicon_master_height").set(state.height as f64);
     gauge!("rubicon_master_age_seconds").set(compute_age_s(state.time_ms, now_ms));
     for shard in node.replicas.handles() {
@@ -105,7 +105,7 @@ pub(crate) fn update_shard_gauges(node: &Node, now_ms: u64) {
 /// series forever for every account that was ever hot.
 pub(crate) fn render_hottest_accounts(node: &Node) -> String {
     const LISTED_PER_SHARD: usize = 3;
-    let state = node.master.watch_state().borrow().clone();
+    let state = node.master.get_state();
     let mut text = String::from("# TYPE rubicon_hot_account_backlog gauge\n");
     for shard in node.replicas.handles().iter().map(|handle| handle.shard()) {
         let mut ranges = state.shards[shard.index()]

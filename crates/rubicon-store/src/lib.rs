@@ -27,5 +27,4 @@ pub use error::{Result, StoreError};
 pub use pruning::Pruner;
 pub use record::{Location, MAX_RECORD_BYTES, RecordKey};
 pub use recovery::Damage;
-pub use snapshot::MASTER_SNAPSHOT_SHARD;
 pub use store::{Store, StoreConfig};

@@ -12,9 +12,6 @@ use crate::{
     DiskFile, Result, Store, StoreError, error::IoContext, file_name::FileName, store::Shared,
 };
 
-/// The shard number of the master chain's snapshots.
-pub const MASTER_SNAPSHOT_SHARD: u8 = 255;
-
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// At most one chunk is queued at the device, which bounds the delay that a log sync sees.
 const CHUNK_BYTES: usize = 512 << 10;

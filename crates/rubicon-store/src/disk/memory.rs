@@ -31,7 +31,7 @@ struct DiskState {
     sync_delay: RangeInclusive<Duration>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Inode {
     content: Vec<u8>,
     durable_content: Vec<u8>,
@@ -80,36 +80,36 @@ impl MemoryDisk {
     /// Returns an independent copy of the current files, all durable, without injected faults.
     pub fn fork(&self) -> Self {
         let mut state = self.state.lock();
-        let fork = Self::new(state.rng.random());
-        let mut fork_state = fork.state.lock();
-        for (name, inode) in &state.directory {
-            let mut inode = inode.lock().clone();
-            inode.sync();
-            fork_state
-                .directory
-                .insert(name.clone(), Arc::new(Mutex::new(inode)));
-        }
-        fork_state.directory_versions = vec![fork_state.directory.clone()];
-        fork_state.sync_delay = state.sync_delay.clone();
-        drop(fork_state);
+        let fork = Self::copy_files(state.rng.random(), &state.directory, |inode| &inode.content);
+        fork.set_sync_delay(state.sync_delay.clone());
         fork
     }
 
     /// Returns an independent copy of only what has been synced.
     pub fn fork_durable(&self) -> Self {
-        let fork = Self::new(0);
-        let mut fork_state = fork.state.lock();
-        for (name, inode) in &self.state.lock().directory_versions[0] {
-            let mut inode = inode.lock().clone();
-            inode.content.clone_from(&inode.durable_content);
-            inode.clean_length = inode.content.len();
-            fork_state
+        let state = self.state.lock();
+        Self::copy_files(0, &state.directory_versions[0], |inode| {
+            &inode.durable_content
+        })
+    }
+
+    /// Creates a disk on which the selected content of each file in `directory` is durable.
+    fn copy_files(seed: u64, directory: &Directory, select_content: fn(&Inode) -> &[u8]) -> Self {
+        let disk = Self::new(seed);
+        let mut state = disk.state.lock();
+        for (name, inode) in directory {
+            let mut copy = Inode {
+                content: select_content(&inode.lock()).to_vec(),
+                ..Inode::default()
+            };
+            copy.sync();
+            state
                 .directory
-                .insert(name.clone(), Arc::new(Mutex::new(inode)));
+                .insert(name.clone(), Arc::new(Mutex::new(copy)));
         }
-        fork_state.directory_versions = vec![fork_state.directory.clone()];
-        drop(fork_state);
-        fork
+        state.directory_versions = vec![state.directory.clone()];
+        drop(state);
+        disk
     }
 
     /// Makes each log sync and each snapshot take a random duration from `delay`.
