@@ -47,11 +47,9 @@ impl MasterChain {
         self.chain.is_synced()
     }
 
-    /// Whether this process is a validator that currently votes in master consensus.
-    pub fn is_voting(&self) -> bool {
-        self.validator
-            .as_ref()
-            .is_some_and(|validator| validator.is_voting())
+    /// Whether this process is a validator that does not vote in master consensus yet.
+    pub fn is_abstaining(&self) -> bool {
+        (self.validator.as_ref()).is_some_and(|validator| !validator.is_voting())
     }
 
     /// Returns a final block from memory. There is no block at height 0.

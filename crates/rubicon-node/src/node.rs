@@ -144,9 +144,10 @@ impl Node {
         })
     }
 
-    /// Whether the master chain and every shard have caught up.
+    /// Whether the master chain and every shard have caught up, and a validator votes again.
     pub fn is_ready(&self) -> bool {
         self.master.is_synced()
+            && !self.master.is_abstaining()
             && self
                 .replicas
                 .handles()

@@ -15,7 +15,7 @@ use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::{EnvFilter, Layer};
 
 /// The environment variable that enables log output, with a filter such as `info`.
-pub const LOG_FILTER_VARIABLE: &str = "SIMULATION_LOG";
+const LOG_FILTER_VARIABLE: &str = "SIMULATION_LOG";
 
 /// Occurrences by event name. A log event's name is its message, followed by its `outcome` and
 /// `reason` fields if they are identifiers: `attempt abandoned no_certificate`.

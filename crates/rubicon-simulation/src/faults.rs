@@ -72,7 +72,7 @@ impl Fault {
     }
 
     /// Returns whether the node can lose data that it had synced.
-    pub fn loses_synced_data(&self) -> bool {
+    pub(crate) fn loses_synced_data(&self) -> bool {
         matches!(
             self,
             Self::WipeDisk | Self::RollBackDisk { .. } | Self::DamageDisk { .. }
@@ -109,7 +109,7 @@ impl Cluster {
     }
 
     /// Adds `step_ms` to the wall clock of node `id`, across restarts.
-    pub fn step_clock(&self, id: NodeId, step_ms: i64) {
+    pub(crate) fn step_clock(&self, id: NodeId, step_ms: i64) {
         let mut machine = self.lock_machine(id);
         machine.clock_offset_ms += step_ms;
         machine

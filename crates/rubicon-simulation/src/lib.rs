@@ -25,7 +25,7 @@ use rubicon_types::Hash;
 pub use chain::{ChainParameters, TestChain};
 pub use client::{Clients, PaymentIndex};
 pub use cluster::{Cluster, ClusterState};
-pub use events::{EventCounts, LOG_FILTER_VARIABLE};
+pub use events::EventCounts;
 pub use faults::Fault;
 pub use history::History;
 pub use random_scenario::run_seed;

@@ -48,12 +48,12 @@ impl Cluster {
     }
 
     /// Returns true with a probability of `percent`.
-    pub fn draw_percent(&self, percent: u64) -> bool {
+    pub(crate) fn draw_percent(&self, percent: u64) -> bool {
         self.draw_number(0..=99) < percent
     }
 
     /// Returns a seeded random element.
-    pub fn choose_item<T: Clone>(&self, items: &[T]) -> T {
+    pub(crate) fn choose_item<T: Clone>(&self, items: &[T]) -> T {
         items[self.draw_number(0..=items.len() as u64 - 1) as usize].clone()
     }
 
@@ -117,7 +117,7 @@ impl Cluster {
     }
 
     /// Submits one payment from each shard to all shards.
-    pub fn submit_probes(&self) -> Vec<PaymentIndex> {
+    pub(crate) fn submit_probes(&self) -> Vec<PaymentIndex> {
         let shards = self.chain.list_shards();
         let addresses: Vec<_> = shards
             .iter()

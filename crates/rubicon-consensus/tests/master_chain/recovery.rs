@@ -88,7 +88,7 @@ fn validator_with_a_lost_disk_votes_again_without_conflict() {
             cluster.start_node(faulty_node).await;
             let chain = cluster.get_chain(faulty_node);
             cluster
-                .wait_until("voting", 5_000, || chain.is_voting())
+                .wait_until("voting", 5_000, || !chain.is_abstaining())
                 .await;
             cluster.check_history(faulty_node).await;
 
@@ -115,7 +115,7 @@ fn validator_with_an_empty_disk_abstains_until_it_has_surveyed_a_quorum() {
         }
         cluster.start_node(0).await;
         cluster.sleep_ms(5_000).await;
-        assert!(!cluster.get_chain(0).is_voting());
+        assert!(cluster.get_chain(0).is_abstaining());
         assert_eq!(cluster.count_votes(0), vote_count);
         cluster.fabric.heal();
         cluster
@@ -139,7 +139,7 @@ fn abstention_survives_a_second_restart() {
             cluster.start_node(0).await;
             cluster.sleep_ms(300).await;
             let chain = cluster.get_chain(0);
-            assert!(chain.is_synced() && !chain.is_voting());
+            assert!(chain.is_synced() && chain.is_abstaining());
             cluster
                 .get_process(0)
                 .store

@@ -172,7 +172,11 @@ fn slices_survive_destroying_the_source_right_after_finality() {
 
 #[test]
 fn throttles_lift_after_mutual_and_fan_in_congestion() {
-    for (shard_count, hot_shards) in [(2, &[SOURCE, DESTINATION][..]), (8, &[DESTINATION])] {
+    for (shard_count, hot_shards) in [
+        (2, &[SOURCE, DESTINATION][..]),
+        (8, &[DESTINATION]),
+        (64, &[DESTINATION]),
+    ] {
         run_scenario(
             1,
             ChainParameters {

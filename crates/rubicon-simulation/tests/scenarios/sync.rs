@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rubicon_payments::DEBIT_WORK;
 use rubicon_replica::protocol::Request;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
-use rubicon_types::{Action, Address, Hash, Limits, MAX_TRANSFERS, NodeId, Recipient};
+use rubicon_types::{Action, Address, Hash, Limits, MAX_TRANSFERS, NodeId, Recipient, TICK_MS};
 
 use crate::byzantine::decode_request;
 use crate::{
@@ -315,5 +315,44 @@ fn validators_lose_their_disks_in_turn_under_load() {
                 .await;
             wait_until_ready(cluster, id, 10_000).await;
         }
+    });
+}
+
+#[test]
+fn restarted_verifier_catches_up_at_eighty_percent_of_the_block_limit() {
+    const BLOCK_PAYMENT_COUNT: u64 = 50;
+    let mut parameters = ChainParameters::default();
+    parameters.limits.max_external_work = BLOCK_PAYMENT_COUNT * DEBIT_WORK;
+    let capacity_per_s = u64::from(parameters.shard_count) * BLOCK_PAYMENT_COUNT * 1_000 / TICK_MS;
+    run_scenario(1, parameters, async |cluster| {
+        let traffic = Traffic {
+            payments_per_s: capacity_per_s * 4 / 5,
+            max_transfer_count: 1,
+            ..Traffic::default()
+        };
+        warm_up(cluster, traffic).await;
+        let id = cluster.chain.list_verifiers(SOURCE)[0];
+        // The first outage needs only blocks, and the second a snapshot.
+        for (outage_ms, needs_snapshot) in [(10_000, false), (45_000, true)] {
+            cluster.inject_fault(&[id], Fault::Kill, outage_ms).await;
+            let height = cluster.get_height(SOURCE);
+            let has_voted = || {
+                let replica = cluster.get_replica(id, SOURCE);
+                replica.is_some_and(|replica| replica.watch_status().borrow().voted_height > height)
+            };
+            cluster
+                .wait_until("the verifier votes", 5_000, has_voted)
+                .await;
+            assert_eq!(
+                cluster.get_event_count("installed a snapshot") > 0,
+                needs_snapshot
+            );
+        }
+        let blocks = cluster.history.list_blocks(SOURCE);
+        let payment_count: u64 = blocks
+            .iter()
+            .map(|block| u64::from(block.block.header.external_count))
+            .sum();
+        assert!(payment_count >= blocks.len() as u64 * BLOCK_PAYMENT_COUNT * 3 / 4);
     });
 }

@@ -8,7 +8,8 @@ use rubicon_master::VoteSubject;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{NodeId, TICK_MS};
 
-use crate::warm_up;
+use crate::sync::wait_until_ready;
+use crate::{SOURCE, warm_up};
 
 /// Drops the leader's consensus messages from its next proposal on, so that only its own disk knows
 /// of that vote. Returns the leader once it has proposed.
@@ -61,5 +62,17 @@ fn restarted_leader_is_not_reported_as_an_equivocator() {
             cluster.wait_for_blocks(3, 5_000).await;
         }
         assert_eq!(cluster.get_event_count("blocking equivocator"), 0);
+    });
+}
+
+#[test]
+fn rolling_restart_that_waits_for_readiness_keeps_a_quorum_voting() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        for id in cluster.chain.list_verifiers(SOURCE) {
+            cluster.inject_fault(&[id], Fault::Kill, 2_000).await;
+            wait_until_ready(cluster, id, 5_000).await;
+            assert!(!cluster.get_node(id).unwrap().master.is_abstaining());
+        }
     });
 }
