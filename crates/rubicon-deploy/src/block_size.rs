@@ -4,8 +4,9 @@
 //! forever. Within these bounds, a block's trace also fits an API response of 256 MiB.
 
 use anyhow::{Result, ensure};
+use rubicon_master::compute_quorum;
 use rubicon_payments::{CREDIT_WORK, DEBIT_WORK};
-use rubicon_types::Limits;
+use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, Signature};
 
 /// The network's 64 MiB, less the 8 MiB of other slices that a response may hold, and framing.
 const MAX_SLICE_BYTES: u128 = 55 << 20;
@@ -21,6 +22,10 @@ const RECORD_BYTES_PER_INTERNAL: u128 = 197;
 /// Without `execution_rounds`, a credit changes only a balance.
 const RECORD_BYTES_PER_PLAIN_INTERNAL: u128 = 131;
 const RECORD_BYTES_PER_RANGE: u128 = 61;
+/// The control lane's 8 MiB, less the finality proof, readiness statements and framing.
+const MAX_MASTER_BLOCK_BYTES: usize = (8 << 20) - (512 << 10);
+/// A header with full lists in its `Progress`, and a certificate without its signatures.
+const CERTIFIED_HEADER_BYTES: usize = 21 << 10;
 
 pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result<()> {
     ensure!(
@@ -59,6 +64,21 @@ pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result
     Ok(())
 }
 
+/// After a stall, one master block lists the unfinalized blocks of every shard. If no leader can
+/// send it, the chain stops forever. A BLS certificate has one signature, and always fits.
+pub(crate) fn check_ed25519_master_block_size(shard_count: u8, committee_size: u16) -> Result<()> {
+    let signature_bytes = compute_quorum(committee_size.into()) * size_of::<Signature>();
+    let bytes = usize::from(shard_count)
+        * MAX_UNFINALIZED_BLOCKS
+        * (CERTIFIED_HEADER_BYTES + signature_bytes);
+    ensure!(
+        bytes <= MAX_MASTER_BLOCK_BYTES,
+        "ed25519 certificates allow a master block of {bytes} bytes; at most {MAX_MASTER_BLOCK_BYTES} \
+         can be sent. Use the vote scheme bls, or smaller committees"
+    );
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -68,6 +88,11 @@ mod tests {
         for execution_rounds in (0..100).chain([u32::MAX]) {
             check_block_size(&Limits::default(), execution_rounds).unwrap();
         }
+    }
+
+    #[test]
+    fn ed25519_committees_of_200_fit_with_64_shards() {
+        check_ed25519_master_block_size(64, 200).unwrap();
     }
 
     #[test]

@@ -260,7 +260,10 @@ impl NodeSetup {
     }
 }
 
-fn resolve_listen_address(configured: Option<SocketAddr>, advertised: &str) -> Result<SocketAddr> {
+pub(crate) fn resolve_listen_address(
+    configured: Option<SocketAddr>,
+    advertised: &str,
+) -> Result<SocketAddr> {
     let port = advertised
         .rsplit_once(':')
         .and_then(|(_, port)| port.parse().ok());

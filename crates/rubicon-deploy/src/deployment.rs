@@ -90,7 +90,7 @@ impl Deployment {
     }
 
     /// The file to which a supervisor sends `node`'s output.
-    pub fn get_log_path(&self, node: NodeId) -> PathBuf {
+    pub(crate) fn get_log_path(&self, node: NodeId) -> PathBuf {
         self.get_node_directory(node).join("log")
     }
 
@@ -104,11 +104,6 @@ impl Deployment {
         gateway.api_url.as_deref()
     }
 
-    /// Reads a test chain's funded accounts.
-    pub fn read_opening_accounts(&self) -> Result<OpeningAccounts> {
-        files::read_json(&self.directory.join(OPENING_FILE))
-    }
-
     /// The key file of a test chain's account `index`.
     pub fn get_account_key_path(&self, index: u64) -> PathBuf {
         self.directory.join("accounts").join(format!("{index}.key"))
@@ -116,7 +111,7 @@ impl Deployment {
 
     /// Returns the first `count` keys of [`derive_account_key`], and writes those not yet on disk.
     pub fn create_account_keys(&self, count: u64) -> Result<Vec<SecretKey>> {
-        let seed = self.read_opening_accounts()?.seed;
+        let OpeningAccounts { seed, .. } = files::read_json(&self.directory.join(OPENING_FILE))?;
         let create_key = |index| {
             let key = derive_account_key(seed, index);
             keys::store_key(&self.get_account_key_path(index), &key).map(|()| key)

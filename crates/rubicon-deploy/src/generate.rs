@@ -1,12 +1,13 @@
 //! Generates a deployment directory.
 
 use std::{
+    collections::BTreeMap,
     net::SocketAddr,
     num::NonZeroUsize,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use rubicon_master::Committees;
 use rubicon_types::{
@@ -36,6 +37,31 @@ pub struct OutputOptions {
     pub enable_fault_hooks: bool,
 }
 
+impl OutputOptions {
+    fn includes_host(&self, host: &Host) -> bool {
+        self.only_host
+            .as_ref()
+            .is_none_or(|name| host.name == *name)
+    }
+
+    fn validate(&self, spec: &ChainSpec, hosts: &HostList) -> Result<()> {
+        ensure!(
+            spec.keys == KeySource::Seed || !self.enable_fault_hooks,
+            "fault hooks require a test chain"
+        );
+        ensure!(
+            spec.keys != KeySource::Random || self.only_host.is_none(),
+            "random keys would be lost for the other hosts"
+        );
+        ensure!(
+            hosts.hosts.iter().any(|host| self.includes_host(host)),
+            "the host list has no host {}",
+            self.only_host.as_deref().unwrap_or("at all")
+        );
+        Ok(())
+    }
+}
+
 struct PlannedNode {
     name: String,
     role: Role,
@@ -53,32 +79,15 @@ pub fn create_deployment(
     directory: &Path,
 ) -> Result<Deployment> {
     spec.validate()?;
+    options.validate(spec, hosts)?;
     ensure!(
         !Deployment::exists(directory),
         "{} already holds a chain",
         directory.display()
     );
-    ensure!(
-        spec.keys == KeySource::Seed || !options.enable_fault_hooks,
-        "fault hooks require a test chain"
-    );
-    ensure!(
-        spec.keys != KeySource::Random || options.only_host.is_none(),
-        "random keys would be lost for the other hosts"
-    );
-    let is_host_selected = |host: &Host| {
-        options
-            .only_host
-            .as_ref()
-            .is_none_or(|name| host.name == *name)
-    };
-    ensure!(
-        hosts.hosts.iter().any(is_host_selected),
-        "the host list has no host {}",
-        options.only_host.as_deref().unwrap_or("at all")
-    );
     let committees = committees::draw_committees(spec);
     let nodes = plan_nodes(spec, hosts, &committees)?;
+    check_ports(hosts, &nodes)?;
     let mut deployment = Deployment {
         directory: directory.to_owned(),
         genesis: create_genesis(spec, &nodes, committees),
@@ -87,28 +96,20 @@ pub fn create_deployment(
     deployment::check_topology(&deployment.topology, &deployment.genesis)?;
     Committees::verify_possession(&deployment.genesis)?;
     let selected: Vec<NodeId> = (deployment.topology.iter().map(|(id, _)| id))
-        .filter(|id| is_host_selected(&hosts.hosts[nodes[id.index()].host_index]))
+        .filter(|id| options.includes_host(&hosts.hosts[nodes[id.index()].host_index]))
         .collect();
     add_opening_states(&mut deployment, spec, options, &selected)?;
     selected
         .par_iter()
         .try_for_each(|&id| write_node(&deployment, hosts, options, &nodes, id))?;
-    for (index, host) in hosts
-        .hosts
-        .iter()
-        .enumerate()
-        .filter(|(_, host)| is_host_selected(host))
-    {
-        let names = nodes
-            .iter()
-            .filter(|node| node.host_index == index)
-            .map(|node| node.name.clone());
-        files::write_toml(
-            &deployment.get_host_path(&host.name),
-            &HostFile {
-                nodes: names.collect(),
-            },
-        )?;
+    for (index, host) in hosts.hosts.iter().enumerate() {
+        if options.includes_host(host) {
+            write_host(
+                &deployment,
+                host,
+                nodes.iter().filter(|node| node.host_index == index),
+            )?;
+        }
     }
     if deployment.genesis.is_test_chain {
         files::write_json(&directory.join(OPENING_FILE), &OpeningAccounts::from(spec))?;
@@ -183,6 +184,23 @@ fn plan_nodes(
         .zip(keys)
         .map(plan_node)
         .collect()
+}
+
+/// Checks that hosts with the same address, such as two on one machine, have separate ports.
+fn check_ports(hosts: &HostList, nodes: &[PlannedNode]) -> Result<()> {
+    let mut host_names = BTreeMap::new();
+    for node in nodes {
+        let (host, NodePorts { peer, admin, api }) = (&hosts.hosts[node.host_index], node.ports);
+        for port in [peer, admin].into_iter().chain(api) {
+            let (name, address) = (&host.name, host.format_address(port));
+            if let Some(other_name) = host_names.insert(address.clone(), name) {
+                bail!(
+                    "hosts {other_name} and {name} both use {address}; change an address or first_port"
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Creates the genesis with empty opening states.
@@ -303,6 +321,15 @@ fn add_opening_states(
         "these parameters do not produce the expected genesis"
     );
     Ok(genesis.validate()?)
+}
+
+fn write_host<'a>(
+    deployment: &Deployment,
+    host: &Host,
+    nodes: impl Iterator<Item = &'a PlannedNode>,
+) -> Result<()> {
+    let nodes = nodes.map(|node| node.name.clone()).collect();
+    files::write_toml(&deployment.get_host_path(&host.name), &HostFile { nodes })
 }
 
 fn write_node(

@@ -86,7 +86,7 @@ impl HostList {
     /// Returns the host index of each of `nodes`. Unlisted processes go to the eligible host with
     /// the fewest processes of their role per core, and then the fewest of any role.
     pub(crate) fn place_nodes(&self, nodes: &[(String, Role)]) -> Result<Vec<usize>> {
-        self.check_names()?;
+        self.check_hosts()?;
         let mut placement = vec![None; nodes.len()];
         let mut role_counts = vec![[0u64; 4]; self.hosts.len()];
         for (host_index, host) in self.hosts.iter().enumerate() {
@@ -133,16 +133,30 @@ impl HostList {
         Ok(placement.into_iter().flatten().collect())
     }
 
-    fn check_names(&self) -> Result<()> {
-        let mut names = BTreeSet::new();
-        for Host { name, .. } in &self.hosts {
+    fn check_hosts(&self) -> Result<()> {
+        let is_valid_name = |text: &str| {
             let is_allowed =
                 |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
+            !text.is_empty() && text.chars().all(is_allowed)
+        };
+        let mut names = BTreeSet::new();
+        for host in &self.hosts {
+            let (name, address) = (&host.name, host.get_address());
             ensure!(
-                !name.is_empty() && name.chars().all(is_allowed),
+                is_valid_name(name),
                 "host name {name:?} must consist of letters, digits, '-', '_' and '.'"
             );
             ensure!(names.insert(name), "two hosts are named {name}");
+            // An IPv6 address may be in brackets.
+            let is_ip_address = address.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+            ensure!(
+                is_ip_address || is_valid_name(address),
+                "host {name}: address is {address:?}; expected a DNS name or an IP address, without a scheme or port"
+            );
+            ensure!(
+                host.first_port != Some(0),
+                "host {name}: first_port is 0; expected 1 to 65535"
+            );
         }
         Ok(())
     }

@@ -30,7 +30,7 @@ pub use generate::{OutputOptions, create_deployment};
 pub use hosts::{Host, HostList};
 pub use keys::{KeySource, create_node_key};
 pub use local::{LocalCluster, LocalOptions};
-pub use opening_state::{OpeningAccounts, read_balances_file};
+pub use opening_state::OpeningAccounts;
 pub use spec::{ChainSpec, read_limits_file};
 pub use supervisor::{ProcessFailure, Supervisor, SupervisorEvent, SupervisorOptions};
 pub use usage::ProcessUsage;

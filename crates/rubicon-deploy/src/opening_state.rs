@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use rubicon_payments::{Account, PaymentsState};
 use rubicon_types::{Address, Hash, ShardId, ShardSet, TestAccounts};
@@ -43,30 +43,6 @@ pub(crate) struct OpeningState {
     pub state_root: Hash,
     pub account_count: u64,
     pub supply: u64,
-}
-
-/// Reads `address,balance` lines. Blank lines, `#` comments and that header line are skipped.
-pub fn read_balances_file(path: &Path) -> Result<Vec<(Address, u64)>> {
-    let parse_line = |line: &str| -> Result<_> {
-        let (address, balance) = line.split_once(',').context("expected address,balance")?;
-        let balance = balance.trim();
-        Ok((
-            address.trim().parse()?,
-            balance
-                .parse()
-                .with_context(|| format!("invalid balance {balance:?}"))?,
-        ))
-    };
-    let text = files::read_text(path)?;
-    (1..)
-        .zip(text.lines().map(str::trim))
-        .filter(|(_, line)| {
-            !line.is_empty() && !line.starts_with('#') && *line != "address,balance"
-        })
-        .map(|(number, line): (u64, _)| {
-            parse_line(line).with_context(|| format!("{}, line {number}", path.display()))
-        })
-        .collect()
 }
 
 /// Builds the states of `built_shards`, and writes the snapshots of `written_shards` to `directory`.

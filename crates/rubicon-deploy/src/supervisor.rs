@@ -5,6 +5,7 @@ use std::{
     fmt,
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
+    net::Ipv4Addr,
     path::{Path, PathBuf},
     process::{Command, ExitStatus, Stdio},
     sync::atomic::{AtomicBool, Ordering},
@@ -17,7 +18,10 @@ use parking_lot::{Mutex, MutexGuard};
 use rubicon_types::{NodeEntry, NodeId};
 use rustix::process::Signal;
 
-use crate::{AdminClient, Deployment, NodeConfig, ProcessUsage, RoleKind, files, process::Process};
+use crate::{
+    AdminClient, Deployment, NodeConfig, ProcessUsage, RoleKind, config::resolve_listen_address,
+    files, process::Process,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -337,19 +341,15 @@ impl Supervisor {
 
     fn is_ready(&self, node: NodeId) -> bool {
         let config = NodeConfig::load(&self.deployment.get_config_path(node));
-        let address = match config.ok().and_then(|config| config.admin_listen_address) {
-            Some(address) if !address.ip().is_unspecified() => address.to_string(),
-            Some(address) => format!("127.0.0.1:{}", address.port()),
-            None => format!(
-                "127.0.0.1:{}",
-                self.get_entry(node)
-                    .admin_address
-                    .rsplit(':')
-                    .next()
-                    .unwrap_or_default()
-            ),
-        };
-        self.admin_client.is_ready(&address)
+        let configured = config.ok().and_then(|config| config.admin_listen_address);
+        resolve_listen_address(configured, &self.get_entry(node).admin_address).is_ok_and(
+            |mut address| {
+                if address.ip().is_unspecified() {
+                    address.set_ip(Ipv4Addr::LOCALHOST.into());
+                }
+                self.admin_client.is_ready(&address.to_string())
+            },
+        )
     }
 
     fn describe_exit(&self, node: NodeId, status: ExitStatus) -> String {

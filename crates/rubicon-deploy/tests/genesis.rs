@@ -9,10 +9,10 @@ use std::{
 
 use rubicon_deploy::{
     ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, NodeSetup, OutputOptions, RoleKind,
-    create_deployment, create_node_key, read_balances_file,
+    create_deployment, create_node_key,
 };
 use rubicon_payments::PaymentsState;
-use rubicon_types::{NodeId, Role, ShardId, TestAccounts, derive_account_key};
+use rubicon_types::{NodeId, Role, ShardId, TestAccounts, VoteScheme, derive_account_key};
 use tempfile::TempDir;
 
 fn create_hosts(count: usize) -> HostList {
@@ -381,6 +381,13 @@ fn invalid_parameters_are_refused() {
         ),
         (
             ChainSpec {
+                vote_scheme: Some(VoteScheme::Ed25519),
+                ..ChainSpec::for_test_chain(0, 64, 300)
+            },
+            "a master block of",
+        ),
+        (
+            ChainSpec {
                 opening_balances: vec![(first, 1), (first, 2)],
                 ..valid.clone()
             },
@@ -418,23 +425,23 @@ fn invalid_parameters_are_refused() {
 }
 
 #[test]
-fn balances_file_errors_name_the_line() {
-    let directory = TempDir::new().unwrap();
-    let (path, address) = (
-        directory.path().join("balances.csv"),
-        derive_account_key(0, 0).address(),
-    );
-    fs::write(
-        &path,
-        format!("address,balance\r\n# treasury\n{address}, 7\n"),
-    )
-    .unwrap();
-    assert_eq!(read_balances_file(&path).unwrap(), [(address, 7)]);
-    fs::write(&path, format!("{address},7\n{address},-1\n")).unwrap();
-    assert!(
-        read_balances_file(&path)
-            .unwrap_err()
-            .to_string()
-            .ends_with("line 2")
-    );
+fn unusable_host_addresses_are_refused() {
+    for (fields, expected) in [
+        ("address = 'a'", "hosts a and b both use a:"),
+        (
+            "address = 'a', first_port = 7702",
+            "hosts a and b both use a:",
+        ),
+        ("address = '10.0.0.1:7700'", "without a scheme or port"),
+        ("address = 'http://b'", "without a scheme or port"),
+        ("address = 'b '", "expected a DNS name"),
+        ("first_port = 0", "first_port is 0"),
+    ] {
+        let hosts = toml::from_str(&format!(
+            "host = [{{ name = 'a' }}, {{ name = 'b', {fields} }}]"
+        ));
+        let spec = ChainSpec::for_test_chain(0, 2, 4);
+        let error = generate(&spec, &hosts.unwrap(), &OutputOptions::default()).unwrap_err();
+        assert!(error.contains(expected), "{fields}: {error}");
+    }
 }

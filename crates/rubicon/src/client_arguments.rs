@@ -31,7 +31,7 @@ impl ApiArguments {
 pub struct KeyArguments {
     /// The account's key file
     #[arg(long, value_name = "KEY_FILE")]
-    from: PathBuf,
+    pub from: PathBuf,
 }
 
 impl KeyArguments {

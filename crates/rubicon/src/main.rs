@@ -9,6 +9,7 @@ mod client_arguments;
 mod commands;
 mod output;
 mod send_arguments;
+mod spreadsheet;
 
 use std::process::ExitCode;
 

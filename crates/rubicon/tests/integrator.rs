@@ -74,6 +74,11 @@ fn check_killed_batch_pays_nobody_twice(devnet: &Devnet, directory: &Path) {
     .unwrap();
     let arguments = "pay --from chain/accounts/2.key --batch payouts.csv --json";
     let url = devnet.deployment.get_gateway_url().unwrap();
+    for input in ["payouts.csv.journal", "payouts.csv", "chain/accounts/2.key"] {
+        let arguments = format!("{arguments} --api {url} --results {input}");
+        let refused = create_command(directory, &arguments).output().unwrap();
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("would overwrite"));
+    }
     let mut command = create_command(directory, &format!("{arguments} --api {url}"));
     let mut first_run = command.stdout(Stdio::null()).spawn().unwrap();
     // A debit is final one block before its result is sent, so money has moved unrecorded.

@@ -2,7 +2,6 @@
 
 mod journal;
 mod payer;
-mod rows;
 
 use std::path::{Path, PathBuf};
 
@@ -15,11 +14,11 @@ use serde::Serialize;
 use self::{
     journal::{Attempt, BatchIdentity, Journal},
     payer::{Payer, create_content},
-    rows::{Row, parse_rows},
 };
 use crate::{
     output::{OutputArguments, format_table},
     send_arguments::SendArguments,
+    spreadsheet::{PAYOUTS, Row, read_rows},
 };
 
 #[derive(Serialize)]
@@ -32,7 +31,7 @@ struct Summary {
 
 /// Checks the file at `path`, and prints what it would pay.
 pub fn print_rows(path: &Path, output: &OutputArguments) -> Result<()> {
-    let rows = read_rows(path)?;
+    let rows = read_rows(path, &PAYOUTS)?;
     let total_amount = sum_amounts(&rows).to_string();
     let report = serde_json::json!({ "row_count": rows.len(), "total_amount": total_amount });
     output.print_value(&report, |_| {
@@ -58,17 +57,9 @@ pub fn pay_file(
     arguments: &SendArguments,
 ) -> Result<()> {
     let key = arguments.key.read_key()?;
-    let rows = read_rows(path)?;
+    let rows = read_rows(path, &PAYOUTS)?;
     let results_path = results_path.unwrap_or_else(|| path.with_extension("results.csv"));
     let journal_path = path.canonicalize()?.with_added_extension("journal");
-    ensure!(
-        !results_path
-            .canonicalize()
-            .is_ok_and(|results| results == journal_path
-                || results.with_added_extension("journal") == journal_path),
-        "--results {} would overwrite the batch or its journal",
-        results_path.display()
-    );
     arguments.api.run_command(async |client| {
         let identity = BatchIdentity {
             chain_id: *client.chain_id(),
@@ -78,6 +69,8 @@ pub fn pay_file(
         };
         let journal = Journal::open(&journal_path, identity)
             .with_context(|| format!("journal {}", journal_path.display()))?;
+        // The journal exists by now, so its path can be resolved.
+        check_results_path(&results_path, &[path, &journal_path, &arguments.key.from])?;
         // Finds an unwritable path before any money moves, and leaves no stale results after a kill.
         write_results(&results_path, &identity, &rows, journal.attempts())?;
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} rows settled, {elapsed}")?;
@@ -107,9 +100,17 @@ pub fn pay_file(
     })
 }
 
-fn read_rows(path: &Path) -> Result<Vec<Row>> {
-    let read = || parse_rows(&std::fs::read(path)?);
-    read().with_context(|| path.display().to_string())
+fn check_results_path(results_path: &Path, input_paths: &[&Path]) -> Result<()> {
+    if let Ok(resolved_path) = results_path.canonicalize() {
+        for input_path in input_paths {
+            ensure!(
+                input_path.canonicalize().ok().as_ref() != Some(&resolved_path),
+                "--results would overwrite {}",
+                input_path.display()
+            );
+        }
+    }
+    Ok(())
 }
 
 fn sum_amounts<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u128 {

@@ -13,10 +13,8 @@ use rubicon_client::{
 use rubicon_types::{Action, Address, PaymentContent, Recipient, SecretKey, SignedPayment};
 use tokio::time::Instant;
 
-use super::{
-    journal::{Attempt, Journal},
-    rows::Row,
-};
+use super::journal::{Attempt, Journal};
+use crate::spreadsheet::Row;
 
 const PAYMENTS_PER_REQUEST: usize = 1024;
 const MAX_CONCURRENT_LOOKUPS: usize = 128;

@@ -7,9 +7,11 @@ use anyhow::{Context, Result};
 use rubicon_bench::Workload;
 use rubicon_deploy::{
     ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, OutputOptions, create_deployment,
-    read_balances_file, read_limits_file,
+    read_limits_file,
 };
 use rubicon_types::VoteScheme;
+
+use crate::spreadsheet::{BALANCES, read_rows};
 
 /// The arguments of `rubicon genesis`.
 #[derive(clap::Args)]
@@ -62,7 +64,7 @@ pub struct Arguments {
     /// A TOML file with the block limits that differ from the defaults.
     #[arg(long, value_name = "FILE")]
     limits: Option<PathBuf>,
-    /// The opening balances: a CSV file of address,balance lines.
+    /// The opening balances: a CSV file with the columns address and balance.
     #[arg(long, value_name = "FILE")]
     balances: Option<PathBuf>,
     /// A directory with each process's NAME.json from `rubicon node-key` [default: generate the keys].
@@ -143,7 +145,8 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
         spec.limits = read_limits_file(path)?;
     }
     if let Some(path) = &arguments.balances {
-        spec.opening_balances = read_balances_file(path)?;
+        let rows = read_rows(path, &BALANCES)?;
+        spec.opening_balances = rows.iter().map(|row| (row.recipient, row.amount)).collect();
     }
     Ok(spec)
 }
