@@ -9,13 +9,15 @@ use crate::{
     state::check_extension,
 };
 
-/// How long after a tick the leader waits at least for the certificates of running shards.
+/// How long after a tick the leader proposes if it has too few shards to tell who is late.
 pub const PROPOSAL_DEADLINE_MS: u64 = 150;
 
 /// How long it waits at most, when most shards are late.
 const MAX_PROPOSAL_DEADLINE_MS: u64 = 400;
-/// How long it waits for the rest once three quarters of the running shards are in.
-const STRAGGLER_TIMEOUT_MS: u64 = 60;
+/// Once three quarters of the awaited shards are in, it waits for the rest twice as long as their
+/// arrivals were spread, within these bounds.
+const MIN_STRAGGLER_TIMEOUT_MS: u64 = 20;
+const MAX_STRAGGLER_TIMEOUT_MS: u64 = 60;
 /// The time between blocks of one tick while further stragglers are expected.
 const FOLLOW_UP_INTERVAL_MS: u64 = 80;
 
@@ -130,20 +132,31 @@ impl Mempool {
     pub fn get_proposal_time_ms(&self, parent: &MasterState, now_ms: u64) -> u64 {
         let latest_ms = now_ms.max(parent.time_ms);
         let tick_ms = latest_ms - latest_ms % TICK_MS;
-        let (mut has_headers, mut running_count, mut arrivals_ms) = (false, 0, Vec::new());
+        let (mut has_headers, mut arrivals_ms) = (false, Vec::new());
+        let (mut awaited_count, mut backlogged_count) = (0, 0);
         for (shard, entry) in self.shards.iter().zip(&parent.shards) {
             let pending_tip = shard.select_chain(entry, parent.height).pop();
             has_headers |= pending_tip.is_some();
             let tip = pending_tip.map_or(&entry.header, |pending| &pending.certified.header);
-            // A shard that has missed two ticks has stopped, and the leader does not wait for it.
-            running_count += usize::from(tip.chain_time_ms >= tick_ms.saturating_sub(2 * TICK_MS));
             if tip.chain_time_ms >= tick_ms {
                 arrivals_ms.push(pending_tip.map_or(0, |pending| pending.received_at_ms));
+            } else if tip.chain_time_ms >= tick_ms.saturating_sub(2 * TICK_MS) {
+                // A shard that has missed two ticks has stopped, and is in neither count.
+                match tip.progress.backlog_count {
+                    0 => awaited_count += 1,
+                    _ => backlogged_count += 1,
+                }
             }
         }
+        // A shard with a backlog builds a full block or a longest slot, which must not delay the
+        // others. If more than a quarter are, they set the pace.
+        if 4 * backlogged_count > arrivals_ms.len() + awaited_count + backlogged_count {
+            awaited_count += std::mem::take(&mut backlogged_count);
+        }
         let scheduled_ms = match (has_headers, parent.time_ms < tick_ms) {
-            (true, _) if arrivals_ms.len() == running_count => tick_ms,
-            (_, true) => compute_deadline_ms(tick_ms, parent.time_ms, running_count, arrivals_ms),
+            (true, true) if awaited_count == 0 => tick_ms,
+            (true, false) if awaited_count + backlogged_count == 0 => tick_ms,
+            (_, true) => compute_deadline_ms(tick_ms, parent.time_ms, awaited_count, arrivals_ms),
             (true, false) => parent.time_ms + FOLLOW_UP_INTERVAL_MS,
             (false, false) => tick_ms + TICK_MS + PROPOSAL_DEADLINE_MS,
         };
@@ -235,26 +248,30 @@ impl Mempool {
     }
 }
 
-/// The time of a tick's first block if some running shard stays out. On a loaded cluster, a fixed
-/// deadline splits a tick over three blocks, of which the last is late (`journal/rated-load.md`).
+/// The time of a tick's first block while `awaited_count` shards stay out. A fixed deadline splits
+/// a loaded cluster's tick over three blocks (`journal/rated-load.md`), and on a fast cluster makes
+/// every shard wait for a slow one (`journal/isolation.md`).
 fn compute_deadline_ms(
     tick_ms: u64,
     parent_time_ms: u64,
-    running_count: usize,
+    awaited_count: usize,
     mut arrivals_ms: Vec<u64>,
 ) -> u64 {
-    arrivals_ms.sort_unstable();
-    let majority_ms = match (running_count * 3 / 4).checked_sub(1) {
-        Some(index) => arrivals_ms.get(index).copied().unwrap_or(u64::MAX),
-        None => 0,
+    let default_ms = tick_ms + PROPOSAL_DEADLINE_MS;
+    let Some(majority_index) = ((arrivals_ms.len() + awaited_count) * 3 / 4).checked_sub(1) else {
+        return default_ms;
     };
     // Validators' timeouts assume that blocks are at most a tick and `PROPOSAL_DEADLINE_MS` apart.
-    let latest_ms =
-        (tick_ms + MAX_PROPOSAL_DEADLINE_MS).min(parent_time_ms + TICK_MS + PROPOSAL_DEADLINE_MS);
-    majority_ms
-        .saturating_add(STRAGGLER_TIMEOUT_MS)
-        .min(latest_ms)
-        .max(tick_ms + PROPOSAL_DEADLINE_MS)
+    let latest_ms = (parent_time_ms + TICK_MS + PROPOSAL_DEADLINE_MS)
+        .clamp(default_ms, tick_ms + MAX_PROPOSAL_DEADLINE_MS);
+    arrivals_ms.sort_unstable();
+    arrivals_ms
+        .get(majority_index)
+        .map_or(latest_ms, |majority_ms| {
+            let timeout_ms = (2 * (majority_ms - arrivals_ms[0]))
+                .clamp(MIN_STRAGGLER_TIMEOUT_MS, MAX_STRAGGLER_TIMEOUT_MS);
+            (majority_ms + timeout_ms).clamp(tick_ms, latest_ms)
+        })
 }
 
 impl PendingShard {

@@ -30,25 +30,37 @@ fn run_tick(chain: &mut Chain, arrivals_ms: &[u64]) -> Vec<(u64, usize)> {
 
 #[test]
 fn leader_proposes_once_when_the_last_shard_is_in() {
-    assert_eq!(run_tick(&mut Chain::start(3), &[20, 40, 90]), [(90, 3)]);
+    assert_eq!(run_tick(&mut Chain::start(3), &[20, 40, 70]), [(70, 3)]);
 }
 
 #[test]
 fn stragglers_get_follow_up_blocks_at_a_bounded_rate() {
     let arrivals_ms = [[20; 16].as_slice(), &[160, 170, 200, 240, 260]].concat();
     let blocks = run_tick(&mut Chain::start(21), &arrivals_ms);
-    assert_eq!(blocks, [(PROPOSAL_DEADLINE_MS, 16), (230, 3), (260, 2)]);
+    assert_eq!(blocks, [(40, 16), (160, 1), (240, 3), (260, 1)]);
 }
 
 #[test]
 fn deadline_follows_a_cluster_whose_shards_are_all_late() {
     let mut chain = Chain::start(4);
     assert_eq!(run_tick(&mut chain, &[160, 170, 180, 190]), [(190, 4)]);
-    assert_eq!(run_tick(&mut chain, &[200, 210, 220, 270]), [(270, 4)]);
+    assert_eq!(run_tick(&mut chain, &[200, 210, 240, 290]), [(290, 4)]);
     assert_eq!(
         run_tick(&mut chain, &[200, 210, 220, 400]),
-        [(280, 3), (400, 1)]
+        [(260, 3), (400, 1)]
     );
+}
+
+#[test]
+fn leader_waits_for_backlogged_shards_only_if_they_are_many() {
+    for (backlogged_from, expected) in [(3, vec![(40, 3), (60, 1)]), (2, vec![(60, 4)])] {
+        let mut chain = Chain::start(4);
+        chain.run_ticks(1, |_, header| {
+            header.progress.backlog_count = u64::from(header.shard.0 >= backlogged_from);
+            true
+        });
+        assert_eq!(run_tick(&mut chain, &[20, 30, 40, 60]), expected);
+    }
 }
 
 #[test]
