@@ -91,11 +91,9 @@ impl Intake {
     }
 
     pub fn queue_chunk(&mut self, connection: ConnectionId, chunk: Chunk, answers: &mut Answers) {
-        for candidate in
-            self.queue
-                .push_chunk(connection, chunk, self.shared.runtime.monotonic_us())
-        {
-            answers.refuse_payment(candidate.ticket, OVERLOADED);
+        let now_us = self.shared.runtime.monotonic_us();
+        for ticket in self.queue.push_chunk(connection, chunk, now_us) {
+            answers.refuse_payment(ticket, OVERLOADED);
         }
     }
 
@@ -108,8 +106,8 @@ impl Intake {
         answers: &mut Answers,
     ) {
         let now_us = self.shared.runtime.monotonic_us();
-        for candidate in self.queue.shed_overdue(now_us) {
-            answers.refuse_payment(candidate.ticket, OVERLOADED);
+        for ticket in self.queue.shed_overdue(now_us) {
+            answers.refuse_payment(ticket, OVERLOADED);
         }
         if phase == Phase::Tick {
             self.queue.start_tick();

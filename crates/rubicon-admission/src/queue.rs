@@ -39,9 +39,10 @@ const BYTES_PER_COST: usize = 256;
 const BAD_SHARE_SAMPLES: f32 = 4096.0;
 
 /// Consecutive payments of one session.
+#[derive(Default)]
 pub(crate) struct Chunk {
     pub candidates: VecDeque<Candidate>,
-    /// The size of the request bytes that the candidates keep alive.
+    /// The size of the buffer that the candidates share.
     pub byte_count: usize,
 }
 
@@ -80,9 +81,9 @@ impl Connection {
     }
 }
 
-/// The first queued submission of each id, by the id's prefix. A collision only delays.
+/// The arrival time of each id's first queued submission, by the id's prefix. A collision only delays.
 #[derive(Default)]
-struct FirstCopies(HashMap<u64, (u64, Ticket)>);
+struct FirstCopies(HashMap<u64, u64>);
 
 impl FirstCopies {
     fn get_key(candidate: &Candidate) -> u64 {
@@ -99,17 +100,17 @@ impl FirstCopies {
     fn insert_candidate(&mut self, candidate: &Candidate) {
         self.0
             .entry(Self::get_key(candidate))
-            .or_insert((candidate.arrived_us, candidate.ticket));
+            .or_insert(candidate.arrived_us);
     }
 
     /// Forgets `candidate`, unless an earlier copy is queued: then returns false.
     fn remove_candidate(&mut self, candidate: &Candidate) -> bool {
         match self.0.entry(Self::get_key(candidate)) {
-            Entry::Occupied(first) if first.get().1 == candidate.ticket => {
+            Entry::Occupied(first) if *first.get() == candidate.arrived_us => {
                 first.remove();
                 true
             }
-            Entry::Occupied(first) => first.get().0 >= candidate.arrived_us,
+            Entry::Occupied(first) => *first.get() > candidate.arrived_us,
             Entry::Vacant(_) => true,
         }
     }
@@ -171,12 +172,7 @@ impl FairQueue {
     }
 
     /// Queues `chunk`. Returns the payments that were shed from the largest connection to make room.
-    pub fn push_chunk(
-        &mut self,
-        id: ConnectionId,
-        mut chunk: Chunk,
-        now_us: u64,
-    ) -> Vec<Candidate> {
+    pub fn push_chunk(&mut self, id: ConnectionId, mut chunk: Chunk, now_us: u64) -> Vec<Ticket> {
         let Some(session) = chunk
             .candidates
             .front()
@@ -224,7 +220,7 @@ impl FairQueue {
     }
 
     /// Removes and returns the payments that have waited too long.
-    pub fn shed_overdue(&mut self, now_us: u64) -> Vec<Candidate> {
+    pub fn shed_overdue(&mut self, now_us: u64) -> Vec<Ticket> {
         let mut shed = Vec::new();
         for id in self.turns.clone() {
             let timeout_us = match now_us < self.connections[&id].overloading_until_us {
@@ -248,7 +244,7 @@ impl FairQueue {
         &mut self,
         id: ConnectionId,
         now_us: u64,
-        shed: &mut Vec<Candidate>,
+        shed: &mut Vec<Ticket>,
         mut is_shed: impl FnMut(&Candidate) -> bool,
     ) {
         let connection = self
@@ -264,7 +260,7 @@ impl FairQueue {
                 connection.payment_count -= chunk.candidates.len();
                 for candidate in chunk.candidates {
                     self.first_copies.remove_candidate(&candidate);
-                    shed.push(candidate);
+                    shed.push(candidate.ticket);
                 }
             }
             !chunks.is_empty()
@@ -353,11 +349,17 @@ mod tests {
     }
 
     fn list_indexes(candidates: &[Candidate], session: SessionId) -> Vec<u64> {
-        let tickets = candidates.iter().map(|candidate| candidate.ticket);
-        tickets
-            .filter(|ticket| ticket.session == session)
-            .map(|ticket| ticket.index)
-            .collect()
+        list_ticket_indexes(candidates.iter().map(|candidate| candidate.ticket), session)
+    }
+
+    fn list_ticket_indexes(
+        tickets: impl IntoIterator<Item = Ticket>,
+        session: SessionId,
+    ) -> Vec<u64> {
+        let tickets = tickets
+            .into_iter()
+            .filter(|ticket| ticket.session == session);
+        tickets.map(|ticket| ticket.index).collect()
     }
 
     #[test]
@@ -421,9 +423,9 @@ mod tests {
             assert!(queue.shed_overdue(second * 1_000_000).is_empty());
         }
         queue.push_chunk(2, create_chunk(2, 0..1, 1), 5_000_000);
-        assert_eq!(list_indexes(&queue.shed_overdue(7_100_000), 1), [0]);
+        assert_eq!(list_ticket_indexes(queue.shed_overdue(7_100_000), 1), [0]);
         assert_eq!(
-            list_indexes(&queue.shed_overdue(7_200_000), 1),
+            list_ticket_indexes(queue.shed_overdue(7_200_000), 1),
             [1, 2, 3, 4, 5, 6]
         );
         assert_eq!(queue.take_batch(10, 10, 7_200_000).len(), 2);
@@ -463,7 +465,7 @@ mod tests {
             shed.extend(queue.push_chunk(1, create_chunk(1, index..index + 1, 1 << 20), 0));
             assert!(queue.byte_count <= TOTAL_QUEUED_BYTES);
         }
-        assert!(list_indexes(&shed, 2).is_empty());
+        assert!(shed.iter().all(|ticket| ticket.session != 2));
         assert_eq!(shed.len() + queue.payment_count(), 4_001);
     }
 }

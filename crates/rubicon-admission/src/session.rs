@@ -127,40 +127,58 @@ impl SessionSender {
         payments: Vec<Bytes>,
         refusal: Option<Refusal>,
     ) -> Result<(), AdmissionError> {
-        let mut payments = payments.into_iter();
-        while let count @ 1.. = payments.len().min(CHUNK_PAYMENTS) {
-            let permits = self.outbox.permits.acquire_many(count as u32).await;
+        for payments in payments.chunks(CHUNK_PAYMENTS) {
+            let permits = self
+                .outbox
+                .permits
+                .acquire_many(payments.len() as u32)
+                .await;
             permits.map_err(|_| self.outbox.get_error())?.forget();
+            let (session, first_index) = (self.session, self.next_index);
+            self.next_index += payments.len() as u64;
+            let tickets = (first_index..self.next_index).map(|index| Ticket {
+                session,
+                index,
+                waits_for_settlement: wait_level == WaitLevel::Settled,
+            });
             let refusal = refusal.or(self.is_full.load(Ordering::Relaxed).then_some(OVERLOADED));
-            let mut chunk = Chunk {
-                candidates: VecDeque::with_capacity(if refusal.is_some() { 0 } else { count }),
-                byte_count: 0,
+            let (chunk, refused) = match refusal {
+                Some(refusal) => (
+                    Chunk::default(),
+                    tickets.map(|ticket| (ticket, refusal)).collect(),
+                ),
+                None => self.decode_chunk(payments, tickets),
             };
-            let mut refused = Vec::new();
-            let now_ms = self.admission.0.runtime.now_ms();
-            for bytes in payments.by_ref().take(count) {
-                let waits_for_settlement = wait_level == WaitLevel::Settled;
-                let ticket = Ticket {
-                    session: self.session,
-                    index: self.next_index,
-                    waits_for_settlement,
-                };
-                self.next_index += 1;
-                chunk.byte_count += bytes.len();
-                match refusal.map_or_else(|| self.decode_candidate(bytes, ticket, now_ms), Err) {
-                    Ok(candidate) => chunk.candidates.push_back(candidate),
-                    Err(refusal) => refused.push((ticket, refusal)),
-                }
-            }
-            self.admission
-                .send_command(Command::Submit {
-                    session: self.session,
-                    chunk,
-                    refused,
-                })
-                .await?;
+            let command = Command::Submit {
+                session,
+                chunk,
+                refused,
+            };
+            self.admission.send_command(command).await?;
         }
         Ok(())
+    }
+
+    /// Decodes a copy of `payments`. A queued view of the request would keep the transport's
+    /// buffers alive, which are several times larger (`journal/overload.md`).
+    fn decode_chunk(
+        &self,
+        payments: &[Bytes],
+        tickets: impl Iterator<Item = Ticket>,
+    ) -> (Chunk, Vec<(Ticket, Refusal)>) {
+        let mut buffer = Bytes::from(payments.concat());
+        let mut chunk = Chunk {
+            candidates: VecDeque::with_capacity(payments.len()),
+            byte_count: buffer.len(),
+        };
+        let (mut refused, now_ms) = (Vec::new(), self.admission.0.runtime.now_ms());
+        for (bytes, ticket) in payments.iter().zip(tickets) {
+            match self.decode_candidate(buffer.split_to(bytes.len()), ticket, now_ms) {
+                Ok(candidate) => chunk.candidates.push_back(candidate),
+                Err(refusal) => refused.push((ticket, refusal)),
+            }
+        }
+        (chunk, refused)
     }
 
     /// The checks that need no state.
