@@ -3,7 +3,6 @@
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use rayon::ThreadPool;
 use rubicon_types::{Hash, Header, Limits, MAX_SHARDS, ProcessingPosition, ShardId};
 
 use crate::{
@@ -15,7 +14,7 @@ use crate::{
     planner::{PlanInputs, plan_block},
     record::{Record, Results, encode_record},
     trace::encode_trace,
-    workers::Workers,
+    workers::{SlotPool, Workers},
 };
 
 /// Slots run in parallel if their work beyond the per-message overhead reaches this value (2 ms).
@@ -72,7 +71,7 @@ impl<E: Executor> Engine<E> {
         state: &mut ShardState<E>,
         inputs: &BlockInputs<E::External>,
         queue: &InboundQueue,
-        pool: Option<&ThreadPool>,
+        pool: Option<&SlotPool>,
     ) -> Result<Block<E>, BuildError> {
         let (parent, externals) = (state.tip_header(), &inputs.externals);
         self.check_inputs(parent, inputs)?;

@@ -30,3 +30,4 @@ pub use executor::{AccountState, Cost, Executor, Outbox, SlotContext};
 pub use planner::BlockPlan;
 pub use queue::{InboundQueue, InboundSlice, Segment};
 pub use state::{ShardState, StateSnapshot};
+pub use workers::SlotPool;

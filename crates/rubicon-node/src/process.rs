@@ -5,6 +5,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc};
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
 use rubicon_admission::{CollatorService, describe_chain, serve_api};
+use rubicon_collator::SlotPool;
 use rubicon_deploy::{NodeConfig, NodeSetup, RoleKind};
 use rubicon_gateway::{Gateway, GatewayConfig, TlsConfig};
 use rubicon_indexer::Indexer;
@@ -100,16 +101,14 @@ pub(crate) fn create_genesis_loader(config: NodeConfig) -> GenesisStateLoader {
     Arc::new(move |shard| config.read_genesis_state(shard).map(Into::into))
 }
 
-/// The pool for a block's slots, or `None` if one thread runs them.
-pub(crate) fn create_slot_pool(thread_count: usize) -> Result<Option<Arc<rayon::ThreadPool>>> {
-    let builder = rayon::ThreadPoolBuilder::new()
-        .num_threads(thread_count)
-        .start_handler(|_| rubicon_runtime::set_critical_thread_priority())
-        .thread_name(|_| "slots".into());
-    Ok((thread_count > 1)
-        .then(|| builder.build())
-        .transpose()?
-        .map(Arc::new))
+/// The pool for a block's slots. It has at least 8 threads where the machine has the cores,
+/// because one shard's full block can need far more than the process's share of them.
+fn create_slot_pool(compute_thread_count: usize) -> Result<SlotPool> {
+    let core_count = RuntimeConfig::default().compute_thread_count;
+    Ok(SlotPool::new(
+        compute_thread_count.max(core_count.min(8)),
+        rubicon_runtime::set_helper_thread_priority,
+    )?)
 }
 
 async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
@@ -144,7 +143,7 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         signing_key: setup.validator_key.as_ref().unwrap_or(&setup.key).clone(),
         load_genesis_state: create_genesis_loader(config.clone()),
         inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
-        slot_pool: create_slot_pool(runtime.thread_count())?,
+        slot_pool: Some(Arc::new(create_slot_pool(runtime.thread_count())?)),
     })
     .await
     .with_context(|| format!("data_directory {}", config.data_directory.display()))?;

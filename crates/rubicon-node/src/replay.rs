@@ -7,12 +7,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rubicon_collator::SlotPool;
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind, read_genesis};
 use rubicon_replica::{ReplayReport, StoredChain};
 use rubicon_store::{FileDisk, Store};
 use rubicon_types::ShardId;
 
-use crate::process::{create_genesis_loader, create_slot_pool};
+use crate::process::create_genesis_loader;
 
 const CONFIG_FILE: &str = "config.toml";
 
@@ -62,7 +63,7 @@ pub async fn replay_block(
         chain.stores.push((store, records));
     }
     Ok(chain
-        .replay_block(shard, height, create_slot_pool(thread_count)?.as_deref())
+        .replay_block(shard, height, Some(&SlotPool::new(thread_count, || {})?))
         .await?)
 }
 

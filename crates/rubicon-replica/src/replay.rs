@@ -73,7 +73,7 @@ impl StoredChain {
         &self,
         shard: ShardId,
         height: u64,
-        slot_pool: Option<&rayon::ThreadPool>,
+        slot_pool: Option<&rubicon_collator::SlotPool>,
     ) -> Result<ReplayReport, ReplayError> {
         let engine = create_engine(&self.genesis, shard);
         let archives = self.open_archives(shard);

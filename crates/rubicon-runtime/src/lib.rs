@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use production::TokioBackend;
-pub use production::{RuntimeConfig, run, set_critical_thread_priority};
+pub use production::{RuntimeConfig, run, set_helper_thread_priority};
 use simulated::SimulatedBackend;
 pub use simulated::{SIMULATION_START_MS, SimulatedContext, SimulatedProcess, simulate};
 

@@ -54,9 +54,10 @@ pub fn run<F: Future>(
     Ok(output)
 }
 
-/// Gives the calling thread the operating system priority of [`Priority::Critical`] work.
-pub fn set_critical_thread_priority() {
-    lower_thread_priority(CRITICAL_NICE_INCREMENT);
+/// Lowers the calling thread's priority below that of [`Priority::Critical`] work. It is for the
+/// threads that help a large build, so that small builds of other shards finish first.
+pub fn set_helper_thread_priority() {
+    lower_thread_priority(BACKGROUND_NICE_INCREMENT);
 }
 
 pub(crate) struct TokioBackend {

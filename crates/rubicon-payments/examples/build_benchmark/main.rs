@@ -8,8 +8,7 @@ mod traffic;
 
 use std::{hint::black_box, time::Instant};
 
-use rayon::ThreadPoolBuilder;
-use rubicon_collator::{BlockInputs, InboundQueue};
+use rubicon_collator::{BlockInputs, InboundQueue, SlotPool};
 use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
 use rubicon_types::{Hash, Limits, ShardId};
 
@@ -98,10 +97,7 @@ fn get_median(mut values: Vec<f64>) -> f64 {
 fn measure_blocks(shape: Shape, limits: Limits, thread_count: usize) -> Hash {
     let block_count = if shape.execution_rounds > 0 { 7 } else { 25 };
     let engine = create_engine(shape.shard_count, shape.execution_rounds, limits);
-    let pool = ThreadPoolBuilder::new()
-        .num_threads(thread_count)
-        .build()
-        .expect("threads can start");
+    let pool = SlotPool::new(thread_count, || {}).expect("threads can start");
     let mut traffic = Traffic::new(shape.account_count, shape.shard_count);
     let (mut state, mut follower) = (traffic.create_state(), traffic.create_state());
     let mut eviction_buffer = vec![0u8; 96 << 20];

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Instant};
 
-use rubicon_collator::{BlockInputs, InboundQueue};
+use rubicon_collator::{BlockInputs, InboundQueue, SlotPool};
 use rubicon_types::{Address, Limits, Progress, QueueKey, TICK_MS};
 
 use crate::{create_engine, get_median, traffic::Traffic};
@@ -55,10 +55,7 @@ fn measure_hot_accounts(name: &str, hot_count: usize, limits: Limits, throttle: 
     const BLOCK_COUNT: u64 = 80;
     const FIRST_MEASURED_HEIGHT: u64 = 35;
     let engine = create_engine(64, 200, limits);
-    let pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(4)
-        .build()
-        .expect("threads can start");
+    let pool = SlotPool::new(4, || {}).expect("threads can start");
     let mut traffic = Traffic::new(16_000, 64);
     let (mut state, mut queue) = (traffic.create_state(), InboundQueue::new());
     let mut headers = VecDeque::from(vec![Progress::default(); FEEDBACK_TICKS]);

@@ -3,8 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use rand::{RngExt, rngs::StdRng};
-use rayon::{ThreadPool, ThreadPoolBuilder};
-use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
+use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment, SlotPool};
 use rubicon_payments::{Account, Payments, PaymentsBlock, PaymentsEngine, PaymentsState};
 use rubicon_types::{
     Action, Address, BlockTrace, Hash, Limits, PaymentContent, Recipient, ShardId, Signature,
@@ -20,9 +19,8 @@ pub const EXECUTOR: Payments = Payments {
     execution_rounds: 0,
 };
 
-pub static POOLS: LazyLock<[ThreadPool; 4]> = LazyLock::new(|| {
-    [1, 2, 5, 16].map(|count| ThreadPoolBuilder::new().num_threads(count).build().unwrap())
-});
+pub static POOLS: LazyLock<[SlotPool; 4]> =
+    LazyLock::new(|| [1, 2, 5, 16].map(|count| SlotPool::new(count, || {}).unwrap()));
 
 /// Account `index` is on shard `index % shard_count`. Addresses of small indexes share their first
 /// eight bytes with others, which exercises the diff's tie-breaking.
