@@ -445,3 +445,28 @@ fn unusable_host_addresses_are_refused() {
         assert!(error.contains(expected), "{fields}: {error}");
     }
 }
+
+#[test]
+fn documented_host_list_gives_each_host_one_validator_and_four_collators() {
+    let (_, example) = include_str!("../../../docs/deployment.md")
+        .split_once("```toml")
+        .unwrap();
+    let hosts: HostList = toml::from_str(example.split_once("```").unwrap().0).unwrap();
+    let spec = ChainSpec::for_test_chain(0, 16, 4);
+    let (_directory, deployment) = generate(&spec, &hosts, &OutputOptions::default()).unwrap();
+    for host in &hosts.hosts {
+        let nodes = deployment.list_host_nodes(&host.name).unwrap();
+        let count_nodes = |role| {
+            let entries = nodes
+                .iter()
+                .map(|node| &deployment.topology.nodes[node.index()]);
+            entries
+                .filter(|entry| RoleKind::from(entry.role) == role)
+                .count()
+        };
+        assert_eq!(
+            [RoleKind::Verifier, RoleKind::Collator].map(count_nodes),
+            [1, 4]
+        );
+    }
+}
