@@ -149,7 +149,7 @@ impl Mempool {
             }
         }
         // A shard with a backlog builds a full block or a longest slot, which must not delay the
-        // others. If more than a quarter are, they set the pace.
+        // others. It is awaited only until three quarters of the shards are in.
         if 4 * backlogged_count > arrivals_ms.len() + awaited_count + backlogged_count {
             awaited_count += std::mem::take(&mut backlogged_count);
         }

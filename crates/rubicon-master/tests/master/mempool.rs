@@ -52,11 +52,16 @@ fn deadline_follows_a_cluster_whose_shards_are_all_late() {
 }
 
 #[test]
-fn leader_waits_for_backlogged_shards_only_if_they_are_many() {
-    for (backlogged_from, expected) in [(3, vec![(40, 3), (60, 1)]), (2, vec![(60, 4)])] {
+fn leader_does_not_wait_for_backlogged_shards_once_three_quarters_are_in() {
+    let cases = [
+        (4, vec![(60, 4)]),
+        (3, vec![(40, 3), (60, 1)]),
+        (1, vec![(40, 3), (60, 1)]),
+    ];
+    for (first_backlogged_shard, expected) in cases {
         let mut chain = Chain::start(4);
         chain.run_ticks(1, |_, header| {
-            header.progress.backlog_count = u64::from(header.shard.0 >= backlogged_from);
+            header.progress.backlog_count = u64::from(header.shard.0 >= first_backlogged_shard);
             true
         });
         assert_eq!(run_tick(&mut chain, &[20, 30, 40, 60]), expected);
