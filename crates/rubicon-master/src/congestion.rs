@@ -63,7 +63,8 @@ pub struct Congestion {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct ShardCongestion {
     whole_shard: Option<Restriction>,
-    accounts: BTreeMap<Address, Restriction>,
+    /// An account's own backlog, and then each one on its forwarding path.
+    accounts: BTreeMap<Address, Vec<Restriction>>,
 }
 
 /// A real backlog. Transfers to an account that forwards into it count against it too.
@@ -87,21 +88,21 @@ impl Congestion {
         let backlogs = Self::from_backlogs(state);
         let mut congestion = backlogs.clone();
         for (account, target) in &state.congested_forwarders {
-            let inherited =
-                iter::successors(Some(target), |hop| state.congested_forwarders.get(hop))
-                    .take(MAX_FORWARD_HOPS.into())
-                    .find_map(|hop| {
-                        backlogs
-                            .list_restrictions(hop)
-                            .min_by_key(|restriction| restriction.admit_count)
+            let path = iter::successors(Some(target), |hop| state.congested_forwarders.get(hop))
+                .take(MAX_FORWARD_HOPS.into());
+            let shard = &mut congestion.shards[account.shard(genesis.shard_count()).index()];
+            for restriction in path.flat_map(|hop| backlogs.list_restrictions(hop)) {
+                let restrictions = shard.accounts.entry(*account).or_default();
+                // A cycle reaches the same backlog repeatedly.
+                if restrictions
+                    .iter()
+                    .all(|known| known.backlog != restriction.backlog)
+                {
+                    restrictions.push(Restriction {
+                        reason: CongestionReason::ForwardsIntoBacklog,
+                        ..*restriction
                     });
-            if let Some(restriction) = inherited {
-                let reason = CongestionReason::ForwardsIntoBacklog;
-                let shard = &mut congestion.shards[account.shard(genesis.shard_count()).index()];
-                shard.accounts.entry(*account).or_insert(Restriction {
-                    reason,
-                    ..*restriction
-                });
+                }
             }
         }
         congestion
@@ -137,7 +138,7 @@ impl Congestion {
         shard
             .whole_shard
             .iter()
-            .chain(shard.accounts.get(destination))
+            .chain(shard.accounts.get(destination).into_iter().flatten())
     }
 
     fn from_backlogs(state: &MasterState) -> Self {
@@ -168,11 +169,11 @@ impl Congestion {
                     (CongestionReason::AccountBacklog, Backlog::Account(account));
                 (
                     account,
-                    Restriction {
+                    vec![Restriction {
                         reason,
                         backlog,
                         admit_count,
-                    },
+                    }],
                 )
             };
             let accounts = progress

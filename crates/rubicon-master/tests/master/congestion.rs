@@ -90,6 +90,22 @@ fn master_outage_throttles_nothing() {
 }
 
 #[test]
+fn forwarders_with_their_own_backlogs_share_the_allowance_of_their_target() {
+    let mut chain = Chain::start(4);
+    // Accounts 2 and 3 forward into 1, and 4 forwards into 3.
+    publish_progress(&mut chain, &[1, 2, 3], 400, &[(2, 1), (3, 1), (4, 3)]);
+    let congestion = Congestion::new(&chain.genesis, &chain.state);
+    let mut throttle = Throttle::default();
+    let mut admit = |now_ms: &u64| {
+        let account = create_address(1 + (now_ms % 4) as u8);
+        throttle
+            .admit_payment(&congestion, [account], *now_ms)
+            .is_ok()
+    };
+    assert_eq!((0..10 * TICK_MS).filter(&mut admit).count(), 10 * 100 + 25);
+}
+
+#[test]
 fn throttle_paces_a_backlog_and_its_forwarders_together() {
     let mut chain = Chain::start(4);
     publish_progress(&mut chain, &[1], 400, &[(2, 1)]);
