@@ -22,4 +22,4 @@ pub use report::{
     BlockInterval, ClassReport, FaultReport, FinalityGap, PartialReport, PaymentCounts,
     Percentiles, PhaseReport, Report, RoleReport, SecondReport,
 };
-pub use workload::{Class, Distribution, Phase, Workload};
+pub use workload::{Class, Distribution, Forwarding, Phase, Workload};

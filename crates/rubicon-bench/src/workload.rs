@@ -35,6 +35,9 @@ pub struct Workload {
     /// The kinds of traffic.
     #[serde(rename = "class")]
     pub classes: Vec<Class>,
+    /// The forwarding rules, which are set before the first phase.
+    #[serde(rename = "forwarding", default, skip_serializing_if = "Vec::is_empty")]
+    pub forwarding_rules: Vec<Forwarding>,
     /// The phases, in the order in which they run.
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
@@ -68,6 +71,18 @@ pub struct Class {
     /// The share that the sender cannot afford.
     #[serde(default)]
     pub insufficient_funds: f64,
+}
+
+/// The forwarding rule of every account of a hot set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Forwarding {
+    /// The forwarding accounts, a [`Distribution::Hot`].
+    pub accounts: Distribution,
+    /// How each account's one target is drawn.
+    pub target: Distribution,
+    /// The share of each credit that goes on, 1 to 10,000.
+    pub share_basis_points: u16,
 }
 
 /// How an account is drawn. An account is *ordinary* if it is funded and in no hot set.
@@ -224,9 +239,12 @@ impl Workload {
         self.committee_size.unwrap_or(self.validators)
     }
 
-    /// Iterates over the sender and receiver distributions of all classes.
+    /// Iterates over the distributions of all classes and forwarding rules.
     pub fn list_distributions(&self) -> impl Iterator<Item = &Distribution> {
-        (self.classes.iter()).flat_map(|class| [&class.sender, &class.receiver])
+        let rules = (self.forwarding_rules.iter()).flat_map(|rule| [&rule.accounts, &rule.target]);
+        (self.classes.iter())
+            .flat_map(|class| [&class.sender, &class.receiver])
+            .chain(rules)
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
@@ -248,6 +266,10 @@ impl Workload {
             let name = class.name.as_str();
             ensure!(class_names.insert(name), "class {name:?} is defined twice");
             (class.validate(self.shards)).with_context(|| format!("invalid class {name:?}"))?;
+        }
+        for (index, rule) in self.forwarding_rules.iter().enumerate() {
+            (rule.validate(self.shards))
+                .with_context(|| format!("invalid [[forwarding]] at index {index}"))?;
         }
         for phase in &self.phases {
             (phase.validate(&class_names))
@@ -283,6 +305,24 @@ impl Class {
             .validate(shard_count)
             .context("invalid sender")?;
         (self.receiver.validate(shard_count)).context("invalid receiver")
+    }
+}
+
+impl Forwarding {
+    fn validate(&self, shard_count: u8) -> Result<()> {
+        ensure!(
+            matches!(self.accounts, Distribution::Hot { .. }),
+            "accounts is {:?}, expected dist \"hot\"",
+            self.accounts
+        );
+        check_range(
+            "share_basis_points",
+            self.share_basis_points.into(),
+            1.0,
+            10_000.0,
+        )?;
+        (self.accounts.validate(shard_count)).context("invalid accounts")?;
+        self.target.validate(shard_count).context("invalid target")
     }
 }
 
@@ -361,12 +401,21 @@ pub(crate) mod tests {
     #[test]
     fn errors_name_the_field_and_value() {
         let fault = "[[fault]]\nat_s = 1\nduration_s = 1\nrole = 'collator'\naction = 'kill'\n";
+        let forwarding = "[[forwarding]]\ntarget = { dist = 'fresh' }\nshare_basis_points = 0\n";
         for (fields, expected) in [
             ("recipients = [3, 2]", "recipients is [3, 2]"),
             ("duplicates = nan", "duplicates is NaN"),
             ("duplicates = 0.6\nbad_signatures = 0.6", "is 1.2"),
             ("ttl = 3", "unknown field `ttl`"),
             (fault, "needs a shard"),
+            (
+                &format!("{forwarding}accounts = {{ dist = 'uniform' }}"),
+                "accounts is Uniform",
+            ),
+            (
+                &format!("{forwarding}accounts = {{ dist = 'hot', n = 1, set = 'a' }}"),
+                "share_basis_points is 0",
+            ),
             (&format!("{fault}shard = 4"), "shard is 4, expected 0 to 3"),
         ] {
             let error = parse_class(&format!("{UNIFORM}{fields}")).unwrap_err();

@@ -336,6 +336,7 @@ fn sample_block(block: &ExportedBlock) -> Result<BlockSample> {
         external_count: header.external_count,
         internal_count: header.internal_count,
         open_range_count: header.progress.open_range_count,
+        backlog_count: header.progress.backlog_count,
         signer_count: block.signer_count,
     })
 }

@@ -10,10 +10,12 @@ use std::time::{Duration, Instant};
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rubicon_client::get_unix_time_ms;
-use rubicon_types::{ShardId, ShardSet};
+use rubicon_client::proto::{PaymentStatus, WaitLevel};
+use rubicon_types::{ShardId, ShardSet, SignedPayment};
 use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;
@@ -29,6 +31,7 @@ use submitter::{LoadContext, Submitter};
 
 /// The time for the submitters to connect before the first phase starts.
 const CONNECT_DELAY_MS: u64 = 200;
+const MAX_CONCURRENT_RULES: usize = 2048;
 const MAX_ERROR_COUNT: usize = 20;
 
 /// The reasons why a run is incomplete. The run continues, so that its report shows the rest.
@@ -186,13 +189,15 @@ impl<'a> Run<'a> {
         };
         let injector = Injector::new(self.cluster.clone(), faults)?;
         let client = &self.cluster.client;
-        let (population, generators) = tokio::task::block_in_place(|| self.create_generators())?;
+        let (population, mut generators) =
+            tokio::task::block_in_place(|| self.create_generators())?;
         let (audit, answer_senders) =
             tokio::task::block_in_place(|| OnlineAudit::start(self, &population))?;
         let summary = chain::wait_until_live(client, self.timeout)
             .await
             .context("the chain is not live")?;
         audit.catch_up(&summary, self.timeout).await?;
+        self.set_forwarding_rules(&mut generators).await?;
         let submitters =
             (generators.into_iter().zip(answer_senders)).map(|(generator, answers)| {
                 Submitter::connect(client, generator, answers, self.shards.len())
@@ -202,6 +207,31 @@ impl<'a> Run<'a> {
             submitters.collect::<Result<_>>()?,
             Arc::new(injector),
         ))
+    }
+
+    /// Returns once a final block has set each forwarding rule of this part's shards.
+    async fn set_forwarding_rules(&self, generators: &mut [ShardGenerator]) -> Result<()> {
+        let mut payments = Vec::new();
+        for generator in generators {
+            payments
+                .extend(generator.create_forwarding_payments(&self.workload, get_unix_time_ms())?);
+        }
+        let set_rule = async |payment: SignedPayment| {
+            let result = (self.cluster.client)
+                .submit_until_final(&payment, WaitLevel::Settled, self.timeout)
+                .await;
+            ensure!(
+                result.status() == PaymentStatus::Settled,
+                "cannot set the forwarding rule of {}: the status is {:?} ({:?})",
+                payment.sender(),
+                result.status(),
+                result.reason()
+            );
+            Ok(())
+        };
+        (futures::stream::iter(payments).map(Ok))
+            .try_for_each_concurrent(MAX_CONCURRENT_RULES, set_rule)
+            .await
     }
 
     fn create_generators(&self) -> Result<(Arc<Population>, Vec<ShardGenerator>)> {
@@ -276,7 +306,8 @@ impl<'a> Run<'a> {
     /// Returns a master height that covers every answer, on this machine and on the others.
     async fn find_last_master_height(&self) -> u64 {
         let client = &self.cluster.client;
-        if self.part != Part::WHOLE {
+        // An answer does not wait for the messages that its credits forward.
+        if self.part != Part::WHOLE || !self.workload.forwarding_rules.is_empty() {
             self.errors
                 .record(chain::wait_until_idle(client, self.timeout).await);
         }

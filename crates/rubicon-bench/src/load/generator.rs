@@ -1,5 +1,6 @@
 //! Turns one shard's arrivals into signed submissions.
 
+use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use crate::workload::{Class, Workload};
 const MAX_AMOUNT: u64 = 1_000_000;
 /// More than the whole supply of a bench chain, with room for the other transfers and the fee.
 const UNAFFORDABLE_AMOUNT: u64 = 3 << 62;
+const FORWARDING_LIFETIME_MS: u64 = 30_000;
 
 /// Which share of its class a submission belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +104,45 @@ impl ShardGenerator {
             population,
             last_sequence: 0,
         })
+    }
+
+    /// Signs the payments that set the forwarding rules of this shard's accounts, at `now_unix_ms`.
+    pub fn create_forwarding_payments(
+        &mut self,
+        workload: &Workload,
+        now_unix_ms: u64,
+    ) -> Result<Vec<SignedPayment>> {
+        let (population, seed) = (self.population.clone(), workload.seed);
+        let mut random = create_random(seed, "forwarding", self.shard.0.into());
+        // Of two rules for one account, the later in the file applies.
+        let mut actions = BTreeMap::new();
+        for rule in &workload.forwarding_rules {
+            let targets = ReceiverSampler::new(&rule.target, &population, seed, self.shard)?;
+            let (SenderSampler::OneOf(accounts), _) =
+                SenderSampler::new(&rule.accounts, &population, seed, self.shard)?
+            else {
+                unreachable!("validation requires a hot set");
+            };
+            for account in accounts {
+                let action = Action::SetForwarding {
+                    target: targets.draw(&population, &mut random),
+                    share_basis_points: rule.share_basis_points,
+                };
+                actions.insert((account.index, account.address), action);
+            }
+        }
+        let sign_action = |((key_index, sender), action): ((u32, _), _)| {
+            let content = PaymentContent {
+                sender,
+                sequence: now_unix_ms * 1000,
+                allow_gaps: true,
+                expires_at_ms: now_unix_ms + FORWARDING_LIFETIME_MS,
+                reference: Vec::new(),
+                action,
+            };
+            self.sign_payment(&content, key_index.into())
+        };
+        Ok(actions.into_iter().map(sign_action).collect())
     }
 
     /// Returns the next submission's scheduled time, or `None` after the last phase.

@@ -130,6 +130,8 @@ pub struct SecondReport {
     pub max_tick_to_final_ms: i64,
     /// The most open ranges of any one shard.
     pub open_ranges: u32,
+    /// The largest backlog of inbound messages that any one shard's header counted.
+    pub backlog: u64,
     /// The CPU time of all servers.
     pub server_cpu_s: f64,
     /// The disk use of all servers.
@@ -318,6 +320,7 @@ fn summarize_seconds(run: &PartialReport, history: &BlockHistory) -> Vec<SecondR
                 .max_tick_to_final_ms
                 .max(block.final_ms - block.tick_ms);
             second.open_ranges = second.open_ranges.max(block.open_range_count);
+            second.backlog = second.backlog.max(block.backlog_count);
         }
     }
     seconds
