@@ -129,11 +129,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .get_slice(ShardId(1))
         .ok_or("the block sent nothing to shard 1")?
         .clone();
-    let slices = vec![InboundSlice {
-        source_shard: ShardId(0),
-        source_height: block.header.height,
-        slice,
-    }];
+    let slices = vec![InboundSlice::new(ShardId(0), block.header.height, slice)];
     let mut queue = InboundQueue::new();
     queue.insert(1, Arc::new(Segment { slices }));
 

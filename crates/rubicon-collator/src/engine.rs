@@ -65,7 +65,7 @@ impl<E: Executor> Engine<E> {
     /// # Errors
     ///
     /// Fails, without changing `state`, if the inputs break a limit or do not follow the tip, or if
-    /// the plan must read a segment that is not in `queue`.
+    /// the plan needs a segment or slice that is not in `queue`.
     pub fn build_block(
         &self,
         state: &mut ShardState<E>,

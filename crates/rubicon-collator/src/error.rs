@@ -1,16 +1,37 @@
 //! The engine's errors. None of them leaves a change in the state.
 
-use rubicon_types::{Address, DecodeError, Hash};
+use rubicon_types::{Address, DecodeError, Hash, QueueKey};
+
+/// A part of the inbound queue that a plan needs and that is not in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum MissingInput {
+    /// The segment at this master height.
+    #[error("the inbound segment at master height {0} is missing")]
+    Segment(u64),
+    /// The messages of the slice with this first key.
+    #[error("the slice from shard {} at height {} is missing (master height {})", .0.source_shard, .0.source_height, .0.master_height)]
+    Slice(QueueKey),
+    /// The number of messages of the slice with this first key.
+    #[error("the length of the slice from shard {} at height {} is unknown (master height {})", .0.source_shard, .0.source_height, .0.master_height)]
+    SliceLength(QueueKey),
+}
+
+impl MissingInput {
+    /// The master height of the segment that is missing or incomplete.
+    pub fn get_master_height(&self) -> u64 {
+        match self {
+            Self::Segment(master_height) => *master_height,
+            Self::Slice(key) | Self::SliceLength(key) => key.master_height,
+        }
+    }
+}
 
 /// A block cannot be planned.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PlanError {
-    /// The plan must read a segment that is not in the queue.
-    #[error("the inbound segment at master height {master_height} is missing")]
-    MissingSegment {
-        /// The segment's master height.
-        master_height: u64,
-    },
+    /// The plan needs more of the queue.
+    #[error(transparent)]
+    Missing(#[from] MissingInput),
     /// The queue holds fewer messages than an open range counts.
     #[error("the queue lacks {pending_count} messages of the open range of {account}")]
     InconsistentRange {

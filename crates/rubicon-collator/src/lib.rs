@@ -25,9 +25,9 @@ mod workers;
 
 pub use block::{Block, BlockInputs, Credit};
 pub use engine::Engine;
-pub use error::{BlockError, BuildError, PlanError, SnapshotError};
+pub use error::{BlockError, BuildError, MissingInput, PlanError, SnapshotError};
 pub use executor::{AccountState, Cost, Executor, Outbox, SlotContext};
 pub use planner::BlockPlan;
-pub use queue::{InboundQueue, InboundSlice, Segment};
+pub use queue::{InboundQueue, InboundSlice, Segment, SliceContent};
 pub use state::{ShardState, StateSnapshot};
 pub use workers::SlotPool;

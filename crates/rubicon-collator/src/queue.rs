@@ -4,6 +4,19 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rubicon_types::{QueueKey, ShardId, Slice};
 
+use crate::MissingInput;
+
+/// What is in memory of a slice. A plan is the same whichever it is, or fails for lack of more.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SliceContent {
+    /// Nothing.
+    Unknown,
+    /// The number of messages.
+    Length(usize),
+    /// The messages.
+    Messages(Slice),
+}
+
 /// One source block's messages to this shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct InboundSlice {
@@ -11,11 +24,55 @@ pub struct InboundSlice {
     pub source_shard: ShardId,
     /// The height of the source block.
     pub source_height: u64,
-    /// The messages.
-    pub slice: Slice,
+    /// The messages, if they are in memory.
+    pub content: SliceContent,
 }
 
 impl InboundSlice {
+    /// Creates an entry whose messages are in memory.
+    pub fn new(source_shard: ShardId, source_height: u64, slice: Slice) -> Self {
+        Self {
+            source_shard,
+            source_height,
+            content: SliceContent::Messages(slice),
+        }
+    }
+
+    /// The messages, if they are in memory.
+    #[inline]
+    pub fn get_slice(&self) -> Option<&Slice> {
+        match &self.content {
+            SliceContent::Messages(slice) => Some(slice),
+            _ => None,
+        }
+    }
+
+    /// The number of messages, if it is known.
+    pub fn get_length(&self) -> Option<usize> {
+        match &self.content {
+            SliceContent::Unknown => None,
+            SliceContent::Length(length) => Some(*length),
+            SliceContent::Messages(slice) => Some(slice.len()),
+        }
+    }
+
+    /// Frees the messages, and keeps their number.
+    pub fn drop_messages(&mut self) {
+        self.content = self
+            .get_length()
+            .map_or(SliceContent::Unknown, SliceContent::Length);
+    }
+
+    pub(crate) fn require_slice(&self, master_height: u64) -> Result<&Slice, MissingInput> {
+        self.get_slice()
+            .ok_or(MissingInput::Slice(self.get_key(master_height, 0)))
+    }
+
+    pub(crate) fn require_length(&self, master_height: u64) -> Result<usize, MissingInput> {
+        self.get_length()
+            .ok_or(MissingInput::SliceLength(self.get_key(master_height, 0)))
+    }
+
     /// The key of the message at `index`, given the `master_height` of the slice's segment.
     #[inline]
     pub fn get_key(&self, master_height: u64, index: usize) -> QueueKey {
@@ -36,22 +93,25 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// The number of messages.
+    /// The number of messages in the slices whose length is known.
     pub fn count_messages(&self) -> usize {
-        self.slices.iter().map(|inbound| inbound.slice.len()).sum()
+        self.slices
+            .iter()
+            .filter_map(InboundSlice::get_length)
+            .sum()
     }
 
-    /// The size of the slices' encodings.
+    /// The size of the encodings of the slices that are in memory.
     pub fn count_bytes(&self) -> usize {
         self.slices
             .iter()
-            .map(|inbound| inbound.slice.as_bytes().len())
+            .filter_map(|inbound| Some(inbound.get_slice()?.as_bytes().len()))
             .sum()
     }
 
     /// The slices with messages at or above `key`: each with its index in the segment and the
     /// index of the first such message.
-    pub(crate) fn iterate_from(
+    pub fn iterate_from(
         &self,
         key: QueueKey,
     ) -> impl Iterator<Item = (usize, &InboundSlice, usize)> {
@@ -70,7 +130,11 @@ impl Segment {
                 } else {
                     0
                 };
-                (index, inbound, start.min(inbound.slice.len()))
+                (
+                    index,
+                    inbound,
+                    start.min(inbound.get_length().unwrap_or(usize::MAX)),
+                )
             })
     }
 }

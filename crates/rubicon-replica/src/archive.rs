@@ -11,7 +11,7 @@
 //! finality record makes a block visible, so an abandoned block needs no clean-up. A record that
 //! fails its checksum leaves the index, and is then fetched from peers like any missing one.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -125,8 +125,23 @@ impl Archive {
         });
     }
 
-    pub async fn read_batch(&self, hash: &Hash) -> Option<Bytes> {
-        self.read_payload((BATCH_KIND, 0, *hash)).await
+    pub async fn read_batch(&self, chain_id: &Hash, hash: &Hash) -> Option<Arc<Batch>> {
+        Batch::decode(chain_id, self.read_payload((BATCH_KIND, 0, *hash)).await?).ok()
+    }
+
+    /// The commit record and the batches of a block, for [`PreparedBlock::decode`].
+    pub async fn read_block(
+        &self,
+        chain_id: &Hash,
+        height: u64,
+        hash: Hash,
+    ) -> Option<(Vec<u8>, Vec<Arc<Batch>>)> {
+        let body = self.read_body(height, hash).await?;
+        let mut batches = Vec::new();
+        for hash in &body.batch_hashes {
+            batches.push(self.read_batch(chain_id, hash).await?);
+        }
+        Some((body.record, batches))
     }
 
     pub async fn read_body(&self, height: u64, hash: Hash) -> Option<BlockBody> {
@@ -256,8 +271,6 @@ fn create_slice_key(height: u64, destination: ShardId) -> Key {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use rubicon_runtime::{SimulatedProcess, simulate};
     use rubicon_store::{MemoryDisk, StoreConfig};
 

@@ -179,9 +179,7 @@ impl Shard {
     async fn read_local_batch(&self, hash: &Hash) -> Option<Arc<Batch>> {
         match self.batches.get(hash) {
             Some(batch) => Some(batch),
-            None => {
-                Batch::decode(&self.process.chain_id, self.archive.read_batch(hash).await?).ok()
-            }
+            None => self.archive.read_batch(&self.process.chain_id, hash).await,
         }
     }
 

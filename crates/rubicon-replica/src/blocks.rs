@@ -4,7 +4,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use rubicon_collator::{Block, BlockError, InboundQueue, PlanError, Segment};
+use rubicon_collator::{
+    Block, BlockError, InboundQueue, InboundSlice, MissingInput, PlanError, Segment,
+};
 use rubicon_master::CertifiedHeader;
 use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_runtime::Priority;
@@ -12,8 +14,10 @@ use rubicon_types::{Hash, Header, NodeId, ProcessingPosition};
 
 use crate::{
     Duty,
+    batch::Batch,
     chain::PreparedBlock,
-    protocol::{BlockBody, BlockResponse, MAX_BLOCK_BATCHES, Request},
+    protocol::{BlockResponse, MAX_BLOCK_BATCHES, Request},
+    segments::{Selection, list_uncounted, merge_segment},
     shard::Shard,
     slices,
 };
@@ -121,6 +125,9 @@ impl Shard {
         };
         // Freed after the lock is released.
         let _evicted = push_block(&mut self.blocks.recent.lock(), block, capacity);
+        // A decoded block holds its whole diff, which must not stay after its readers have finished.
+        let _expired =
+            (self.blocks.decoded.try_lock().ok()).and_then(|mut decoded| decoded.pop_front());
     }
 
     pub fn get_recent_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
@@ -148,8 +155,11 @@ impl Shard {
         height: u64,
         hash: Hash,
     ) -> Option<Arc<PreparedBlock>> {
-        self.assemble_block(hash, self.archive.read_body(height, hash).await?, None)
-            .await
+        let (record, batches) = self
+            .archive
+            .read_block(&self.process.chain_id, height, hash)
+            .await?;
+        self.decode_block(hash, record, batches, None).await
     }
 
     /// Fetches the final block at `height` from `peer`, and checks it against the master chain.
@@ -182,10 +192,15 @@ impl Shard {
                 )
             }
         };
-        Some((
-            self.assemble_block(hash, response.body, Some(peer)).await?,
-            finality,
-        ))
+        let body = response.body;
+        if body.batch_hashes.len() > MAX_BLOCK_BATCHES {
+            return None;
+        }
+        let batches = self.collect_batches(&body.batch_hashes, Some(peer)).await?;
+        let prepared = self
+            .decode_block(hash, body.record, batches, Some(peer))
+            .await?;
+        Some((prepared, finality))
     }
 
     /// Runs `fetch` against the shard's other holders until one succeeds.
@@ -219,18 +234,15 @@ impl Shard {
         master_block.block.headers.iter().find(is_match).cloned()
     }
 
-    async fn assemble_block(
+    async fn decode_block(
         self: &Arc<Self>,
         hash: Hash,
-        body: BlockBody,
+        record: Vec<u8>,
+        batches: Vec<Arc<Batch>>,
         peer: Option<NodeId>,
     ) -> Option<Arc<PreparedBlock>> {
-        if body.batch_hashes.len() > MAX_BLOCK_BATCHES {
-            return None;
-        }
-        let batches = self.collect_batches(&body.batch_hashes, peer).await?;
         let shard = self.clone();
-        let decode = move || PreparedBlock::decode(&shard.engine, hash, body.record, batches);
+        let decode = move || PreparedBlock::decode(&shard.engine, hash, record, batches);
         let result = self
             .process
             .runtime
@@ -310,10 +322,37 @@ pub(crate) async fn replan_block<T: Send + 'static>(
             Ok(value) => return Ok((final_block, value)),
             Err(error) => error,
         };
-        let BlockError::Plan(PlanError::MissingSegment { master_height }) = error else {
+        let BlockError::Plan(PlanError::Missing(input)) = error else {
             return Err(ReadError::Inconsistent(error.to_string()));
         };
-        queue.insert(master_height, load_old_segment(shard, master_height).await?);
+        let master_height = input.get_master_height();
+        let known = queue.get(master_height).cloned().unwrap_or_default();
+        let selection = select_slices(input, &known, parent.0.master_ref);
+        let mut segment = load_old_segment(shard, master_height, &selection).await?;
+        if let MissingInput::SliceLength(_) = input {
+            segment
+                .slices
+                .iter_mut()
+                .for_each(InboundSlice::drop_messages);
+        }
+        merge_segment(&mut segment, &known);
+        queue.insert(master_height, Arc::new(segment));
+    }
+}
+
+/// What to load for `input`. A segment that the parent block's queue already had is a backlog, of
+/// which one block reads little.
+fn select_slices(input: MissingInput, known: &Segment, parent_master_ref: u64) -> Selection {
+    match input {
+        MissingInput::Segment(height) if height > parent_master_ref => Selection::All,
+        MissingInput::Segment(_) => Selection::NONE,
+        MissingInput::SliceLength(_) => Selection::limit(known, list_uncounted(known)),
+        MissingInput::Slice(key) => {
+            let absent = known
+                .iterate_from(key)
+                .filter(|(_, inbound, _)| inbound.get_slice().is_none());
+            Selection::limit(known, absent.map(|(index, ..)| index))
+        }
     }
 }
 
@@ -321,7 +360,8 @@ pub(crate) async fn replan_block<T: Send + 'static>(
 async fn load_old_segment(
     shard: &Arc<Shard>,
     master_height: u64,
-) -> Result<Arc<Segment>, ReadError> {
+    selection: &Selection,
+) -> Result<Segment, ReadError> {
     let runtime = &shard.process.runtime;
     let get_complete_height = || shard.inbound.get_view().complete_master_height;
     let is_pruned = async {
@@ -333,7 +373,7 @@ async fn load_old_segment(
                 < shard.read_master_entry(|entry| entry.header.retain_from_master_height)
             && slices::check_segment(shard, master_height).await.is_none()
     };
-    let load = slices::load_segment(shard, master_height);
+    let load = slices::load_segment(shard, master_height, selection);
     tokio::select! {
         biased;
         Some(segment) = runtime.timeout(HISTORY_TIMEOUT, load) => Ok(segment),

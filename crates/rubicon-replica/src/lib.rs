@@ -31,6 +31,7 @@ mod recovery;
 mod replay;
 mod retention;
 mod router;
+mod segments;
 mod server;
 mod shard;
 mod signatures;

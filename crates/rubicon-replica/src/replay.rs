@@ -1,16 +1,19 @@
 //! Offline replay: rebuilds a stored block from its parent state and inputs, and compares the bytes.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
 use rubicon_master::FinalMasterBlock;
-use rubicon_payments::PaymentsState;
+use rubicon_payments::{PaymentsEngine, PaymentsState};
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::{Genesis, Hash, Header, ShardId, Slice};
+use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, Slice};
 
 use crate::{
-    GenesisStateLoader, archive::Archive, batch::Batch, chain::PreparedBlock,
-    inbound::get_missing_master_height, recovery::decode_genesis_state, shard::create_engine,
+    GenesisStateLoader, archive::Archive, chain::PreparedBlock, inbound::get_missing_input,
+    recovery::decode_genesis_state, segments::list_sources, shard::create_engine,
     snapshot::decode_snapshot,
 };
 
@@ -75,12 +78,12 @@ impl StoredChain {
         height: u64,
         slot_pool: Option<&rubicon_collator::SlotPool>,
     ) -> Result<ReplayReport, ReplayError> {
-        let engine = create_engine(&self.genesis, shard);
-        let archives = self.open_archives(shard);
-        let stored = self.read_block(&archives, shard, height).await?;
+        let reader = Reader::new(self);
+        let engine = &reader.get_shard(shard).engine;
+        let stored = reader.read_block(shard, height).await?;
         let mut state = self.load_state(shard, height).await?;
         for parent_height in state.final_header().height + 1..height {
-            let parent = self.read_block(&archives, shard, parent_height).await?;
+            let parent = reader.read_block(shard, parent_height).await?;
             engine
                 .apply_block(&mut state, &parent.block)
                 .map_err(|error| ReplayError::Invalid(error.to_string()))?;
@@ -97,11 +100,12 @@ impl StoredChain {
             match engine.build_block(&mut state, &inputs, &queue, slot_pool) {
                 Ok(block) => break block,
                 Err(error) => {
-                    let master_height = get_missing_master_height(&error)
-                        .ok_or_else(|| ReplayError::Invalid(error.to_string()))?;
+                    let master_height = get_missing_input(&error)
+                        .ok_or_else(|| ReplayError::Invalid(error.to_string()))?
+                        .get_master_height();
                     queue.insert(
                         master_height,
-                        self.read_segment(shard, master_height).await?,
+                        reader.read_segment(shard, master_height).await?,
                     );
                 }
             }
@@ -116,13 +120,6 @@ impl StoredChain {
             record_bytes: rebuilt.record.len(),
             header: rebuilt.header,
         })
-    }
-
-    fn open_archives(&self, shard: ShardId) -> Vec<Archive> {
-        self.stores
-            .iter()
-            .map(|(store, records)| Archive::new(store.clone(), shard, records))
-            .collect()
     }
 
     /// The newest state of `shard` below `height`.
@@ -150,29 +147,53 @@ impl StoredChain {
         };
         chain.map(|chain| chain.state).map_err(ReplayError::Invalid)
     }
+}
+
+/// Reads a [`StoredChain`]'s blocks and slices. It indexes a shard's records on first use.
+struct Reader<'a> {
+    chain: &'a StoredChain,
+    chain_id: Hash,
+    shards: Vec<OnceLock<StoredShard>>,
+}
+
+struct StoredShard {
+    engine: PaymentsEngine,
+    /// One per store.
+    archives: Vec<Archive>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(chain: &'a StoredChain) -> Self {
+        let shards = ShardSet::all(chain.genesis.shard_count());
+        Self {
+            chain,
+            chain_id: chain.genesis.compute_chain_id(),
+            shards: shards.iter().map(|_| OnceLock::new()).collect(),
+        }
+    }
+
+    fn get_shard(&self, shard: ShardId) -> &StoredShard {
+        self.shards[shard.index()].get_or_init(|| StoredShard {
+            engine: create_engine(&self.chain.genesis, shard),
+            archives: (self.chain.stores.iter())
+                .map(|(store, records)| Archive::new(store.clone(), shard, records))
+                .collect(),
+        })
+    }
 
     async fn read_block(
         &self,
-        archives: &[Archive],
         shard: ShardId,
         height: u64,
     ) -> Result<Arc<PreparedBlock>, ReplayError> {
-        let (engine, chain_id) = (
-            create_engine(&self.genesis, shard),
-            self.genesis.compute_chain_id(),
-        );
-        let read_from = async |archive: &Archive| {
-            let hash = archive.get_final_hash(height)?;
-            let body = archive.read_body(height, hash).await?;
-            let mut batches = Vec::new();
-            for hash in &body.batch_hashes {
-                batches.push(Batch::decode(&chain_id, archive.read_batch(hash).await?).ok()?);
-            }
-            Some(PreparedBlock::decode(&engine, hash, body.record, batches))
-        };
+        let StoredShard { engine, archives } = self.get_shard(shard);
         for archive in archives {
-            if let Some(result) = read_from(archive).await {
-                return result.map_err(ReplayError::Invalid);
+            if let Some(hash) = archive.get_final_hash(height)
+                && let Some((record, batches)) =
+                    archive.read_block(&self.chain_id, height, hash).await
+            {
+                return PreparedBlock::decode(engine, hash, record, batches)
+                    .map_err(ReplayError::Invalid);
             }
         }
         Err(ReplayError::MissingBlock { shard, height })
@@ -183,23 +204,12 @@ impl StoredChain {
         destination: ShardId,
         master_height: u64,
     ) -> Result<Arc<Segment>, ReplayError> {
-        let master_block = self
-            .master_blocks
-            .get(&master_height)
+        let master_block = (self.chain.master_blocks.get(&master_height))
             .ok_or(ReplayError::MissingMasterBlock(master_height))?;
         let mut slices = Vec::new();
-        for header in master_block
-            .block
-            .headers
-            .iter()
-            .map(|certified| &certified.header)
-            .filter(|header| header.destinations.contains(destination))
-        {
-            slices.push(InboundSlice {
-                source_shard: header.shard,
-                source_height: header.height,
-                slice: self.read_slice(header, destination).await?,
-            });
+        for header in list_sources(master_block, destination) {
+            let slice = self.read_slice(header, destination).await?;
+            slices.push(InboundSlice::new(header.shard, header.height, slice));
         }
         Ok(Arc::new(Segment { slices }))
     }
@@ -209,20 +219,15 @@ impl StoredChain {
         header: &Header,
         destination: ShardId,
     ) -> Result<Slice, ReplayError> {
-        let archives = self.open_archives(header.shard);
-        for archive in &archives {
-            if let Some(slice) = archive.read_slice(header.height, destination).await {
+        let (shard, height) = (header.shard, header.height);
+        for archive in &self.get_shard(shard).archives {
+            if let Some(slice) = archive.read_slice(height, destination).await {
                 return Slice::decode(slice.bytes.into())
                     .map_err(|error| ReplayError::Invalid(error.to_string()));
             }
         }
-        let source = self
-            .read_block(&archives, header.shard, header.height)
-            .await?;
+        let source = self.read_block(shard, height).await?;
         let slice = source.block.diff.get_slice(destination).cloned();
-        slice.ok_or(ReplayError::MissingBlock {
-            shard: header.shard,
-            height: header.height,
-        })
+        slice.ok_or(ReplayError::MissingBlock { shard, height })
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use rubicon_collator::{InboundSlice, Segment};
+use rubicon_collator::{InboundSlice, Segment, SliceContent};
 use rubicon_types::{Header, NodeId, QueueDiff, ShardId, Slice};
 
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
     peers::{HEDGE_DELAY, RETRY_DELAY},
     process::Process,
     protocol::{MAX_REQUESTED_SLICES, ProvenSlice, Request},
+    segments::{Selection, list_sources},
     shard::Shard,
 };
 
@@ -78,8 +79,12 @@ impl ProvenSlice {
     }
 }
 
-/// Loads the slices that master block `master_height` releases to `shard`. Retries until it has them all.
-pub(crate) async fn load_segment(shard: &Arc<Shard>, master_height: u64) -> Arc<Segment> {
+/// Loads a `selection` of the slices that master block `master_height` releases to `shard`. Retries until it has them.
+pub(crate) async fn load_segment(
+    shard: &Arc<Shard>,
+    master_height: u64,
+    selection: &Selection,
+) -> Segment {
     let runtime = &shard.process.runtime;
     let master_block = loop {
         match shard
@@ -92,12 +97,9 @@ pub(crate) async fn load_segment(shard: &Arc<Shard>, master_height: u64) -> Arc<
             None => runtime.sleep(RETRY_DELAY).await,
         }
     };
-    let headers: Vec<&Header> = master_block
-        .block
-        .headers
-        .iter()
-        .map(|certified| &certified.header)
-        .filter(|header| header.destinations.contains(shard.id))
+    let sources = || list_sources(&master_block, shard.id).enumerate();
+    let headers: Vec<&Header> = sources()
+        .filter_map(|(index, header)| selection.contains(index).then_some(header))
         .collect();
     let mut load = SegmentLoad {
         shard,
@@ -124,19 +126,18 @@ pub(crate) async fn load_segment(shard: &Arc<Shard>, master_height: u64) -> Arc<
             runtime.sleep(RETRY_DELAY).await;
         }
     }
-    let create_entry = |(header, slice): (&&Header, Slice)| InboundSlice {
+    let mut slices = load.slices.into_iter().flatten();
+    let create_entry = |(index, header): (usize, &Header)| InboundSlice {
         source_shard: header.shard,
         source_height: header.height,
-        slice,
+        content: match selection.contains(index) {
+            true => SliceContent::Messages(slices.next().expect("the load is complete")),
+            false => SliceContent::Unknown,
+        },
     };
-    Arc::new(Segment {
-        slices: load
-            .headers
-            .iter()
-            .zip(load.slices.into_iter().flatten())
-            .map(create_entry)
-            .collect(),
-    })
+    Segment {
+        slices: sources().map(create_entry).collect(),
+    }
 }
 
 /// Returns `None` if no reachable replica has master block `master_height`, or one of its slices for `shard`.
@@ -146,11 +147,7 @@ pub(crate) async fn check_segment(shard: &Shard, master_height: u64) -> Option<(
         .master
         .fetch_block(master_height, HISTORY_TIMEOUT)
         .await?;
-    for certified in &master_block.block.headers {
-        let header = &certified.header;
-        if !header.destinations.contains(shard.id) {
-            continue;
-        }
+    for header in list_sources(&master_block, shard.id) {
         if let Some(source) = process.get_shard(header.shard)
             && source
                 .read_outgoing_slice(header.height, shard.id)

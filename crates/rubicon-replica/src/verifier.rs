@@ -15,7 +15,7 @@ use crate::{
     archive::StoredBlock,
     batch::Batch,
     chain::{Chain, PreparedBlock, ProposalError},
-    inbound::get_missing_master_height,
+    inbound::get_missing_input,
     peers::{HEDGE_DELAY, RETRY_DELAY},
     protocol::{Proposal, VOTE_CHANNEL, VoteMessage},
     shard::Shard,
@@ -210,10 +210,8 @@ async fn build_when_ready(
                     .wait_for_status(|status| status.final_height > final_height)
                     .await
             }
-            ProposalError::Build(cause)
-                if let Some(master_height) = get_missing_master_height(cause) =>
-            {
-                shard.inbound.demand_segment(master_height);
+            ProposalError::Build(cause) if let Some(input) = get_missing_input(cause) => {
+                shard.inbound.demand_input(input);
                 let _ = view.changed().await;
             }
             _ => return Err(error),

@@ -342,11 +342,11 @@ fn build_queue(
     for FinalBlock { block, finality } in blocks.iter().map(Arc::as_ref) {
         if let Some(slice) = block.diff.get_slice(destination) {
             let (source_shard, source_height) = (block.header.shard, block.header.height);
-            segments[finality.master_height as usize].push(InboundSlice {
+            segments[finality.master_height as usize].push(InboundSlice::new(
                 source_shard,
                 source_height,
-                slice: slice.clone(),
-            });
+                slice.clone(),
+            ));
         }
     }
     let mut queue = InboundQueue::default();

@@ -161,11 +161,7 @@ impl<'a> Chain<'a> {
                 .blocks
                 .push(Block::decode(tick, trace.unwrap()));
             for (destination, slice) in block.diff.iter() {
-                let slice = InboundSlice {
-                    source_shard: shard,
-                    source_height: tick,
-                    slice: slice.clone(),
-                };
+                let slice = InboundSlice::new(shard, tick, slice.clone());
                 slices[destination.index()].push(slice);
             }
         }

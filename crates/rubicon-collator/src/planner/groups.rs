@@ -180,7 +180,8 @@ impl BlockPlan {
     #[inline]
     pub(crate) fn get_message(&self, segment: u32, slice: u32, index: u32) -> Message<'_> {
         self.segments[segment as usize].1.slices[slice as usize]
-            .slice
+            .get_slice()
+            .expect("the planner has read the slice")
             .get_message(index as usize)
     }
 

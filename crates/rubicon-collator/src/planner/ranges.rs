@@ -13,7 +13,7 @@ impl<E: Executor> Planner<'_, E> {
         let cursor = self.inputs.position.cursor;
         // The first range advances even if the reader's last step exceeded the budget.
         let end_work = queue_work.max(self.used_work.saturating_add(1));
-        self.segments.scanned_count = 0;
+        self.segments.start_step();
         self.ranges.sort_unstable_by_key(|(range, _)| range.account);
         let first = self
             .ranges
@@ -69,7 +69,8 @@ impl<E: Executor> Planner<'_, E> {
                 if !can_continue(self, range.pending_count) {
                     break 'segments;
                 }
-                let run = inbound.slice.find_run(&range.account);
+                let slice = inbound.require_slice(master_height)?;
+                let run = slice.find_run(&range.account);
                 for index in run.start.max(start)..run.end {
                     if !can_continue(self, range.pending_count) {
                         range.from = inbound.get_key(master_height, index);
@@ -80,7 +81,7 @@ impl<E: Executor> Planner<'_, E> {
                         slice: slice_index as u32,
                         index: index as u32,
                     };
-                    self.take_message(buffer, source, inbound.slice.get_message(index));
+                    self.take_message(buffer, source, slice.get_message(index));
                     range.pending_count -= 1;
                 }
                 self.charge(SEARCH_WORK);

@@ -43,9 +43,10 @@ impl<E: Executor> Planner<'_, E> {
             self.buffers.reserve(segment.count_messages());
             for (slice_index, inbound, start) in segment.iterate_from(reading.read_to) {
                 let location = (master_height, segment_index, slice_index as u32);
-                let end = self.read_slice(inbound, location, start, queue_work);
+                let slice = inbound.require_slice(master_height)?;
+                let end = self.read_slice((inbound, slice), location, start, queue_work);
                 reading.passed_count += (end - start) as u64;
-                if end < inbound.slice.len() {
+                if end < slice.len() {
                     reading.read_to = inbound.get_key(master_height, end);
                     return Ok(reading);
                 }
@@ -59,8 +60,8 @@ impl<E: Executor> Planner<'_, E> {
     /// Reads from index `start`, and returns the index of the first message that stays unread.
     fn read_slice(
         &mut self,
-        inbound: &InboundSlice,
-        (master_height, segment, slice): (u64, u32, u32),
+        (inbound, slice): (&InboundSlice, &Slice),
+        (master_height, segment, slice_index): (u64, u32, u32),
         start: usize,
         queue_work: u64,
     ) -> usize {
@@ -68,8 +69,8 @@ impl<E: Executor> Planner<'_, E> {
         let quota_work = limits.account_quota_work.min(limits.max_account_work);
         let mut index = start;
         let mut previous: Option<(&[u8; 32], u32)> = None;
-        while index < inbound.slice.len() && !self.is_reader_exhausted(queue_work) {
-            let destination = inbound.slice.get_destination(index);
+        while index < slice.len() && !self.is_reader_exhausted(queue_work) {
+            let destination = slice.get_destination(index);
             let buffer = match previous {
                 Some((address, buffer)) if address == destination => buffer,
                 _ => self.buffers.open(destination),
@@ -77,7 +78,7 @@ impl<E: Executor> Planner<'_, E> {
             previous = Some((destination, buffer));
             let totals = self.buffers[buffer];
             if let Some(range) = totals.range {
-                let end = find_run_end(&inbound.slice, index);
+                let end = find_run_end(slice, index);
                 self.ranges[range as usize].0.pending_count += (end - index) as u64;
                 self.charge(SEARCH_WORK);
                 index = end;
@@ -86,7 +87,7 @@ impl<E: Executor> Planner<'_, E> {
             {
                 let from = inbound.get_key(master_height, index);
                 let account = self.buffers.addresses[buffer as usize];
-                let end = find_run_end(&inbound.slice, index);
+                let end = find_run_end(slice, index);
                 self.add_range(
                     OpenRange {
                         account,
@@ -102,10 +103,10 @@ impl<E: Executor> Planner<'_, E> {
             } else {
                 let source = Source::Internal {
                     segment,
-                    slice,
+                    slice: slice_index,
                     index: index as u32,
                 };
-                self.take_message(buffer, source, inbound.slice.get_message(index));
+                self.take_message(buffer, source, slice.get_message(index));
                 index += 1;
             }
         }
@@ -140,10 +141,9 @@ impl<E: Executor> Planner<'_, E> {
                 unread.is_truncated = true;
                 break;
             };
-            let counts = segment
-                .iterate_from(key)
-                .map(|(_, inbound, start)| inbound.slice.len() - start);
-            unread.count += counts.sum::<usize>() as u64;
+            for (_, inbound, start) in segment.iterate_from(key) {
+                unread.count += (inbound.require_length(key.master_height)? - start) as u64;
+            }
             key = QueueKey::start_of(key.master_height.saturating_add(1));
         }
         Ok(unread)

@@ -338,11 +338,11 @@ impl MockChain {
         }
         for (shard, (_, queue)) in (0..).map(ShardId).zip(&mut self.shards) {
             let get_slice = |block: &PaymentsBlock| {
-                Some(InboundSlice {
-                    source_shard: block.header.shard,
-                    source_height: height,
-                    slice: block.diff.get_slice(shard)?.clone(),
-                })
+                Some(InboundSlice::new(
+                    block.header.shard,
+                    height,
+                    block.diff.get_slice(shard)?.clone(),
+                ))
             };
             queue.insert(
                 height,

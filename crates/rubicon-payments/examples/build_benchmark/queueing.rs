@@ -88,7 +88,8 @@ fn measure_hot_accounts(name: &str, hot_count: usize, limits: Limits, throttle: 
             let messages = segment.slices.iter().rev().flat_map(|inbound| {
                 let keys = (0..).map(|index| inbound.get_key(height, index));
                 inbound
-                    .slice
+                    .get_slice()
+                    .expect("the segment is complete")
                     .iter()
                     .map(|message| message.destination)
                     .zip(keys)

@@ -106,11 +106,7 @@ impl Traffic {
                     payload: &transfer.encode(),
                 });
             }
-            InboundSlice {
-                source_shard: ShardId(source),
-                source_height,
-                slice: builder.finish(),
-            }
+            InboundSlice::new(ShardId(source), source_height, builder.finish())
         };
         Arc::new(Segment {
             slices: (0..shard_count).map(create_slice).collect(),

@@ -3,7 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use rand::{RngExt, rngs::StdRng};
-use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment, SlotPool};
+use rubicon_collator::{
+    BlockInputs, InboundQueue, InboundSlice, MissingInput, Segment, SliceContent, SlotPool,
+};
 use rubicon_payments::{Account, Payments, PaymentsBlock, PaymentsEngine, PaymentsState};
 use rubicon_types::{
     Action, Address, BlockTrace, Hash, Limits, PaymentContent, Recipient, ShardId, Signature,
@@ -58,6 +60,26 @@ pub struct Shard {
     pub queue: InboundQueue,
     /// The externals of the next block.
     pub pool: Vec<SignedPayment>,
+}
+
+impl Shard {
+    /// Copies exactly `input` from the shard's complete queue to `queue`.
+    pub fn supply_input(&self, queue: &mut InboundQueue, input: MissingInput) {
+        let master_height = input.get_master_height();
+        let complete = self.queue.get(master_height).unwrap();
+        let mut segment = Segment::clone(queue.get(master_height).unwrap_or(complete));
+        for (inbound, source) in segment.slices.iter_mut().zip(&complete.slices) {
+            let key = source.get_key(master_height, 0);
+            if input == MissingInput::Segment(master_height) {
+                inbound.content = SliceContent::Unknown;
+            } else if input == MissingInput::SliceLength(key) {
+                inbound.content = SliceContent::Length(source.get_length().unwrap());
+            } else if input == MissingInput::Slice(key) {
+                inbound.content = source.content.clone();
+            }
+        }
+        queue.insert(master_height, Arc::new(segment));
+    }
 }
 
 /// Every block that becomes final passes through the [`Checker`].
@@ -236,11 +258,11 @@ impl Chain {
         for (destination, shard) in (0..).map(ShardId).zip(&mut self.shards) {
             let get_slice = |block: &PaymentsBlock| {
                 let slice = block.diff.get_slice(destination)?.clone();
-                Some(InboundSlice {
-                    source_shard: block.header.shard,
-                    source_height: block.header.height,
+                Some(InboundSlice::new(
+                    block.header.shard,
+                    block.header.height,
                     slice,
-                })
+                ))
             };
             let slices = blocks.iter().filter_map(get_slice).collect();
             shard

@@ -66,7 +66,7 @@ impl Disk {
     }
 }
 
-/// Builds from an empty cache, adding only the segments that the planner asks for (P4).
+/// Builds from an empty cache, adding only the segments, slices and lengths that the planner asks for (P4).
 fn build_with_cold_queue(
     shard: &Shard,
     state: &mut PaymentsState,
@@ -76,12 +76,9 @@ fn build_with_cold_queue(
     loop {
         match shard.engine.build_block(state, inputs, &queue, None) {
             Ok(block) => return block,
-            Err(BuildError::Plan(PlanError::MissingSegment { master_height })) => {
+            Err(BuildError::Plan(PlanError::Missing(input))) => {
                 assert_eq!(state.tip_header(), shard.state.tip_header());
-                queue.insert(
-                    master_height,
-                    shard.queue.get(master_height).unwrap().clone(),
-                );
+                shard.supply_input(&mut queue, input);
             }
             Err(error) => panic!("{error}"),
         }

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     batch::Batch,
     chain::{PreparedBlock, ProposalError},
-    inbound::get_missing_master_height,
+    inbound::get_missing_input,
     proposals::MAX_CLOCK_DIFFERENCE_MS,
     protocol::{BATCH_CHANNEL, PROPOSAL_CHANNEL, Proposal, VoteMessage},
     shard::Shard,
@@ -307,10 +307,8 @@ impl Term<'_> {
 
     fn handle_build_error(&mut self, tick_ms: u64, height: u64, error: &ProposalError) {
         match error {
-            ProposalError::Build(cause)
-                if let Some(master_height) = get_missing_master_height(cause) =>
-            {
-                self.shard.inbound.demand_segment(master_height);
+            ProposalError::Build(cause) if let Some(input) = get_missing_input(cause) => {
+                self.shard.inbound.demand_input(input);
                 self.log_abort(tick_ms, height, "missing_slice", error);
             }
             ProposalError::Build(_) => self.log_abort(tick_ms, height, "build_failed", error),
