@@ -1,0 +1,145 @@
+//! Payments of 255 transfers from every shard into shard 0.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use rubicon_client::get_unix_time_ms;
+use rubicon_client::proto::{PaymentStatus, WaitLevel};
+use rubicon_client::{Client, PaymentSender, ResultReceiver, StreamOptions, Submission};
+use rubicon_types::{Action, Address, Hash, PaymentContent, Recipient, ShardId, TICK_MS};
+use rubicon_types::{TestAccounts, TestSigner};
+
+const TRANSFERS_PER_PAYMENT: u64 = 255;
+/// Enough that no sender's payments wait for the per-account cap.
+const SENDERS_PER_SHARD: usize = 64;
+/// Enough that no recipient of [`Shape::Unread`] exceeds its quota.
+const UNREAD_RECIPIENT_COUNT: u64 = 50_000;
+/// Over all shards, about 1.7 times what a block of shard 0 executes.
+const STEADY_PAYMENTS_PER_TICK: u64 = 64;
+
+/// Where the backlog waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Shape {
+    /// In one account's open range.
+    Range,
+    /// After `read_to`, for many accounts.
+    Unread,
+}
+
+pub struct Traffic {
+    client: Client,
+    shape: Shape,
+    /// For each shard, the senders' key indexes and addresses.
+    senders: Vec<Vec<(u64, Address)>>,
+    signer: TestSigner,
+    sequence: u64,
+    stream: (PaymentSender, ResultReceiver),
+}
+
+/// Sleeps until the next moment that is `offset_ms` after a tick.
+pub fn sleep_until_offset(offset_ms: u64) {
+    let delay_ms = (TICK_MS + offset_ms - get_unix_time_ms() % TICK_MS) % TICK_MS;
+    std::thread::sleep(Duration::from_millis(delay_ms));
+}
+
+impl Traffic {
+    pub fn connect(client: &Client, shape: Shape, seed: u64, account_count: u64) -> Result<Self> {
+        let keys = TestAccounts::new(seed);
+        let mut senders = vec![Vec::new(); client.shard_count().into()];
+        for (index, address) in (0..).zip(keys.derive_addresses(0..account_count)) {
+            senders[address.shard(client.shard_count()).index()].push((index, address));
+        }
+        let mut stream = client.open_stream(StreamOptions::default());
+        for shard in 0..client.shard_count() {
+            stream.0.connect_shard(ShardId(shard))?;
+        }
+        Ok(Self {
+            client: client.clone(),
+            shape,
+            senders,
+            signer: keys.create_signer(0),
+            sequence: 0,
+            stream,
+        })
+    }
+
+    /// Signs about `message_count` transfers, in one batch per shard.
+    pub fn create_burst(&mut self, message_count: u64) -> Vec<Vec<Submission>> {
+        let shard_count = self.client.shard_count();
+        let payment_count = message_count.div_ceil(TRANSFERS_PER_PAYMENT * u64::from(shard_count));
+        let create_batch = |shard| {
+            (0..payment_count)
+                .map(|_| self.create_payment(ShardId(shard)))
+                .collect()
+        };
+        (0..shard_count).map(create_batch).collect()
+    }
+
+    /// Sends `batches` and waits for their answers. Returns the number of debited transfers.
+    pub async fn send_burst(&mut self, batches: Vec<Vec<Submission>>) -> Result<u64> {
+        let (mut unanswered_count, mut debited_count) = (0, 0);
+        for (shard, batch) in (0..).zip(batches) {
+            unanswered_count += batch.len();
+            self.stream.0.send_to_shard(ShardId(shard), batch).await?;
+        }
+        while unanswered_count > 0 {
+            for result in self.stream.1.recv().await.context("the stream ended")? {
+                unanswered_count -= 1;
+                debited_count += u64::from(matches!(
+                    result.status(),
+                    PaymentStatus::Debited | PaymentStatus::Settled
+                ));
+            }
+        }
+        Ok(debited_count * TRANSFERS_PER_PAYMENT)
+    }
+
+    /// Offers more than shard 0 executes until it is cancelled. The throttle then keeps a short
+    /// backlog from draining, and refuses everything beside a long one.
+    pub async fn send_steadily(mut self) -> Result<()> {
+        let mut interval = tokio::time::interval(Duration::from_micros(
+            TICK_MS * 1000 / STEADY_PAYMENTS_PER_TICK,
+        ));
+        for shard in (0..self.client.shard_count()).map(ShardId).cycle() {
+            interval.tick().await;
+            let payment = self.create_payment(shard);
+            self.stream.0.send_to_shard(shard, vec![payment]).await?;
+        }
+        Ok(())
+    }
+
+    fn create_payment(&mut self, shard: ShardId) -> Submission {
+        self.sequence += 1;
+        let (key_index, sender) =
+            self.senders[shard.index()][self.sequence as usize % SENDERS_PER_SHARD];
+        let create_recipient = |offset| {
+            let index: u64 = match self.shape {
+                Shape::Range => 0,
+                Shape::Unread => {
+                    (self.sequence * TRANSFERS_PER_PAYMENT + offset) % UNREAD_RECIPIENT_COUNT
+                }
+            };
+            let mut address = Address(Hash::of(&index.to_le_bytes()).0);
+            // With a shard count that divides 256, the first byte selects the shard.
+            address.0[0] = 0;
+            Recipient { address, amount: 1 }
+        };
+        let content = PaymentContent {
+            sender,
+            sequence: self.sequence,
+            allow_gaps: true,
+            expires_at_ms: get_unix_time_ms() + 30_000,
+            reference: Vec::new(),
+            action: Action::Transfers((0..TRANSFERS_PER_PAYMENT).map(create_recipient).collect()),
+        };
+        let sign_id = |id: &Hash| self.signer.sign_payment(key_index, &sender, id);
+        let payment = content
+            .seal(self.client.chain_id(), sign_id)
+            .expect("the fields are in range");
+        Submission {
+            wait_level: WaitLevel::Debited,
+            ..Submission::new(self.sequence, &payment)
+        }
+    }
+}
