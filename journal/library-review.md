@@ -40,9 +40,38 @@ A nullify or finalize vote in that view, or a vote in the next, is then known on
 | commonware SAKE | Version, timestamps, deadline | V1 binds both identities. With timestamps off, a `Syn` can be replayed, but the listener accepts nothing before the confirmation. The caller must set a deadline: 3 s. Chain id, lane and format version are in the transcript |
 | aws-lc-rs AES-256-GCM | Keys, nonces, replay | Fresh keys per connection, one label per direction, crossed correctly. The nonce is an implicit 96-bit counter, so a replayed, dropped or reordered record fails its tag. No rekeying within a connection |
 | commonware curve25519 | Single against batch | Both are cofactored, need `s < L` and accept non-canonical points. An empty batch is *false* there; `verify_signatures` never passes one. Weights come from `rand::rng()` |
-| `rubicon-ed25519` (AVX2) | The same rules | Same equation, hash input, decoding and scalar check; random 128-bit weights. Scalars are reduced mod L, which the cofactor makes harmless. It and the library are each tested against `ed25519-zebra` on edge cases. The field arithmetic was not re-derived, and the library's portable and NEON code was not run |
+| `rubicon-ed25519` (AVX2) | The same rules | Same equation, hash input, decoding and scalar check; random 128-bit weights. Scalars are reduced mod L, which the cofactor makes harmless. It and the library are each tested against `ed25519-zebra` on edge cases. See the next section. The library's NEON code was not run |
 | blst 0.3.17 | Subgroups, infinity, batches | Keys pass `key_validate` and a proof of possession at start. Signatures are group-checked in both paths. An aggregate key at infinity is refused by blst. Weights have 128 bits and hash the whole batch |
 | borsh 1.9.0 | Untrusted lengths | A vector reserves at most 4 KiB, or 1 MiB of bytes, before its data is read. Maps decode in any order, but `MasterState::hash` hashes the re-encoding |
 | fjall 3.1.14 | Durability | Rows and tip are one checksummed journal batch, synced before the tip is published. A write or sync error poisons the database and is returned |
 | tonic 0.14.11 | Message sizes | Sending is unlimited; clients accept 256 MiB. By calculation, a trace has at most about 115 MB with the default limits, and 200 MB with any that genesis accepts |
 | hyper 1.13.1, h2 0.4.21 | Keep-alive, flood limits | The server does not limit pings, so the SDK's 2 s interval is safe. h2 closes a connection after over 20 resets of unaccepted streams, which cancelled reads can cause; the SDK retries. Its budget for small frames, 8 MiB here, exceeds a full stream window of single payments |
+
+## The AVX2 arithmetic
+
+A second reading re-derived the bounds, and found no fault. It is a model's reading, not an expert's audit.
+
+| Claim | Derivation |
+|---|---|
+| A multiplier fits 32 bits | A factor's limb is below 3.01 x 2^26, and 19 x 3.01 = 57.2 < 64. Squaring scales an element's odd limb by 38: 38.4 x 2^25 |
+| A sum of products fits 64 bits | Limb 0 is the largest: (1 + 4 x 19 + 5 x 19 / 2) x 3.01^2 x 2^52 = 2^62.14 |
+| A reduced limb is below 1.01 times its radix | Only limbs 1 and 5 get a carry after their mask: at most 2^16.3 and 2^12, where 0.01 x 2^25 = 2^18.4 |
+| A difference is not negative | Each limb of 2p exceeds 1.01 times its radix |
+| Recoding drops no carry | A magnitude is below 2^252, and the digits cover at least 253 bits |
+| Decoding follows ZIP-215 | y is read modulo p; v is never 0; x = 0 is accepted with either sign bit |
+
+`all_verifiers_agree_on_unusual_points_and_scalars` gives the single, library batch and AVX2 verifiers the same 3,201
+cases. Under `valgrind --tool=none`, which hides AVX-512, it and `tests/signatures.rs` also pass on the library's
+portable code.
+
+## Message limits and timeouts of the master chain
+
+The first review compared shard data with the network's limits, but not master blocks. A congested shard's header has
+up to 21 KB, so one tick of 64 has 1.3 MB. The first three rows were reproduced in simulation before their fixes.
+
+| Finding | Fix | Rejected |
+|---|---|---|
+| An update of up to 8 blocks could exceed the 8 MiB of a control message, and was dropped. If the quorum needed the requester, it never fell far enough behind for a checkpoint, and the chain stopped for good | Updates end at 2 MiB | A checkpoint instead: it is larger than one block, and leaves a gap |
+| Fetches timed out after a fixed 300 ms, and the late response was discarded. With a round trip of 440 ms, neither a validator nor a follower ever caught up | The retry still starts after 300 ms, but a response is used for 3 s | A timeout that doubles up to 3 s. Built first: it delays the retry after a stall, and a collator then lost its shard (`five_second_stall_with_a_status_flood_refuses_nothing`) |
+| A proposal was held until the head reached its height, which only its view bounded. Every nullified term widens that gap, so a Byzantine leader could add 256 MiB per term for ever longer | The bound is the last finalized height plus the views since | |
+| With Ed25519 certificates, 64 shards and over 215 members, 4 unfinalized blocks per shard can exceed a message | Refused at genesis | A smaller master block would change the inclusion duty |

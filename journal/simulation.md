@@ -67,6 +67,12 @@ The review first guessed two instantaneous bounds for the log, the budget and th
 at 101% and 107%, and both were wrong: pruning starts at the first rotation above up to 95% of the budget, and copies
 the retained master blocks before it deletes anything. What the store promises is that the excess ends.
 
+A third model checked the final forms against the checks that they replaced. None accepts a run that its predecessor
+refused: the earlier conditions and total bounds all remain, and the conditions on time are additions. The log's bound
+was loosened twice within the review, but the 1.5 times of the first replacement held throughout. It found one gap
+that no version covered: "voting" meant only shard votes. A validator is now ready only once it votes in master
+consensus, so the catch-up check requires that too.
+
 ## Does it notice a bug?
 
 | Deliberate change | Its scenario | Seeds 0-19 |

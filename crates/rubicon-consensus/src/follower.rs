@@ -10,7 +10,7 @@ use rubicon_types::{Hash, Role, TICK_MS, Topology, decode};
 use crate::{
     chain::Chain,
     message::{Checkpoint, FINAL_BLOCK_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update},
-    node::Node,
+    node::{FETCH_TIMEOUT, Node},
     provider::SUBSCRIPTION_DURATION_MS,
 };
 
@@ -18,9 +18,9 @@ const RENEWAL_INTERVAL_MS: u64 = SUBSCRIPTION_DURATION_MS / 3;
 /// Without a new block for this long, the follower also subscribes to another provider.
 const PROVIDER_TIMEOUT_MS: u64 = TICK_MS + 100;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// Allows for a slow link or a loaded provider when the response may hold a checkpoint.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+const SYNC_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) fn start_following(chain: &Arc<Chain>, topology: &Topology) {
     let node = &chain.node;
@@ -52,7 +52,7 @@ async fn receive_blocks(chain: Arc<Chain>, mut inbox: Inbox) {
         if block.block.height <= chain.get_height() + 1 {
             append_block(&chain, block).await;
         } else if verify_finality(&chain.node, &block, Priority::Consensus).await {
-            request_update(&chain, provider, false, REQUEST_TIMEOUT).await;
+            request_update(&chain, provider, false, RETRY_DELAY).await;
         }
     }
 }
@@ -96,38 +96,43 @@ async fn maintain_subscription(chain: Arc<Chain>, preferred_provider: u16) {
 }
 
 /// Returns whether `provider` accepted the subscription and is up to date.
-async fn subscribe(chain: &Chain, provider: u16) -> bool {
-    let timeout = if chain.is_synced() {
-        REQUEST_TIMEOUT
+async fn subscribe(chain: &Arc<Chain>, provider: u16) -> bool {
+    let retry_delay = if chain.is_synced() {
+        RETRY_DELAY
     } else {
-        SYNC_TIMEOUT
+        SYNC_RETRY_DELAY
     };
-    let is_current = request_update(chain, provider, true, timeout).await;
+    let is_current = request_update(chain, provider, true, retry_delay).await;
     if is_current {
         chain.mark_synced();
     }
     is_current
 }
 
-/// Advances `chain` to the head of `provider`. Returns whether that provider is synced, was not
-/// behind, and proved the height that it claimed.
+/// Advances `chain` toward the head of `provider`. Returns whether, within `retry_delay`, that
+/// provider has shown that it is synced and not behind, and proved the height that it claimed.
 pub(crate) async fn request_update(
-    chain: &Chain,
+    chain: &Arc<Chain>,
     provider: u16,
     is_subscribing: bool,
-    timeout: Duration,
+    retry_delay: Duration,
 ) -> bool {
+    let fetch = fetch_update(Arc::clone(chain), provider, is_subscribing);
+    chain.node.run_fetch(retry_delay, fetch).await == Some(true)
+}
+
+async fn fetch_update(chain: Arc<Chain>, provider: u16, is_subscribing: bool) -> bool {
     let (node, height) = (&chain.node, chain.get_height());
     let request = ProviderRequest::GetUpdate {
         height,
         is_subscribing,
     };
-    let response = node.request::<Update>(provider, PROVIDER_CHANNEL, request, timeout);
+    let response = node.request::<Update>(provider, PROVIDER_CHANNEL, request, FETCH_TIMEOUT);
     let Some(update) = response.await else {
         return false;
     };
     for block in update.blocks {
-        if !append_block(chain, block).await {
+        if !append_block(&chain, block).await {
             return false;
         }
     }

@@ -10,10 +10,11 @@ use crate::{
     chain::Chain,
     follower::verify_finality,
     message::{PROVIDER_CHANNEL, ProviderRequest},
+    node::FETCH_TIMEOUT,
     record::{RecordKind, read_record},
 };
 
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(400);
+const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_millis(400);
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 const BACKFILL_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,7 +34,7 @@ pub async fn read_stored_blocks(
 }
 
 pub(crate) async fn fetch_block(
-    chain: &Chain,
+    chain: &Arc<Chain>,
     height: u64,
     timeout: Duration,
 ) -> Option<Arc<FinalMasterBlock>> {
@@ -60,14 +61,23 @@ pub(crate) async fn fetch_block(
 
 /// Requests the block from one random validator, then verifies and stores it.
 async fn download_block(
-    chain: &Chain,
+    chain: &Arc<Chain>,
+    height: u64,
+    priority: Priority,
+) -> Option<Arc<FinalMasterBlock>> {
+    let fetch = request_block(Arc::clone(chain), height, priority);
+    chain.node.run_fetch(DOWNLOAD_RETRY_DELAY, fetch).await?
+}
+
+async fn request_block(
+    chain: Arc<Chain>,
     height: u64,
     priority: Priority,
 ) -> Option<Arc<FinalMasterBlock>> {
     let node = &chain.node;
     let (peer, request) = (node.select_peer(), ProviderRequest::GetBlock { height });
     let block: Option<Arc<FinalMasterBlock>> = node
-        .request(peer, PROVIDER_CHANNEL, request, REQUEST_TIMEOUT)
+        .request(peer, PROVIDER_CHANNEL, request, FETCH_TIMEOUT)
         .await?;
     let block = block.filter(|block| block.block.height == height)?;
     verify_finality(node, &block, priority).await.then(|| {

@@ -7,8 +7,12 @@ use rubicon_master::FinalityVerifier;
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, NodeId, Topology, decode, encode};
+use tokio::sync::oneshot;
 
 use crate::schedule::Schedule;
+
+/// How long a response with blocks is still used. See [`Node::run_fetch`].
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Node {
     pub runtime: Runtime,
@@ -94,5 +98,20 @@ impl Node {
         let (node, payload) = (self.get_node(validator), encode(&request).into());
         let response = self.network.request(node, channel, payload, timeout).await;
         decode(&response.ok()?).ok()
+    }
+
+    /// Runs `fetch` as a task, and waits up to `retry_delay` for its result. The caller can then
+    /// try another peer, while a response that is large or on a slow link still takes effect.
+    pub async fn run_fetch<T: Send + 'static>(
+        &self,
+        retry_delay: Duration,
+        fetch: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        (self.runtime).spawn(
+            "master_fetch",
+            async move { drop(sender.send(fetch.await)) },
+        );
+        self.runtime.timeout(retry_delay, receiver).await?.ok()
     }
 }

@@ -15,7 +15,7 @@ const MAX_TIME_LAG_MS: u64 = 2_000;
 
 impl Validator {
     /// Waits until a block is due, builds it, and returns its hash.
-    pub(super) async fn propose_block(&self, view: u64, parent_hash: Hash) -> Hash {
+    pub(super) async fn propose_block(self: &Arc<Self>, view: u64, parent_hash: Hash) -> Hash {
         self.chain
             .wait_until(|| self.is_voting().then_some(()))
             .await;
@@ -51,7 +51,7 @@ impl Validator {
 
     /// Whether this validator accepts the block `block_hash` as the child of `parent_hash`.
     pub(super) async fn verify_proposal(
-        &self,
+        self: &Arc<Self>,
         view: u64,
         block_hash: Hash,
         parent_hash: Hash,

@@ -11,11 +11,12 @@ use super::Validator;
 use crate::{
     follower::request_update,
     message::{Checkpoint, PEER_CHANNEL, PeerRequest},
+    node::FETCH_TIMEOUT,
 };
 
 /// How long a missing block may still be in transit from the leader.
 const FETCH_DELAY: Duration = Duration::from_millis(30);
-const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
+const RETRY_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Proposals(BTreeMap<Hash, Entry>);
@@ -84,13 +85,15 @@ impl Validator {
 
     /// Returns the state after the notarized or final block `hash`, fetching what is missing.
     /// It does not return if the head has passed that block.
-    pub(super) async fn obtain_state(&self, hash: Hash) -> Arc<MasterState> {
+    pub(super) async fn obtain_state(self: &Arc<Self>, hash: Hash) -> Arc<MasterState> {
         let fetch_missing_blocks = async {
             loop {
                 self.node().runtime.sleep(FETCH_DELAY).await;
                 while let Err(missing_hash) = self.compute_state(hash)
-                    && self.fetch_proposal(missing_hash).await
-                {}
+                    && let fetch = Arc::clone(self).fetch_proposal(missing_hash)
+                    && self.node().run_fetch(RETRY_DELAY, fetch).await == Some(true)
+                {
+                }
             }
         };
         tokio::select! {
@@ -102,7 +105,7 @@ impl Validator {
 
     /// Asks one peer for the unfinalized block `hash` or, failing that, for its head. Returns
     /// whether that block is new.
-    async fn fetch_proposal(&self, hash: Hash) -> bool {
+    async fn fetch_proposal(self: Arc<Self>, hash: Hash) -> bool {
         let (node, peer) = (self.node(), self.node().select_peer());
         let request = PeerRequest::GetProposal(hash);
         match node
@@ -116,7 +119,7 @@ impl Validator {
                 is_new
             }
             Some(None) => {
-                request_update(&self.chain, peer, false, FETCH_TIMEOUT).await;
+                request_update(&self.chain, peer, false, RETRY_DELAY).await;
                 false
             }
             _ => false,

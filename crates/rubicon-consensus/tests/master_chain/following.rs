@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rubicon_consensus::read_stored_blocks;
+use rubicon_network::simulated::LinkConditions;
 use rubicon_runtime::simulate;
 use rubicon_store::Store;
 use rubicon_types::{NodeId, TICK_MS};
@@ -161,4 +162,31 @@ fn validator_catches_up_on_blocks_that_together_exceed_a_message() {
         cluster.start_node(lagging).await;
         cluster.wait_for_progress(10_000).await;
     });
+}
+
+#[test]
+fn processes_catch_up_when_responses_take_longer_than_the_retry_delay() {
+    // 3 s of blocks are fetched one by one, and 8 s as a checkpoint.
+    for outage_ms in [3_000, 8_000] {
+        simulate(1, |context| async move {
+            let mut cluster = Cluster::start(context, 4).await;
+            let (lagging, gateway) = ((cluster.get_leader() + 1) % 4, cluster.get_gateway());
+            cluster.crash_node(lagging);
+            cluster.get_process(gateway).simulated.set_paused(true);
+            cluster.sleep_ms(outage_ms).await;
+            let conditions = LinkConditions {
+                latency: Duration::from_millis(220),
+                ..LinkConditions::default()
+            };
+            for node in [lagging, gateway].map(|node| NodeId(node as u16)) {
+                for peer in (0..4).map(NodeId) {
+                    cluster.fabric.set_link_conditions(node, peer, conditions);
+                    cluster.fabric.set_link_conditions(peer, node, conditions);
+                }
+            }
+            cluster.start_node(lagging).await;
+            cluster.get_process(gateway).simulated.set_paused(false);
+            cluster.wait_for_progress(10_000).await;
+        });
+    }
 }
