@@ -4,6 +4,9 @@
 //! appended again whatever is still needed from them: its last two final blocks (for the re-plan
 //! at restart), its unfinalized blocks (it may have voted for them), and the outgoing slices that
 //! their destinations may still read.
+//!
+//! All shards of a process share the log, so pruning never waits for a shard to sync or for a peer
+//! to send a slice. It copies only what the log holds.
 
 use std::sync::Arc;
 
@@ -19,9 +22,22 @@ use crate::{
 /// many again so that shards and processes do not all write at once.
 const REPLAY_MESSAGES_PER_ACCOUNT: u64 = 6;
 const MIN_REPLAY_COST: u64 = 200_000;
+/// Exceeds the distance from a replica's final block to any block that it has voted for: it votes
+/// only while synced (at most 8 blocks behind), and at most 4 blocks ahead.
+const MAX_VOTE_LEAD_BLOCKS: u64 = 16;
+
+/// What to do about an outgoing slice that is needed, but not in the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MissingSlicePolicy {
+    /// Retry until a peer sends it.
+    Fetch,
+    /// Leave it to [`repair_outbox`].
+    Defer,
+}
 
 /// Takes snapshots to bound the restart time, and completes the outgoing slices after a restart or sync.
 pub(crate) async fn run(shard: Arc<Shard>) {
+    shard.is_recovered.send_replace(true);
     // The store reports its own failure, and the process then stops.
     let _ = futures::try_join!(repair_outbox(&shard), take_snapshots(&shard));
 }
@@ -29,7 +45,7 @@ pub(crate) async fn run(shard: Arc<Shard>) {
 async fn repair_outbox(shard: &Arc<Shard>) -> Result<(), StoreError> {
     loop {
         shard.wait_for_status(|status| status.is_synced).await;
-        keep_outgoing_slices(shard).await;
+        keep_outgoing_slices(shard, MissingSlicePolicy::Fetch).await;
         shard.outbox_repair.notified().await;
         // A synced state is on no local disk yet.
         write_snapshot(shard).await?;
@@ -68,16 +84,26 @@ pub(crate) async fn run_pruner(mut pruner: Pruner, shards: Vec<Arc<Shard>>) {
 }
 
 async fn prepare_pruning(shard: &Arc<Shard>, segment: u64) -> Result<(), StoreError> {
-    shard.wait_for_status(|status| status.is_synced).await;
+    let _ = shard
+        .is_recovered
+        .subscribe()
+        .wait_for(|is_recovered| *is_recovered)
+        .await;
     shard.archive.start_pruning(segment);
+    let has_state = shard.status.borrow().has_state;
     let snapshot_height = match shard.process.store.list_snapshots(shard.id.0).last() {
+        _ if !has_state => 0,
         Some(&height) if keeps_final_block(shard, height).await => height,
         _ => write_snapshot(shard).await?,
     };
-    for (height, hash) in shard
+    // The snapshot that is being downloaded replaces these blocks, which failed attempts logged.
+    let replaced_heights = shard.final_height() + MAX_VOTE_LEAD_BLOCKS
+        ..shard.download_start_height.lock().saturating_sub(1);
+    let mut blocks = shard
         .archive
-        .list_blocks_from(snapshot_height.saturating_sub(1))
-    {
+        .list_blocks_from(snapshot_height.saturating_sub(1));
+    blocks.retain(|(height, _)| !replaced_heights.contains(height));
+    for (height, hash) in blocks {
         let is_final_height = height <= shard.final_height();
         let finality = shard
             .archive
@@ -95,7 +121,7 @@ async fn prepare_pruning(shard: &Arc<Shard>, segment: u64) -> Result<(), StoreEr
             }
         }
     }
-    keep_outgoing_slices(shard).await;
+    keep_outgoing_slices(shard, MissingSlicePolicy::Defer).await;
     shard.process.store.sync().await
 }
 
@@ -107,17 +133,15 @@ async fn keeps_final_block(shard: &Shard, height: u64) -> bool {
 }
 
 /// Gives each outgoing slice that is still needed a record of its own, unless its block stays in the log.
-async fn keep_outgoing_slices(shard: &Arc<Shard>) {
+async fn keep_outgoing_slices(shard: &Arc<Shard>, policy: MissingSlicePolicy) {
     let (master, runtime) = (&shard.process.master, &shard.process.runtime);
-    let (final_height, final_master_height) = {
-        let status = shard.status.borrow();
-        (status.final_height, status.final_master_height)
-    };
+    // The log of a replica that is behind can hold blocks above its own final one.
+    let last_master_height = shard.read_master_entry(|entry| entry.finalized_at);
     let mut master_height = 1;
     loop {
         master_height =
             master_height.max(master.watch_state().borrow().retain_from_master_height());
-        if master_height > final_master_height {
+        if master_height > last_master_height {
             return;
         }
         let Some(master_block) = master.fetch_block(master_height, HISTORY_TIMEOUT).await else {
@@ -129,12 +153,20 @@ async fn keep_outgoing_slices(shard: &Arc<Shard>) {
             .headers
             .iter()
             .map(|certified| &certified.header);
-        for header in
-            headers.filter(|header| header.shard == shard.id && header.height <= final_height)
-        {
-            if !keeps_final_block(shard, header.height).await {
+        for header in headers.filter(|header| header.shard == shard.id) {
+            let is_kept = match header.height <= shard.final_height() {
+                true => keeps_final_block(shard, header.height).await,
+                false => {
+                    policy == MissingSlicePolicy::Fetch
+                        || shard
+                            .archive
+                            .keeps_block(header.height, header.hash())
+                            .await
+                }
+            };
+            if !is_kept {
                 for destination in header.destinations.iter() {
-                    keep_slice(shard, header, destination, master_height).await;
+                    keep_slice(shard, header, destination, master_height, policy).await;
                 }
             }
         }
@@ -142,8 +174,14 @@ async fn keep_outgoing_slices(shard: &Arc<Shard>) {
     }
 }
 
-/// Returns once the slice is in a kept record, or its destination no longer needs it.
-async fn keep_slice(shard: &Arc<Shard>, header: &Header, destination: ShardId, master_height: u64) {
+/// Returns once the slice is in a kept record, its destination no longer needs it, or `policy` defers it.
+async fn keep_slice(
+    shard: &Arc<Shard>,
+    header: &Header,
+    destination: ShardId,
+    master_height: u64,
+    policy: MissingSlicePolicy,
+) {
     let process = &shard.process;
     let is_needed = || {
         process.master.watch_state().borrow().shards[destination.index()]
@@ -157,7 +195,15 @@ async fn keep_slice(shard: &Arc<Shard>, header: &Header, destination: ShardId, m
             // A block that was voted for, and then skipped by a snapshot, has no finality record.
             None => match shard.read_stored_block(header.height, header.hash()).await {
                 Some(stored) => ProvenSlice::from_diff(&stored.block.diff, destination),
-                None => fetch_slice(process, header, destination).await,
+                None if policy == MissingSlicePolicy::Fetch => {
+                    fetch_slice(process, header, destination).await
+                }
+                None => {
+                    if header.height <= shard.final_height() {
+                        shard.outbox_repair.notify_one();
+                    }
+                    return;
+                }
             },
         };
         match slice {

@@ -23,6 +23,8 @@ const MAX_BATCH_READS_PER_PEER: usize = 8;
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// A slice response is closed once it is this large. The requester asks again for the rest.
 const SLICE_RESPONSE_BYTES: usize = 8 << 20;
+/// The slices that one peer's incomplete responses may hold. A response that would exceed it is closed.
+const MAX_SLICE_BYTES_PER_PEER: usize = 32 << 20;
 
 pub(crate) fn start(process: &Arc<Process>) {
     let (mut requests, process) = (process.network.serve(REQUEST_CHANNEL), process.clone());
@@ -31,13 +33,17 @@ pub(crate) fn start(process: &Arc<Process>) {
         .nodes
         .iter()
         .map(|_| {
-            [MAX_REQUESTS_PER_PEER, MAX_BATCH_READS_PER_PEER]
-                .map(|count| Arc::new(Semaphore::new(count)))
+            [
+                MAX_REQUESTS_PER_PEER,
+                MAX_BATCH_READS_PER_PEER,
+                MAX_SLICE_BYTES_PER_PEER,
+            ]
+            .map(|count| Arc::new(Semaphore::new(count)))
         })
         .collect();
     process.runtime.clone().spawn("server", async move {
         while let Some((peer, bytes, responder)) = requests.recv().await {
-            let [request_permits, batch_permits] = permits[peer.index()].clone();
+            let [request_permits, batch_permits, slice_bytes] = permits[peer.index()].clone();
             let (Some(Ok(request)), Ok(permit)) = (
                 (bytes.len() <= MAX_REQUEST_BYTES).then(|| decode(&bytes)),
                 request_permits.try_acquire_owned(),
@@ -51,21 +57,27 @@ pub(crate) fn start(process: &Arc<Process>) {
                     Request::Batches { .. } => batch_permits.acquire().await.ok(),
                     _ => None,
                 };
-                responder.respond(answer_request(&task_process, request).await.into());
+                responder.respond(
+                    answer_request(&task_process, request, &slice_bytes)
+                        .await
+                        .into(),
+                );
                 drop(permit);
             });
         }
     });
 }
 
-async fn answer_request(process: &Process, request: Request) -> Vec<u8> {
+async fn answer_request(process: &Process, request: Request, slice_bytes: &Semaphore) -> Vec<u8> {
     match request {
         Request::Batches { shard, hashes } => encode(&read_batches(process, shard, &hashes).await),
         Request::Block { shard, height } => encode(&read_block(process, shard, height).await),
         Request::Slices {
             destination,
             sources,
-        } => encode(&Some(read_slices(process, destination, &sources).await)),
+        } => encode(&Some(
+            read_slices(process, destination, &sources, slice_bytes).await,
+        )),
         Request::Snapshot {
             shard,
             height,
@@ -103,13 +115,15 @@ async fn read_block(process: &Process, shard: ShardId, height: u64) -> Option<Bl
     })
 }
 
+/// Reads a prefix of `sources`. Each byte that it holds takes a permit of `slice_bytes`.
 async fn read_slices(
     process: &Process,
     destination: ShardId,
     sources: &[(ShardId, u64)],
+    slice_bytes: &Semaphore,
 ) -> Vec<Option<ProvenSlice>> {
     let deadline_ms = process.runtime.now_ms() + FINALITY_TIMEOUT_MS;
-    let (mut slices, mut total_bytes) = (Vec::new(), 0);
+    let (mut slices, mut permits, mut total_bytes) = (Vec::new(), Vec::new(), 0);
     for &(source, height) in sources.iter().take(MAX_REQUESTED_SLICES) {
         let timeout = Duration::from_millis(deadline_ms.saturating_sub(process.runtime.now_ms()));
         let slice = match process.get_shard(source) {
@@ -118,7 +132,13 @@ async fn read_slices(
             }
             _ => None,
         };
-        total_bytes += slice.as_ref().map_or(0, |slice| slice.bytes.len());
+        let byte_count = slice.as_ref().map_or(0, |slice| slice.bytes.len());
+        // The response ends at a slice of this size, so no larger one is held during a wait.
+        match slice_bytes.try_acquire_many(byte_count.min(SLICE_RESPONSE_BYTES) as u32) {
+            Ok(permit) => permits.push(permit),
+            Err(_) => break,
+        }
+        total_bytes += byte_count;
         slices.push(slice);
         if total_bytes >= SLICE_RESPONSE_BYTES {
             break;

@@ -31,11 +31,15 @@ pub(crate) struct Shard {
     pub proposals: watch::Sender<Proposals>,
     pub owner: owner::Address,
     pub served_snapshot: tokio::sync::Mutex<Option<ServedSnapshot>>,
+    /// The first height that the latest attempt to download a snapshot logs; 0 before any attempt.
+    pub download_start_height: Mutex<u64>,
+    /// Set once recovery has finished reading the log.
+    pub is_recovered: watch::Sender<bool>,
     /// Serializes snapshot writes.
     pub snapshot_lock: tokio::sync::Mutex<()>,
     /// Messages made final since the last snapshot, with a charge for each block.
     pub replay_cost: Mutex<u64>,
-    /// Wakes the retention task after a sync, which leaves the outgoing slices incomplete.
+    /// Wakes the retention task when the outgoing slices are incomplete, as after a sync.
     pub outbox_repair: Notify,
     /// Wakes waiters in FIFO order. `status` wakes those of one task in an order that no seed controls.
     pub height_advanced: Notify,
@@ -62,6 +66,8 @@ impl Shard {
             proposals: watch::Sender::default(),
             owner,
             served_snapshot: Default::default(),
+            download_start_height: Mutex::new(0),
+            is_recovered: watch::Sender::new(false),
             snapshot_lock: Default::default(),
             replay_cost: Mutex::new(0),
             outbox_repair: Notify::new(),

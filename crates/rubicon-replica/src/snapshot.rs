@@ -159,6 +159,7 @@ pub(crate) async fn sync_from_peers(shard: &Arc<Shard>, providers: &mut [NodeId]
 /// the snapshot could then never be brought up to date.
 async fn store_new_blocks(shard: &Arc<Shard>) -> Infallible {
     let mut height = shard.read_master_entry(|entry| entry.header.height).max(1);
+    *shard.download_start_height.lock() = height;
     loop {
         shard
             .wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)

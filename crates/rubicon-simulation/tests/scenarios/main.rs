@@ -7,6 +7,7 @@ mod failover;
 mod mock_collator;
 mod providers;
 mod queues;
+mod resources;
 mod seeds;
 mod sync;
 mod votes;

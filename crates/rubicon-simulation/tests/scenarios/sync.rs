@@ -176,7 +176,7 @@ fn snapshot_taken_mid_range_passes_through_a_second_node() {
 
 /// Adds payments of the maximum size, each to new accounts of `DESTINATION`, to the pool of
 /// `SOURCE`'s owner, which bypasses admission's budget. Returns once they are all credited.
-async fn execute_largest_payments(cluster: &Cluster, payment_count: usize) {
+pub(crate) async fn execute_largest_payments(cluster: &Cluster, payment_count: usize) {
     let shard_count = cluster.chain.parameters.shard_count;
     let addresses = (0u64..).map(|index| Address(Hash::of(&index.to_le_bytes()).0));
     let mut recipients = addresses

@@ -1,0 +1,179 @@
+//! Bounds on the memory and disk that a peer or an unsynced shard can make a replica use.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use rubicon_network::simulated::Delivery;
+use rubicon_replica::protocol::{
+    PROPOSAL_CHANNEL, Proposal, ProvenSlice, REQUEST_CHANNEL, Request,
+};
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_store::{RecordKey, Store};
+use rubicon_types::{Header, NodeId, ShardId, decode, encode};
+
+use crate::byzantine::decode_request;
+use crate::sync::{execute_largest_payments, wait_for_pruning, wait_until_ready};
+use crate::{DESTINATION, SOURCE, create_pruning_parameters, warm_up};
+
+/// The kind of a slice's own log record.
+const SLICE_KIND: u8 = 19;
+
+#[test]
+fn waiting_slice_requests_of_one_peer_hold_at_most_32_mib() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        execute_largest_payments(cluster, 20).await;
+        let blocks = cluster.history.list_blocks(SOURCE);
+        let mut headers = blocks.iter().map(|block| &block.block.header);
+        let large_height = headers
+            .find(|header| header.external_count > 0)
+            .unwrap()
+            .height;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let (_, network) = cluster.start_process(verifiers[0]);
+        cluster.wait_for_blocks(1, 10_000).await;
+        // Each response holds the large slice while it waits for a block that is not final.
+        let request = encode(&Request::Slices {
+            destination: DESTINATION,
+            sources: vec![
+                (SOURCE, large_height),
+                (SOURCE, cluster.get_height(SOURCE) + 2),
+            ],
+        });
+        let timeout = Duration::from_secs(10);
+        let send_request = |_| {
+            network.request(
+                verifiers[1],
+                REQUEST_CHANNEL,
+                request.clone().into(),
+                timeout,
+            )
+        };
+        let responses = join_all((0..200).map(send_request)).await;
+        let held_bytes: usize = responses
+            .into_iter()
+            .flat_map(|bytes| decode::<Option<Vec<Option<ProvenSlice>>>>(&bytes.unwrap()).unwrap())
+            .flatten()
+            .flatten()
+            .map(|slice| slice.bytes.len())
+            .sum();
+        assert!(
+            (31 << 20..=32 << 20).contains(&held_bytes),
+            "held_bytes is {held_bytes}"
+        );
+        cluster.start_node(verifiers[0]);
+    });
+}
+
+/// Blanks `id`'s snapshot requests for `SOURCE`, which are then answered as if there were no snapshot.
+fn refuse_snapshot(id: NodeId, delivery: Delivery) -> Bytes {
+    match decode_request(&delivery) {
+        Some(Request::Snapshot { shard: SOURCE, .. }) if delivery.origin == id => Bytes::new(),
+        _ => delivery.payload,
+    }
+}
+
+#[test]
+fn unsynced_shard_does_not_stop_pruning() {
+    for (fault, duration_ms) in [(Fault::WipeDisk, 1), (Fault::Kill, 45_000)] {
+        run_scenario(1, create_pruning_parameters(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            wait_for_pruning(cluster).await;
+            cluster.wait_for_blocks(40, 60_000).await;
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            let id = verifiers[0];
+            cluster.set_filter(move |delivery| Some(refuse_snapshot(id, delivery)));
+            cluster
+                .inject_fault(&verifiers[..1], fault, duration_ms)
+                .await;
+            let (mut unsynced_peak_bytes, mut synced_peak_bytes) = (0, 0);
+            let get_log_bytes = |id| cluster.get_node(id).unwrap().store.get_log_bytes();
+            for _ in 0..200 {
+                cluster.wait_for_blocks(1, 10_000).await;
+                unsynced_peak_bytes = unsynced_peak_bytes.max(get_log_bytes(verifiers[0]));
+                synced_peak_bytes = synced_peak_bytes.max(get_log_bytes(verifiers[1]));
+            }
+            let is_synced = |shard: ShardId| {
+                let replica = cluster.get_replica(verifiers[0], shard).unwrap();
+                replica.watch_status().borrow().is_synced
+            };
+            assert_eq!([SOURCE, DESTINATION].map(is_synced), [false, true]);
+            assert!(
+                unsynced_peak_bytes < 2 * synced_peak_bytes,
+                "the log reached {unsynced_peak_bytes} bytes; a synced one {synced_peak_bytes}"
+            );
+            cluster.clear_filter();
+            wait_until_ready(cluster, verifiers[0], 10_000).await;
+        });
+    }
+}
+
+#[test]
+fn unsynced_shard_keeps_the_slices_that_a_stopped_destination_needs() {
+    run_scenario(1, create_pruning_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let wait_for_source_blocks = async |block_count: u64| {
+            let height = cluster.get_height(SOURCE) + block_count;
+            let is_reached = || cluster.get_height(SOURCE) >= height;
+            cluster
+                .wait_until("the source advances", block_count * 2_000, is_reached)
+                .await;
+        };
+        wait_for_source_blocks(30).await;
+        // Without proposals the destination finalizes nothing, so its inbound slices stay needed.
+        let id = cluster.chain.list_verifiers(SOURCE)[0];
+        cluster.set_filter(move |delivery| {
+            let is_proposal = delivery.channel == PROPOSAL_CHANNEL
+                && decode::<Proposal>(&delivery.payload)
+                    .is_ok_and(|proposal| proposal.shard == DESTINATION);
+            (!is_proposal).then(|| refuse_snapshot(id, delivery))
+        });
+        let first_height = cluster.get_height(SOURCE) + 1;
+        cluster.submit_payment(SOURCE, &[cluster.chain.get_address(DESTINATION, 0)], 1);
+        wait_for_source_blocks(4).await;
+        let blocks = cluster.history.list_blocks(SOURCE);
+        let mut headers = blocks.iter().map(|block| &block.block.header);
+        let is_needed = |header: &&Header| {
+            header.height >= first_height && header.destinations.contains(DESTINATION)
+        };
+        let height = headers.find(is_needed).unwrap().height;
+
+        // The restarted replica has the block in its log, but no state to which it applies.
+        let store = cluster.get_node(id).unwrap().store;
+        for snapshot_height in store.list_snapshots(SOURCE.0) {
+            store
+                .delete_snapshot(SOURCE.0, snapshot_height)
+                .await
+                .unwrap();
+        }
+        let last_segment = store.current_segment();
+        cluster.inject_fault(&[id], Fault::Kill, 1).await;
+        let has_pruned = || {
+            cluster
+                .get_node(id)
+                .is_some_and(|node| node.store.first_segment() > last_segment)
+        };
+        cluster
+            .wait_until("the block is pruned", 200_000, has_pruned)
+            .await;
+        assert!(
+            cluster
+                .get_replica(id, SOURCE)
+                .unwrap()
+                .watch_status()
+                .borrow()
+                .final_height
+                < height
+        );
+        let (_, records) =
+            Store::open_read_only(Arc::new(cluster.get_disk(id)), cluster.chain.chain_id).unwrap();
+        let is_slice = |key: &RecordKey| {
+            (key.kind, key.shard, key.height, key.hash.0[0])
+                == (SLICE_KIND, SOURCE.0, height, DESTINATION.0)
+        };
+        assert!(records.iter().any(|(key, _)| is_slice(key)));
+        cluster.clear_filter();
+        wait_until_ready(cluster, id, 30_000).await;
+    });
+}
