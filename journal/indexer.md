@@ -15,7 +15,29 @@ when it runs.
   block, so 40,000 credits to one account cost one row. A trace needs no third index: "this message has
   run" is monotonic in the destination's positions, so a binary search finds its block.
 - **One watermark, the master height.** Sources are then always stored before their credits, and a commit
-  is atomic. The price is that one unreachable shard stalls the indexer, and a gap covers every shard.
+  is atomic. A gap covers every shard.
+
+## An unreachable shard
+
+With one watermark, a shard whose collators were both down stopped the history of all 64.
+
+| Option | Result |
+|---|---|
+| A watermark per shard, each block waiting for its sources | Rejected without building it. Under load one block sends a slice to every shard, so all stop one block later |
+| Store the collator's copy of each credit from the missing block, as in a gap | Rejected: a statement would show an unverified amount that can change later |
+| Store the other shards' blocks, and fail the reads that need the missing source | Chosen. Ingesting never needed the source; only reading a credit does |
+
+The format is unchanged. The tip already had a height per shard; its master height now stays below the missing block.
+Recovery is the restart path: read on from that height, skipping stored blocks. The other shards pause during that pass.
+The missing block is fetched without a timeout and committed, so a block that always takes over 5 s cannot cause a livelock.
+
+## A damaged database
+
+`tests/indexer/damage.rs` deletes, empties, halves, inverts and changes each file of a small database. No case panicked. About half
+failed with a bare `FjallError`, which now comes with the way to rebuild. One kind was worse: fjall discards a keyspace
+without its `current` file, and the indexer created an empty one under the old tip. An executed payment could then be reported as expired.
+It now refuses to open. A lost journal looks like an older database, which is harmless unless some keyspaces were flushed past the
+others; that is not detected.
 
 ## Measured
 

@@ -1,88 +1,49 @@
-//! Follows the master chain, and fetches and verifies the shard blocks that it lists.
+//! Follows the master chain, and commits the shard blocks that it lists.
+//!
+//! A *pass* reads master blocks in order, with the shard blocks that are not stored yet. A shard
+//! that does not deliver in time is *unreachable*: passes leave it out, and the tip's master height
+//! stays below its missing block. When that block arrives, a new pass starts there. A restart does
+//! the same, so only the tip is stored.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::try_join_all, stream};
-use rubicon_client::{
-    Client, ClientError, Code, Subscription,
-    proto::{ExportBlocksRequest, ExportedBlock},
+use futures::{
+    StreamExt, TryFutureExt,
+    future::{pending, try_join_all},
+    stream::{self, FuturesUnordered},
 };
-use rubicon_master::{CertifiedHeader, FinalMasterBlock, FinalityVerifier};
-use rubicon_types::{Header, ShardId, decode};
-use tokio::{
-    sync::{Semaphore, mpsc},
-    task::spawn_blocking,
-};
+use rubicon_client::{Client, ClientError};
+use rubicon_master::{CertifiedHeader, FinalMasterBlock};
+use rubicon_types::{ShardId, decode};
+use tokio::{sync::mpsc, task::spawn_blocking, time::timeout};
 
 use crate::{
     error::Result,
+    fetcher::{Fetcher, Pruned},
     ingest::{BlockRows, IngestContext},
     store::{Commit, Store},
 };
 
 /// Master blocks requested ahead while catching up.
 const MASTER_PREFETCH_COUNT: usize = 16;
-/// Shard blocks verified at the same time.
-const MAX_CONCURRENT_BLOCKS: usize = 4;
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The longest wait for a block from one chosen collator.
-const FALLBACK_TIMEOUT: Duration = Duration::from_secs(10);
-/// Consecutive answers of "pruned" after which a gap starts. A gap is permanent, and a collator
-/// that has just lost its disk can give that answer for a block that its peers still have.
-const PRUNED_ANSWER_COUNT: u32 = 5;
+/// How long the other shards wait for one shard's blocks. It allows for a failover to another collator.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// A gap grows by this fraction of the distance to the newest master block per attempt.
 const GAP_STEP_DIVISOR: u64 = 8;
-
-/// Every server has pruned a block that is needed.
-struct Pruned(ClientError);
-
-/// Counts the failures of one fetch, and decides when the data is lost.
-struct Attempts {
-    count: usize,
-    pruned_count: u32,
-    max_pruned_count: u32,
-}
-
-impl Attempts {
-    /// Inside a gap, one answer of "pruned" is enough.
-    fn new(is_in_gap: bool) -> Self {
-        Self {
-            count: 0,
-            pruned_count: 0,
-            max_pruned_count: if is_in_gap { 1 } else { PRUNED_ANSWER_COUNT },
-        }
-    }
-
-    async fn wait_for_retry(&mut self, error: ClientError) -> Result<(), Pruned> {
-        self.count += 1;
-        self.pruned_count = if error.code == Code::OutOfRange {
-            self.pruned_count + 1
-        } else {
-            0
-        };
-        if self.pruned_count >= self.max_pruned_count {
-            return Err(Pruned(error));
-        }
-        tracing::warn!(%error, "cannot fetch a final block; retrying");
-        tokio::time::sleep(RETRY_DELAY).await;
-        Ok(())
-    }
-}
-
-fn describe_invalid_data(what: String, reason: impl std::fmt::Display) -> ClientError {
-    metrics::counter!("rubicon_indexer_invalid_blocks_total").increment(1);
-    ClientError::new(Code::DataLoss, format!("{what} is invalid: {reason}"))
-}
 
 /// Runs until the database fails.
 pub(crate) async fn follow_chain(client: Client, store: Arc<Store>) -> Result<()> {
     let tip = store.get_tip();
-    let (sender, mut receiver) = mpsc::channel(1);
+    let (commits, mut receiver) = mpsc::channel(1);
     let follower = Follower {
-        finality: FinalityVerifier::new(client.genesis()),
-        permits: Semaphore::new(MAX_CONCURRENT_BLOCKS),
-        client,
+        fetcher: &Fetcher::new(client),
+        store: &store,
+        commits,
+        next_master_height: tip.master_height + 1,
+        heights: tip.heights.clone(),
+        gaps: tip.gaps.clone(),
+        unreachable: BTreeMap::new(),
     };
     let write_commits = async {
         while let Some(commit) = receiver.recv().await {
@@ -93,223 +54,205 @@ pub(crate) async fn follow_chain(client: Client, store: Arc<Store>) -> Result<()
     };
     tokio::select! {
         result = write_commits => result,
-        () = follower.produce_commits(tip.master_height + 1, tip.gaps.clone(), sender) => Ok(()),
+        result = follower.run_passes() => result,
     }
 }
 
-struct Follower {
-    client: Client,
-    finality: FinalityVerifier,
-    permits: Semaphore,
+/// The blocks of one shard in one master block that did not arrive in time.
+#[derive(Clone)]
+struct MissingBlocks {
+    headers: Vec<CertifiedHeader>,
+    context: Arc<IngestContext>,
 }
 
-impl Follower {
-    async fn produce_commits(
-        &self,
-        mut height: u64,
-        mut gaps: Vec<(u64, u64)>,
-        sender: mpsc::Sender<Commit>,
-    ) {
-        while let Err(Pruned(error)) = self.read_until_pruned(&mut height, &gaps, &sender).await {
-            let last =
-                height + (self.wait_for_master_height(height).await - height) / GAP_STEP_DIVISOR;
-            let first = gaps
-                .pop_if(|&mut (_, end)| end + 1 == height)
-                .map_or(height, |(first, _)| first);
-            tracing::error!(first, last, %error, "history was pruned before it was indexed; skipping these master heights");
-            gaps.push((first, last));
-            height = last + 1;
+/// Its fields change only after a commit is sent, so a pass can be cancelled at any point.
+struct Follower<'a> {
+    fetcher: &'a Fetcher,
+    store: &'a Store,
+    commits: mpsc::Sender<Commit>,
+    next_master_height: u64,
+    /// The newest committed height of each shard.
+    heights: Vec<u64>,
+    gaps: Vec<(u64, u64)>,
+    unreachable: BTreeMap<ShardId, MissingBlocks>,
+}
+
+impl Follower<'_> {
+    async fn run_passes(mut self) -> Result<()> {
+        loop {
+            metrics::gauge!("rubicon_indexer_unreachable_shards")
+                .set(self.unreachable.len() as f64);
+            let recovery = wait_for_recovery(self.fetcher, self.unreachable.clone());
+            tokio::select! {
+                pruned = self.run_pass() => if let Some(Pruned(error)) = pruned? {
+                    self.extend_gap(&error).await;
+                },
+                (shard, master_height, blocks) = recovery => {
+                    tracing::info!(%shard, master_height, "the shard is reachable again");
+                    self.send_commit(master_height, None, blocks, self.next_master_height - 1).await;
+                    self.unreachable.remove(&shard);
+                    self.next_master_height = self.next_master_height.min(master_height);
+                }
+            }
         }
     }
 
-    /// Sends the commits from `next_height` on, and advances it. Succeeds if the receiver is dropped.
-    async fn read_until_pruned(
-        &self,
-        next_height: &mut u64,
-        gaps: &[(u64, u64)],
-        sender: &mpsc::Sender<Commit>,
-    ) -> Result<(), Pruned> {
-        let follows_gap = |height: u64| gaps.last().is_some_and(|&(_, last)| last + 1 == height);
-        let fetches = stream::iter(*next_height..)
-            .map(|height| self.fetch_master_block(height, follows_gap(height)));
-        let mut master_blocks = fetches.buffered(MASTER_PREFETCH_COUNT);
-        let mut streams: Vec<Option<Subscription<ExportedBlock>>> =
-            (0..self.client.shard_count()).map(|_| None).collect();
-        while let Some((master, master_block)) = master_blocks.next().await.transpose()? {
+    /// Returns when a block is pruned, at the end of a stretch between gaps, or when another shard
+    /// is unreachable.
+    async fn run_pass(&mut self) -> Result<Option<Pruned>> {
+        let (fetcher, store, gaps) = (self.fetcher, self.store, self.gaps.clone());
+        let first_height = self.next_master_height;
+        let next_gap = gaps.iter().find(|gap| gap.1 >= first_height);
+        let follows_gap = |height: u64| gaps.iter().any(|gap| gap.1 + 1 == height);
+        let mut master_blocks = stream::iter(first_height..next_gap.map_or(u64::MAX, |gap| gap.0))
+            .map(|height| load_master_block(fetcher, store, height, follows_gap(height)))
+            .buffered(MASTER_PREFETCH_COUNT);
+        let mut streams: Vec<_> = self.heights.iter().map(|_| None).collect();
+        while let Some(loaded) = master_blocks.next().await {
+            let (master, master_block) = match loaded? {
+                Ok(loaded) => loaded,
+                Err(pruned) => return Ok(Some(pruned)),
+            };
             let master_height = master.block.height;
             let context = Arc::new(IngestContext {
-                chain_id: *self.client.chain_id(),
-                shard_count: self.client.shard_count(),
+                chain_id: *fetcher.client.chain_id(),
+                shard_count: fetcher.client.shard_count(),
                 master_height,
-                gaps: gaps.to_vec(),
+                gaps: gaps.clone(),
             });
-            let reads = streams.iter_mut().enumerate().map(|(shard, stream)| {
-                let headers = master.block.get_shard_headers(ShardId(shard as u8));
-                self.read_shard_blocks(stream, headers, &context, follows_gap(master_height))
-            });
-            let blocks = try_join_all(reads).await?.into_iter().flatten().collect();
-            if sender
-                .send(Commit {
-                    master_height,
-                    master_block,
-                    blocks,
-                    gaps: gaps.to_vec(),
-                })
-                .await
-                .is_err()
-            {
-                break;
-            }
-            *next_height = master_height + 1;
-        }
-        Ok(())
-    }
-
-    /// Waits until a collator reports `minimum_height` as final, and returns its master height.
-    async fn wait_for_master_height(&self, minimum_height: u64) -> u64 {
-        let mut routing = self.client.watch_routing();
-        loop {
-            let height = routing
-                .borrow_and_update()
-                .as_ref()
-                .map_or(0, |summary| summary.master_height);
-            if height >= minimum_height {
-                return height;
-            }
-            if routing.changed().await.is_err() {
-                std::future::pending::<()>().await;
-            }
-        }
-    }
-
-    /// Connects to one collator, to get past another that serves invalid data.
-    async fn connect_collator(&self, index: usize) -> Result<Client, ClientError> {
-        let urls = &self.client.chain_info().collator_urls;
-        Client::connect(&urls[index % urls.len()]).await
-    }
-
-    async fn fetch_master_block(
-        &self,
-        height: u64,
-        follows_gap: bool,
-    ) -> Result<(FinalMasterBlock, Bytes), Pruned> {
-        self.wait_for_master_height(height).await;
-        let mut attempts = Attempts::new(follows_gap);
-        loop {
-            let mut result = self.read_master_block(&self.client, height).await;
-            if result
-                .as_ref()
-                .is_err_and(|error| error.code == Code::DataLoss)
-                && let Ok(collator) = self.connect_collator(attempts.count).await
-            {
-                result = self.read_master_block(&collator, height).await.or(result);
-            }
-            match result {
-                Ok(block) => return Ok(block),
-                Err(error) => attempts.wait_for_retry(error).await?,
-            }
-        }
-    }
-
-    async fn read_master_block(
-        &self,
-        client: &Client,
-        height: u64,
-    ) -> Result<(FinalMasterBlock, Bytes), ClientError> {
-        let bytes = client.get_master_block(Some(height)).await?.block;
-        let describe =
-            |reason: String| describe_invalid_data(format!("master block {height}"), reason);
-        let master: FinalMasterBlock =
-            decode(&bytes).map_err(|error| describe(error.to_string()))?;
-        if master.block.height != height {
-            return Err(describe(format!("its height is {}", master.block.height)));
-        }
-        self.finality
-            .verify_block(&master)
-            .map_err(|error| describe(error.to_string()))?;
-        Ok((master, bytes))
-    }
-
-    async fn read_shard_blocks(
-        &self,
-        stream: &mut Option<Subscription<ExportedBlock>>,
-        headers: &[CertifiedHeader],
-        context: &Arc<IngestContext>,
-        follows_gap: bool,
-    ) -> Result<Vec<BlockRows>, Pruned> {
-        let mut blocks = Vec::new();
-        for CertifiedHeader { header, .. } in headers {
-            let mut attempts = Attempts::new(follows_gap);
-            blocks.push(loop {
-                let open_stream = stream.get_or_insert_with(|| open_export(&self.client, header));
-                let mut result = self.read_shard_block(open_stream, header, context).await;
-                if result
-                    .as_ref()
-                    .is_err_and(|error| error.code == Code::DataLoss)
-                {
-                    *stream = None;
-                    result = self
-                        .read_from_collator(attempts.count, header, context)
-                        .await
-                        .map_or(result, Ok);
+            let reads = (0..).map(ShardId).zip(&mut streams).map(|(shard, stream)| {
+                let headers = self.list_new_headers(&master, shard);
+                let read = fetcher.read_shard_blocks(
+                    stream,
+                    headers,
+                    &context,
+                    follows_gap(master_height),
+                );
+                async move {
+                    let blocks = timeout(SHARD_TIMEOUT, read).await.ok().transpose()?;
+                    Ok((shard, headers, blocks))
                 }
-                match result {
-                    Ok(rows) => break rows,
-                    Err(error) => {
-                        *stream = None;
-                        attempts.wait_for_retry(error).await?;
+            });
+            let reads = match try_join_all(reads).await {
+                Ok(reads) => reads,
+                Err(pruned) => return Ok(Some(pruned)),
+            };
+            let (mut blocks, mut missing) = (Vec::new(), BTreeMap::new());
+            for (shard, headers, read) in reads {
+                match read {
+                    Some(rows) => blocks.extend(rows),
+                    None => {
+                        tracing::warn!(%shard, master_height, "the shard is unreachable; indexing the others");
+                        let (headers, context) = (headers.to_vec(), context.clone());
+                        missing.insert(shard, MissingBlocks { headers, context });
                     }
                 }
-            });
+            }
+            let read_master_height = master_height - u64::from(!missing.is_empty());
+            self.send_commit(master_height, master_block, blocks, read_master_height)
+                .await;
+            self.next_master_height = master_height + 1;
+            if !missing.is_empty() {
+                self.unreachable.extend(missing);
+                return Ok(None);
+            }
         }
-        Ok(blocks)
+        self.next_master_height = next_gap.map_or(u64::MAX, |gap| gap.1 + 1);
+        Ok(None)
     }
 
-    /// Reads one block from the shard's collator that `attempt_count` selects.
-    async fn read_from_collator(
+    /// The headers of `shard` in `master` that this pass must read.
+    fn list_new_headers<'a>(
         &self,
-        attempt_count: usize,
-        header: &Header,
-        context: &Arc<IngestContext>,
-    ) -> Option<BlockRows> {
-        let collators = &self.client.genesis().shards[header.shard.index()].collators;
-        let read = async {
-            let collator = self
-                .connect_collator(collators[attempt_count % collators.len()].into())
-                .await?;
-            self.read_shard_block(&mut open_export(&collator, header), header, context)
-                .await
+        master: &'a FinalMasterBlock,
+        shard: ShardId,
+    ) -> &'a [CertifiedHeader] {
+        let headers = master.block.get_shard_headers(shard);
+        let is_stored = |last: &CertifiedHeader| last.header.height <= self.heights[shard.index()];
+        match self.unreachable.contains_key(&shard) || headers.last().is_some_and(is_stored) {
+            true => &[],
+            false => headers,
+        }
+    }
+
+    /// Commits `blocks`. All shards but the unreachable ones are then read up to `read_master_height`.
+    async fn send_commit(
+        &mut self,
+        master_height: u64,
+        master_block: Option<Bytes>,
+        blocks: Vec<BlockRows>,
+        read_master_height: u64,
+    ) {
+        let Ok(permit) = self.commits.reserve().await else {
+            // The writer has failed, and reports why.
+            return pending().await;
         };
-        tokio::time::timeout(FALLBACK_TIMEOUT, read)
-            .await
-            .ok()?
-            .ok()
+        for rows in &blocks {
+            self.heights[rows.block.header.shard.index()] = rows.block.header.height;
+        }
+        let missing_heights = self
+            .unreachable
+            .values()
+            .map(|missing| missing.context.master_height - 1);
+        permit.send(Commit {
+            master_height,
+            master_block,
+            blocks,
+            complete_master_height: missing_heights.fold(read_master_height, u64::min),
+            gaps: self.gaps.clone(),
+        });
     }
 
-    async fn read_shard_block(
-        &self,
-        stream: &mut Subscription<ExportedBlock>,
-        header: &Header,
-        context: &Arc<IngestContext>,
-    ) -> Result<BlockRows, ClientError> {
-        let what = format!("block {} of shard {}", header.height, header.shard);
-        let exported = stream
-            .recv()
-            .await?
-            .ok_or_else(|| ClientError::new(Code::Unavailable, format!("{what} did not arrive")))?;
-        let _permit = self.permits.acquire().await;
-        let (header, context) = (header.clone(), Arc::clone(context));
-        let rows = spawn_blocking(move || context.create_rows(&header, exported.trace)).await;
-        rows.map_err(|error| ClientError::new(Code::Cancelled, error.to_string()))?
-            .map_err(|error| describe_invalid_data(what, error))
+    /// Adds `next_master_height` and some of its successors to the gaps.
+    async fn extend_gap(&mut self, error: &ClientError) {
+        let mut first = self.next_master_height;
+        let newest_height = self.fetcher.wait_for_master_height(first).await;
+        let mut last = first + (newest_height - first) / GAP_STEP_DIVISOR;
+        self.gaps.retain(|gap| {
+            let is_merged = gap.0 <= last + 1 && first <= gap.1 + 1;
+            if is_merged {
+                (first, last) = (first.min(gap.0), last.max(gap.1));
+            }
+            !is_merged
+        });
+        tracing::error!(first, last, %error, "history was pruned before it was indexed; skipping these master heights");
+        self.gaps.push((first, last));
+        self.gaps.sort_unstable();
+        self.next_master_height = last + 1;
     }
 }
 
-fn open_export(client: &Client, first: &Header) -> Subscription<ExportedBlock> {
-    client.export_blocks(ExportBlocksRequest {
-        shard: first.shard.0.into(),
-        from_height: first.height,
-        follow: true,
-        ..ExportBlocksRequest::default()
+/// Returns the master block at `height`, with its encoding unless it is stored.
+async fn load_master_block(
+    fetcher: &Fetcher,
+    store: &Store,
+    height: u64,
+    follows_gap: bool,
+) -> Result<Result<(FinalMasterBlock, Option<Bytes>), Pruned>> {
+    Ok(match store.get_master_bytes(height)? {
+        Some(bytes) => Ok((decode(&bytes)?, None)),
+        None => {
+            let fetch = fetcher.fetch_master_block(height, follows_gap);
+            fetch.map_ok(|(master, bytes)| (master, Some(bytes))).await
+        }
     })
+}
+
+/// Waits until one of the `unreachable` shards answers. Returns it, the master height of its
+/// missing blocks, and those blocks unless they are pruned.
+async fn wait_for_recovery(
+    fetcher: &Fetcher,
+    unreachable: BTreeMap<ShardId, MissingBlocks>,
+) -> (ShardId, u64, Vec<BlockRows>) {
+    let read_missing = async |(shard, MissingBlocks { headers, context })| {
+        let blocks = fetcher
+            .read_shard_blocks(&mut None, &headers, &context, false)
+            .await;
+        (shard, context.master_height, blocks.unwrap_or_default())
+    };
+    let mut reads: FuturesUnordered<_> = unreachable.into_iter().map(read_missing).collect();
+    match reads.next().await {
+        Some(recovered) => recovered,
+        None => pending().await,
+    }
 }

@@ -186,20 +186,22 @@ impl Reader<'_> {
         }
         // This is the condition that a receipt proves.
         let last_key = debit.block.id().get_queue_key(u32::MAX);
+        let mut settled_master_height = self.tip.master_height.max(debit.block.master_height);
         for recipient in debit.payment.recipients() {
             let newest = self.get_newest_block(self.get_shard(&recipient.address))?;
-            if !newest.is_some_and(|block| {
+            let Some(block) = newest.filter(|block| {
                 block
                     .header
                     .progress
                     .is_executed(&recipient.address, &last_key)
-            }) {
+            }) else {
                 result.set_status(PaymentStatus::Debited);
                 return Ok(result);
-            }
+            };
+            settled_master_height = settled_master_height.max(block.master_height);
         }
         result.set_status(PaymentStatus::Settled);
-        result.settled_master_height = self.tip.master_height;
+        result.settled_master_height = settled_master_height;
         Ok(result)
     }
 

@@ -12,10 +12,11 @@ use rubicon_types::{
 };
 
 use crate::{
+    IndexerError,
     error::Result,
     schema::{
         BlockId, BlockRow, MESSAGES_PER_PAGE, MessagePage, ORIGIN_BYTES, ORIGINS_PER_PAGE, Origin,
-        StoredMessage, StoredSource, Tip, encode_block_key,
+        StoredMessage, StoredSource, Tip, encode_block_key, is_in_gap,
     },
     store::Store,
 };
@@ -146,17 +147,19 @@ impl<'a> Reader<'a> {
 
     /// The encoded `FinalMasterBlock` at `height`.
     pub fn get_master_bytes(&self, height: u64) -> Result<Bytes> {
-        if height > self.tip.master_height {
-            let message = format!(
-                "master block {height} is above the indexed height {}",
-                self.tip.master_height
-            );
-            return Err(ClientError::new(Code::NotFound, message).into());
+        match self.store.get_master_bytes(height)? {
+            Some(bytes) => Ok(bytes),
+            None if height <= self.tip.master_height => {
+                Err(describe_gap(&format!("master block {height}")).into())
+            }
+            None => {
+                let message = format!(
+                    "master block {height} is above the indexed height {}",
+                    self.tip.master_height
+                );
+                Err(ClientError::new(Code::NotFound, message).into())
+            }
         }
-        let bytes = self.store.content.get(height.to_be_bytes())?;
-        Ok(Bytes::from_owner(bytes.ok_or_else(|| {
-            describe_gap(&format!("master block {height}"))
-        })?))
     }
 
     /// The master block that lists `block`, and the index of its header there.
@@ -296,13 +299,24 @@ impl<'a> Reader<'a> {
     }
 
     /// The message at `key` of the queue of `shard`, and the payment that emitted it, if one did.
+    ///
+    /// Fails with `UNAVAILABLE` if its source block is not stored yet, and with `OUT_OF_RANGE` if
+    /// that block was pruned while its shard was unreachable.
     fn read_inbound(
         &mut self,
         shard: ShardId,
         key: &QueueKey,
     ) -> Result<(Option<SignedPayment>, Emission)> {
-        let describe_missing = || DecodeError(format!("the source of {key:?} is missing"));
         let source = BlockId::of_source(key);
+        let name_source = || format!("block {} of shard {}", source.height, source.shard);
+        let is_in_gap = is_in_gap(&self.tip.gaps, source.master_height);
+        if !is_in_gap && source.height > self.get_tip_height(source.shard) {
+            return Err(describe_unreachable(&name_source()).into());
+        }
+        let describe_missing = || match is_in_gap {
+            true => IndexerError::from(describe_gap(&name_source())),
+            false => DecodeError(format!("the source of {key:?} is missing")).into(),
+        };
         let origins = self.get_origins(source, shard, key.index_in_slice / ORIGINS_PER_PAGE)?;
         let origin = origins
             .as_chunks()
@@ -416,6 +430,13 @@ impl<'a> Reader<'a> {
         )?;
         Ok(writer.finish())
     }
+}
+
+pub(crate) fn describe_unreachable(what: &str) -> ClientError {
+    ClientError::new(
+        Code::Unavailable,
+        format!("{what} is not indexed yet, because its shard is unreachable"),
+    )
 }
 
 fn describe_gap(what: &str) -> ClientError {

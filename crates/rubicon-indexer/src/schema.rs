@@ -45,9 +45,10 @@ const HAS_EMITTED: u8 = 16;
 /// How far the store has got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tip {
-    /// Every master block up to this one is stored or in a gap.
+    /// Every master block up to this one is stored with all of its shard blocks, or is in a gap.
     pub master_height: u64,
-    /// The newest stored height of each shard.
+    /// The newest stored height of each shard. While one shard is unreachable, the others' blocks
+    /// can be in master blocks above `master_height`.
     pub heights: Vec<u64>,
     /// The first and last master height of each gap, ascending.
     pub gaps: Vec<(u64, u64)>,

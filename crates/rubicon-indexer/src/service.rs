@@ -9,7 +9,7 @@ use rubicon_client::{
 };
 use rubicon_types::Hash;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tonic::{Request, Response, Status, codegen::BoxStream};
+use tonic::{Code, Request, Response, Status, codegen::BoxStream};
 
 use crate::{
     IndexerError, error::Result, follower::follow_chain, reader::Reader, schema::Tip,
@@ -61,7 +61,7 @@ impl Indexer {
         follow_chain(self.client.clone(), Arc::clone(&self.store)).await
     }
 
-    /// The newest indexed master height.
+    /// The master height up to which every shard is indexed.
     pub fn get_master_height(&self) -> u64 {
         self.store.get_tip().master_height
     }
@@ -142,10 +142,18 @@ impl AccountWatch {
                     .await;
             }
             let request = self.request.clone();
-            let page = self
+            let mut tips = self.indexer.store.tip.subscribe();
+            let read = self
                 .indexer
-                .run_read(move |reader| reader.read_statement(&request))
-                .await?;
+                .run_read(move |reader| reader.read_statement(&request));
+            let page = match read.await {
+                // The next entry comes from an unreachable shard.
+                Err(status) if status.code() == Code::Unavailable => {
+                    let _ = tips.changed().await;
+                    continue;
+                }
+                outcome => outcome?,
+            };
             let is_unchanged = page.entries.is_empty()
                 && self
                     .seen

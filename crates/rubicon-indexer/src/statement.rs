@@ -12,7 +12,7 @@ use rubicon_types::{Address, Outcome, SignedPayment, TransferKind};
 
 use crate::{
     error::Result,
-    reader::{ExecutedMessage, Reader, Source},
+    reader::{ExecutedMessage, Reader, Source, describe_unreachable},
     schema::{BlockRow, Location, MAX_HEIGHT, MAX_ORDINAL, SlotRow, encode_slot_key},
 };
 
@@ -118,18 +118,32 @@ impl Reader<'_> {
                     page.has_more = true;
                     return Ok(page);
                 }
-                let block = self.get_block(shard, start.height())?;
-                let message = self.read_message(block.id(), Location(location).ordinal())?;
-                let is_rejected = matches!(message.source, Source::External { .. })
-                    && !Outcome::try_from(message.outcome)?.consumes_sequence();
-                if message.account == account && !is_rejected {
-                    page.entries.push(self.describe_message(&block, &message)?);
+                match self.read_entry(&account, Location(location)) {
+                    Ok(entry) => page.entries.extend(entry),
+                    // The entry's source is in a gap, which the page lists.
+                    Err(error) if error.has_code(Code::OutOfRange) => {}
+                    Err(error) if error.has_code(Code::Unavailable) && !page.entries.is_empty() => {
+                        page.has_more = true;
+                        return Ok(page);
+                    }
+                    Err(error) => return Err(error),
                 }
                 page.next_cursor = Bytes::copy_from_slice(&location.to_be_bytes());
                 scanned_count += 1;
             }
         }
         Ok(page)
+    }
+
+    /// The entry for the message at `location`, unless it is a rejected payment or another account's.
+    fn read_entry(&mut self, account: &Address, location: Location) -> Result<Option<LedgerEntry>> {
+        let block = self.get_block(self.get_shard(account), location.height())?;
+        let message = self.read_message(block.id(), location.ordinal())?;
+        let is_rejected = matches!(message.source, Source::External { .. })
+            && !Outcome::try_from(message.outcome)?.consumes_sequence();
+        (message.account == *account && !is_rejected)
+            .then(|| self.describe_message(&block, &message))
+            .transpose()
     }
 
     pub fn describe_message(
@@ -172,6 +186,10 @@ impl Reader<'_> {
                         .find_debit(&transfer.payment_id)?
                         .map(|debit| debit.payment),
                 };
+                if payment.is_none() && block.master_height > self.tip.master_height {
+                    let what = format!("the debit of payment {}", transfer.payment_id);
+                    return Err(describe_unreachable(&what).into());
+                }
                 entry.reference = payment
                     .map(|payment| Bytes::copy_from_slice(payment.reference()))
                     .unwrap_or_default();

@@ -7,7 +7,7 @@ use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode,
     config::{BlockSizePolicy, CompressionPolicy, FilterPolicy},
 };
-use rubicon_types::{Hash, decode, encode};
+use rubicon_types::{DecodeError, Hash, decode, encode};
 use tokio::sync::watch;
 
 use crate::{
@@ -22,18 +22,19 @@ const WORKER_THREAD_COUNT: usize = 4;
 const FORMAT_KEY: &str = "format";
 const TIP_KEY: &str = "tip";
 
-/// A master block and all of its shard blocks.
+/// A master block and some or all of its shard blocks.
 pub(crate) struct Commit {
     pub master_height: u64,
-    /// The encoded `FinalMasterBlock`.
-    pub master_block: Bytes,
+    /// The encoded `FinalMasterBlock`, unless it is stored.
+    pub master_block: Option<Bytes>,
     pub blocks: Vec<BlockRows>,
-    /// Every gap below `master_height`.
+    /// The new [`Tip::master_height`].
+    pub complete_master_height: u64,
     pub gaps: Vec<(u64, u64)>,
 }
 
 /// Rows are only ever added, and the tip is published after them. So a reader that ignores
-/// whatever is above one tip sees a consistent prefix of the chain.
+/// whatever is above one tip sees a prefix of each shard.
 pub(crate) struct Store {
     database: Database,
     summary: Keyspace,
@@ -75,11 +76,20 @@ impl Store {
                 .data_block_compression_policy(CompressionPolicy::disabled())
                 .data_block_size_policy(BlockSizePolicy::all(block_bytes))
         };
+        // fjall discards a keyspace that has lost its `current` file. An empty replacement would
+        // make executed payments look expired.
+        let has_commits = summary.contains_key(TIP_KEY)?;
+        let open_keyspace = |name: &str, options: KeyspaceCreateOptions| -> Result<Keyspace> {
+            if has_commits && !database.keyspace_exists(name) {
+                return Err(DecodeError(format!("keyspace {name} is missing")).into());
+            }
+            Ok(database.keyspace(name, || options)?)
+        };
         Ok(Self {
-            blocks: database.keyspace("blocks", KeyspaceCreateOptions::default)?,
-            content: database.keyspace("content", || create_options(16 << 10))?,
-            payments: database.keyspace("payments", || create_options(8 << 10))?,
-            slots: database.keyspace("slots", || create_options(8 << 10))?,
+            blocks: open_keyspace("blocks", KeyspaceCreateOptions::default())?,
+            content: open_keyspace("content", create_options(16 << 10))?,
+            payments: open_keyspace("payments", create_options(8 << 10))?,
+            slots: open_keyspace("slots", create_options(8 << 10))?,
             tip: watch::Sender::new(Arc::new(tip)),
             summary,
             database,
@@ -90,10 +100,18 @@ impl Store {
         self.tip.borrow().clone()
     }
 
+    /// The encoded `FinalMasterBlock` at `height`, if it is stored.
+    pub fn get_master_bytes(&self, height: u64) -> Result<Option<Bytes>> {
+        Ok(self
+            .content
+            .get(height.to_be_bytes())?
+            .map(Bytes::from_owner))
+    }
+
     /// Writes `commit` atomically and durably, then publishes the new tip. One thread calls it.
     pub fn write_commit(&self, commit: Commit) -> Result<()> {
         let mut tip = Tip {
-            master_height: commit.master_height,
+            master_height: commit.complete_master_height,
             gaps: commit.gaps,
             heights: self.get_tip().heights.clone(),
         };
@@ -101,11 +119,13 @@ impl Store {
             .database
             .batch()
             .durability(Some(PersistMode::SyncData));
-        batch.insert(
-            &self.content,
-            commit.master_height.to_be_bytes(),
-            &commit.master_block[..],
-        );
+        if let Some(bytes) = commit.master_block {
+            batch.insert(
+                &self.content,
+                commit.master_height.to_be_bytes(),
+                &bytes[..],
+            );
+        }
         let (mut payment_keys, mut slot_value) = (Vec::new(), Vec::new());
         for rows in commit.blocks {
             let header = &rows.block.header;

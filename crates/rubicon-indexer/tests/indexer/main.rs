@@ -1,6 +1,8 @@
 //! Runs an indexer against mock collators, and queries it through the SDK.
 
+mod damage;
 mod mock;
+mod unreachable;
 
 use rubicon_client::{
     Client, Code,

@@ -62,6 +62,8 @@ pub struct History {
     pub traces: Vec<Vec<bytes::Bytes>>,
     /// Shard blocks up to this height are pruned.
     pub pruned_height: u64,
+    /// The export of this shard fails with `UNAVAILABLE`.
+    pub unreachable_shard: Option<u32>,
     /// Changes each trace that the standby serves.
     pub damage_trace: Option<fn(&mut [u8])>,
 }
@@ -150,6 +152,9 @@ impl Rubicon for MockCollator {
                 }
                 let history = Arc::clone(&collator.history);
                 let history = history.lock().unwrap();
+                if history.unreachable_shard == Some(shard) {
+                    return Err(Status::unavailable("the shard is unreachable"));
+                }
                 if height <= history.pruned_height {
                     return Err(Status::out_of_range("the block is pruned"));
                 }
@@ -396,6 +401,12 @@ pub struct RunningIndexer {
 
 impl RunningIndexer {
     pub async fn start(chain: &MockChain, directory: &Path) -> Self {
+        let running = Self::start_unsynced(chain, directory).await;
+        running.wait_until_synced(chain).await;
+        running
+    }
+
+    pub async fn start_unsynced(chain: &MockChain, directory: &Path) -> Self {
         let (listener, url) = bind_listener().await;
         let chain_info = proto::ChainInfo {
             indexer_urls: vec![url],
@@ -405,13 +416,11 @@ impl RunningIndexer {
         let (mut tasks, follower) = (JoinSet::new(), indexer.clone());
         tasks.spawn(serve(listener, indexer.clone()));
         tasks.spawn(async move { follower.follow_chain().await.unwrap() });
-        let running = Self {
+        Self {
             indexer,
             client: Client::from_chain_info(chain_info).unwrap(),
             _tasks: tasks,
-        };
-        running.wait_until_synced(chain).await;
-        running
+        }
     }
 
     pub async fn wait_until_synced(&self, chain: &MockChain) {
