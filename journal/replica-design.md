@@ -53,6 +53,23 @@ decode of its block, up to 64 times more than the slice. Back-pressure keeps bac
 only paid after a restart or a long stall. When pruning reaches a block with a needed slice, that slice alone is copied
 forward.
 
+## What one peer can make a provider hold
+
+A slice response holds up to 8 MiB while it waits 400 ms for its next block, and a peer may have 256 requests open: 2 GiB.
+Limiting slice requests to 8 at a time, like batches, would queue a verifier's fresh slices behind its reads of a backlog.
+Instead the held bytes take permits from 32 MiB per peer, and a response that gets none ends early. Nothing waits for a permit.
+
+## Pruning beside an unsynced shard
+
+A process has one log, and pruning waited for each shard to sync, so one shard without a snapshot provider let the log grow without limit.
+Removing the wait was not enough:
+
+- Pruning also fetched missing outgoing slices, without limit. It now copies only what the log has, and wakes the repair task.
+- Every download attempt logs the newest block, and blocks above the final one were copied forward at each pruning. Those below
+  the current attempt's start are now dropped, except 16 above the final block, for which the replica may have voted.
+- Slices were kept only up to the replica's own final block. A replica that has lost its snapshot holds later ones, so the scan now
+  runs to the master chain's tip.
+
 ## One actor or several tasks?
 
 A single sans-IO state machine per shard would have needed explicit states for every wait (batch, parent, slice, master

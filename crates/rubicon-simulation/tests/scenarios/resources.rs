@@ -8,7 +8,7 @@ use rubicon_network::simulated::Delivery;
 use rubicon_replica::protocol::{
     PROPOSAL_CHANNEL, Proposal, ProvenSlice, REQUEST_CHANNEL, Request,
 };
-use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::{RecordKey, Store};
 use rubicon_types::{Header, NodeId, ShardId, decode, encode};
 
@@ -16,8 +16,17 @@ use crate::byzantine::decode_request;
 use crate::sync::{execute_largest_payments, wait_for_pruning, wait_until_ready};
 use crate::{DESTINATION, SOURCE, create_pruning_parameters, warm_up};
 
-/// The kind of a slice's own log record.
+/// The kinds of log records in `rubicon-replica`'s `archive.rs`.
+const BLOCK_KIND: u8 = 17;
 const SLICE_KIND: u8 = 19;
+
+fn list_records(cluster: &Cluster, id: NodeId, kind: u8, shard: ShardId) -> Vec<RecordKey> {
+    let disk = Arc::new(cluster.get_disk(id).fork_durable());
+    let (_, records) = Store::open_read_only(disk, cluster.chain.chain_id).unwrap();
+    let keys = records.into_iter().map(|(key, _)| key);
+    keys.filter(|key| (key.kind, key.shard) == (kind, shard.0))
+        .collect()
+}
 
 #[test]
 fn waiting_slice_requests_of_one_peer_hold_at_most_32_mib() {
@@ -87,22 +96,20 @@ fn unsynced_shard_does_not_stop_pruning() {
             cluster
                 .inject_fault(&verifiers[..1], fault, duration_ms)
                 .await;
-            let (mut unsynced_peak_bytes, mut synced_peak_bytes) = (0, 0);
-            let get_log_bytes = |id| cluster.get_node(id).unwrap().store.get_log_bytes();
-            for _ in 0..200 {
-                cluster.wait_for_blocks(1, 10_000).await;
-                unsynced_peak_bytes = unsynced_peak_bytes.max(get_log_bytes(verifiers[0]));
-                synced_peak_bytes = synced_peak_bytes.max(get_log_bytes(verifiers[1]));
-            }
+            cluster.wait_for_blocks(150, 150_000).await;
             let is_synced = |shard: ShardId| {
                 let replica = cluster.get_replica(verifiers[0], shard).unwrap();
                 replica.watch_status().borrow().is_synced
             };
             assert_eq!([SOURCE, DESTINATION].map(is_synced), [false, true]);
-            assert!(
-                unsynced_peak_bytes < 2 * synced_peak_bytes,
-                "the log reached {unsynced_peak_bytes} bytes; a synced one {synced_peak_bytes}"
-            );
+            // The blocks that failed downloads have logged are pruned too.
+            for shard in [SOURCE, DESTINATION] {
+                let block_count = list_records(cluster, id, BLOCK_KIND, shard).len();
+                assert!(
+                    block_count < 60,
+                    "the log has {block_count} blocks of shard {shard}"
+                );
+            }
             cluster.clear_filter();
             wait_until_ready(cluster, verifiers[0], 10_000).await;
         });
@@ -166,13 +173,12 @@ fn unsynced_shard_keeps_the_slices_that_a_stopped_destination_needs() {
                 .final_height
                 < height
         );
-        let (_, records) =
-            Store::open_read_only(Arc::new(cluster.get_disk(id)), cluster.chain.chain_id).unwrap();
-        let is_slice = |key: &RecordKey| {
-            (key.kind, key.shard, key.height, key.hash.0[0])
-                == (SLICE_KIND, SOURCE.0, height, DESTINATION.0)
-        };
-        assert!(records.iter().any(|(key, _)| is_slice(key)));
+        let slices = list_records(cluster, id, SLICE_KIND, SOURCE);
+        assert!(
+            slices
+                .iter()
+                .any(|key| (key.height, key.hash.0[0]) == (height, DESTINATION.0))
+        );
         cluster.clear_filter();
         wait_until_ready(cluster, id, 30_000).await;
     });
