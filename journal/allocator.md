@@ -25,11 +25,22 @@ within about 10%.
 - Without huge pages the zeroing left the profile, but everything that walks memory slowed down.
 - The growth came from the allocator's 4 MiB pages, one per thread and size class from 84 to 512 KiB.
   Huge pages make them resident although they are mostly empty. `MI_ENABLE_LARGE_PAGES=0`, set in
-  `.cargo/config.toml`, gives such objects their own ranges of the shared arena.
+  `crates/rubicon/build.rs`, gives such objects their own ranges of the shared arena.
 
 The last row is the default. In `single_shard.toml` it took a verifier from 1,345 to 441 MiB.
 
 ## Cost
 
-Resident memory stays at its peak after an overload. `MIMALLOC_PURGE_DELAY=1000` restores purging. A build
-with its own `CFLAGS` must add the macro itself, or it gets the fourth row.
+Resident memory stays at its peak after an overload. `MIMALLOC_PURGE_DELAY=1000` restores purging.
+
+## Setting the macro in every build
+
+It was first in `.cargo/config.toml`. A build with its own `CFLAGS`, or one started outside the repository such as
+`cargo install --git`, lost it silently and got the fourth row.
+
+| Option | Result |
+|---|---|
+| A run-time option or a crate feature | Neither exists in `libmimalloc-sys` 0.1.49 |
+| Rounding those sizes up past 512 KiB in a wrapper | Up to six times the memory per object |
+| A patched copy of the crate | Puts all of mimalloc's C source in the repository |
+| **A build script that compiles the crate's source again** | Chosen. It relies on link order, which a test checks through `mi_good_size` |

@@ -22,6 +22,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn large_pages_are_disabled() {
+        // With large pages, this size would be rounded up to the size class of 320 KiB.
+        const SIZE_BYTES: usize = 260 << 10;
+        // SAFETY: the function only computes a size.
+        let rounded_bytes = unsafe { libmimalloc_sys::mi_good_size(SIZE_BYTES) };
+        assert!(
+            rounded_bytes < 320 << 10,
+            "rounded_bytes is {rounded_bytes}"
+        );
+    }
+
+    #[test]
     fn option_index_selects_the_purge_delay() {
         const DEFAULT_PURGE_DELAY_MS: std::ffi::c_long = 1000;
         // SAFETY: the index is in range.
