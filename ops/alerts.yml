@@ -25,6 +25,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No master block for {{ $value | humanizeDuration }}; a third of the validators may be unreachable"
+      - alert: RubiconChainDown
+        # Without any running collator or verifier, the two stall alerts have no series to compare.
+        expr: absent(rubicon_master_age_seconds)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No collator or verifier can be scraped"
       - alert: RubiconShardStalled
         expr: min by (shard) (rubicon_shard_block_age_seconds) > 10
         labels: {severity: critical}
@@ -59,6 +66,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} changed its owner {{ $value }} times in 15 minutes"
+
+  - name: rubicon-history
+    rules:
+      - alert: RubiconIndexerShardUnreachable
+        expr: rubicon_indexer_unreachable_shards > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read {{ $value }} shards"
+      - alert: RubiconIndexerGap
+        expr: delta(rubicon_indexer_gaps[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lost history that was pruned before it could be read"
 
   - name: rubicon-capacity
     rules:

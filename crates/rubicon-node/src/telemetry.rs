@@ -56,9 +56,11 @@ pub(crate) fn update_shard_gauges(node: &Node, now_ms: u64) {
             .map(|range| range.from)
             .fold(progress.executed_to, Ord::min)
             .master_height;
-        let oldest_block = node
-            .master
-            .get_block(oldest_master_height)
+        // A backlog that is older than the cached master blocks gets the age of the oldest one.
+        let oldest_block = (oldest_master_height..=state.height)
+            .rev()
+            .map_while(|height| node.master.get_block(height))
+            .last()
             .filter(|_| progress.backlog_count > 0);
         let gauges = [
             ("rubicon_shard_height", status.final_height as f64),
