@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use crate::{
-    get_unix_time_ms,
+    ClientError, get_unix_time_ms,
     proto::{MasterSummary, WatchRoutingRequest},
     server::{Backoff, Server},
 };
@@ -128,28 +128,37 @@ impl Publisher {
 
 async fn watch_sources(sources: Vec<Arc<Server>>, publisher: Arc<Publisher>) {
     let mut backoff = Backoff::default();
-    for source in sources.iter().cycle() {
-        watch_source(source, &publisher).await;
+    // Each source's last failure, so that a lasting one is logged once.
+    let mut failures = vec![None; sources.len()];
+    for (index, source) in sources.iter().enumerate().cycle() {
+        let failure = watch_source(source, &publisher).await.err();
+        let failure = failure.map(|error| error.message);
+        if let Some(reason) = failure.as_ref().filter(|_| failure != failures[index]) {
+            tracing::warn!(url = source.url, reason, "cannot watch the master chain");
+        }
+        failures[index] = failure;
         backoff.wait().await;
     }
 }
 
-/// Returns when the source fails, is silent, lags or sends an invalid summary.
-async fn watch_source(source: &Server, publisher: &Publisher) -> Option<()> {
+/// Returns when the source is silent, lags or sends an invalid summary, and fails if its call does.
+async fn watch_source(source: &Server, publisher: &Publisher) -> Result<(), ClientError> {
     let mut stub = (source.get_call_stub()).max_decoding_message_size(MAX_SUMMARY_BYTES);
     let request = WatchRoutingRequest {
         proof_only: publisher.verifier.is_some(),
         ..WatchRoutingRequest::default()
     };
     let mut deadline = Instant::now() + SILENCE_TIMEOUT;
-    let response = timeout_at(deadline, stub.watch_routing(request)).await;
-    let mut messages = response.ok()?.ok()?.into_inner();
+    let Ok(response) = timeout_at(deadline, stub.watch_routing(request)).await else {
+        return Ok(());
+    };
+    let mut messages = response?.into_inner();
     let mut previous_height = None;
-    while Instant::now() < deadline {
-        let message = timeout_at(deadline, messages.message())
+    while Instant::now() < deadline
+        && let Some(message) = timeout_at(deadline, messages.message())
             .await
-            .ok()?
-            .ok()??;
+            .unwrap_or(Ok(None))?
+    {
         let master_height = message.master_height;
         if Some(master_height) <= previous_height {
             continue;
@@ -175,7 +184,7 @@ async fn watch_source(source: &Server, publisher: &Publisher) -> Option<()> {
         }
         (previous_height, deadline) = (Some(master_height), Instant::now() + SILENCE_TIMEOUT);
     }
-    None
+    Ok(())
 }
 
 /// Waits until the newest summary satisfies `condition`, and returns it.

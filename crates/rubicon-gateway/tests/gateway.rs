@@ -20,6 +20,10 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use tonic_reflection::pb::v1::{
+    ServerReflectionRequest, server_reflection_client::ServerReflectionClient,
+    server_reflection_request::MessageRequest, server_reflection_response::MessageResponse,
+};
 
 async fn start_gateway(chain_info: &ChainInfo, config: GatewayConfig) -> SocketAddr {
     let gateway = Gateway::new(chain_info.clone(), config).unwrap();
@@ -229,4 +233,28 @@ async fn tls_serves_clients_that_trust_the_certificate() {
             .await
             .is_err()
     );
+}
+
+#[tokio::test]
+async fn reflection_describes_the_service() {
+    let (chain_info, _collators) = start_collators();
+    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    let endpoint = Endpoint::from_shared(format!("http://{address}")).unwrap();
+    let request = ServerReflectionRequest {
+        message_request: Some(MessageRequest::FileContainingSymbol(
+            "rubicon.v1.Rubicon.Submit".into(),
+        )),
+        ..ServerReflectionRequest::default()
+    };
+    let mut stub = ServerReflectionClient::new(endpoint.connect_lazy());
+    let responses = stub
+        .server_reflection_info(tokio_stream::once(request))
+        .await;
+    let response = wait_for(responses.unwrap().into_inner().message()).await;
+    let Some(MessageResponse::FileDescriptorResponse(files)) =
+        response.unwrap().unwrap().message_response
+    else {
+        panic!("expected a file descriptor");
+    };
+    assert!(String::from_utf8_lossy(&files.file_descriptor_proto[0]).contains("SubmitRequest"));
 }

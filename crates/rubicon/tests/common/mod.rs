@@ -30,10 +30,14 @@ pub struct Devnet {
 impl Devnet {
     /// Starts or resumes the chain in `directory`, and waits until it is ready.
     pub fn start(directory: &Path, flags: &str) -> Self {
-        let mut command = create_command(
-            directory,
-            &format!("devnet --data-dir chain --api-port 0 {flags}"),
-        );
+        let arguments = format!("devnet --data-dir chain --api-port 0 {flags}");
+        let devnet = Self::spawn(directory, create_command(directory, &arguments));
+        devnet.wait_for_line("ready");
+        devnet
+    }
+
+    /// Runs `command`, which starts the processes of the chain in `directory`.
+    pub fn spawn(directory: &Path, mut command: Command) -> Self {
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let (sender, lines) = mpsc::channel();
         let stdout = BufReader::new(process.stdout.take().unwrap());
@@ -47,13 +51,11 @@ impl Devnet {
             .recv_timeout(TIMEOUT)
             .expect("the devnet prints a line once its files exist");
         let deployment = Deployment::open(&directory.join("chain")).unwrap();
-        let devnet = Self {
+        Self {
             process,
             lines: lines.into(),
             deployment,
-        };
-        devnet.wait_for_line("ready");
-        devnet
+        }
     }
 
     pub fn wait_for_line(&self, expected: &str) {
