@@ -46,3 +46,14 @@ faulty in the fault model.
 Simulator, 4 validators, 20 seeds: a wiped validator votes again after 610 to 1,210 ms.
 500 seeds of `random_faults_keep_safety_and_liveness` (crashes, full power loss, wipes, partitions,
 slow disks, loss and jitter; 4 and 7 validators) had no fork, conflicting vote or stall.
+
+## A stall that the others can end
+
+Seed 30198 at 03a7df1 had a leader cast a finalize vote, which goes only to itself, while its notarization reached no
+peer. Its disk was rolled back. The peers were slow to time out and reported 1.5 s without finality, so it left its
+abstention and nullified that view. No certificate held the forgotten vote, and the other four were a quorum without it.
+
+A validator now probes the responders before it leaves an abstention. If a quorum of them votes, it waits for 5 s of
+stall instead. Refusing the nullify vote outright was rejected: peers that are stuck in that view need it. So the same
+pair of votes remains possible when the others lack a quorum, which is why the fault model counts such a validator as
+faulty. The simulation's vote check makes no such exception, and may report it.

@@ -6,7 +6,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rubicon_master::{QuorumCertificate, VoteSubject};
 
 use super::{
@@ -24,6 +24,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than a leader change, so that it suggests that the others lack a quorum.
 const STALL_TIMEOUT_MS: u64 = 1_500;
+/// Applies instead while a quorum of the others claims to vote, which a faulty one may not do.
+const QUORUM_STALL_TIMEOUT_MS: u64 = 5_000;
 
 /// The verified content of a quorum's responses.
 pub(super) struct Survey {
@@ -35,7 +37,7 @@ pub(super) struct Survey {
     pub votes: Vec<VoteSubject>,
     /// Whether the log is undamaged and had reached `highest_view` by itself.
     pub is_log_current: bool,
-    /// Whether at least one honest peer reports a stall.
+    /// Whether the others are stalled, and need this validator.
     pub is_stalled: bool,
 }
 
@@ -49,7 +51,9 @@ pub(super) fn start_survey(validator: &Arc<Validator>, recovery: &Recovery) {
     runtime.spawn("master_survey", async move {
         while !validator.is_voting() {
             let responses = collect_responses(&validator, view, finalized_view).await;
-            let survey = summarize_responses(&validator, responses, view, trusted_view);
+            let is_stalled = detect_stall(&validator, &responses).await;
+            let responses = responses.into_values().collect();
+            let survey = summarize_responses(&validator, responses, view, trusted_view, is_stalled);
             validator.send_event(Event::SurveyCompleted(survey));
             validator.node().runtime.sleep(STALL_CHECK_INTERVAL).await;
         }
@@ -61,7 +65,7 @@ async fn collect_responses(
     validator: &Validator,
     view: u64,
     finalized_view: u64,
-) -> Vec<SurveyResponse> {
+) -> BTreeMap<u16, SurveyResponse> {
     let node = validator.node();
     let request_survey = |peer: u16, delay: Duration| async move {
         node.runtime.sleep(delay).await;
@@ -91,7 +95,31 @@ async fn collect_responses(
         }
     };
     node.runtime.timeout(GRACE_PERIOD, collect_remaining).await;
-    responses.into_values().collect()
+    responses
+}
+
+/// Whether at least one honest peer reports a stall that needs this validator's vote to end. That
+/// nullify vote may contradict a forgotten finalize vote, so the others get the first chance.
+async fn detect_stall(validator: &Validator, responses: &BTreeMap<u16, SurveyResponse>) -> bool {
+    let node = validator.node();
+    let quorum = node.verifier.quorum();
+    let is_stalled_for = |duration_ms: u64| {
+        let stalled = (responses.values()).filter(|response| response.stalled_ms >= duration_ms);
+        stalled.count() > node.validator_nodes.len() - quorum
+    };
+    if responses.is_empty() || is_stalled_for(QUORUM_STALL_TIMEOUT_MS) {
+        return true;
+    }
+    if !is_stalled_for(STALL_TIMEOUT_MS) {
+        return false;
+    }
+    let probes = (responses.keys())
+        .map(|&peer| node.request(peer, PEER_CHANNEL, PeerRequest::Probe, STALL_CHECK_INTERVAL));
+    let voters = join_all(probes)
+        .await
+        .into_iter()
+        .filter(|is_voting| *is_voting == Some(true));
+    voters.count() < quorum
 }
 
 fn summarize_responses(
@@ -99,6 +127,7 @@ fn summarize_responses(
     responses: Vec<SurveyResponse>,
     view: u64,
     trusted_view: u64,
+    is_stalled: bool,
 ) -> Survey {
     let node = validator.node();
     let mut candidates: Vec<&QuorumCertificate> = (responses.iter())
@@ -123,15 +152,11 @@ fn summarize_responses(
         }
     }
 
-    let stalled_count = (responses.iter())
-        .filter(|response| response.stalled_ms >= STALL_TIMEOUT_MS)
-        .count();
-    let max_fault_count = node.validator_nodes.len() - node.verifier.quorum();
     Survey {
         highest_view,
         certificates: finalization.into_iter().chain(entry).cloned().collect(),
         votes,
         is_log_current: highest_view == trusted_view,
-        is_stalled: stalled_count > max_fault_count || responses.is_empty(),
+        is_stalled,
     }
 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use rubicon_consensus::{CONSENSUS_CHANNEL, decode_vote};
+use rubicon_master::VoteSubject;
 use rubicon_network::simulated::LinkConditions;
 use rubicon_runtime::simulate;
-use rubicon_types::NodeId;
+use rubicon_types::{NodeId, TICK_MS};
 
 use crate::cluster::Cluster;
 
@@ -121,6 +122,36 @@ fn validator_with_an_empty_disk_abstains_until_it_has_surveyed_a_quorum() {
         cluster
             .wait_until("vote", 6_000, || cluster.count_votes(0) > vote_count)
             .await;
+    });
+}
+
+#[test]
+fn wiped_leader_keeps_abstaining_in_a_stall_that_the_others_can_end() {
+    const RESOLVER_CHANNEL_ID: u8 = 1;
+    simulate(1, |context| async move {
+        let mut cluster = Cluster::start(context, 4).await;
+        let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
+        cluster.runtime.sleep_until_ms(tick_ms + TICK_MS / 2).await;
+        // Only the leader learns of the next notarization, and of its own finalize vote.
+        cluster.observations.lock().filter = Some(Box::new(|delivery| {
+            let is_notarize = matches!(
+                decode_vote(&delivery.payload),
+                Some(VoteSubject::Notarize(_))
+            );
+            let is_lost = delivery.origin != delivery.recipient
+                && (delivery.channel.id == RESOLVER_CHANNEL_ID
+                    || (delivery.channel == CONSENSUS_CHANNEL && !is_notarize));
+            (!is_lost).then(|| delivery.payload.clone())
+        }));
+        let leader = cluster.get_leader();
+        cluster.sleep_ms(TICK_MS).await;
+        cluster.wipe_node(leader);
+        cluster.sleep_ms(1_500).await;
+        cluster.start_node(leader).await;
+        cluster.sleep_ms(1_500).await;
+        assert!(cluster.get_chain(leader).is_abstaining());
+        cluster.observations.lock().filter = None;
+        cluster.wait_for_progress(3_000).await;
     });
 }
 
