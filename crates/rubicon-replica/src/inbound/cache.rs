@@ -78,9 +78,13 @@ impl Demand {
             .map_or(u64::MAX, |height| master_height - height)
     }
 
-    /// Whether the reader may pass the whole segment in one block, as it does with a hot account's burst.
+    /// Whether the reader may pass the whole segment soon. It stops between segments when it has
+    /// work left, as while it skips a hot account's burst.
     fn needs_whole_segment(&self, master_height: u64) -> bool {
-        master_height > self.master_ref || self.read_to == QueueKey::start_of(master_height)
+        let read_height = self.read_to.master_height;
+        master_height > self.master_ref
+            || (self.read_to == QueueKey::start_of(read_height)
+                && (read_height..read_height + LOOKAHEAD_SEGMENTS).contains(&master_height))
     }
 
     /// Whether a plan counts the segment's messages.
