@@ -19,8 +19,8 @@ use crate::{
 
 /// Slots run in parallel if their work beyond the per-message overhead reaches this value (2 ms).
 const MIN_PARALLEL_WORK: u64 = 20_000;
-/// Hashing and sorting run beside the state update from this many accounts plus externals. Further
-/// credits to a loaded account are too cheap to count (`journal/block_build.md`).
+/// Hashing and sorting run beside the state update from this many accounts plus emissions of externals.
+/// Further credits to a loaded account are too cheap to count (`journal/block_build.md`).
 const MIN_PARALLEL_ITEMS: usize = 24_000;
 
 /// The rules of one shard. It holds no state, so one value can serve any number of threads.
@@ -107,7 +107,7 @@ impl<E: Executor> Engine<E> {
 
         let workers = Workers::new(
             pool,
-            plan.accounts.len() + externals.len() >= MIN_PARALLEL_ITEMS,
+            plan.accounts.len() + plan.external_emission_count >= MIN_PARALLEL_ITEMS,
         );
         let mut loaded = state.load_accounts(&plan.accounts);
         let execution = Execution {
@@ -367,10 +367,6 @@ impl<E: Executor> Engine<E> {
 
     /// Whether the slots of `plan` hold enough work to pay for waking other threads.
     fn is_costly(&self, plan: &BlockPlan) -> bool {
-        let overhead_work = self
-            .limits
-            .message_overhead_work
-            .saturating_mul(plan.steps.len() as u64);
-        plan.sum_work().saturating_sub(overhead_work) >= MIN_PARALLEL_WORK
+        plan.sum_work_beyond(self.limits.message_overhead_work) >= MIN_PARALLEL_WORK
     }
 }

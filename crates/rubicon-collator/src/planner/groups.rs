@@ -46,6 +46,8 @@ pub struct BlockPlan {
     pub end_lt: u64,
     /// The number of internal messages.
     pub internal_count: u32,
+    /// The most messages that the externals can emit.
+    pub(crate) external_emission_count: usize,
     pub(crate) progress: Progress,
     pub(crate) accounts: Vec<Address>,
     pub(crate) steps: Vec<Step>,
@@ -63,12 +65,17 @@ impl<E: Executor> Planner<'_, E> {
     ) -> BlockPlan {
         let mut messages = self.buffers.internals;
         let internal_count = messages.len() as u32;
+        let external_emission_count = externals
+            .iter()
+            .map(|external| usize::from(external.max_emitted))
+            .sum();
         messages.extend(externals);
         let mut plan = BlockPlan {
             position,
             progress,
             end_lt: self.max_lt.saturating_add(1),
             internal_count,
+            external_emission_count,
             steps: Vec::with_capacity(messages.len()),
             slots: Vec::with_capacity(self.buffers.addresses.len()),
             group_ends: Vec::new(),
@@ -152,9 +159,18 @@ impl BlockPlan {
         }
     }
 
-    /// The declared work of all messages.
-    pub fn sum_work(&self) -> u64 {
-        self.slots.iter().map(|slot| slot.work).sum()
+    /// The slots' declared work beyond `overhead_work` for each message, or for each that it can emit.
+    /// Only that part is spent in the slots.
+    pub(crate) fn sum_work_beyond(&self, overhead_work: u64) -> u64 {
+        let get_excess = |slot: &Slot| {
+            let counts = self
+                .get_steps(slot)
+                .iter()
+                .map(|step| u64::from(step.max_emitted.max(1)));
+            slot.work
+                .saturating_sub(overhead_work.saturating_mul(counts.sum()))
+        };
+        self.slots.iter().map(get_excess).sum()
     }
 
     /// The master heights of the segments that planning needed.

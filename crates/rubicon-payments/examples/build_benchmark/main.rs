@@ -1,16 +1,17 @@
 //! Times `build_block` on synthetic traffic.
 //!
 //! `cargo run --release -p rubicon-payments --example build_benchmark -- [SUITE...]`, where a suite
-//! is `state`, `blocks`, `threads`, `groups`, `isolation` or `backlog`. The default is all of them.
+//! is `state`, `blocks`, `threads`, `plain_threads`, `groups`, `isolation` or `backlog`. The default is all of them.
 
 mod queueing;
+mod thread_counts;
 mod traffic;
 
-use std::{hint::black_box, time::Instant};
+use std::{hint::black_box, sync::LazyLock, time::Instant};
 
 use rubicon_collator::{BlockInputs, InboundQueue, SlotPool};
 use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
-use rubicon_types::{Hash, Limits, ShardId};
+use rubicon_types::{Hash, Limits, ShardId, SignedPayment};
 
 use crate::traffic::Traffic;
 
@@ -24,6 +25,8 @@ struct Shape {
     shard_count: u8,
     account_count: usize,
     external_count: usize,
+    /// The transfers of each payment.
+    transfer_count: usize,
     credit_count: usize,
     hot_credit_count: usize,
     /// The Zipf exponents of senders and receivers.
@@ -36,6 +39,7 @@ const TYPICAL: Shape = Shape {
     shard_count: 64,
     account_count: 78_000,
     external_count: 2_400,
+    transfer_count: 1,
     credit_count: 2_400,
     hot_credit_count: 0,
     exponents: (0.0, 0.0),
@@ -93,6 +97,32 @@ fn get_median(mut values: Vec<f64>) -> f64 {
     values[values.len() / 2]
 }
 
+fn create_inputs(
+    shape: Shape,
+    traffic: &mut Traffic,
+    height: u64,
+) -> (BlockInputs<SignedPayment>, InboundQueue) {
+    let mut destinations = vec![traffic.addresses[0]; shape.hot_credit_count];
+    destinations.extend((0..shape.credit_count).map(|_| traffic.draw_account(shape.exponents.1)));
+    let mut queue = InboundQueue::new();
+    queue.insert(height, traffic.create_segment(height, &destinations));
+    let inputs = BlockInputs {
+        chain_time_ms: height,
+        master_ref: height,
+        externals: traffic.create_payments(
+            shape.external_count,
+            shape.transfer_count,
+            shape.exponents.0,
+        ),
+    };
+    (inputs, queue)
+}
+
+fn evict_caches() {
+    static BUFFER: LazyLock<Vec<u8>> = LazyLock::new(|| vec![1; 96 << 20]);
+    black_box(BUFFER.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+}
+
 /// Builds a chain of blocks with cold caches, and prints the median time. Returns the last hash.
 fn measure_blocks(shape: Shape, limits: Limits, thread_count: usize) -> Hash {
     let block_count = if shape.execution_rounds > 0 { 7 } else { 25 };
@@ -100,25 +130,10 @@ fn measure_blocks(shape: Shape, limits: Limits, thread_count: usize) -> Hash {
     let pool = SlotPool::new(thread_count, || {}).expect("threads can start");
     let mut traffic = Traffic::new(shape.account_count, shape.shard_count);
     let (mut state, mut follower) = (traffic.create_state(), traffic.create_state());
-    let mut eviction_buffer = vec![0u8; 96 << 20];
     let (mut build_times, mut apply_times, mut record_bytes) = (Vec::new(), Vec::new(), 0);
     for height in 1..=block_count {
-        let mut destinations = vec![traffic.addresses[0]; shape.hot_credit_count];
-        destinations
-            .extend((0..shape.credit_count).map(|_| traffic.draw_account(shape.exponents.1)));
-        let mut queue = InboundQueue::new();
-        queue.insert(height, traffic.create_segment(height, &destinations));
-        let externals = traffic.create_payments(shape.external_count, shape.exponents.0);
-        let inputs = BlockInputs {
-            chain_time_ms: height,
-            master_ref: height,
-            externals,
-        };
-        black_box(&mut eviction_buffer)
-            .iter_mut()
-            .step_by(64)
-            .for_each(|byte| *byte = byte.wrapping_add(1));
-
+        let (inputs, queue) = create_inputs(shape, &mut traffic, height);
+        evict_caches();
         let start = Instant::now();
         let block = engine
             .build_block(&mut state, &inputs, &queue, Some(&pool))
@@ -127,7 +142,7 @@ fn measure_blocks(shape: Shape, limits: Limits, thread_count: usize) -> Hash {
         build_times.push(start.elapsed().as_secs_f64() * 1e3);
         assert_eq!(
             block.header.internal_count as usize,
-            destinations.len(),
+            shape.credit_count + shape.hot_credit_count,
             "every credit runs in its first block"
         );
         let start = Instant::now();
@@ -225,10 +240,11 @@ fn main() {
             measure_blocks(shape, Limits::default(), 1);
         }
     };
-    let suites: [(&str, fn()); 6] = [
+    let suites: [(&str, fn()); 7] = [
         ("state", measure_state),
         ("blocks", measure_shapes),
         ("threads", measure_threads),
+        ("plain_threads", thread_counts::measure_plain_blocks),
         ("groups", measure_groups),
         ("isolation", queueing::measure_isolation),
         ("backlog", queueing::measure_backlog),

@@ -52,24 +52,33 @@ impl Traffic {
         self.addresses[rank * 1_000_003 % self.addresses.len()]
     }
 
-    /// Payments in one buffer, as they arrive from the network. Their signatures are zeros.
-    pub fn create_payments(&mut self, count: usize, sender_exponent: f64) -> Vec<SignedPayment> {
-        let create_payment = |_| {
-            self.counter += 1;
-            let address = match self.shard_count {
+    fn draw_recipient(&mut self) -> Recipient {
+        Recipient {
+            address: match self.shard_count {
                 1 => self.draw_account(0.99),
                 _ => Address(self.random.random()),
-            };
+            },
+            amount: self.random.random_range(1..=1_000_000),
+        }
+    }
+
+    /// Payments in one buffer, as they arrive from the network. Their signatures are zeros.
+    pub fn create_payments(
+        &mut self,
+        count: usize,
+        transfer_count: usize,
+        sender_exponent: f64,
+    ) -> Vec<SignedPayment> {
+        let create_payment = |_| {
+            self.counter += 1;
+            let recipients = (0..transfer_count).map(|_| self.draw_recipient()).collect();
             let content = PaymentContent {
                 sender: self.draw_account(sender_exponent),
                 sequence: self.counter,
                 allow_gaps: true,
                 expires_at_ms: 1 << 40,
                 reference: Vec::new(),
-                action: Action::Transfers(vec![Recipient {
-                    address,
-                    amount: self.random.random_range(1..=1_000_000),
-                }]),
+                action: Action::Transfers(recipients),
             };
             content
                 .seal(&Hash::ZERO, |_| Signature([0; 64]))
