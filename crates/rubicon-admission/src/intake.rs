@@ -87,7 +87,8 @@ impl Intake {
             .header
             .internal_count;
         let congestion = Congestion::new(&self.shared.genesis, state);
-        self.congestion = (!congestion.is_empty()).then_some(congestion);
+        let is_enforced = !congestion.is_empty() && !self.shared.shard.ignores_back_pressure();
+        self.congestion = is_enforced.then_some(congestion);
     }
 
     pub fn queue_chunk(&mut self, connection: ConnectionId, chunk: Chunk, answers: &mut Answers) {

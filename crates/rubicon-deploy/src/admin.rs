@@ -54,6 +54,9 @@ pub struct FaultSettings {
     pub partitioned: bool,
     /// Withholds inbound slices.
     pub slices: SliceFault,
+    /// Makes a collator admit payments to congested destinations, as a Byzantine owner can.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub ignores_back_pressure: bool,
 }
 
 /// A fault in the delivery of slices.

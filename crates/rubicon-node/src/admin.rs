@@ -110,6 +110,8 @@ async fn set_faults(admin: AdminState, Json(settings): Json<FaultSettings>) -> S
     };
     tracing::warn!(?settings, "fault hooks changed");
     node.network.set_partitioned(settings.partitioned);
+    node.replicas
+        .set_ignores_back_pressure(settings.ignores_back_pressure);
     node.replicas.set_slice_fault(match settings.slices {
         SliceFault::None => None,
         SliceFault::Delay {

@@ -1,6 +1,6 @@
 //! The interface of a replica to admission and the API.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use bytes::Bytes;
 use rubicon_payments::PaymentsState;
@@ -71,6 +71,11 @@ impl ShardHandle {
     /// The oldest slice that is overdue, if any.
     pub fn get_missing_slice(&self) -> Option<MissingSlice> {
         self.0.inbound.get_missing_slice()
+    }
+
+    /// Whether a fault hook tells admission to accept payments to congested destinations.
+    pub fn ignores_back_pressure(&self) -> bool {
+        self.0.process.ignores_back_pressure.load(Ordering::Relaxed)
     }
 
     /// Locks the state for reading. Returns `None` until a snapshot is loaded.

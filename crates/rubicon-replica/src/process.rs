@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -79,6 +82,7 @@ pub(crate) struct Process {
     /// Limits the snapshots that are downloaded at once.
     pub download_permits: Semaphore,
     pub slice_fault: watch::Sender<Option<SliceFault>>,
+    pub ignores_back_pressure: AtomicBool,
     /// Set to the reason when an internal check fails and the process must stop.
     pub failure: watch::Sender<Option<String>>,
     shards: OnceLock<BTreeMap<ShardId, std::sync::Weak<Shard>>>,
@@ -120,6 +124,7 @@ impl Replicas {
             checks: CheckQueue::default(),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             slice_fault: watch::Sender::new(None),
+            ignores_back_pressure: AtomicBool::new(false),
             failure: watch::Sender::new(None),
             shards: OnceLock::new(),
             config,
@@ -161,6 +166,13 @@ impl Replicas {
     /// Fault hook: withholds inbound slices until it is called with `None`.
     pub fn set_slice_fault(&self, fault: Option<SliceFault>) {
         self.process.slice_fault.send_replace(fault);
+    }
+
+    /// Fault hook: sets what [`ShardHandle::ignores_back_pressure`] returns.
+    pub fn set_ignores_back_pressure(&self, is_ignored: bool) {
+        self.process
+            .ignores_back_pressure
+            .store(is_ignored, Ordering::Relaxed);
     }
 
     /// Returns the reason once an internal check has failed. The caller must stop the process.

@@ -1,7 +1,8 @@
 //! Measures build time, restart time and memory of real processes while shard 0 has a backlog.
 //!
 //! `cargo run --release -p rubicon-bench --example deep_backlog -- range 3000000`; see
-//! `docs/benchmarking.md`. The chain has default limits, and the backlog comes from signed payments.
+//! `docs/benchmarking.md`. The backlog comes from signed payments, which a fault hook makes the
+//! collators admit despite back-pressure.
 
 mod probe;
 mod traffic;
@@ -14,19 +15,18 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use rubicon_client::Client;
 use rubicon_deploy::{
-    AdminClient, ChainSpec, FaultSettings, LocalCluster, LocalOptions, SliceFault,
-    SupervisorOptions,
+    AdminClient, ChainSpec, FaultSettings, LocalCluster, LocalOptions, SupervisorOptions,
 };
-use rubicon_types::{Limits, NodeEntry, Role, ShardSet};
+use rubicon_types::Limits;
 
 use crate::probe::Probe;
-use crate::traffic::{Shape, Traffic, sleep_until_offset};
+use crate::traffic::{Shape, Traffic};
 
 const SEED: u64 = 31;
 const ACCOUNT_COUNT: u64 = 200_000;
 /// A block executes 658 messages of one account, or 9,700 of many, so a backlog outlasts the run.
 const EXECUTION_ROUNDS: u32 = 1_000;
-/// The time for admission's work budget to reach its maximum, and later for a transient to pass.
+/// The time for a transient to pass, and the length of a measurement.
 const SETTLE_DURATION: Duration = Duration::from_secs(4);
 const HEIGHT_METRIC: &str = "rubicon_shard_height{shard=\"0\"}";
 
@@ -34,8 +34,11 @@ const HEIGHT_METRIC: &str = "rubicon_shard_height{shard=\"0\"}";
 struct Arguments {
     /// Where the backlog waits.
     shape: Shape,
-    /// The number of messages to queue. A starved machine debits fewer before the throttle starts.
+    /// The number of messages to queue.
     message_count: u64,
+    /// The rate at which the queue is filled, and so the size of its segments.
+    #[arg(long, default_value_t = 60_000)]
+    messages_per_tick: u64,
     /// The number of shards; a power of two.
     #[arg(long, default_value_t = 8)]
     shards: u8,
@@ -121,34 +124,28 @@ fn main() -> Result<()> {
         .filter_map(|node| node.api_url.as_ref())
         .collect();
     let admin_client = AdminClient::new(Duration::from_secs(10));
-    let set_slice_fault = |slices: SliceFault| {
+    let set_ignores_back_pressure = |ignores_back_pressure| {
         let settings = FaultSettings {
-            partitioned: false,
-            slices,
+            ignores_back_pressure,
+            ..FaultSettings::default()
         };
-        let is_collator = |node: &&NodeEntry| matches!(node.role, Role::Collator { .. });
-        (topology.nodes.iter().filter(is_collator))
+        (topology.nodes.iter())
             .try_for_each(|node| admin_client.set_faults(&node.admin_address, &settings))
     };
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.block_on(async {
         let client = Client::connect_direct(&urls).await?;
         let mut traffic = Traffic::connect(&client, arguments.shape, SEED, ACCOUNT_COUNT)?;
-        sleep(SETTLE_DURATION);
-        let batches = traffic.create_burst(arguments.message_count);
-        sleep_until_offset(0);
-        // Shard 0 is throttled after 6 ticks without slices, and after 2 with them.
-        set_slice_fault(SliceFault::Delay {
-            shards: ShardSet::all(1),
-            from_shards: ShardSet::all(arguments.shards),
-        })?;
-        println!("debited {} messages", traffic.send_burst(batches).await?);
-        set_slice_fault(SliceFault::None)?;
-        sleep(SETTLE_DURATION / 2);
+        set_ignores_back_pressure(true)?;
+        let queued_count = traffic
+            .fill_queue(arguments.message_count, arguments.messages_per_tick)
+            .await?;
+        println!("{queued_count} messages queued");
+        set_ignores_back_pressure(false)?;
         tokio::spawn(traffic.send_steadily());
         anyhow::Ok(())
     })?;
-    sleep(SETTLE_DURATION / 2);
+    sleep(SETTLE_DURATION);
 
     let create_probe = |node: Option<_>| {
         node.map(|node| Probe { supervisor, node })

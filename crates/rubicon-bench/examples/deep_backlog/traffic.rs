@@ -11,8 +11,9 @@ use rubicon_types::{Action, Address, Hash, PaymentContent, Recipient, ShardId, T
 use rubicon_types::{TestAccounts, TestSigner};
 
 const TRANSFERS_PER_PAYMENT: u64 = 255;
+const SEND_OFFSET_MS: u64 = 300;
 /// Enough that no sender's payments wait for the per-account cap.
-const SENDERS_PER_SHARD: usize = 64;
+const SENDERS_PER_SHARD: usize = 61;
 /// Enough that no recipient of [`Shape::Unread`] exceeds its quota.
 const UNREAD_RECIPIENT_COUNT: u64 = 50_000;
 /// Over all shards, about 1.7 times what a block of shard 0 executes.
@@ -39,7 +40,7 @@ pub struct Traffic {
 
 /// Sleeps until the next moment that is `offset_ms` after a tick.
 pub fn sleep_until_offset(offset_ms: u64) {
-    let delay_ms = (TICK_MS + offset_ms - get_unix_time_ms() % TICK_MS) % TICK_MS;
+    let delay_ms = TICK_MS - (get_unix_time_ms() - offset_ms) % TICK_MS;
     std::thread::sleep(Duration::from_millis(delay_ms));
 }
 
@@ -64,35 +65,46 @@ impl Traffic {
         })
     }
 
-    /// Signs about `message_count` transfers, in one batch per shard.
-    pub fn create_burst(&mut self, message_count: u64) -> Vec<Vec<Submission>> {
+    /// Sends up to `messages_per_tick` transfers per tick until `message_count` of them are
+    /// unexecuted. Returns that number as of the last debit.
+    pub async fn fill_queue(&mut self, message_count: u64, messages_per_tick: u64) -> Result<u64> {
         let shard_count = self.client.shard_count();
-        let payment_count = message_count.div_ceil(TRANSFERS_PER_PAYMENT * u64::from(shard_count));
-        let create_batch = |shard| {
-            (0..payment_count)
-                .map(|_| self.create_payment(ShardId(shard)))
-                .collect()
+        let (mut sent_count, mut executed_count, mut height) = (0, 0, 0);
+        // Blocks between two calls count like the last one, since all are full.
+        let mut count_executed = async |client: &Client| {
+            let shard = &client.get_summary().await?.shards[0];
+            executed_count += u64::from(shard.internal_count) * (shard.height - height);
+            height = shard.height;
+            anyhow::Ok(executed_count)
         };
-        (0..shard_count).map(create_batch).collect()
-    }
-
-    /// Sends `batches` and waits for their answers. Returns the number of debited transfers.
-    pub async fn send_burst(&mut self, batches: Vec<Vec<Submission>>) -> Result<u64> {
-        let (mut unanswered_count, mut debited_count) = (0, 0);
-        for (shard, batch) in (0..).zip(batches) {
-            unanswered_count += batch.len();
-            self.stream.0.send_to_shard(ShardId(shard), batch).await?;
+        while let missing_count @ 1.. = (message_count + count_executed(&self.client).await?)
+            .saturating_sub(sent_count * TRANSFERS_PER_PAYMENT)
+        {
+            for _ in 0..missing_count
+                .min(messages_per_tick)
+                .div_ceil(TRANSFERS_PER_PAYMENT)
+            {
+                self.send_payment(ShardId((sent_count % u64::from(shard_count)) as u8))
+                    .await?;
+                sent_count += 1;
+            }
+            sleep_until_offset(SEND_OFFSET_MS);
+            if missing_count <= messages_per_tick {
+                break;
+            }
         }
-        while unanswered_count > 0 {
+        let mut debited_count = 0;
+        while sent_count > 0 {
             for result in self.stream.1.recv().await.context("the stream ended")? {
-                unanswered_count -= 1;
+                sent_count -= 1;
                 debited_count += u64::from(matches!(
                     result.status(),
                     PaymentStatus::Debited | PaymentStatus::Settled
                 ));
             }
         }
-        Ok(debited_count * TRANSFERS_PER_PAYMENT)
+        Ok((debited_count * TRANSFERS_PER_PAYMENT)
+            .saturating_sub(count_executed(&self.client).await?))
     }
 
     /// Offers more than shard 0 executes until it is cancelled. The throttle then keeps a short
@@ -103,13 +115,12 @@ impl Traffic {
         ));
         for shard in (0..self.client.shard_count()).map(ShardId).cycle() {
             interval.tick().await;
-            let payment = self.create_payment(shard);
-            self.stream.0.send_to_shard(shard, vec![payment]).await?;
+            self.send_payment(shard).await?;
         }
         Ok(())
     }
 
-    fn create_payment(&mut self, shard: ShardId) -> Submission {
+    async fn send_payment(&mut self, shard: ShardId) -> Result<()> {
         self.sequence += 1;
         let (key_index, sender) =
             self.senders[shard.index()][self.sequence as usize % SENDERS_PER_SHARD];
@@ -137,9 +148,10 @@ impl Traffic {
         let payment = content
             .seal(self.client.chain_id(), sign_id)
             .expect("the fields are in range");
-        Submission {
+        let submission = Submission {
             wait_level: WaitLevel::Debited,
             ..Submission::new(self.sequence, &payment)
-        }
+        };
+        Ok(self.stream.0.send_to_shard(shard, vec![submission]).await?)
     }
 }
