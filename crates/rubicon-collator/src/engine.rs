@@ -7,6 +7,7 @@ use rubicon_types::{Hash, Header, Limits, MAX_SHARDS, ProcessingPosition, ShardI
 
 use crate::{
     Block, BlockError, BlockInputs, BlockPlan, BuildError, Executor, InboundQueue, ShardState,
+    Speculation,
     block::{build_outcome_tree, hash_externals},
     diff::derive_diff,
     error::{check_field, check_parent},
@@ -73,6 +74,46 @@ impl<E: Executor> Engine<E> {
         queue: &InboundQueue,
         pool: Option<&SlotPool>,
     ) -> Result<Block<E>, BuildError> {
+        self.build_speculated_block(state, inputs, queue, pool, None)
+    }
+
+    /// Plans a guess at the next block's `inputs`, to be executed before they are certain. It keeps
+    /// the results of `previous` that still apply, and fails like [`build_block`](Self::build_block).
+    pub fn speculate(
+        &self,
+        state: &ShardState<E>,
+        inputs: BlockInputs<E::External>,
+        queue: &InboundQueue,
+        previous: Option<&Speculation<E>>,
+    ) -> Result<Speculation<E>, BuildError> {
+        self.check_inputs(state.tip_header(), &inputs)?;
+        let plan = plan_block(&self.gather_plan_inputs(
+            state.tip_header(),
+            state.tip_position(),
+            inputs.master_ref,
+            &inputs.externals,
+            queue,
+        ))?;
+        let accounts = state.load_accounts(&plan.accounts).accounts;
+        Ok(Speculation::new(
+            plan,
+            inputs.externals,
+            inputs.chain_time_ms,
+            accounts,
+            previous,
+        ))
+    }
+
+    /// Builds the same bytes as [`build_block`](Self::build_block), without running again the
+    /// messages that `speculation` has run on the same account state.
+    pub fn build_speculated_block(
+        &self,
+        state: &mut ShardState<E>,
+        inputs: &BlockInputs<E::External>,
+        queue: &InboundQueue,
+        pool: Option<&SlotPool>,
+        speculation: Option<&Speculation<E>>,
+    ) -> Result<Block<E>, BuildError> {
         let (parent, externals) = (state.tip_header(), &inputs.externals);
         self.check_inputs(parent, inputs)?;
         let plan_inputs = self.gather_plan_inputs(
@@ -111,13 +152,14 @@ impl<E: Executor> Engine<E> {
         );
         let mut loaded = state.load_accounts(&plan.accounts);
         let execution = Execution {
-            executor: &self.executor,
             plan: &plan,
             externals,
             chain_time_ms: inputs.chain_time_ms,
         };
         let effects = execution.run(
+            &self.executor,
             &mut loaded.accounts,
+            speculation,
             Workers::new(pool, self.is_costly(&plan)),
         );
         header.fees = effects.fees;

@@ -5,9 +5,9 @@ use std::{cmp::Reverse, collections::BTreeMap, mem};
 use rubicon_types::{Address, ForwardingEdge, Progress};
 
 use crate::{
-    BlockPlan, Executor, Outbox, SlotContext,
+    BlockPlan, Executor, Outbox, SlotContext, Speculation,
     executor::get_message,
-    planner::{Slot, Source},
+    planner::{Slot, Source, Step},
     workers::Workers,
 };
 
@@ -44,11 +44,18 @@ impl Effects {
 
 /// What every task of a block reads.
 pub(crate) struct Execution<'a, E: Executor> {
-    pub executor: &'a E,
     pub plan: &'a BlockPlan,
     pub externals: &'a [E::External],
     pub chain_time_ms: u64,
 }
+
+impl<E: Executor> Clone for Execution<'_, E> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<E: Executor> Copy for Execution<'_, E> {}
 
 /// Consecutive slots, with exclusive access to their accounts and outcomes.
 struct Task<'a, A> {
@@ -70,7 +77,13 @@ struct TaskEffects {
 impl<E: Executor> Execution<'_, E> {
     /// Runs the plan on `accounts`, which correspond to the plan's. The result does not depend on
     /// `workers`, because slots share no account and their effects are merged in plan order.
-    pub fn run(&self, accounts: &mut [Option<E::Account>], workers: Workers<'_>) -> Effects {
+    pub fn run(
+        &self,
+        executor: &E,
+        accounts: &mut [Option<E::Account>],
+        speculation: Option<&Speculation<E>>,
+        workers: Workers<'_>,
+    ) -> Effects {
         let mut effects = Effects {
             outcomes: vec![0; self.plan.steps.len()],
             ..Effects::default()
@@ -83,7 +96,7 @@ impl<E: Executor> Execution<'_, E> {
                 workers.thread_count(),
             );
             tasks.sort_by_key(|task| Reverse(task.work));
-            let mut results = workers.map(tasks, |task| self.run_task(task));
+            let mut results = workers.map(tasks, |task| self.run_task(executor, task, speculation));
             results.sort_by_key(|result| result.first_step);
             for result in results {
                 effects.emitted.extend_from_slice(&result.outbox.bytes);
@@ -96,7 +109,12 @@ impl<E: Executor> Execution<'_, E> {
         effects
     }
 
-    fn run_task(&self, task: Task<'_, E::Account>) -> TaskEffects {
+    fn run_task(
+        &self,
+        executor: &E,
+        task: Task<'_, E::Account>,
+        speculation: Option<&Speculation<E>>,
+    ) -> TaskEffects {
         let first = &task.slots[0];
         let mut effects = TaskEffects {
             first_step: first.steps.start,
@@ -111,28 +129,46 @@ impl<E: Executor> Execution<'_, E> {
                 chain_time_ms: self.chain_time_ms,
                 fees: &mut effects.fees,
             };
-            for (step, outcome) in self.plan.get_steps(slot).iter().zip(&mut outcomes) {
-                *outcome = match step.source {
-                    Source::External(index) => self
-                        .executor
-                        .execute_external(&mut context, &self.externals[index as usize]),
-                    Source::Internal {
-                        segment,
-                        slice,
-                        index,
-                    } => {
-                        let payload = self.plan.get_message(segment, slice, index).payload;
-                        effects.outbox.start_message(step.lt, step.max_emitted);
-                        self.executor
-                            .execute_internal(&mut context, payload, &mut effects.outbox)
-                    }
-                };
+            let mut steps = self.plan.get_steps(slot).iter().zip(&mut outcomes);
+            if let Some(speculation) = speculation {
+                let results = speculation.list_results(*self, slot, context.account);
+                for (result, (step, outcome)) in results.zip(&mut steps) {
+                    *outcome = result.apply(step, &mut context, &mut effects.outbox);
+                }
+            }
+            for (step, outcome) in steps {
+                *outcome = self.run_step(executor, step, &mut context, &mut effects.outbox);
             }
             if !effects.outbox.forwarded_offsets.is_empty() {
                 effects.count_edges(*address);
             }
         }
         effects
+    }
+
+    /// Runs one message, and returns its outcome.
+    #[inline]
+    pub fn run_step(
+        &self,
+        executor: &E,
+        step: &Step,
+        context: &mut SlotContext<'_, E::Account>,
+        outbox: &mut Outbox,
+    ) -> u8 {
+        match step.source {
+            Source::External(index) => {
+                executor.execute_external(context, &self.externals[index as usize])
+            }
+            Source::Internal {
+                segment,
+                slice,
+                index,
+            } => {
+                let payload = self.plan.get_message(segment, slice, index).payload;
+                outbox.start_message(step.lt, step.max_emitted);
+                executor.execute_internal(context, payload, outbox)
+            }
+        }
     }
 }
 

@@ -32,7 +32,8 @@ pub trait AccountState: Clone + Debug + Default + PartialEq + Send + Sync + 'sta
     }
 }
 
-/// Applies messages to accounts. Every method must be deterministic and must not panic.
+/// Applies messages to accounts. Every method must be a pure function of its arguments, because a
+/// message may also run [speculatively](crate::Speculation), and must not panic.
 pub trait Executor: Send + Sync + 'static {
     /// A client's message. `as_ref` returns its self-delimiting encoding, below 64 KiB.
     type External: AsRef<[u8]> + Clone + Debug + Send + Sync;
@@ -113,7 +114,7 @@ impl<A: AccountState> SlotContext<'_, A> {
 }
 
 /// Collects emitted messages and assigns their logical times.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Outbox {
     /// The encoded messages, in order of emission.
     pub(crate) bytes: Vec<u8>,
@@ -157,6 +158,16 @@ impl Outbox {
     pub fn forward(&mut self, destination: Address, payload: &[u8]) {
         self.forwarded_offsets.push(self.bytes.len());
         self.send(destination, payload);
+    }
+
+    /// Emits the messages of `other` again, with the logical times of the running message.
+    pub(crate) fn resend(&mut self, other: &Self) {
+        for (offset, message) in iterate_messages(&other.bytes) {
+            match other.forwarded_offsets.contains(&offset) {
+                true => self.forward(message.destination, message.payload),
+                false => self.send(message.destination, message.payload),
+            }
+        }
     }
 }
 

@@ -101,16 +101,6 @@ pub(crate) fn create_genesis_loader(config: NodeConfig) -> GenesisStateLoader {
     Arc::new(move |shard| config.read_genesis_state(shard).map(Into::into))
 }
 
-/// The pool for a block's slots. It has at least 8 threads where the machine has the cores,
-/// because one shard's full block can need far more than the process's share of them.
-fn create_slot_pool(compute_thread_count: usize) -> Result<SlotPool> {
-    let core_count = RuntimeConfig::default().compute_thread_count;
-    Ok(SlotPool::new(
-        compute_thread_count.max(core_count.min(8)),
-        rubicon_runtime::set_helper_thread_priority,
-    )?)
-}
-
 async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     let NodeSetup {
         config,
@@ -143,7 +133,10 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         signing_key: setup.validator_key.as_ref().unwrap_or(&setup.key).clone(),
         load_genesis_state: create_genesis_loader(config.clone()),
         inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
-        slot_pool: Some(Arc::new(create_slot_pool(runtime.thread_count())?)),
+        slot_pool: Some(Arc::new(SlotPool::new(
+            runtime.build_thread_count(),
+            rubicon_runtime::set_helper_thread_priority,
+        )?)),
     })
     .await
     .with_context(|| format!("data_directory {}", config.data_directory.display()))?;

@@ -97,6 +97,12 @@ impl Chain {
             .cloned()
     }
 
+    /// Whether an unfinalized block has the batch `hash`.
+    pub(crate) fn contains_batch(&self, hash: &Hash) -> bool {
+        let mut batches = self.pending.iter().flat_map(|prepared| &prepared.batches);
+        batches.any(|batch| batch.hash == *hash)
+    }
+
     /// Drops unfinalized blocks until `depth` remain.
     fn truncate(&mut self, depth: usize) {
         while self.pending.len() > depth {
@@ -178,11 +184,16 @@ impl Shard {
                 master_ref: proposal.master_ref,
                 externals: concatenate_payments(&batches),
             };
-            let block = shard.engine.build_block(
+            let speculation = shard.speculation.lock().clone();
+            speculation
+                .iter()
+                .for_each(|speculation| speculation.cancel());
+            let block = shard.engine.build_speculated_block(
                 &mut chain.state,
                 &inputs,
                 &queue,
                 shard.process.slot_pool.as_deref(),
+                speculation.as_deref(),
             )?;
             metrics::histogram!("rubicon_block_build_seconds")
                 .record((shard.process.runtime.monotonic_us() - started_at_us) as f64 / 1e6);

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use rubicon_collator::Speculation;
 use rubicon_master::{MasterState, ShardEntry};
 use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_store::{Location, RecordKey};
@@ -25,6 +26,8 @@ pub(crate) struct Shard {
     pub chain: Arc<RwLock<Option<Chain>>>,
     pub status: watch::Sender<ShardStatus>,
     pub batches: LiveBatches,
+    /// The latest guess at the next block.
+    pub speculation: Mutex<Option<Arc<Speculation<Payments>>>>,
     pub flow: Mutex<FlowState>,
     pub blocks: BlockCache,
     pub inbound: Inbound,
@@ -60,6 +63,7 @@ impl Shard {
             chain: Arc::default(),
             status: watch::Sender::default(),
             batches: LiveBatches::default(),
+            speculation: Mutex::default(),
             flow: Mutex::default(),
             blocks: BlockCache::default(),
             inbound: Inbound::default(),

@@ -31,6 +31,8 @@ pub enum Priority {
     Critical,
     /// Work with slack. Runs on separate threads at a lower operating system priority.
     Background,
+    /// Work that is done later if it is not done now. It gets little but otherwise idle cores.
+    Idle,
 }
 
 /// A handle to the executor of one process. Cloning is cheap.
@@ -159,6 +161,14 @@ impl Runtime {
         match &self.backend {
             Backend::Tokio(_) => rand::random(),
             Backend::Simulated(backend) => backend.generate_u64(),
+        }
+    }
+
+    /// Returns the number of threads that one shard's execution may use; 1 in simulation.
+    pub fn build_thread_count(&self) -> usize {
+        match &self.backend {
+            Backend::Tokio(backend) => backend.build_thread_count,
+            Backend::Simulated(_) => 1,
         }
     }
 

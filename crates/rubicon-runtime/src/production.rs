@@ -14,6 +14,9 @@ use crate::{Priority, Runtime};
 /// consensus checks keep the process's own value, so that messages never wait for builds.
 const CRITICAL_NICE_INCREMENT: i32 = 5;
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
+const IDLE_NICE_INCREMENT: i32 = 19;
+/// A full block can need far more than its process's share of the cores, so it may use this many.
+const MIN_BUILD_THREAD_COUNT: usize = 8;
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 
 /// Thread counts of a process.
@@ -27,7 +30,7 @@ pub struct RuntimeConfig {
 
 impl Default for RuntimeConfig {
     fn default() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = count_cores();
         Self {
             worker_thread_count: core_count.min(2),
             compute_thread_count: core_count,
@@ -65,13 +68,17 @@ pub(crate) struct TokioBackend {
     consensus_pool: Arc<Pool>,
     critical_pool: Arc<Pool>,
     background_pool: Arc<Pool>,
+    idle_pool: Arc<Pool>,
     pub(crate) blocking_pool: Arc<Pool>,
     pub(crate) compute_thread_count: usize,
+    pub(crate) build_thread_count: usize,
 }
 
 impl TokioBackend {
     pub(crate) fn new(compute_thread_count: usize) -> Self {
         let compute_thread_count = compute_thread_count.max(1);
+        let build_thread_count =
+            compute_thread_count.max(count_cores().min(MIN_BUILD_THREAD_COUNT));
         Self {
             handle: tokio::runtime::Handle::current(),
             consensus_pool: Pool::new("consensus", compute_thread_count, 0),
@@ -81,8 +88,10 @@ impl TokioBackend {
                 compute_thread_count,
                 BACKGROUND_NICE_INCREMENT,
             ),
+            idle_pool: Pool::new("idle", build_thread_count, IDLE_NICE_INCREMENT),
             blocking_pool: Pool::new("blocking", MAX_BLOCKING_THREAD_COUNT, 0),
             compute_thread_count,
+            build_thread_count,
         }
     }
 
@@ -100,8 +109,13 @@ impl TokioBackend {
             Priority::Consensus => &self.consensus_pool,
             Priority::Critical => &self.critical_pool,
             Priority::Background => &self.background_pool,
+            Priority::Idle => &self.idle_pool,
         }
     }
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 pub(crate) fn read_monotonic_clock_us() -> u64 {

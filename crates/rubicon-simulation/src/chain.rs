@@ -29,6 +29,8 @@ pub struct ChainParameters {
     pub accounts_per_shard: usize,
     /// The scheme of shard certificates.
     pub vote_scheme: VoteScheme,
+    /// The hash rounds of each message.
+    pub execution_rounds: u32,
     /// The block limits.
     pub limits: Limits,
     /// The log budgets, assigned to the nodes in rotation.
@@ -46,6 +48,7 @@ impl Default for ChainParameters {
             verifiers_per_validator: 1,
             accounts_per_shard: 16,
             vote_scheme: VoteScheme::Ed25519,
+            execution_rounds: 0,
             limits: Limits::default(),
             disk_budgets_bytes: vec![1 << 30],
             inbound_caches_bytes: vec![DEFAULT_INBOUND_CACHE_BYTES],
@@ -133,7 +136,7 @@ impl TestChain {
             is_test_chain: true,
             fee: 1,
             max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
-            execution_rounds: 0,
+            execution_rounds: parameters.execution_rounds,
             limits: parameters.limits.clone(),
             vote_scheme: parameters.vote_scheme,
             validators: validators.map(|key| derive_validator_keys(&key)).collect(),

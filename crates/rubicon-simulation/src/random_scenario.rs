@@ -83,7 +83,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         vec![small_budget],
         vec![small_budget, 4 * small_budget, 1 << 30],
     ];
-    ChainParameters {
+    let mut parameters = ChainParameters {
         shard_count,
         validator_count,
         committee_size: if rng.random_bool(0.3) {
@@ -102,6 +102,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         } else {
             VoteScheme::Ed25519
         },
+        execution_rounds: 0,
         limits: if rng.random_bool(0.7) {
             tiny_limits
         } else {
@@ -111,7 +112,12 @@ fn draw_parameters(seed: u64) -> ChainParameters {
             .map(|_| [1_000, 10_000, DEFAULT_INBOUND_CACHE_BYTES][rng.random_range(0..3)])
             .collect(),
         disk_budgets_bytes: budgets.choose(&mut rng).cloned().unwrap_or_default(),
+    };
+    // Enough for replicas to speculate. The tiny limits are sized for plain messages.
+    if parameters.limits == Limits::default() && rng.random_bool(0.7) {
+        parameters.execution_rounds = 25;
     }
+    parameters
 }
 
 fn draw_signed(cluster: &Cluster, max_magnitude: u64) -> i64 {

@@ -19,7 +19,7 @@ mod segments;
 use rubicon_types::{Header, Limits, OpenRange, ProcessingPosition};
 
 pub use self::groups::BlockPlan;
-pub(crate) use self::groups::{Slot, Source};
+pub(crate) use self::groups::{Slot, Source, Step};
 use self::{buffers::Buffers, segments::OpenedSegments};
 use crate::{Executor, InboundQueue, PlanError};
 

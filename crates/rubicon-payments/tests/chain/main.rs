@@ -6,4 +6,5 @@ mod harness;
 mod payments;
 mod planner;
 mod promises;
+mod speculation;
 mod state;

@@ -6,7 +6,8 @@ use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario}
 use rubicon_types::{ShardId, ShardSet, TICK_MS};
 
 use crate::{
-    DESTINATION, SOURCE, assert_event, create_tiny_parameters, get_header, wait_for_answer, warm_up,
+    DESTINATION, SOURCE, assert_event, create_hot_traffic, create_tiny_parameters, get_header,
+    wait_for_answer, warm_up,
 };
 
 /// Waits for a final block of each of `shards` whose tick is after this call.
@@ -129,4 +130,20 @@ fn withheld_slices_execute_within_two_seconds_of_arriving() {
             wait_for_answer(cluster, payment, PaymentStatus::Settled, 2_000).await;
         });
     }
+}
+
+/// The final checks rebuild every block without speculation, and compare the bytes.
+#[test]
+fn speculated_blocks_survive_a_failover() {
+    let parameters = ChainParameters {
+        execution_rounds: 25,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, create_hot_traffic(cluster, &[DESTINATION], 2)).await;
+        let owner = cluster.get_owner(DESTINATION);
+        cluster.start_fault(&[owner], Fault::Kill, 5_000);
+        cluster.wait_for_blocks(6, 15_000).await;
+        assert_ne!(cluster.get_owner(DESTINATION), owner);
+    });
 }

@@ -1,0 +1,181 @@
+//! P3 with speculation: whatever was guessed, and however far it ran, a block has the same bytes.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rubicon_collator::{
+    BlockInputs, Cost, Engine, Executor, InboundQueue, Outbox, ShardState, SlotContext,
+};
+use rubicon_payments::{Account, Payments};
+use rubicon_types::{Address, Hash, Limits, ShardId, SignedPayment, TICK_MS};
+
+use crate::harness::{
+    Chain, EXECUTOR, OPENING_BALANCE, POOLS, create_transfers, get_address, seal,
+};
+
+const ACCOUNT_COUNT: u32 = 40;
+const COSTLY: Payments = Payments {
+    execution_rounds: 3,
+    ..EXECUTOR
+};
+
+/// Changes `inputs` in one of the ways in which a guess is wrong, or not at all.
+fn draw_guess(
+    random: &mut StdRng,
+    mut inputs: BlockInputs<SignedPayment>,
+    min_master_ref: u64,
+) -> BlockInputs<SignedPayment> {
+    match random.random_range(0..6) {
+        0 => inputs.chain_time_ms += TICK_MS,
+        1 => inputs.master_ref = min_master_ref,
+        2 => inputs.externals.shuffle(random),
+        3 => inputs.externals.retain(|_| random.random_bool(0.7)),
+        4 => inputs.externals.truncate(inputs.externals.len() / 2),
+        _ => {}
+    }
+    inputs
+}
+
+#[test]
+fn any_guess_builds_identical_bytes() {
+    let narrow = Limits {
+        max_group_slots: 7,
+        max_slot_work: 60,
+        account_quota_work: 30,
+        max_account_work: 200,
+        ..Limits::default()
+    };
+    for (seed, limits) in (0..).zip([Limits::default(), narrow]) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut chain = Chain::new(2, ACCOUNT_COUNT, COSTLY, &limits);
+        // It is kept across blocks, so that it also comes from another parent.
+        let mut speculation = None;
+        for _ in 0..60 {
+            (0..80).for_each(|_| chain.submit_random(&mut random, ACCOUNT_COUNT));
+            let shard = &chain.shards[0];
+            let inputs = BlockInputs {
+                chain_time_ms: chain.time_ms,
+                master_ref: chain.master_height,
+                externals: shard.pool.clone(),
+            };
+            for _ in 0..random.random_range(0..4) {
+                let guess = draw_guess(
+                    &mut random,
+                    inputs.clone(),
+                    shard.state.tip_header().master_ref,
+                );
+                let next = (shard.engine)
+                    .speculate(&shard.state, guess, &shard.queue, speculation.as_ref())
+                    .unwrap();
+                while random.random_bool(0.8) && next.run_task(&COSTLY) {}
+                speculation = Some(next);
+            }
+            let block = (shard.engine)
+                .build_speculated_block(
+                    &mut shard.state.clone(),
+                    &inputs,
+                    &shard.queue,
+                    Some(&POOLS[2]),
+                    speculation.as_ref(),
+                )
+                .unwrap();
+            let expected = &chain.run_tick()[0];
+            assert_eq!(
+                (&block.record, &block.diff),
+                (&expected.record, &expected.diff)
+            );
+        }
+    }
+}
+
+/// The payments executor, with a count of the externals that it ran.
+#[derive(Debug, Default)]
+struct CountingExecutor(AtomicUsize);
+
+impl Executor for CountingExecutor {
+    type External = SignedPayment;
+    type Account = Account;
+
+    fn get_sender(payment: &SignedPayment) -> Address {
+        Payments::get_sender(payment)
+    }
+
+    fn get_id(payment: &SignedPayment) -> Hash {
+        Payments::get_id(payment)
+    }
+
+    fn declare_external(&self, payment: &SignedPayment) -> Cost {
+        COSTLY.declare_external(payment)
+    }
+
+    fn declare_internal(&self, payload: &[u8]) -> Cost {
+        COSTLY.declare_internal(payload)
+    }
+
+    fn execute_external(&self, slot: &mut SlotContext<'_, Account>, payment: &SignedPayment) -> u8 {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        COSTLY.execute_external(slot, payment)
+    }
+
+    fn emit_external(&self, payment: &SignedPayment, outcome: u8, outbox: &mut Outbox) {
+        COSTLY.emit_external(payment, outcome, outbox);
+    }
+
+    fn execute_internal(
+        &self,
+        slot: &mut SlotContext<'_, Account>,
+        payload: &[u8],
+        outbox: &mut Outbox,
+    ) -> u8 {
+        COSTLY.execute_internal(slot, payload, outbox)
+    }
+}
+
+#[test]
+fn growing_guesses_and_the_build_run_each_message_once() {
+    let mut chain = Chain::new(1, 3, COSTLY, &Limits::default());
+    let payments: Vec<_> = (0..30)
+        .map(|index| seal(&chain.create_content(index % 3, create_transfers([(0, 1)]))))
+        .collect();
+    let create_inputs = |count: usize| BlockInputs {
+        chain_time_ms: TICK_MS,
+        master_ref: 0,
+        externals: payments[..count].to_vec(),
+    };
+    let engine = Engine::new(
+        CountingExecutor::default(),
+        ShardId(0),
+        1,
+        Limits::default(),
+    );
+    let accounts = (0..3).map(|index| (get_address(index), Account::new(OPENING_BALANCE)));
+    let (mut state, queue) = (
+        ShardState::from_genesis_accounts(ShardId(0), accounts),
+        InboundQueue::new(),
+    );
+    let get_run_count = || engine.executor().0.load(Ordering::Relaxed);
+
+    let mut speculation = None;
+    for (count, is_cancelled, expected_run_count) in
+        [(10, false, 10), (20, false, 20), (25, true, 20)]
+    {
+        let next =
+            (engine.speculate(&state, create_inputs(count), &queue, speculation.as_ref())).unwrap();
+        if is_cancelled {
+            next.cancel();
+        }
+        while next.run_task(engine.executor()) {}
+        assert_eq!(get_run_count(), expected_run_count);
+        speculation = Some(next);
+    }
+    engine
+        .build_speculated_block(
+            &mut state,
+            &create_inputs(30),
+            &queue,
+            None,
+            speculation.as_ref(),
+        )
+        .unwrap();
+    assert_eq!(get_run_count(), 30);
+}

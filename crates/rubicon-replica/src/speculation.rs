@@ -1,0 +1,80 @@
+//! Executes costly messages between ticks, on otherwise idle cores, so that the build at the tick
+//! only has to run those that arrived last.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use rubicon_collator::{BlockInputs, Speculation};
+use rubicon_payments::Payments;
+use rubicon_runtime::Priority;
+use rubicon_types::TICK_MS;
+
+use crate::{batch::concatenate_payments, shard::Shard};
+
+/// Below this, planning a block several times costs more than its execution.
+const MIN_EXECUTION_ROUNDS: u32 = 25;
+/// When a guess starts, after the tick: once slices have arrived, and after each early flush.
+const START_OFFSETS_MS: [u64; 4] = [120, 230, 410, 545];
+
+pub(crate) async fn run(shard: Arc<Shard>) {
+    let runtime = &shard.process.runtime;
+    if shard.process.genesis.execution_rounds < MIN_EXECUTION_ROUNDS {
+        return;
+    }
+    loop {
+        let now_ms = runtime.now_ms();
+        let next_offset_ms = (START_OFFSETS_MS.into_iter())
+            .find(|offset_ms| *offset_ms > now_ms % TICK_MS)
+            .unwrap_or(TICK_MS + START_OFFSETS_MS[0]);
+        let start_ms = now_ms / TICK_MS * TICK_MS + next_offset_ms;
+        runtime.sleep_until_ms(start_ms).await;
+        let Some(speculation) = start_speculation(&shard, start_ms).await else {
+            continue;
+        };
+        let thread_count = speculation.task_count().min(runtime.build_thread_count());
+        join_all((0..thread_count).map(|_| run_tasks(&shard, &speculation))).await;
+    }
+}
+
+/// Plans the block of the tick after `start_ms`, provided that this tick's block has been built.
+async fn start_speculation(
+    shard: &Arc<Shard>,
+    start_ms: u64,
+) -> Option<Arc<Speculation<Payments>>> {
+    let (shard, guard) = (shard.clone(), shard.chain.clone().read_owned().await);
+    let runtime = shard.process.runtime.clone();
+    let chain_time_ms = start_ms.next_multiple_of(TICK_MS);
+    if guard.as_ref()?.state.tip_header().chain_time_ms + TICK_MS != chain_time_ms {
+        return None;
+    }
+    let plan = move || {
+        let (chain, view) = (guard.as_ref()?, shard.inbound.get_view());
+        let mut batches = shard.batches.list_by_arrival();
+        batches.retain(|batch| !chain.contains_batch(&batch.hash));
+        let inputs = BlockInputs {
+            chain_time_ms,
+            master_ref: view.complete_master_height,
+            externals: concatenate_payments(&batches),
+        };
+        // The chain's lock keeps a build from taking the speculation meanwhile.
+        let mut current = shard.speculation.lock();
+        let speculation = (shard.engine)
+            .speculate(&chain.state, inputs, &view.queue, current.as_deref())
+            .ok()?;
+        Some(current.insert(Arc::new(speculation)).clone())
+    };
+    // A build waits for the lock that this holds, so it cannot run at a lower priority.
+    runtime.compute(Priority::Critical, plan).await
+}
+
+/// Submits one task at a time, so that the shards of a process take turns.
+async fn run_tasks(shard: &Arc<Shard>, speculation: &Arc<Speculation<Payments>>) {
+    let runtime = &shard.process.runtime;
+    loop {
+        let (shard, speculation) = (shard.clone(), speculation.clone());
+        let run_task = move || speculation.run_task(shard.engine.executor());
+        if !runtime.compute(Priority::Idle, run_task).await {
+            return;
+        }
+    }
+}
