@@ -16,7 +16,7 @@ use crate::{
     follower::spawn_with_result,
     handle::Shared,
     pool::Pool,
-    queue::{Chunk, FairQueue},
+    queue::{BURST_TIMEOUT_US, Chunk, FairQueue},
     session::ConnectionId,
     window::{Execution, OutcomeWindow, Resolution},
 };
@@ -29,6 +29,9 @@ const MAX_RECHECKS: usize = 1 << 18;
 const MAX_WAITING_CREDITS: usize = 4 << 20;
 /// How long gaps wait at the start of a term, while all clients reconnect and replay.
 const RECONNECT_WAIT_US: u64 = 250_000;
+/// Payments that arrive this early in a term count as replayed. Their successors wait for them,
+/// because a copy on a shorter queue would otherwise supersede them (`journal/admission.md`).
+const REPLAY_WINDOW_US: u64 = 1_000_000;
 
 pub(crate) struct Intake {
     shared: Arc<Shared>,
@@ -93,6 +96,10 @@ impl Intake {
 
     pub fn queue_chunk(&mut self, connection: ConnectionId, chunk: Chunk, answers: &mut Answers) {
         let now_us = self.shared.runtime.monotonic_us();
+        if now_us < self.started_us + REPLAY_WINDOW_US {
+            (chunk.candidates.iter())
+                .for_each(|candidate| self.pool.expect_payment(&candidate.payment));
+        }
         for ticket in self.queue.push_chunk(connection, chunk, now_us) {
             answers.refuse_payment(ticket, OVERLOADED);
         }
@@ -113,6 +120,9 @@ impl Intake {
         if phase == Phase::Tick {
             self.queue.start_tick();
             self.pool.start_tick();
+            if now_us > self.started_us + REPLAY_WINDOW_US + BURST_TIMEOUT_US {
+                self.pool.forget_all_expected();
+            }
             self.budget.start_tick(self.internal_count);
             self.report_metrics();
         } else {
@@ -221,10 +231,7 @@ impl Intake {
         self.charge_signatures(&batch.candidates, answers);
         let state_height = batch.state_block.map_or(0, |block| block.height);
         for mut candidate in batch.candidates {
-            if candidate.signature == SignatureState::Invalid {
-                answers.refuse_payment(candidate.ticket, Refusal::new(Reason::BadSignature, 0));
-                continue;
-            }
+            let (sender, sequence) = (candidate.payment.sender(), candidate.payment.sequence());
             let resolution = batch
                 .state_block
                 .map_or(Resolution::Undecided, |state_block| {
@@ -239,6 +246,7 @@ impl Intake {
                 candidate.open_height = state_height.max(window.last_block().height);
             }
             self.commit_candidate(candidate, resolution, window, answers);
+            self.pool.forget_expected(sender, sequence);
         }
         self.release_payments(answers);
         if self.checks.is_empty()
@@ -262,6 +270,9 @@ impl Intake {
     ) {
         let is_verified = candidate.signature == SignatureState::Valid;
         match resolution {
+            _ if candidate.signature == SignatureState::Invalid => {
+                answers.refuse_payment(candidate.ticket, Refusal::new(Reason::BadSignature, 0))
+            }
             Resolution::Open { next_sequence } => match (candidate.refusal, next_sequence) {
                 (None, Some(next_sequence)) if is_verified => {
                     self.admit_candidate(candidate, next_sequence, answers)

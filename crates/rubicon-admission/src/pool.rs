@@ -4,7 +4,7 @@
 //! for the tick, or briefly while its sequence number leaves a gap. Otherwise a copy that is
 //! resent on a faster connection would supersede its own predecessors.
 
-use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map::Entry};
 
 use foldhash::HashMap;
 use rubicon_client::proto::Reason;
@@ -61,6 +61,8 @@ pub(crate) struct Pool {
     gaps: BTreeMap<u64, Vec<Address>>,
     /// Payments that arrived before this time no longer wait for a gap to be filled.
     barrier_us: u64,
+    /// The senders and sequence numbers of replayed payments that have yet to be added or refused.
+    expected: BTreeSet<(Address, u64)>,
     throttled: Vec<Address>,
     tick: u64,
     /// Output: payments for the replica, in order.
@@ -80,6 +82,7 @@ impl Pool {
             held_bytes: 0,
             gaps: BTreeMap::new(),
             barrier_us: 0,
+            expected: BTreeSet::new(),
             throttled: Vec::new(),
             tick: 0,
             released: Vec::new(),
@@ -170,6 +173,25 @@ impl Pool {
         }
     }
 
+    /// Holds the successors of `payment` until [`Self::forget_expected`], however long it is queued.
+    pub fn expect_payment(&mut self, payment: &SignedPayment) {
+        self.expected.insert((payment.sender(), payment.sequence()));
+    }
+
+    /// Stops waiting for one payment, which has been added or answered.
+    pub fn forget_expected(&mut self, sender: Address, sequence: u64) {
+        if self.expected.remove(&(sender, sequence)) {
+            self.release_held(sender);
+        }
+    }
+
+    /// Stops waiting for the expected payments that remain, because they were shed.
+    pub fn forget_all_expected(&mut self) {
+        for (sender, _) in std::mem::take(&mut self.expected) {
+            self.release_held(sender);
+        }
+    }
+
     /// Renews every sender's work budget.
     pub fn start_tick(&mut self) {
         self.tick += 1;
@@ -190,7 +212,11 @@ impl Pool {
             && let Some(first) = sender.held.front()
         {
             let has_gap = first.payment.sequence() > sender.next_sequence;
-            if has_gap && first.arrived_us >= self.barrier_us {
+            let gap = (address, sender.next_sequence)..(address, first.payment.sequence());
+            if has_gap
+                && (first.arrived_us >= self.barrier_us
+                    || self.expected.range(gap).next().is_some())
+            {
                 break;
             }
             if !sender.has_budget(self.tick, self.max_sender_work) {
@@ -336,6 +362,29 @@ mod tests {
         );
         pool.remove_payment(&create_payment(1, 3), Outcome::Executed);
         assert!(pool.senders.is_empty() && pool.tickets.is_empty() && pool.held_bytes == 0);
+    }
+
+    #[test]
+    fn gap_stays_open_past_the_barrier_while_a_predecessor_is_expected() {
+        let mut pool = Pool::new(100);
+        let payments = [2, 4, 6, 8].map(|sequence| create_payment(1, sequence));
+        let sender = payments[0].sender();
+        payments
+            .iter()
+            .for_each(|payment| pool.expect_payment(payment));
+        add(&mut pool, payments[1].clone());
+        add(&mut pool, payments[3].clone());
+        pool.release_gaps(1);
+        assert!(pool.released.is_empty());
+
+        add(&mut pool, payments[0].clone());
+        for sequence in [2, 4, 8] {
+            pool.forget_expected(sender, sequence);
+        }
+        assert_eq!(take_sequences(&mut pool), [2, 4]);
+        pool.forget_all_expected();
+        assert_eq!(take_sequences(&mut pool), [8]);
+        assert!(pool.refused.is_empty());
     }
 
     #[test]

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// How long a burst may wait, such as the replay after a failover or a stall.
-const BURST_TIMEOUT_US: u64 = 7_000_000;
+pub(crate) const BURST_TIMEOUT_US: u64 = 7_000_000;
 /// How long the payments of a connection may wait once it has exceeded [`BURST_TIMEOUT_US`].
 const OVERLOAD_TIMEOUT_US: u64 = 1_000_000;
 /// A queue that is longer than this many ticks of its best drain would exceed [`BURST_TIMEOUT_US`].
