@@ -20,7 +20,7 @@ use crate::transport::{RecordReader, RecordStream, RecordWriter};
 
 const PING_INTERVAL_US: u64 = 1_000_000;
 /// After this long without a reply the peer is reported unreachable.
-const REPLY_TIMEOUT_US: u64 = 700_000;
+pub(crate) const REPLY_TIMEOUT_US: u64 = 700_000;
 /// After this long without a reply, or with a blocked write, the connection is closed. Redialing
 /// recovers from a partition sooner than TCP's exponential retransmission back-off.
 const CLOSE_TIMEOUT_US: u64 = 3_500_000;

@@ -4,6 +4,7 @@
 //! connection, reads from both and writes to the older, so simultaneous dials need no tie-break.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use parking_lot::Mutex;
 use rubicon_types::{NodeId, PublicKey};
 use tokio::sync::oneshot;
 
-use crate::connection::{Connection, Direction};
+use crate::connection::{Connection, Direction, REPLY_TIMEOUT_US};
 use crate::endpoint::{Endpoint, count_dropped_message};
 use crate::frame::Frame;
 use crate::transport::RecordStream;
@@ -209,16 +210,19 @@ impl Link {
             let dialed_at_us = runtime.monotonic_us();
             self.state.lock().next_dial_at_us = dialed_at_us + DIAL_INTERVAL_US;
             if !self.is_connected() && !endpoint.is_partitioned() {
-                self.dial(&endpoint).await;
+                let has_failed =
+                    next_dial_at_us > 0 || !self.get_peer(&endpoint).is_reachable(dialed_at_us);
+                tokio::select! {
+                    biased;
+                    () = self.dial(&endpoint) => {}
+                    never = self.run_redial_watchdog(&endpoint), if has_failed => match never {},
+                }
             }
             let now_us = runtime.monotonic_us();
             let mut state = self.state.lock();
             if state.connections.is_empty() {
-                self.get_peer(&endpoint).mark_unreachable(now_us);
                 // A request that is newer than this attempt gets an attempt of its own.
-                state
-                    .pending_requests
-                    .retain(|_, (started_at_us, _)| *started_at_us > dialed_at_us);
+                self.report_unreachable(&endpoint, &mut state, dialed_at_us);
                 state.drop_frames_older_than(now_us, MAX_DISCONNECTED_AGE_US);
             }
             if !state.connections.is_empty()
@@ -228,6 +232,26 @@ impl Link {
                 return;
             }
         }
+    }
+
+    /// A paused peer accepts the socket and stalls the handshake. Once it has failed, its callers
+    /// should not wait for [`DIAL_TIMEOUT`] again at each request.
+    async fn run_redial_watchdog(&self, endpoint: &Endpoint) -> Infallible {
+        let runtime = &endpoint.runtime;
+        loop {
+            runtime.sleep(Duration::from_micros(REPLY_TIMEOUT_US)).await;
+            let mut state = self.state.lock();
+            if state.connections.is_empty() {
+                self.report_unreachable(endpoint, &mut state, runtime.monotonic_us());
+            }
+        }
+    }
+
+    /// Marks the peer, and fails the requests that started at or before `cutoff_us`.
+    fn report_unreachable(&self, endpoint: &Endpoint, state: &mut LinkState, cutoff_us: u64) {
+        self.get_peer(endpoint)
+            .mark_unreachable(endpoint.runtime.monotonic_us());
+        (state.pending_requests).retain(|_, (started_at_us, _)| *started_at_us > cutoff_us);
     }
 
     async fn dial(self: &Arc<Self>, endpoint: &Arc<Endpoint>) {

@@ -228,3 +228,18 @@ fn flooding_origin_does_not_crowd_out_another() {
         assert_eq!(origins, [&[CLIENT; 8][..], &[NodeId(2)]].concat());
     });
 }
+
+#[test]
+fn requests_to_a_paused_peer_wait_for_the_dial_timeout_only_once() {
+    simulate(1, |context| async move {
+        let (_fabric, client, server) = start_pair(&context);
+        server.process.set_paused(true);
+        for timeout in [4 * SECOND].into_iter().chain([SECOND; 10]) {
+            let request = client
+                .network
+                .request(SERVER, CONTROL, Bytes::new(), timeout);
+            assert_eq!(request.await, Err(RequestError::Unreachable));
+            assert!(!client.network.is_reachable(SERVER));
+        }
+    });
+}
