@@ -9,7 +9,10 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use rubicon_client::{
     Client, READ_TIMEOUT, StreamOptions, Submission, get_unix_time_ms,
-    proto::{ExportBlocksRequest, PaymentLocator, PaymentStatus},
+    proto::{
+        ExportBlocksRequest, GetAccountRequest, PaymentLocator, PaymentStatus,
+        rubicon_client::RubiconClient,
+    },
 };
 use rubicon_types::{
     Action, Address, BlockTrace, PaymentContent, Recipient, SignedPayment, TestAccounts,
@@ -153,8 +156,10 @@ async fn time_reads(arguments: &Arguments, addresses: &[Address]) -> Result<()> 
     let payment = find_payment(&client).await?;
     let locators =
         [Some(&payment.sender()), None].map(|sender| PaymentLocator::from_id(payment.id(), sender));
+    // The gateway refuses an empty address by itself, which shows the machine's scheduling delay.
+    let mut control_stub = RubiconClient::connect(arguments.api.clone()).await?;
     let mut series =
-        ["status with sender", "status by id", "balance"].map(|name| (name, Vec::new()));
+        ["status with sender", "status by id", "balance", "control"].map(|name| (name, Vec::new()));
     let start = Instant::now();
     while start.elapsed().as_secs() < arguments.duration_s {
         for (index, (_, latencies)) in series.iter_mut().enumerate() {
@@ -163,7 +168,8 @@ async fn time_reads(arguments: &Arguments, addresses: &[Address]) -> Result<()> 
             let read_start = Instant::now();
             match locators.get(index) {
                 Some(locator) => drop(client.get_status(locator).await?),
-                None => drop(client.get_account(address, false).await?),
+                None if index == 2 => drop(client.get_account(address, false).await?),
+                None => drop(control_stub.get_account(GetAccountRequest::default()).await),
             }
             latencies.push(read_start.elapsed());
         }
