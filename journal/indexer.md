@@ -30,6 +30,7 @@ With one watermark, a shard whose collators were both down stopped the history o
 The format is unchanged. The tip already had a height per shard; its master height now stays below the missing block.
 Recovery is the restart path: read on from that height, skipping stored blocks. The other shards pause during that pass.
 The missing block is fetched without a timeout and committed, so a block that always takes over 5 s cannot cause a livelock.
+The first version had another: if confirming "pruned" took over 5 s, each pass timed out before it could start a gap. That fetch now starts it.
 
 ## A damaged database
 

@@ -85,12 +85,18 @@ impl Follower<'_> {
             let recovery = wait_for_recovery(self.fetcher, self.unreachable.clone());
             tokio::select! {
                 pruned = self.run_pass() => if let Some(Pruned(error)) = pruned? {
-                    self.extend_gap(&error).await;
+                    self.extend_gap(self.next_master_height, &error).await;
                 },
-                (shard, master_height, blocks) = recovery => {
-                    tracing::info!(%shard, master_height, "the shard is reachable again");
-                    self.send_commit(master_height, None, blocks, self.next_master_height - 1).await;
-                    self.unreachable.remove(&shard);
+                (master_height, blocks) = recovery => {
+                    tracing::info!(master_height, "an unreachable shard has answered");
+                    match blocks {
+                        Ok(blocks) => {
+                            self.send_commit(master_height, None, blocks, self.next_master_height - 1).await;
+                        }
+                        Err(Pruned(error)) => self.extend_gap(master_height, &error).await,
+                    }
+                    // Shards often return together, so the next pass tries all that it covers.
+                    self.unreachable.retain(|_, missing| missing.context.master_height < master_height);
                     self.next_master_height = self.next_master_height.min(master_height);
                 }
             }
@@ -103,9 +109,8 @@ impl Follower<'_> {
         let (fetcher, store, gaps) = (self.fetcher, self.store, self.gaps.clone());
         let first_height = self.next_master_height;
         let next_gap = gaps.iter().find(|gap| gap.1 >= first_height);
-        let follows_gap = |height: u64| gaps.iter().any(|gap| gap.1 + 1 == height);
         let mut master_blocks = stream::iter(first_height..next_gap.map_or(u64::MAX, |gap| gap.0))
-            .map(|height| load_master_block(fetcher, store, height, follows_gap(height)))
+            .map(|height| load_master_block(fetcher, store, height, follows_gap(&gaps, height)))
             .buffered(MASTER_PREFETCH_COUNT);
         let mut streams: Vec<_> = self.heights.iter().map(|_| None).collect();
         while let Some(loaded) = master_blocks.next().await {
@@ -126,7 +131,7 @@ impl Follower<'_> {
                     stream,
                     headers,
                     &context,
-                    follows_gap(master_height),
+                    follows_gap(&gaps, master_height),
                 );
                 async move {
                     let blocks = timeout(SHARD_TIMEOUT, read).await.ok().transpose()?;
@@ -183,6 +188,9 @@ impl Follower<'_> {
         blocks: Vec<BlockRows>,
         read_master_height: u64,
     ) {
+        if master_block.is_none() && blocks.is_empty() && !self.unreachable.is_empty() {
+            return;
+        }
         let Ok(permit) = self.commits.reserve().await else {
             // The writer has failed, and reports why.
             return pending().await;
@@ -203,9 +211,8 @@ impl Follower<'_> {
         });
     }
 
-    /// Adds `next_master_height` and some of its successors to the gaps.
-    async fn extend_gap(&mut self, error: &ClientError) {
-        let mut first = self.next_master_height;
+    /// Adds the master height `first` and some of its successors to the gaps.
+    async fn extend_gap(&mut self, mut first: u64, error: &ClientError) {
         let newest_height = self.fetcher.wait_for_master_height(first).await;
         let mut last = first + (newest_height - first) / GAP_STEP_DIVISOR;
         self.gaps.retain(|gap| {
@@ -218,8 +225,11 @@ impl Follower<'_> {
         tracing::error!(first, last, %error, "history was pruned before it was indexed; skipping these master heights");
         self.gaps.push((first, last));
         self.gaps.sort_unstable();
-        self.next_master_height = last + 1;
     }
+}
+
+fn follows_gap(gaps: &[(u64, u64)], master_height: u64) -> bool {
+    gaps.iter().any(|gap| gap.1 + 1 == master_height)
 }
 
 /// Returns the master block at `height`, with its encoding unless it is stored.
@@ -238,19 +248,19 @@ async fn load_master_block(
     })
 }
 
-/// Waits until one of the `unreachable` shards answers. Returns it, the master height of its
-/// missing blocks, and those blocks unless they are pruned.
+/// Waits until one of the `unreachable` shards answers. Returns its missing blocks and their master height.
 async fn wait_for_recovery(
     fetcher: &Fetcher,
     unreachable: BTreeMap<ShardId, MissingBlocks>,
-) -> (ShardId, u64, Vec<BlockRows>) {
-    let read_missing = async |(shard, MissingBlocks { headers, context })| {
+) -> (u64, Result<Vec<BlockRows>, Pruned>) {
+    let read_missing = async |MissingBlocks { headers, context }| {
+        let follows_gap = follows_gap(&context.gaps, context.master_height);
         let blocks = fetcher
-            .read_shard_blocks(&mut None, &headers, &context, false)
+            .read_shard_blocks(&mut None, &headers, &context, follows_gap)
             .await;
-        (shard, context.master_height, blocks.unwrap_or_default())
+        (context.master_height, blocks)
     };
-    let mut reads: FuturesUnordered<_> = unreachable.into_iter().map(read_missing).collect();
+    let mut reads: FuturesUnordered<_> = unreachable.into_values().map(read_missing).collect();
     match reads.next().await {
         Some(recovered) => recovered,
         None => pending().await,

@@ -62,6 +62,8 @@ pub struct History {
     pub traces: Vec<Vec<bytes::Bytes>>,
     /// Shard blocks up to this height are pruned.
     pub pruned_height: u64,
+    /// How long an export takes to find that a block is pruned.
+    pub pruned_answer_delay: Duration,
     /// The export of this shard fails with `UNAVAILABLE`.
     pub unreachable_shard: Option<u32>,
     /// Changes each trace that the standby serves.
@@ -151,6 +153,11 @@ impl Rubicon for MockCollator {
                     return Ok(None);
                 }
                 let history = Arc::clone(&collator.history);
+                let delay = {
+                    let history = history.lock().unwrap();
+                    history.pruned_answer_delay * u32::from(height <= history.pruned_height)
+                };
+                tokio::time::sleep(delay).await;
                 let history = history.lock().unwrap();
                 if history.unreachable_shard == Some(shard) {
                     return Err(Status::unavailable("the shard is unreachable"));

@@ -182,3 +182,15 @@ async fn blocks_pruned_during_an_outage_become_a_gap() {
         PaymentStatus::Settled
     );
 }
+
+#[tokio::test]
+async fn gap_starts_although_confirming_it_exceeds_the_shard_timeout() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    chain.run_ticks(3);
+    {
+        let mut history = chain.history.lock().unwrap();
+        (history.pruned_height, history.pruned_answer_delay) = (1, Duration::from_millis(600));
+    }
+    let running = RunningIndexer::start(&chain, directory.path()).await;
+    check_export(&chain, &running.client, 2).await;
+}
