@@ -28,8 +28,8 @@ yet print statuses; see [below](#payments-that-do-not-settle). The SDK's own def
 ## Payments that do not settle
 
 `measure_api` ends only when every payment has a result, so those 18 had one. I suspected that a reconnect lets a payment overtake an
-earlier one. Reading the lanes, sessions, queue and pool found no such path: every session sends the unanswered payments in order, and
-a term's end closes its sessions. I then ran `measure_api` against a devnet of 8 shards, at 6,250 payments/s for 12 s, and compared
+earlier one. Reading the lanes, sessions, queue and pool found no such path for one stream: every session sends the unanswered payments in order, and
+a term's end closes its sessions. (A copy on a second stream is [another matter](admission.md).) I then ran `measure_api` against a devnet of 8 shards, at 6,250 payments/s for 12 s, and compared
 its results with the collators' `rubicon_admission_refusals_total`.
 
 | Fault | Runs | Results other than `settled` |
