@@ -71,6 +71,9 @@ pub struct Class {
     /// The share that the sender cannot afford.
     #[serde(default)]
     pub insufficient_funds: f64,
+    /// Which of the connections to each shard carries the class.
+    #[serde(default)]
+    pub connection: u8,
 }
 
 /// The forwarding rule of every account of a hot set.
@@ -297,6 +300,11 @@ impl Class {
         ensure!(
             share_sum <= 1.0 + 1e-9,
             "duplicates + bad_signatures + insufficient_funds is {share_sum}, expected at most 1"
+        );
+        ensure!(
+            self.connection == 0 || matches!(self.sender, Distribution::Hot { .. }),
+            "connection is {}, which needs senders of its own: dist \"hot\"",
+            self.connection
         );
         if self.sender == Distribution::SameShard {
             bail!("dist \"same_shard\" is valid only for the receiver");

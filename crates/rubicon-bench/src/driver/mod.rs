@@ -200,7 +200,13 @@ impl<'a> Run<'a> {
         self.set_forwarding_rules(&mut generators).await?;
         let submitters =
             (generators.into_iter().zip(answer_senders)).map(|(generator, answers)| {
-                Submitter::connect(client, generator, answers, self.shards.len())
+                Submitter::connect(
+                    client,
+                    &self.workload.classes,
+                    generator,
+                    answers,
+                    self.shards.len(),
+                )
             });
         Ok((
             audit,

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use crate::load::{ShardGenerator, Submission, SubmissionKind};
 use crate::report::LoadStatistics;
 use crate::timeline::{RunClock, Timeline};
+use crate::workload::Class;
 
 /// The most submissions or results handled at once, which bounds how long a lock is held.
 const MAX_BATCH_LENGTH: usize = 512;
@@ -36,10 +37,12 @@ pub(super) struct LoadContext {
 /// The submissions without an answer, by their SDK tag.
 type Unanswered = Arc<Mutex<Slab<Submission>>>;
 
-/// One shard's generator and its connections: the main one, then the one for duplicates.
+/// One shard's generator and its connections: those that classes name, then the one for duplicates.
 pub(super) struct Submitter {
     shard: ShardId,
     generator: ShardGenerator,
+    /// Each class's index in `senders`.
+    class_connections: Vec<usize>,
     senders: Vec<PaymentSender>,
     receivers: Vec<ResultReceiver>,
     unanswered: Unanswered,
@@ -51,6 +54,7 @@ impl Submitter {
     /// Starts connecting. `local_shard_count` is the number of submitters in this process.
     pub fn connect(
         client: &Client,
+        classes: &[Class],
         generator: ShardGenerator,
         answers: mpsc::Sender<Vec<ClientAnswer>>,
         local_shard_count: usize,
@@ -60,12 +64,20 @@ impl Submitter {
             max_unanswered_bytes: MAX_UNANSWERED_BYTES / local_shard_count as u32,
             ..StreamOptions::default()
         };
-        let (mut senders, receivers): (Vec<_>, _) =
-            (0..2).map(|_| client.open_stream(options)).unzip();
-        senders[0].connect_shard(shard)?;
+        let class_connections: Vec<usize> = (classes.iter())
+            .map(|class| class.connection.into())
+            .collect();
+        let duplicate_connection = class_connections.iter().max().map_or(0, |last| last + 1);
+        let (mut senders, receivers): (Vec<_>, _) = (0..=duplicate_connection)
+            .map(|_| client.open_stream(options))
+            .unzip();
+        for &connection in &class_connections {
+            senders[connection].connect_shard(shard)?;
+        }
         Ok(Self {
             shard,
             generator,
+            class_connections,
             senders,
             receivers,
             unanswered: Unanswered::default(),
@@ -115,12 +127,15 @@ impl Submitter {
                 );
             }
         }
-        let mut batches = [Vec::with_capacity(due.len()), Vec::new()];
+        let mut batches = vec![Vec::new(); self.senders.len()];
         {
             let mut unanswered = self.unanswered.lock();
             for submission in due {
                 let entry = unanswered.vacant_entry();
-                let connection = usize::from(submission.tag.kind == SubmissionKind::Duplicate);
+                let connection = match submission.tag.kind {
+                    SubmissionKind::Duplicate => self.senders.len() - 1,
+                    _ => self.class_connections[usize::from(submission.tag.class_index)],
+                };
                 batches[connection].push(rubicon_client::Submission::new(
                     entry.key() as u64,
                     &submission.payment,
