@@ -192,7 +192,10 @@ impl Cache {
         let previous_count = self.entries.len();
         self.entries = self.entries.split_off(&demand.keep_from);
         self.has_overflowed &= self.entries.len() == previous_count;
-        if self.count_bytes() > self.limit_bytes {
+        // Behind unread messages, new segments load only into a half-empty cache. Without them
+        // `master_ref` would age, and the shard would count as stalled.
+        let is_reader_behind = demand.read_to.master_height <= demand.master_ref;
+        if self.count_bytes() >= self.limit_bytes / if is_reader_behind { 2 } else { 1 } {
             for (height, marks) in self.find_needed_slices(demand) {
                 let mut segment = Segment::clone(&self.entries[&height].segment);
                 (segment.slices.iter_mut().zip(marks))
@@ -253,6 +256,11 @@ impl Cache {
         } else {
             LOOKAHEAD_SEGMENTS
         };
+        // Concurrent loads must fit in the other half, going by the largest segment so far.
+        let sizes = self.entries.values().map(|entry| entry.byte_count.max(1));
+        let mut extra_loads = 0..sizes
+            .max()
+            .map_or(0, |size| (self.limit_bytes / 2).div_ceil(size));
         let ends = demand
             .read_heights
             .iter()
@@ -262,6 +270,9 @@ impl Cache {
         (demand.read_heights.iter().zip(ends))
             .flat_map(move |(&start, next)| start..next.min(start + span).min(master_height + 1))
             .filter(|height| !self.entries.contains_key(height))
+            .filter(move |&height| {
+                demand.get_distance(height) < LOOKAHEAD_SEGMENTS || extra_loads.next().is_some()
+            })
     }
 
     /// For each segment, its needed slices, or else some of those that are needed for their length.

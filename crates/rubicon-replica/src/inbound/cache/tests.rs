@@ -179,6 +179,16 @@ fn restart_before_unread_messages_counts_them_without_keeping_them() {
 }
 
 #[test]
+fn loads_beyond_the_lookahead_fit_in_the_cache() {
+    let replica = Replica::new(1, 1);
+    let mut cache = Cache::new(8 * replica.backlog.count_bytes());
+    let count_loads = |cache: &Cache| cache.list_loads(&replica.demand, 100).len() as u64;
+    assert_eq!(count_loads(&cache), LOOKAHEAD_SEGMENTS);
+    cache.insert(1, replica.backlog.clone());
+    assert_eq!(count_loads(&cache), LOOKAHEAD_SEGMENTS - 1 + 4);
+}
+
+#[test]
 fn plan_that_leaves_the_window_gets_the_whole_segment() {
     let mut replica = Replica::new(8, 1);
     replica.run_blocks(3);
