@@ -112,6 +112,33 @@ fn run_with_a_killed_collator_answers_every_payment_and_audits_clean() {
 }
 
 #[test]
+fn forwarded_credits_are_executed_and_audited_before_the_run_ends() {
+    let workload = r#"
+        name = "test"
+        seed = 12
+        shards = 2
+        accounts = 2_000
+        validators = 1
+        class = [{ name = "hot", sender = { dist = "uniform" }, receiver = { dist = "hot", n = 3, set = "a" } }]
+        phase = [{ name = "steady", duration_s = 1, rate = 200, weights = { hot = 1 } }]
+        forwarding = [
+            { accounts = { dist = "hot", n = 3, set = "a" }, target = { dist = "hot", n = 1, set = "b" }, share_basis_points = 10_000 },
+            { accounts = { dist = "hot", n = 1, set = "b" }, target = { dist = "fresh" }, share_basis_points = 10_000 },
+        ]"#;
+    let directory = create_directory(workload);
+    let arguments = ["bench", "workload.toml", "--report", "report.json"];
+    let output = run_rubicon(directory.path(), &arguments);
+    assert!(output.status.success(), "{output:?}");
+    let bytes = std::fs::read(directory.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&bytes).unwrap();
+    let settled_count = report["phases"][0]["total"]["settled"].as_u64().unwrap();
+    assert!(settled_count > 0);
+    // Four rules; then a debit, a credit and two forwards per payment.
+    assert_eq!(report["audit"]["messages"], 4 + 4 * settled_count);
+    assert_eq!(report["audit"]["messages_in_flight"], 0);
+}
+
+#[test]
 fn invalid_workload_fails_with_the_field_and_value() {
     let directory = create_directory(&WORKLOAD.replace("shard = 1", "shard = 2"));
     let output = run_rubicon(directory.path(), &["bench", "workload.toml"]);
