@@ -4,16 +4,25 @@ import argparse
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import fields
 from pathlib import Path
 
 from .alterations import check_alterations
 from .checker import check_record
-from .cluster import start_cluster, write_inputs
+from .cluster import RunParameters, start_cluster, write_inputs
 from .faults import FaultInjector
-from .record import EventWriter, load_record, read_lines
+from .record import EventWriter, get_time_ms, load_record, read_lines
 from .recorder import Recorder
+
+# The time for `rubicon bench` to connect and set its forwarding rules.
+SETUP_DELAY_MS = 10_000
+
+
+def get_parameters(arguments: argparse.Namespace) -> RunParameters:
+    return RunParameters(*(getattr(arguments, field.name) for field in fields(RunParameters)))
 
 
 def record_run(
@@ -21,11 +30,18 @@ def record_run(
 ) -> None:
     """Records traffic to the gateway at `url`, beside the background load of `rubicon bench`."""
     directory: Path = arguments.directory
-    recorder = Recorder(url, arguments.binary, writer, arguments.seed)
+    recorder = Recorder(url, arguments.binary, writer, arguments.seed, directory / "chain")
+    start_ms = get_time_ms() + SETUP_DELAY_MS
+    for start_s, end_s in get_parameters(arguments).list_bursts():
+        writer.write_event(
+            "burst", start_ms=start_ms + start_s * 1000, end_ms=start_ms + end_s * 1000
+        )
     with ExitStack() as stack, (directory / "background.log").open("w") as log:
         command = [arguments.binary, "bench", directory / "background.toml", "--api", url]
+        command += ["--start-at-ms", str(start_ms), "--report", directory / "background.json"]
         bench = subprocess.Popen(command, stdout=log, stderr=log)
         stack.callback(bench.kill)
+        time.sleep(SETUP_DELAY_MS / 1000)
         with ThreadPoolExecutor(1) as executor:
             faults = (
                 executor.submit(injector.run_rounds, arguments.duration_s) if injector else None
@@ -42,7 +58,8 @@ def record_run(
 
 
 def record_local_run(arguments: argparse.Namespace, writer: EventWriter) -> None:
-    nodes = start_cluster(arguments.binary, arguments.directory, arguments.seed, arguments.port)
+    parameters = get_parameters(arguments)
+    nodes = start_cluster(arguments.binary, arguments.directory, parameters, arguments.port)
     try:
         injector = FaultInjector(nodes, writer, arguments.seed)
         injector.wait_until_ready()
@@ -70,6 +87,10 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--seed", type=int, required=True)
         command.add_argument("--duration-s", type=int, default=120)
         command.add_argument("--rate", type=int, default=500, help="background payments per second")
+        command.add_argument(
+            "--burst-rate", type=int, default=0, help="the same in overload bursts"
+        )
+        command.add_argument("--execution-rounds", type=int, default=0, help="of the chain")
     for command in (local, record):
         command.add_argument("--binary", type=resolve_path, required=True, help="of rubicon")
     local.add_argument("--port", type=int, default=13700, help="the first of 60 loopback ports")
@@ -85,7 +106,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
     if arguments.command == "alter":
         return check_alterations(record_directory)
     if arguments.command != "check":
-        write_inputs(arguments.directory, arguments.seed, arguments.duration_s, arguments.rate)
+        write_inputs(arguments.directory, get_parameters(arguments))
     if arguments.command == "record":
         record_run(arguments, arguments.api, EventWriter(record_directory), None)
     if arguments.command == "local":

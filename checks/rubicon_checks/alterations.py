@@ -72,6 +72,15 @@ def forget_result(record: Record) -> None:
     record.events["result"].append({**event, "sent_ms": 2**62, "answer": {"status": "unknown"}})
 
 
+def refuse_genuine_payment(record: Record) -> None:
+    refusals = (e for e in record.events["result"] if e["answer"].get("reason") == "bad_signature")
+    next(refusals)["is_forged"] = False
+
+
+def alter_hash(name: str) -> tuple[str, Callable[[Record], object]]:
+    return name, lambda record: record.blocks[0][30]["header"].update({name: "11" * 32})
+
+
 ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("exactly_once", lambda r: find_credits(r).append(find_credits(r)[0])),
     ("message_lost", lambda r: find_credits(r).pop(0)),
@@ -100,6 +109,10 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("trace", lambda r: find_answer(r, "trace")["entries"][0].update(amount="0")),
     ("proof", lambda r: r.events["proof"][0].update(is_altered_valid=True)),
     ("block_resume", stall_shard),
+    ("refusal", refuse_genuine_payment),
+    ("subscription", lambda r: find_answer(r, "subscription")["entries"].pop(0)),
+    ("throttle", lambda r: r.blocks[0][-1]["header"]["progress"].update(is_shard_congested=True)),
+    *map(alter_hash, ["state_root", "groups_hash", "externals_hash", "outcomes_root", "diff_root"]),
 ]
 
 

@@ -8,6 +8,11 @@ from .payments import Json, get_shard
 from .record import FINAL_STATUSES, Record, Report
 
 HTTP_CODES = {"settled": 200, "failed": 422, "expired": 422, "superseded": 422}
+REFUSAL_CODES = {
+    "bad_signature": 400,
+    **dict.fromkeys(["unknown_sender", "sequence_gap", "sequence_pending", "expiring"], 409),
+    **dict.fromkeys(["destination_congested", "overloaded"], 429),
+}
 
 
 class AnswerChecker:
@@ -35,6 +40,8 @@ class AnswerChecker:
             self.check_proof(event)
         for event in self.events["statement"]:
             self.check_statement(event)
+        for event in self.events["subscription"]:
+            self.check_statement(event)
         for event in self.events["trace"]:
             if event["code"] == 200:
                 self.check_trace(event)
@@ -46,6 +53,8 @@ class AnswerChecker:
         status = answer.get("status", "none")
         reason = f"_{answer['reason']}" if status == "refused" else ""
         self.report.statistics[f"answer_{status}{reason}"] += 1
+        if status == "refused" and event["request"] != "status":
+            self.check_refusal(event)
         if status not in FINAL_STATUSES:
             self.require(answer.get("is_debited") is None, "answer_format", event)
             return
@@ -57,6 +66,14 @@ class AnswerChecker:
         self.check_stability(event)
         for entry in self.check_truth(event["id"], answer, event["at_ms"]):
             self.reported_heights[entry.account].append((event["at_ms"], entry.block["height"]))
+
+    def check_refusal(self, event: Json) -> None:
+        """Only a forged copy may be told that a resend cannot help. Others get a retry hint."""
+        answer = event["answer"]
+        is_valid = event["code"] == REFUSAL_CODES.get(answer["reason"])
+        has_hint = answer.get("retry_after_ms") is not None
+        is_valid &= event["is_forged"] if answer["reason"] == "bad_signature" else has_hint
+        self.require(is_valid, "refusal", event)
 
     def check_stability(self, event: Json) -> None:
         """Only `debited` and `settled` may both be given for one payment: each stays true."""
@@ -152,8 +169,9 @@ class AnswerChecker:
         ]
         actual = list_entries(answer)
         difference = sorted(set(actual) ^ set(expected), key=str)
-        self.require(actual == expected, "statement", answer["gaps"], answer["height"], difference)
-        self.report.statistics["statements"] += 1
+        kind = event["kind"]
+        self.require(actual == expected, kind, answer["gaps"], answer["height"], difference)
+        self.report.statistics[f"{kind}s"] += 1
 
     def check_trace(self, event: Json) -> None:
         answer = event["answer"]

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from .payments import Json
+from .payments import Json, has_valid_signature
 from .record import EventWriter, get_time_ms
 
 
@@ -59,7 +59,12 @@ class RecordingClient:
 
     def submit_payment(self, payment: Json, wait: str = "settled") -> Json:
         path = f"/v1/payments?wait={wait}"
-        return self.record_request("result", path, payment, id=payment["id"], request=wait)
+        fields = {
+            "id": payment["id"],
+            "request": wait,
+            "is_forged": not has_valid_signature(payment),
+        }
+        return self.record_request("result", path, payment, **fields)
 
     def read_status(self, payment: Json, has_hint: bool) -> Json:
         path = f"/v1/payments/{payment['id']}" + (f"?from={payment['from']}" if has_hint else "")

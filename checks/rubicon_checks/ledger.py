@@ -1,20 +1,26 @@
 """Replays the exported blocks by the rules of docs/protocol.md, and checks each message."""
 
+import struct
 from bisect import bisect_right
 from collections import defaultdict, deque
 from dataclasses import dataclass, replace
 from itertools import groupby
 
+from .hashes import (
+    ZERO_HASH,
+    StateTree,
+    compute_diff_root,
+    compute_digest,
+    compute_input_hashes,
+    encode_transfer,
+    parse_key,
+)
 from .payments import Json, compute_id, decode_address, get_shard, has_valid_signature
 from .record import Record, Report
 
 QueueKey = tuple[int, int, int, int]
 Emission = tuple[str, Json]
 MAX_HOPS = 8
-
-
-def parse_key(key: Json) -> QueueKey:
-    return key["master_height"], key["source_shard"], key["source_height"], key["index_in_slice"]
 
 
 @dataclass
@@ -24,6 +30,14 @@ class Account:
     next_sequence: int = 0
     is_closed: bool = False
     forwarding: Json | None = None
+    digest: bytes = b""
+
+    def encode(self) -> bytes:
+        flags = self.is_closed | bool(self.forwarding) << 1 | bool(self.digest) << 2
+        content = struct.pack("<BQQ", flags, self.balance, self.next_sequence)
+        if rule := self.forwarding:
+            content += decode_address(rule["to"]) + struct.pack("<H", rule["share_basis_points"])
+        return content + self.digest
 
 
 @dataclass
@@ -64,18 +78,18 @@ class Ledger:
         self.genesis: Json = start["genesis"]
         self.chain_id: str = start["chain"]["chain_id"]
         self.shard_count = len(record.blocks)
-        self.opening_balances: dict[str, int] = start["balances"]
+        self.opening_balances: dict[str, int] = {}
+        self.trees = [StateTree() for _ in record.blocks]
+        for tree, accounts in zip(self.trees, start["opening_accounts"], strict=True):
+            for address, balance in accounts:
+                self.opening_balances[address] = balance
+                tree.set_account(address, Account(True, balance).encode())
         self.payments = {event["payment"]["id"]: event for event in record.events["payment"]}
-        # Accounts that the recorder never used belong to the background load, with equal funds.
-        self.own_accounts = set(self.opening_balances)
-        for event in self.payments.values():
-            transfers = event["payment"].get("transfers", [])
-            self.own_accounts.update([event["payment"]["from"]], (t["to"] for t in transfers))
         shards = self.genesis["shards"]
         self.supply = sum(shard["supply"] for shard in shards)
-        other_count = sum(shard["account_count"] for shard in shards) - len(self.opening_balances)
-        other_supply = self.supply - sum(self.opening_balances.values())
-        self.background_balance = other_supply // max(other_count, 1)
+        is_funded = start["balances"].items() <= self.opening_balances.items()
+        is_funded &= sum(self.opening_balances.values()) == self.supply
+        report.require(is_funded, "conservation", "the opening balances differ from the genesis")
         self.account_counts = [shard["account_count"] for shard in shards]
         self.history: dict[str, list[tuple[int, Account]]] = {}
         self.queues: list[dict[str, deque[tuple[QueueKey, int, Json]]]] = [{} for _ in shards]
@@ -86,8 +100,7 @@ class Ledger:
 
     def get_history(self, address: str) -> list[tuple[int, Account]]:
         if address not in self.history:
-            default = 0 if address in self.own_accounts else self.background_balance
-            balance = self.opening_balances.get(address, default)
+            balance = self.opening_balances.get(address, 0)
             self.history[address] = [(0, Account(balance > 0, balance))]
         return self.history[address]
 
@@ -110,6 +123,10 @@ class Ledger:
                 self.enqueue_slices(block, emitted)
         for queues in self.queues:
             self.report.require(not queues, "message_lost", "never executed:", queues)
+        for blocks in self.blocks:
+            progress = blocks[-1]["header"]["progress"]
+            is_throttled = progress["is_shard_congested"] or progress["congested_accounts"]
+            self.report.require(not is_throttled, "throttle", blocks[-1]["header"])
 
     def check_header_chain(self, blocks: list[Json]) -> None:
         for index, block in enumerate(blocks):
@@ -139,12 +156,23 @@ class Ledger:
                 emitted += message["emitted"]
             self.account_counts[shard] += account.exists and not history[-1][1].exists
             history.append((block["height"], account))
+            if account.exists:
+                self.trees[shard].set_account(address, account.encode())
         expected = self.fees - fees_before, self.account_counts[shard]
         actual = header["fees"], header["account_count"]
         self.report.require(actual == expected, "header_totals", expected, header)
         self.check_position(block)
+        state_root = self.trees[shard].compute_root()
+        self.check_hashes(block, state_root=state_root, **compute_input_hashes(block))
+        for name in ("is_shard_congested", "congested_accounts", "forwarding_edges"):
+            self.report.statistics[f"blocks_with_{name}"] += bool(header["progress"][name])
         self.report.statistics["blocks"] += 1
         return emitted
+
+    def check_hashes(self, block: Json, **hashes: bytes) -> None:
+        for name, expected in hashes.items():
+            is_equal = block["header"][name] == expected.hex()
+            self.report.require(is_equal, name, "expected", expected.hex(), block["header"])
 
     def replay_message(self, block: Json, address: str, account: Account, message: Json) -> None:
         source, lt = message["source"], message["lt"]
@@ -173,6 +201,11 @@ class Ledger:
         self.report.require(is_equal, violation, context, "expected", outcome, emissions, message)
         self.report.statistics[f"outcome_{outcome}"] += 1
         if kind != "debit" or outcome in ("executed", "insufficient_funds"):
+            if rounds := self.genesis["execution_rounds"]:
+                content = (
+                    bytes.fromhex(payment_id) if kind == "debit" else encode_transfer(transfer)
+                )
+                account.digest = compute_digest(account.digest or ZERO_HASH, content, rounds)
             entry = Entry(address, payment_id, kind, amount, outcome, lt, block)
             self.by_account[address].append(entry)
             self.by_payment[payment_id].append(entry)
@@ -205,13 +238,14 @@ class Ledger:
         return "executed", [(t["to"], {**credit, "amount": t["amount"]}) for t in transfers]
 
     def enqueue_slices(self, block: Json, emitted: list[Json]) -> None:
-        lengths = [0] * self.shard_count
+        slices: list[list[Json]] = [[] for _ in self.blocks]
         for message in sorted(emitted, key=lambda m: (decode_address(m["destination"]), m["lt"])):
             shard = get_shard(message["destination"], self.shard_count)
-            key = block["master_height"], block["shard"], block["height"], lengths[shard]
-            lengths[shard] += 1
+            key = block["master_height"], block["shard"], block["height"], len(slices[shard])
+            slices[shard].append(message)
             queue = self.queues[shard].setdefault(message["destination"], deque())
             queue.append((key, message["lt"], message["transfer"]))
+        self.check_hashes(block, diff_root=compute_diff_root(slices))
 
     def dequeue_message(self, block: Json, address: str, source: Json) -> None:
         """Requires `source` to be the oldest unexecuted message to `address` of a final block."""
@@ -236,6 +270,8 @@ class Ledger:
         }
         actual = {item["account"]: item["pending_count"] for item in ranges}
         self.report.require(actual == expected, "position", expected, block["position"])
+        is_within_limit = len(ranges) <= self.genesis["limits"]["max_open_ranges"]
+        self.report.require(is_within_limit, "position", block["position"])
         self.report.track_maximum("max_open_ranges", len(ranges))
         self.report.track_maximum("max_backlog", sum(actual.values()))
 

@@ -40,8 +40,8 @@ def get_shard(address: str, shard_count: int) -> int:
     return int.from_bytes(decode_address(address)[:4], "little") % shard_count
 
 
-def compute_id(payment: Json) -> str:
-    reference = payment.get("reference", "").encode()
+def encode_content(payment: Json) -> bytes:
+    reference: bytes = payment.get("reference", "").encode()
     content = bytes([1, payment["allow_gaps"]]) + decode_address(payment["from"])
     content += struct.pack("<QQB", payment["sequence"], payment["expires_at_ms"], len(reference))
     content += reference
@@ -54,7 +54,11 @@ def compute_id(payment: Json) -> str:
         content += bytes([0, len(payment["transfers"])])
         for transfer in payment["transfers"]:
             content += decode_address(transfer["to"]) + struct.pack("<Q", int(transfer["amount"]))
-    return blake3(bytes.fromhex(payment["chain_id"]) + content).hexdigest()
+    return content
+
+
+def compute_id(payment: Json) -> str:
+    return blake3(bytes.fromhex(payment["chain_id"]) + encode_content(payment)).hexdigest()
 
 
 def has_valid_signature(payment: Json) -> bool:

@@ -12,6 +12,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 from .client import RecordingClient
+from .hashes import read_opening_accounts
 from .payments import OPENING_BALANCE, Json, derive_funded_wallets, get_shard
 from .record import EventWriter
 from .traffic import CLIENT_COUNTS, Shapes, SharedState
@@ -69,10 +70,45 @@ class BlockFollower(threading.Thread):
         return True
 
 
+class AccountSubscriber(threading.Thread):
+    """Follows an account's events, and resumes from the last cursor after every failure."""
+
+    def __init__(self, client: RecordingClient, address: str) -> None:
+        super().__init__(daemon=True)
+        self.client = client
+        self.address = address
+        self.pages: list[Json] = []
+        self.is_stopped = False
+
+    def run(self) -> None:
+        while not self.is_stopped:
+            connection = self.client.open_connection(25)
+            cursor = self.pages[-1]["next_cursor"] if self.pages else ""
+            try:
+                connection.request("GET", f"/v1/accounts/{self.address}/events?cursor={cursor}")
+                for line in connection.getresponse():
+                    if line.startswith(b"data:") and "entries" in (page := json.loads(line[5:])):
+                        self.pages.append(page)
+            except (OSError, HTTPException, ValueError):
+                pass
+            connection.close()
+            time.sleep(0.2)
+
+    def record_entries(self, height: int) -> None:
+        """Records all pages as one statement, which must be complete up to `height`."""
+        self.is_stopped = True
+        pages = list(self.pages)
+        entries = [entry for page in pages for entry in page["entries"]]
+        answer = {"entries": entries, "height": height, "gaps": pages[-1]["gaps"] if pages else []}
+        self.client.writer.write_event("subscription", address=self.address, answer=answer)
+
+
 class Recorder:
     """Needs a new chain whose genesis funds `derive_funded_wallets(seed)`."""
 
-    def __init__(self, url: str, binary: Path, writer: EventWriter, seed: int) -> None:
+    def __init__(
+        self, url: str, binary: Path, writer: EventWriter, seed: int, chain_directory: Path
+    ) -> None:
         self.client = client = RecordingClient(url, binary, writer)
         self.writer = writer
         wait_until(lambda: client.send_request("/v1/status")[0] == 200, 60, f"connecting to {url}")
@@ -80,11 +116,26 @@ class Recorder:
         client.genesis_file.write_text(json.dumps(genesis))
         self.wallets = derive_funded_wallets(seed)
         balances = {wallet.address: OPENING_BALANCE for wallet in self.wallets}
-        writer.write_event("start", seed=seed, chain=chain, genesis=genesis, balances=balances)
+        opening_accounts = [
+            read_opening_accounts(
+                chain_directory / "genesis_state" / f"shard-{index}.snapshot",
+                shard["account_count"],
+            )
+            for index, shard in enumerate(genesis["shards"])
+        ]
+        writer.write_event(
+            "start",
+            seed=seed,
+            chain=chain,
+            genesis=genesis,
+            balances=balances,
+            opening_accounts=opening_accounts,
+        )
         self.shared = SharedState(client, chain, seed, self.wallets)
         self.followers = [BlockFollower(client, shard) for shard in range(chain["shard_count"])]
-        for follower in self.followers:
-            follower.start()
+        self.subscribers = [AccountSubscriber(client, a) for a in self.shared.hot_accounts[:2]]
+        for thread in [*self.followers, *self.subscribers]:
+            thread.start()
 
     def run_traffic(self, duration_s: float) -> None:
         deadline = time.monotonic() + duration_s
@@ -114,6 +165,9 @@ class Recorder:
             self.wait_until_idle()
             self.read_final_state()
             self.wait_until_idle()
+            for subscriber in self.subscribers:
+                shard = get_shard(subscriber.address, len(self.followers))
+                subscriber.record_entries(self.followers[shard].height)
             self.writer.write_event("end")
         except TimeoutError as error:
             self.writer.write_event("error", message=str(error))

@@ -3,18 +3,20 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from .payments import get_shard
+from .payments import Json, get_shard
 from .record import Record, Report
 
 MAX_BLOCK_GAP_MS = 5000
 # A payment that is sent when blocks resume has 1.5 s to settle.
 MAX_SETTLEMENT_GAP_MS = MAX_BLOCK_GAP_MS + 1500
+# Overload may delay payments, but not blocks, until this long after a burst.
+OVERLOAD_RECOVERY_MS = 10_000
 
 
-def list_quiet_periods(record: Record) -> Iterator[tuple[int, int]]:
+def list_quiet_periods(record: Record, faults: list[Json]) -> Iterator[tuple[int, int]]:
     traffic = record.events["traffic"][0]
     start_ms, end_ms = traffic["at_ms"], traffic["at_ms"] + traffic["duration_ms"]
-    for fault in sorted(record.events["fault"], key=lambda fault: fault["start_ms"]):
+    for fault in sorted(faults, key=lambda fault: fault["start_ms"]):
         if start_ms < fault["start_ms"] <= end_ms:
             yield start_ms, fault["start_ms"]
         start_ms = max(start_ms, fault["at_ms"])
@@ -30,12 +32,19 @@ def check_resume_times(record: Record, report: Report) -> None:
         if event["answer"].get("status") == "settled" and event["id"] in senders:
             shard = get_shard(senders.pop(event["id"]), shard_count)
             settlement_times[shard].append(event["at_ms"])
-    for start_ms, end_ms in list_quiet_periods(record):
-        for shard, blocks in enumerate(record.blocks):
-            for name, times, limit_ms in [
-                ("block", [block["certified_at_ms"] for block in blocks], MAX_BLOCK_GAP_MS),
-                ("settlement", settlement_times[shard], MAX_SETTLEMENT_GAP_MS),
-            ]:
+    block_times = [[block["certified_at_ms"] for block in blocks] for blocks in record.blocks]
+    faults = record.events["fault"]
+    overloads = [
+        {"start_ms": burst["start_ms"], "at_ms": burst["end_ms"] + OVERLOAD_RECOVERY_MS}
+        for burst in record.events["burst"]
+    ]
+    for name, times_by_shard, limit_ms, excluded in [
+        ("block", block_times, MAX_BLOCK_GAP_MS, faults),
+        ("settlement", settlement_times, MAX_SETTLEMENT_GAP_MS, faults + overloads),
+    ]:
+        for start_ms, end_ms in list_quiet_periods(record, excluded):
+            report.statistics[f"{name}_checked_ms"] += end_ms - start_ms
+            for shard, times in enumerate(times_by_shard):
                 inside = sorted(time for time in times if start_ms < time < end_ms)
                 gap_ms, at_ms = max((b - a, a) for a, b in pairwise([start_ms, *inside, end_ms]))
                 report.track_maximum(f"max_{name}_gap_ms", gap_ms)

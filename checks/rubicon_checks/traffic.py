@@ -181,6 +181,34 @@ class Shapes:
         """A single credit that waits behind a backlog."""
         self.settle_action(transfer_to((self.shared.hot_accounts[0], 1)))
 
+    def run_hot_forwarder(self) -> None:
+        """Bursts to an account that forwards into a hot one, and changes its rule meanwhile."""
+        forwarder = self.create_wallet()
+        self.settle_action(transfer_to((forwarder.address, 100)))
+        for count in (1, 200, 120):
+            share = self.random.choice([10_000, 9000, 3333])
+            rule = {"to": self.shared.hot_accounts[0], "share_basis_points": share}
+            burst = transfer_to(*((forwarder.address, 5 + n) for n in range(count)))
+            result = self.shared.executor.submit(
+                self.wait_for_result, self.sign_payment(burst, "settled")
+            )
+            time.sleep(self.random.uniform(0, 1.5))
+            self.settle_action({"forwarding": rule}, forwarder)
+            result.result()
+
+    def run_funding_race(self) -> None:
+        """Spends a credit within a block of its execution, so the outcome depends on the order."""
+        fresh = self.create_wallet()
+        self.settle_action(transfer_to((fresh.address, 1)))
+        for _ in range(5):
+            funding = self.sign_payment(transfer_to((fresh.address, 1000)), "settled")
+            result = self.shared.executor.submit(self.wait_for_result, funding)
+            time.sleep(self.random.uniform(0, 0.9))
+            balance = int(self.client.read_account(fresh.address).get("balance", 0))
+            action = transfer_to((self.wallet.address, balance + 500))
+            self.wait_for_result(self.sign_payment(action, "settled failed", fresh))
+            result.result()
+
     def run_forgery(self) -> None:
         """A forged payment must not run, nor prevent the genuine one with the same id."""
         impostor = self.create_wallet()
@@ -227,6 +255,8 @@ CLIENT_COUNTS: dict[Callable[[Shapes], None], int] = {
     Shapes.run_forwarding: 2,
     Shapes.run_hot_account: 4,
     Shapes.run_hot_account_neighbor: 3,
+    Shapes.run_hot_forwarder: 2,
+    Shapes.run_funding_race: 6,
     Shapes.run_forgery: 3,
     Shapes.run_resend: 8,
     Shapes.run_proofs: 1,
