@@ -14,6 +14,10 @@ const MIN_BUDGET_PAYMENTS: u64 = 256;
 /// Nor does it fall below this part of the block's inbound messages, which admission here cannot slow.
 const INBOUND_FLOOR_DIVISOR: u64 = 4;
 
+/// A flush's reserve for short queues is this part of the last tick's admitted work. The four
+/// flushes of a tick get half of it at most, so admission still dies down in a lasting pause.
+const RESERVE_DIVISOR: u64 = 8;
+
 /// The flushes before the last one. The intervals shrink, so that few signatures remain to be
 /// verified at the tick (`journal/signature-batches.md`).
 const FLUSH_OFFSETS_MS: [u64; 3] = [200, 380, 520];
@@ -57,6 +61,15 @@ impl WorkBudget {
     pub fn get_available_work(&self, pool_work: u64) -> u64 {
         self.budget
             .saturating_sub(self.admitted_work.max(pool_work))
+    }
+
+    /// What short queues may take at one flush while the budget is used up or the verifiers have
+    /// asked for a pause, as a count of single transfers and as work. It still fits in the block.
+    pub fn get_reserve(&self, pool_work: u64, checking_work: u64) -> (usize, u64) {
+        let used_work = self.admitted_work.max(pool_work) + checking_work;
+        let work = (self.block_work.min(self.budget) / RESERVE_DIVISOR)
+            .min(self.max_work.saturating_sub(used_work));
+        ((work / self.transfer_work) as usize, work)
     }
 
     pub fn record_admission(&mut self, work: u64) {

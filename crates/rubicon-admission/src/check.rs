@@ -8,7 +8,7 @@ use rubicon_types::{SignedPayment, TICK_MS, verify_payments};
 use crate::{session::Ticket, window::BlockSummary};
 
 /// The size of the batches into which a failed batch is split, before single checks.
-const SMALL_BATCH_PAYMENTS: usize = 32;
+const SMALL_BATCH_PAYMENTS: usize = 16;
 
 pub(crate) const OVERLOADED: Refusal = Refusal::new(Reason::Overloaded, 2 * TICK_MS);
 
@@ -42,7 +42,7 @@ impl Batching {
     pub fn select(bad_share: f32) -> Self {
         match bad_share {
             ..0.0004 => Self::Shared,
-            ..0.015 => Self::Small,
+            ..0.025 => Self::Small,
             _ => Self::Single,
         }
     }

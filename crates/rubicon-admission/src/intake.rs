@@ -16,8 +16,8 @@ use crate::{
     follower::spawn_with_result,
     handle::Shared,
     pool::Pool,
-    queue::{BURST_TIMEOUT_US, Chunk, FairQueue},
-    session::ConnectionId,
+    queue::{Chunk, FairQueue},
+    session::{ConnectionId, Ticket},
     window::{Execution, OutcomeWindow, Resolution},
 };
 
@@ -100,7 +100,15 @@ impl Intake {
             (chunk.candidates.iter())
                 .for_each(|candidate| self.pool.expect_payment(&candidate.payment));
         }
-        for ticket in self.queue.push_chunk(connection, chunk, now_us) {
+        let shed = self.queue.push_chunk(connection, chunk, now_us);
+        self.refuse_shed(shed, answers);
+    }
+
+    fn refuse_shed(&mut self, tickets: Vec<Ticket>, answers: &mut Answers) {
+        if !tickets.is_empty() {
+            self.pool.forget_all_expected();
+        }
+        for ticket in tickets {
             answers.refuse_payment(ticket, OVERLOADED);
         }
     }
@@ -114,15 +122,11 @@ impl Intake {
         answers: &mut Answers,
     ) {
         let now_us = self.shared.runtime.monotonic_us();
-        for ticket in self.queue.shed_overdue(now_us) {
-            answers.refuse_payment(ticket, OVERLOADED);
-        }
+        let shed = self.queue.shed_overdue(now_us);
+        self.refuse_shed(shed, answers);
         if phase == Phase::Tick {
             self.queue.start_tick();
             self.pool.start_tick();
-            if now_us > self.started_us + REPLAY_WINDOW_US + BURST_TIMEOUT_US {
-                self.pool.forget_all_expected();
-            }
             self.budget.start_tick(self.internal_count);
             self.report_metrics();
         } else {
@@ -132,6 +136,14 @@ impl Intake {
             self.budget.record_certification(status.certification_ms);
         }
         self.dispatch_checks(status, answers);
+        if phase != Phase::Tick && self.has_due_payments() && has_room(answers) {
+            // A light connection must not miss its tick because another has used up the capacity.
+            let (max_count, max_work) = self
+                .budget
+                .get_reserve(status.pool_work, self.checking_work);
+            let candidates = self.queue.take_short_queues(max_count, max_work, now_us);
+            self.screen_and_check(candidates);
+        }
         self.last_flush_at_ms = match phase {
             Phase::LastFlush if !self.checks.is_empty() => Some(scheduled_ms),
             Phase::Tick => self.last_flush_at_ms,
@@ -147,24 +159,30 @@ impl Intake {
     pub fn dispatch_checks(&mut self, status: &ShardStatus, answers: &Answers) {
         while self.checks.len() <= self.shared.runtime.thread_count()
             && status.paused_until_ms <= self.shared.runtime.now_ms()
-            && answers.waiting_credit_count() < 2 * MAX_WAITING_CREDITS
+            && has_room(answers)
             && let max_work @ 1.. = self
                 .budget
                 .get_available_work(status.pool_work)
                 .saturating_sub(self.checking_work)
             && self.has_due_payments()
         {
-            let mut candidates =
-                self.queue
-                    .take_batch(BATCH_PAYMENTS, max_work, self.shared.runtime.monotonic_us());
-            let now_ms = self.shared.runtime.now_ms();
-            for candidate in &mut candidates {
-                // A copy of a pooled payment adds no load, and waits for that payment's result.
-                let refusal = self
-                    .find_refusal(&candidate.payment, now_ms)
-                    .filter(|_| !self.pool.contains_payment(candidate.payment.id()));
-                candidate.refusal = candidate.refusal.or(refusal);
-            }
+            let now_us = self.shared.runtime.monotonic_us();
+            let candidates = self.queue.take_batch(BATCH_PAYMENTS, max_work, now_us);
+            self.screen_and_check(candidates);
+        }
+    }
+
+    /// Marks the candidates that would be refused, which spares their signatures, and checks them.
+    fn screen_and_check(&mut self, mut candidates: Vec<Candidate>) {
+        let now_ms = self.shared.runtime.now_ms();
+        for candidate in &mut candidates {
+            // A copy of a pooled payment adds no load, and waits for that payment's result.
+            let refusal = self
+                .find_refusal(&candidate.payment, now_ms)
+                .filter(|_| !self.pool.contains_payment(candidate.payment.id()));
+            candidate.refusal = candidate.refusal.or(refusal);
+        }
+        if !candidates.is_empty() {
             self.spawn_check(candidates);
         }
     }
@@ -414,6 +432,10 @@ impl Intake {
             .set(self.pool.payment_count() as f64);
         metrics::gauge!("rubicon_admission_work_budget", &labels).set(self.budget.budget() as f64);
     }
+}
+
+fn has_room(answers: &Answers) -> bool {
+    answers.waiting_credit_count() < 2 * MAX_WAITING_CREDITS
 }
 
 fn list_destinations(payment: &SignedPayment) -> impl Iterator<Item = Address> {

@@ -185,7 +185,7 @@ impl Pool {
         }
     }
 
-    /// Stops waiting for the expected payments that remain, because they were shed.
+    /// Stops waiting for any payment, because some were shed and will never come.
     pub fn forget_all_expected(&mut self) {
         for (sender, _) in std::mem::take(&mut self.expected) {
             self.release_held(sender);

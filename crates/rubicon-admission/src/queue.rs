@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// How long a burst may wait, such as the replay after a failover or a stall.
-pub(crate) const BURST_TIMEOUT_US: u64 = 7_000_000;
+const BURST_TIMEOUT_US: u64 = 7_000_000;
 /// How long the payments of a connection may wait once it has exceeded [`BURST_TIMEOUT_US`].
 const OVERLOAD_TIMEOUT_US: u64 = 1_000_000;
 /// A queue that is longer than this many ticks of its best drain would exceed [`BURST_TIMEOUT_US`].
@@ -113,6 +113,34 @@ impl FirstCopies {
             Entry::Occupied(first) => *first.get() > candidate.arrived_us,
             Entry::Vacant(_) => true,
         }
+    }
+}
+
+/// The payments taken for one check.
+struct Batch {
+    candidates: Vec<Candidate>,
+    cost: usize,
+    remaining_work: u64,
+}
+
+impl Batch {
+    fn new(capacity: usize, max_work: u64) -> Self {
+        Self {
+            candidates: Vec::with_capacity(capacity),
+            cost: 0,
+            remaining_work: max_work,
+        }
+    }
+
+    fn has_work_left(&self) -> bool {
+        self.remaining_work > 0
+    }
+
+    fn push_candidate(&mut self, mut candidate: Candidate, batching: Batching) {
+        candidate.signature = SignatureState::Unchecked(batching);
+        self.cost += batching.get_cost() + candidate.payment.as_bytes().len() / BYTES_PER_COST;
+        self.remaining_work = self.remaining_work.saturating_sub(candidate.work);
+        self.candidates.push(candidate);
     }
 }
 
@@ -273,33 +301,59 @@ impl FairQueue {
 
     /// Takes payments round-robin until their cost reaches `max_cost` or their work `max_work`.
     pub fn take_batch(&mut self, max_cost: usize, max_work: u64, now_us: u64) -> Vec<Candidate> {
-        let mut batch = Vec::with_capacity(self.payment_count.min(max_cost));
-        let (mut cost, mut work) = (0, 0);
+        let mut batch = Batch::new(self.payment_count.min(max_cost), max_work);
         // The oldest payment never waits for a copy, so every round makes progress.
-        while cost < max_cost
-            && work < max_work
+        while batch.cost < max_cost
+            && batch.has_work_left()
             && let Some(id) = self.turns.pop_front()
         {
-            let connection = self
-                .connections
-                .get_mut(&id)
-                .expect("a connection in turn exists");
-            let batching = Batching::select(connection.bad_share);
-            let (session, mut chunks) = connection
-                .sessions
-                .pop_front()
-                .expect("a connection in turn has a session");
-            let turn_end = cost + TURN_COST;
-            while cost < turn_end
-                && work < max_work
+            self.take_turn(id, TURN_COST, &mut batch, now_us);
+        }
+        batch.candidates
+    }
+
+    /// Takes up to `max_work` from the connections that queue at most `max_count` payments.
+    pub fn take_short_queues(
+        &mut self,
+        max_count: usize,
+        max_work: u64,
+        now_us: u64,
+    ) -> Vec<Candidate> {
+        let mut batch = Batch::new(0, max_work);
+        for _ in 0..self.turns.len() {
+            let id = self.turns.pop_front().expect("each turn is visited once");
+            match self.connections[&id].payment_count <= max_count {
+                true => self.take_turn(id, max_count, &mut batch, now_us),
+                false => self.turns.push_back(id),
+            }
+        }
+        batch.candidates
+    }
+
+    /// Takes about `max_cost` from the sessions of connection `id`, and queues its next turn.
+    fn take_turn(&mut self, id: ConnectionId, max_cost: usize, batch: &mut Batch, now_us: u64) {
+        let connection = self
+            .connections
+            .get_mut(&id)
+            .expect("a connection in turn exists");
+        let batching = Batching::select(connection.bad_share);
+        let end_cost = batch.cost + max_cost;
+        for _ in 0..connection.sessions.len() {
+            if batch.cost >= end_cost || !batch.has_work_left() {
+                break;
+            }
+            let (session, mut chunks) =
+                (connection.sessions.pop_front()).expect("each session is visited once");
+            while batch.cost < end_cost
+                && batch.has_work_left()
                 && let Some(chunk) = chunks.front_mut()
                 && self.first_copies.remove_candidate(&chunk.candidates[0])
             {
-                let mut candidate = chunk.candidates.pop_front().expect("no chunk is empty");
-                candidate.signature = SignatureState::Unchecked(batching);
-                cost += batching.get_cost() + candidate.payment.as_bytes().len() / BYTES_PER_COST;
-                work += candidate.work;
-                batch.push(candidate);
+                batch.push_candidate(
+                    chunk.candidates.pop_front().expect("no chunk is empty"),
+                    batching,
+                );
+                self.payment_count -= 1;
                 connection.payment_count -= 1;
                 connection.taken_count += 1;
                 if let Some(chunk) = chunks.pop_front_if(|chunk| chunk.candidates.is_empty()) {
@@ -310,14 +364,12 @@ impl FairQueue {
             if !chunks.is_empty() {
                 connection.sessions.push_back((session, chunks));
             }
-            match connection.sessions.is_empty() {
-                true => connection.saturated_ticks = 0,
-                false => self.turns.push_back(id),
-            }
-            connection.update_full_flag(now_us);
         }
-        self.payment_count -= batch.len();
-        batch
+        match connection.sessions.is_empty() {
+            true => connection.saturated_ticks = 0,
+            false => self.turns.push_back(id),
+        }
+        connection.update_full_flag(now_us);
     }
 
     /// Charges bad signatures to the connection that sent them.
@@ -374,6 +426,18 @@ mod tests {
             list_indexes(&queue.take_batch(1024, u64::MAX, 0), 0),
             Vec::from_iter(0..512)
         );
+    }
+
+    #[test]
+    fn only_short_queues_use_the_reserve() {
+        let mut queue = FairQueue::new(1);
+        queue.push_chunk(1, create_chunk(1, 0..1000, 1), 0);
+        queue.push_chunk(2, create_chunk(2, 0..300, 1), 0);
+        queue.push_chunk(2, create_chunk(3, 0..100, 1), 0);
+        let batch = queue.take_short_queues(500, u64::MAX, 0);
+        let counts = [1, 2, 3].map(|session| list_indexes(&batch, session).len());
+        assert_eq!((counts, queue.payment_count()), ([0, 300, 100], 1000));
+        assert!(queue.take_short_queues(1000, 0, 0).is_empty());
     }
 
     #[test]
