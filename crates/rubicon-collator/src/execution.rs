@@ -127,6 +127,7 @@ impl<E: Executor> Execution<'_, E> {
                 address,
                 account: &mut task.accounts[(slot.account - first.account) as usize],
                 chain_time_ms: self.chain_time_ms,
+                has_read_chain_time: false.into(),
                 fees: &mut effects.fees,
             };
             let mut steps = self.plan.get_steps(slot).iter().zip(&mut outcomes);

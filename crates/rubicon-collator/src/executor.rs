@@ -1,6 +1,6 @@
 //! The interface between the engine and the application that gives messages their meaning.
 
-use std::fmt::Debug;
+use std::{cell::Cell, fmt::Debug};
 
 use rubicon_types::{Address, ByteReader, DecodeError, Hash, Message};
 
@@ -78,6 +78,8 @@ pub struct SlotContext<'a, A> {
     pub(crate) address: &'a Address,
     pub(crate) account: &'a mut Option<A>,
     pub(crate) chain_time_ms: u64,
+    /// Whether the executor has asked for the chain time, so that its result depends on it.
+    pub(crate) has_read_chain_time: Cell<bool>,
     pub(crate) fees: &'a mut u64,
 }
 
@@ -91,6 +93,7 @@ impl<A: AccountState> SlotContext<'_, A> {
     /// The block's chain time.
     #[inline]
     pub fn chain_time_ms(&self) -> u64 {
+        self.has_read_chain_time.set(true);
         self.chain_time_ms
     }
 

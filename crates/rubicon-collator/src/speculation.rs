@@ -1,8 +1,8 @@
 //! Executes the likely messages of the next block before its tick.
 //!
-//! An executor is a pure function of the account, the message and the chain time. A build takes a
-//! result from here only where all three are equal, so a wrong guess costs time and never changes
-//! a block (`journal/isolation.md`).
+//! An executor is a pure function of the account, the message and, if it asks for it, the chain time.
+//! A build takes a result from here only where these are equal, so a wrong guess costs time and
+//! never changes a block (`journal/isolation.md`).
 
 use std::{
     cmp::Reverse,
@@ -18,9 +18,10 @@ use hashbrown::HashMap;
 use rubicon_types::Address;
 
 use crate::{
-    BlockPlan, Executor, Outbox, SlotContext,
+    BlockPlan, Executor, Outbox, SlotContext, SlotPool,
     execution::Execution,
     planner::{Slot, Source, Step},
+    workers::Workers,
 };
 
 /// A task takes slots until it has this much work (5 ms), so that shards take turns on the threads.
@@ -54,6 +55,7 @@ pub struct Speculation<E: Executor> {
 #[derive(Clone, Debug)]
 pub(crate) struct StepResult<A> {
     account: Option<A>,
+    has_read_chain_time: bool,
     outcome: u8,
     fees: u64,
     outbox: Outbox,
@@ -150,6 +152,11 @@ impl<E: Executor> Speculation<E> {
         true
     }
 
+    /// Runs the remaining tasks on this thread and the idle ones of `pool`.
+    pub fn finish(&self, executor: &E, pool: Option<&SlotPool>) {
+        Workers::new(pool, true).map(vec![(); self.tasks.len()], |()| self.run_task(executor));
+    }
+
     /// Makes every task stop after its current message.
     pub fn cancel(&self) {
         self.next_task.store(CANCELLED, Ordering::Relaxed);
@@ -168,10 +175,12 @@ impl<E: Executor> Speculation<E> {
                     address: &self.plan.accounts[slot.account as usize],
                     account: &mut account,
                     chain_time_ms: self.chain_time_ms,
+                    has_read_chain_time: false.into(),
                     fees: &mut fees,
                 };
                 let outcome = execution.run_step(executor, step, &mut context, &mut outbox);
                 StepResult {
+                    has_read_chain_time: context.has_read_chain_time.get(),
                     account,
                     outcome,
                     fees,
@@ -192,10 +201,8 @@ impl<E: Executor> Speculation<E> {
         let own_slot = (self.slot_indexes)
             .get(&execution.plan.accounts[slot.account as usize])
             .map(|&index| &self.slots[index])
-            .filter(|own_slot| {
-                self.chain_time_ms == execution.chain_time_ms
-                    && self.accounts[own_slot.account as usize] == *account
-            });
+            .filter(|own_slot| self.accounts[own_slot.account as usize] == *account);
+        let is_same_time = self.chain_time_ms == execution.chain_time_ms;
         own_slot
             .into_iter()
             .flat_map(|own_slot| {
@@ -208,7 +215,9 @@ impl<E: Executor> Speculation<E> {
             .map_while(move |((own_step, cell), step)| {
                 let is_same_message =
                     get_message(self.get_execution(), own_step) == get_message(execution, step);
-                cell.get().filter(|_| is_same_message)
+                cell.get().filter(|result| {
+                    is_same_message && (is_same_time || !result.has_read_chain_time)
+                })
             })
     }
 

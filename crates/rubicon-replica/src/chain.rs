@@ -184,10 +184,7 @@ impl Shard {
                 master_ref: proposal.master_ref,
                 externals: concatenate_payments(&batches),
             };
-            let speculation = shard.speculation.lock().clone();
-            speculation
-                .iter()
-                .for_each(|speculation| speculation.cancel());
+            let speculation = shard.conclude_speculation(&chain.state, &inputs, &queue);
             let block = shard.engine.build_speculated_block(
                 &mut chain.state,
                 &inputs,

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use rubicon_collator::{BlockInputs, Speculation};
-use rubicon_payments::Payments;
+use rubicon_collator::{BlockInputs, InboundQueue, Speculation};
+use rubicon_payments::{Payments, PaymentsState};
 use rubicon_runtime::Priority;
-use rubicon_types::TICK_MS;
+use rubicon_types::{SignedPayment, TICK_MS};
 
 use crate::{batch::concatenate_payments, shard::Shard};
 
@@ -16,9 +16,52 @@ const MIN_EXECUTION_ROUNDS: u32 = 25;
 /// When a guess starts, after the tick: once slices have arrived, and after each early flush.
 const START_OFFSETS_MS: [u64; 4] = [120, 230, 410, 545];
 
+impl Shard {
+    fn has_costly_messages(&self) -> bool {
+        self.process.genesis.execution_rounds >= MIN_EXECUTION_ROUNDS
+    }
+
+    /// Plans `inputs`, keeping the results so far. Borrowing `state` from the locked chain keeps
+    /// builds out meanwhile.
+    fn replace_speculation(
+        &self,
+        state: &PaymentsState,
+        inputs: BlockInputs<SignedPayment>,
+        queue: &InboundQueue,
+    ) -> Option<Arc<Speculation<Payments>>> {
+        let mut current = self.speculation.lock();
+        let speculation = (self.engine)
+            .speculate(state, inputs, queue, current.as_deref())
+            .ok()?;
+        Some(current.insert(Arc::new(speculation)).clone())
+    }
+
+    /// Stops speculating, and returns the results for the build of `inputs`.
+    ///
+    /// After a missed tick the whole block runs as a speculation, whose results outlive the attempt.
+    /// A block that is too slow for its certificate would otherwise fail in every attempt.
+    pub fn conclude_speculation(
+        &self,
+        state: &PaymentsState,
+        inputs: &BlockInputs<SignedPayment>,
+        queue: &InboundQueue,
+    ) -> Option<Arc<Speculation<Payments>>> {
+        let current = self.speculation.lock().clone();
+        current.iter().for_each(|speculation| speculation.cancel());
+        if !self.has_costly_messages()
+            || inputs.chain_time_ms <= state.tip_header().chain_time_ms + TICK_MS
+        {
+            return current;
+        }
+        let complete = self.replace_speculation(state, inputs.clone(), queue)?;
+        complete.finish(self.engine.executor(), self.process.slot_pool.as_deref());
+        Some(complete)
+    }
+}
+
 pub(crate) async fn run(shard: Arc<Shard>) {
     let runtime = &shard.process.runtime;
-    if shard.process.genesis.execution_rounds < MIN_EXECUTION_ROUNDS {
+    if !shard.has_costly_messages() {
         return;
     }
     loop {
@@ -56,12 +99,7 @@ async fn start_speculation(
             master_ref: view.complete_master_height,
             externals: concatenate_payments(&batches),
         };
-        // The chain's lock keeps a build from taking the speculation meanwhile.
-        let mut current = shard.speculation.lock();
-        let speculation = (shard.engine)
-            .speculate(&chain.state, inputs, &view.queue, current.as_deref())
-            .ok()?;
-        Some(current.insert(Arc::new(speculation)).clone())
+        shard.replace_speculation(&chain.state, inputs, &view.queue)
     };
     // A build waits for the lock that this holds, so it cannot run at a lower priority.
     runtime.compute(Priority::Critical, plan).await

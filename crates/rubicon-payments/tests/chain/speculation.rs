@@ -10,7 +10,7 @@ use rubicon_payments::{Account, Payments};
 use rubicon_types::{Address, Hash, Limits, ShardId, SignedPayment, TICK_MS};
 
 use crate::harness::{
-    Chain, EXECUTOR, OPENING_BALANCE, POOLS, create_transfers, get_address, seal,
+    Chain, EXECUTOR, OPENING_BALANCE, POOLS, create_transfers, get_address, seal, write_snapshot,
 };
 
 const ACCOUNT_COUNT: u32 = 40;
@@ -88,7 +88,7 @@ fn any_guess_builds_identical_bytes() {
     }
 }
 
-/// The payments executor, with a count of the externals that it ran.
+/// The payments executor, with a count of the messages that it ran.
 #[derive(Debug, Default)]
 struct CountingExecutor(AtomicUsize);
 
@@ -127,6 +127,7 @@ impl Executor for CountingExecutor {
         payload: &[u8],
         outbox: &mut Outbox,
     ) -> u8 {
+        self.0.fetch_add(1, Ordering::Relaxed);
         COSTLY.execute_internal(slot, payload, outbox)
     }
 }
@@ -178,4 +179,31 @@ fn growing_guesses_and_the_build_run_each_message_once() {
         )
         .unwrap();
     assert_eq!(get_run_count(), 30);
+}
+
+#[test]
+fn retry_at_a_later_tick_runs_only_the_messages_that_read_the_time() {
+    let mut chain = Chain::new(1, 3, COSTLY, &Limits::default());
+    chain.submit_transfers(0, 1, 50);
+    chain.run_tick();
+    chain.submit_transfers(1, 2, 1);
+    let (mut inputs, queue) = (chain.take_inputs(0), &chain.shards[0].queue);
+    let engine = Engine::new(
+        CountingExecutor::default(),
+        ShardId(0),
+        1,
+        Limits::default(),
+    );
+    let mut state = ShardState::from_snapshot(&write_snapshot(&chain.shards[0].state)).unwrap();
+
+    let speculation = engine
+        .speculate(&state, inputs.clone(), queue, None)
+        .unwrap();
+    speculation.finish(engine.executor(), Some(&POOLS[2]));
+    assert_eq!(engine.executor().0.swap(0, Ordering::Relaxed), 51);
+    inputs.chain_time_ms += 3 * TICK_MS;
+    engine
+        .build_speculated_block(&mut state, &inputs, queue, None, Some(&speculation))
+        .unwrap();
+    assert_eq!(engine.executor().0.load(Ordering::Relaxed), 1);
 }
