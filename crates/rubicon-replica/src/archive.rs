@@ -126,7 +126,11 @@ impl Archive {
     }
 
     pub async fn read_batch(&self, chain_id: &Hash, hash: &Hash) -> Option<Arc<Batch>> {
-        Batch::decode(chain_id, self.read_payload((BATCH_KIND, 0, *hash)).await?).ok()
+        Batch::decode(chain_id, self.read_encoded_batch(hash).await?).ok()
+    }
+
+    pub async fn read_encoded_batch(&self, hash: &Hash) -> Option<Bytes> {
+        self.read_payload((BATCH_KIND, 0, *hash)).await
     }
 
     /// The commit record and the batches of a block, for [`PreparedBlock::decode`].

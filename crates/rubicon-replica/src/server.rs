@@ -93,14 +93,20 @@ async fn read_batches(process: &Process, shard: ShardId, hashes: &[Hash]) -> Opt
     let shard = process
         .get_shard(shard)
         .filter(|_| hashes.len() <= MAX_BLOCK_BATCHES)?;
-    Some(
-        shard
-            .collect_batches(hashes, None)
-            .await?
-            .iter()
-            .map(|batch| batch.bytes.to_vec())
-            .collect(),
-    )
+    // They are not decoded: the requester checks them, and a catch-up asks for millions of payments.
+    let (mut batches, mut total_bytes) = (Vec::new(), 0);
+    for hash in hashes {
+        let bytes = match shard.batches.get(hash) {
+            Some(batch) => batch.bytes.clone(),
+            None => shard.archive.read_encoded_batch(hash).await?,
+        };
+        total_bytes += bytes.len() as u64;
+        if total_bytes > process.genesis.limits.max_external_bytes {
+            return None;
+        }
+        batches.push(bytes.to_vec());
+    }
+    Some(batches)
 }
 
 async fn read_block(process: &Process, shard: ShardId, height: u64) -> Option<BlockResponse> {
