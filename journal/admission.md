@@ -39,9 +39,13 @@ has a gap, so one backlogged connection would have delayed all others. Instead:
   reconnect up to 100 ms apart. Gaps now also wait for the first 250 ms of a term.
 
 A second run of `faults.toml` had no `pruned` answer, but still refused 25 of 882,485 good payments as
-`sequence_pending`. This is open. The suspected cause: the copy arrives first, and the replay with its
-predecessors then waits in the queue for longer than 250 ms. Holding a payment while any copy of it is
-queued would close that.
+`sequence_pending`. Plain failovers did not reproduce it; killing every process did. The copy arrives
+first, and the replay with its predecessors waits in the queue for longer than 250 ms. The pool now knows
+the sender and sequence number of everything that arrives in a term's first second, and holds a successor
+until those have left the queue. In `restart_replay.toml`, 6,053 refused and 25 superseded became 0 and 0.
+
+**Wrong at first:** a predecessor that was shed never left that set, so its sender was held for 8 s. The
+flood simulation caught it, after I had pushed without running it. Any shedding now empties the set.
 
 A copy that is sent in the last few milliseconds before the last flush can still win the race.
 
