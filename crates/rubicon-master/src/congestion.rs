@@ -9,7 +9,7 @@ use std::{
 };
 
 use rubicon_types::{
-    Address, CongestedAccount, Genesis, Header, MAX_FORWARD_HOPS, ShardId, TICK_MS,
+    Address, CongestedAccount, Genesis, Header, MAX_FORWARD_HOPS, Progress, ShardId, TICK_MS,
 };
 
 use crate::{MasterState, ShardEntry, live_time::MAX_AGE_MS};
@@ -154,12 +154,23 @@ impl Congestion {
                 backlog: Backlog::Shard(*shard),
                 admit_count,
             };
+            // No credit is reported as settled before every unlisted range has passed it, and new
+            // credits keep those ranges open (`journal/many-ranges.md`).
+            let has_old_unlisted_range = progress.open_range_count as usize > Progress::MAX_LISTED
+                && state
+                    .clock
+                    .is_older_than(progress.executed_to.master_height, MAX_AGE_MS);
+            let shard_admit_count = if has_old_unlisted_range {
+                0
+            } else {
+                progress.shard_admit_count
+            };
             // A stopped shard's master_ref ages too, so one rule covers both causes.
             let whole_shard = match state.clock.is_older_than(*master_ref, MAX_AGE_MS) {
                 true => Some(restrict_shard(CongestionReason::ShardStalled, 0)),
-                false => progress.is_shard_congested.then(|| {
-                    restrict_shard(CongestionReason::ShardBacklog, progress.shard_admit_count)
-                }),
+                false => progress
+                    .is_shard_congested
+                    .then(|| restrict_shard(CongestionReason::ShardBacklog, shard_admit_count)),
             };
             let restrict_account = |&CongestedAccount {
                                         account,

@@ -60,6 +60,29 @@ fn shard_backlog_throttles_only_that_shard_until_it_drains() {
 }
 
 #[test]
+fn shard_admits_nothing_while_an_unlisted_range_is_old() {
+    for (open_range_count, is_old, expected) in
+        [(129, true, false), (129, false, true), (128, true, true)]
+    {
+        let mut chain = Chain::start(2);
+        chain.run_ticks(8, |_, header| {
+            let progress = &mut header.progress;
+            (progress.is_shard_congested, progress.shard_admit_count) = (true, 100);
+            progress.open_range_count = open_range_count;
+            progress.executed_to.master_height = if is_old { 1 } else { header.master_ref };
+            true
+        });
+        let congestion = Congestion::new(&chain.genesis, &chain.state);
+        let verdict = Throttle::default().check_payment(&congestion, [create_address(1)], 0);
+        assert_eq!(
+            verdict.is_ok(),
+            expected,
+            "{open_range_count} ranges, is_old {is_old}"
+        );
+    }
+}
+
+#[test]
 fn stopped_or_stale_shard_is_throttled_after_a_failover_would_have_finished() {
     for is_stopped in [true, false] {
         let mut chain = Chain::start(2);
