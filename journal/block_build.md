@@ -58,3 +58,30 @@ alternating runs on 4 threads, in ms:
 Planning and the state update stay serial, so plain blocks gain only about a quarter from threads. Below
 24,000 accounts plus externals the pool is not touched. That threshold first counted messages, which sent
 a hot account's cheap credits to the pool: 8.1 ms on one thread, 11.5 ms on eight of a busy machine.
+
+## Plain blocks of every size
+
+`build_benchmark -- plain_threads` builds each block on 1, 2, 4 and 8 threads in rotating order, and gives the
+median ratio to one thread. It found one loss: a transfer declares work that is spent in the diff, so five
+plain payouts woke the pool for slots that only add amounts (1.19, 1.20, 1.28). A full block of payouts had
+few accounts and externals, and sorted its diff alone (1.00, 0.97, 0.99). Both thresholds now count the
+messages that externals emit. On 12 idle cores:
+
+| Payments x transfers + credits | 1 thread | 2 | 4 | 8 |
+|---|---|---|---|---|
+| 100 + 100 | 0.34 ms | 1.01 | 0.99 | 0.99 |
+| 2,400 + 2,400 | 3.4 ms | 1.01 | 0.99 | 1.00 |
+| 9,000 + 9,000 | 9.4 ms | 1.01 | 1.02 | 1.00 |
+| 12,000 + 0 | 8.8 ms | 0.94 | 0.96 | 1.00 |
+| 20,000 + 20,000 | 19 ms | 0.78 | 0.68 | 0.70 |
+| 60,000 + 60,000 | 66 ms | 0.84 | 0.67 | 0.66 |
+| 150,000 + 150,000 | 193 ms | 0.94 | 0.79 | 0.74 |
+| 0 + 60,000 | 15 ms | 0.99 | 1.00 | 0.97 |
+| 2,400 + 152,400, one hot account | 11 ms | 1.03 | 1.01 | 0.99 |
+| 5 x 255 | 0.43 ms | 1.02 | 0.99 | 1.03 |
+| 100 x 255 | 7.2 ms | 0.99 | 0.63 | 0.56 |
+| 900 x 255 | 57 ms | 0.90 | 0.62 | 0.56 |
+| 2,400 x 10 + 24,000 | 15 ms | 0.86 | 0.69 | 0.66 |
+
+The rows above 1.00 never touch the pool, so 3% is the noise. With every core busy a helper can be preempted
+while it holds a task: 100 x 255 then took 2.0 times as long on 2 threads.

@@ -17,17 +17,18 @@ use rubicon_client::Client;
 use rubicon_deploy::{
     AdminClient, ChainSpec, FaultSettings, LocalCluster, LocalOptions, SupervisorOptions,
 };
-use rubicon_types::Limits;
+use rubicon_types::{Limits, TICK_MS};
 
 use crate::probe::Probe;
-use crate::traffic::{Shape, Traffic};
+use crate::traffic::{Shape, Traffic, sleep_until_offset};
 
 const SEED: u64 = 31;
 const ACCOUNT_COUNT: u64 = 200_000;
 /// A block executes 658 messages of one account, or 9,700 of many, so a backlog outlasts the run.
 const EXECUTION_ROUNDS: u32 = 1_000;
-/// The time for a transient to pass, and the length of a measurement.
+/// The time for a transient to pass.
 const SETTLE_DURATION: Duration = Duration::from_secs(4);
+const MEASURED_TICKS: u64 = 7;
 const HEIGHT_METRIC: &str = "rubicon_shard_height{shard=\"0\"}";
 
 #[derive(Parser)]
@@ -53,20 +54,24 @@ struct Arguments {
     executable: PathBuf,
 }
 
-/// Prints the mean build time per block of shard 0, and the memory.
+/// Prints the memory, and per block of shard 0 the mean build time and the process's CPU time. Only
+/// the latter includes execution ahead of the tick.
 fn measure_running(name: &str, probe: &Probe<'_>) -> Result<()> {
     let read_totals = || -> Result<_> {
         Ok((
             probe.read_metric("rubicon_block_build_seconds_sum")?,
             probe.read_metric(HEIGHT_METRIC)?,
+            probe.supervisor.get_usage(probe.node).cpu_s,
         ))
     };
+    sleep_until_offset(TICK_MS / 2);
     let start = read_totals()?;
-    sleep(SETTLE_DURATION);
+    sleep(Duration::from_millis(MEASURED_TICKS * TICK_MS));
     let end = read_totals()?;
     println!(
-        "{name} running: build {:.0} ms, {} MiB",
+        "{name} running: build {:.1} ms, CPU {:.0} ms, {} MiB",
         1e3 * (end.0 - start.0) / (end.1 - start.1),
+        1e3 * (end.2 - start.2) / (end.1 - start.1),
         probe.read_resident_mib()?,
     );
     Ok(())
