@@ -24,7 +24,8 @@ nothing while an unlisted range is over 3.6 s old. Default limits, `validators =
 | Nothing behind an old unlisted range (two runs) | 17 s | 3,037 and 3,043 ms, for 6% more payments |
 
 The later runs also executed ahead of the tick, which shortens a certificate by about 0.4 s. I did not try
-a lower target backlog.
+a lower target backlog. With the file's 4 validators the 12 cores were too few: p99 was 2,985 ms, but
+the shard paused for up to 4.7 s and the burst took 30 s.
 
 ## Not solved
 
