@@ -192,10 +192,9 @@ impl Cache {
         let previous_count = self.entries.len();
         self.entries = self.entries.split_off(&demand.keep_from);
         self.has_overflowed &= self.entries.len() == previous_count;
-        // Behind unread messages, new segments load only into a half-empty cache. Without them
-        // `master_ref` would age, and the shard would count as stalled.
-        let is_reader_behind = demand.read_to.master_height <= demand.master_ref;
-        if self.count_bytes() >= self.limit_bytes / if is_reader_behind { 2 } else { 1 } {
+        // New segments load only into a half-empty cache, so trimming starts well below that. A
+        // quarter still holds an ordinary hot account's first burst.
+        if self.count_bytes() >= self.limit_bytes / 4 {
             for (height, marks) in self.find_needed_slices(demand) {
                 let mut segment = Segment::clone(&self.entries[&height].segment);
                 (segment.slices.iter_mut().zip(marks))
