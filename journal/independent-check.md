@@ -10,14 +10,15 @@ no document had it: an address's shard. [docs/checking.md](../docs/checking.md) 
 |---|---|---|
 | P1 | Order per account; nothing skipped or run twice | Yes |
 | P2 | No shard sees an abandoned block; final blocks are durable | Yes |
-| P3 | Byte-identical blocks; a restart rebuilds the groups | Only as equal hashes in a second export, and no process exiting |
+| P3 | Byte-identical blocks; a restart rebuilds the groups | Five of each header's hashes are recomputed, the state root included; a second export is equal; no process exits |
 | P4 | Missing data is never filled in; blocks resume within 5 s | Yes, from the end of a round's last fault. Logs are not checked |
-| P5 | Expired payments never run; no reordering | Yes, but not under overload or on a gRPC stream |
+| P5 | Expired payments never run; no reordering | Yes, also under overload, but not the order on a gRPC stream |
 | P6 | Validators re-execute and store before they sign | Only that every payment in a block is signed |
 | P7 | Conservation; final answers never change | Yes. `debited` after `settled` would be accepted |
 | api.md | A resend returns the original result and never pays twice; `failed` stays failed; `expired` and `superseded` are true; a refusal is not final; `settled` follows the last credit; `pruned` only if no indexer knows; status codes; reads reflect returned results; proofs verify offline | Yes |
-| protocol.md | Outcomes, fees, closing, bounces, forwarding, open ranges | Yes, without recomputing hashes |
-| indexer.md | Statements and traces are complete; a gap never causes a wrong answer | Yes |
+| protocol.md | Outcomes, fees, closing, bounces, forwarding, open ranges | Yes |
+| overload.md | Refusals are typed and have a retry hint; blocks go on; a throttle lifts by itself | Yes, but not the latency of others |
+| indexer.md | Statements, subscriptions and traces are complete; a gap never causes a wrong answer | Yes |
 | architecture.md, storage.md | An old, empty or damaged disk catches up | Yes: ready within 49 s of a round |
 | deployment.md, operations.md | Failover timers, disk budgets, metrics, alerts, request limits, TLS | No |
 
@@ -84,3 +85,42 @@ sockets are inferred from timing. `docs/api.md` now tells HTTP clients the same.
 
 The second run had no violation: 8,601 payments, 20,790 balance reads, 468 proofs, and outside faults a longest block gap of
 610 ms and a longest settlement gap of 1,256 ms.
+
+## Speculative execution and overload, on separate machines
+
+Replicas now execute costly messages before their tick. A stale result could leave every balance right and only an account's
+digest wrong, on all validators alike, and the checker would have passed it. So it now recomputes each block's state root, digests
+included, and four more hashes. They matched on the first try, from `docs/protocol.md` alone. It also checks refusals, resumed
+subscriptions and that throttles lift, and detects all 29 alterations. New traffic: a debit that races with the credit that funds it,
+forwarding into a backlog while the rule changes, and 20 s bursts of 20,000 payments per second over 600.
+
+The same 11 machines, with 2 cores per server. Every fault was confirmed from the admin ports, polled each second, and from block times.
+
+| Commit | Seed | Execution rounds | Traffic | Fault rounds | Recorded payments | Blocks | Messages | Longest block, settlement gap | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 0ee88fd | 9311 | 200 | 300 s | 7 | 20,868 | 5,394 | 741,460 | 2,520, 2,546 ms | 0 |
+| 0ee88fd | 9312 | 0 | 300 s | 7 | 16,704 | 4,147 | 642,457 | 641, 1,908 ms | 0 |
+| 0ee88fd | 9313 | 400 | 160 s | 4 | 10,738 | 2,858 | 687,033 | 3,129, 1,296 ms | 0 |
+
+Gaps are outside fault rounds. Seed 9313 had the default `max_external_work`, so that its burst met the CPU limit instead.
+
+- **9311:** power loss of a collator host, and again while it recovered; of all servers during a one-way partition and a burst, then of
+  all validators 2 s into recovery; 8% packet loss with slow disks and a pause; a partition without a quorum, with a wiped collator host;
+  a destroyed validator beside a rolled-back one; the gateway's power loss in a burst; power loss of all servers 3 s after the
+  replacement validator started.
+- **9312:** all validators paused; power loss of all collators on slow disks, then of all validators, in a burst; a silent power loss of
+  all servers, after which two validators and a collator host had old or empty disks; 20% packet loss with power losses; partitions
+  that moved between the collator hosts; an isolated gateway; collators cut off for 20 s.
+- **9313:** alternating one-way partitions; power losses, a wipe and a pause in the burst; collators losing power while the master
+  chain had no quorum.
+
+Two results looked wrong, and break no promise:
+
+1. **Up to 3,600 good background payments per run were `superseded`,** although each sender's go in order on one stream. The bench also
+   resends 2% of one class on another connection, and after a failure such a copy can overtake the stream's replay. On one machine, with
+   paused and killed collators, 300 were superseded with those copies and none without. With the copies but no fault, none were.
+2. **After a stall in a burst, blocks carry expired payments:** 72,235 of the 343,204 externals of seed 9311. The burst's payments
+   live for 6 s, and admission may queue a burst for 7 s. None was executed.
+
+**Mistake.** Seed 9311's rollback restored the validator's `genesis.json` without syncing it, so the next power loss emptied that
+file. That validator stayed down for the last 40 s, and the other six carried on.
