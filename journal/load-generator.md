@@ -43,3 +43,10 @@ gRPC, export and the audit with every signature. At 250,000/s with `--audit-sign
 5.3 ms on `smoke.toml`, of which 4 ms is batching, and 10 ms at 75,000/s per 4-core machine. On a
 machine that was also compiling, it was 55 ms, and 26% of the bench's CPU samples were the kernel
 zeroing huge pages. Set-up of `standard.toml` took 6.2 s there.
+
+## A stepping wall clock
+
+After the virtual machine was suspended and restored, five runs failed their audit: payments were "settled"
+up to 40 ms before their block's tick, and in one run seconds before. The wall clock was being stepped forward. The
+generator stamped answers with its start time plus a monotonic offset, while ticks follow the wall clock.
+It now reads the wall clock for that stamp, and a run whose clock stepped by over a second is an error.

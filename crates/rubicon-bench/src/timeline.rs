@@ -106,9 +106,33 @@ impl RunClock {
         self.start.elapsed().as_secs_f64()
     }
 
+    /// Fails if the wall clock has stepped so far since the start that expiry times were wrong.
+    pub fn check_wall_clock(&self) -> anyhow::Result<()> {
+        const MAX_STEP_MS: u64 = 1_000;
+        let expected_unix_ms = self.start_unix_ms + self.get_elapsed_us() / 1000;
+        let step_ms = expected_unix_ms.abs_diff(get_unix_us() / 1000);
+        anyhow::ensure!(
+            step_ms <= MAX_STEP_MS,
+            "the wall clock stepped by {step_ms} ms during the run, expected at most {MAX_STEP_MS}"
+        );
+        Ok(())
+    }
+
     /// Sleeps until `time_s` after the start, or until the start if `time_s` is negative.
     pub async fn sleep_until(&self, time_s: f64) {
         let deadline = self.start + Duration::from_secs_f64(time_s.max(0.0));
         tokio::time::sleep_until(deadline.into()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_of_the_wall_clock_fails_the_run() {
+        let mut clock = RunClock::new(get_unix_us() / 1000);
+        clock.start_unix_ms -= 60_000;
+        assert!(clock.check_wall_clock().is_err());
     }
 }

@@ -111,6 +111,7 @@ pub async fn run_workload(workload: Workload, options: &RunOptions) -> Result<Pa
         .run(),
     );
     run.send_load(&load, submitters, &injector).await;
+    run.errors.record(load.clock.check_wall_clock());
 
     let (audit, samples) = audit
         .finish(run.find_last_master_height().await, run.timeout)

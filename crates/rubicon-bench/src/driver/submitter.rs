@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use crate::load::{ShardGenerator, Submission, SubmissionKind};
 use crate::report::LoadStatistics;
-use crate::timeline::{RunClock, Timeline};
+use crate::timeline::{RunClock, Timeline, get_unix_us};
 use crate::workload::Class;
 
 /// The most submissions or results handled at once, which bounds how long a lock is held.
@@ -158,11 +158,13 @@ async fn receive_answers(
 ) -> Result<()> {
     while let Some(results) = receiver.recv().await {
         let received_us = context.clock.get_elapsed_us();
+        // The audit compares this with chain times, so it must follow any step of the wall clock.
+        let received_at_ms = get_unix_us().div_ceil(1000) + context.max_clock_skew_ms;
         let mut final_answers = Vec::with_capacity(results.len());
         for chunk in results.chunks(MAX_BATCH_LENGTH) {
             record_results(
                 chunk,
-                received_us,
+                (received_us, received_at_ms),
                 &unanswered,
                 &context,
                 &mut final_answers,
@@ -179,7 +181,7 @@ async fn receive_answers(
 
 fn record_results(
     results: &[PaymentResult],
-    received_us: u64,
+    (received_us, received_at_ms): (u64, u64),
     unanswered: &Unanswered,
     context: &LoadContext,
     final_answers: &mut Vec<ClientAnswer>,
@@ -192,8 +194,6 @@ fn record_results(
             .collect()
     };
     let submissions = submissions.context("the SDK returned a second result for one submission")?;
-    let received_at_ms =
-        context.clock.start_unix_ms + received_us.div_ceil(1000) + context.max_clock_skew_ms;
     for (result, Submission { tag, payment }) in results.iter().zip(&submissions) {
         let statuses = [
             get_final_status(result.status()),
