@@ -58,7 +58,14 @@ had drained to between 11,000 and 17,000 after the restarts.
 
 First blocks and votes fall on ticks, so they move in steps of 600 ms.
 
-## Missed
+## Trimming earlier, and what is live
+
+Trimming from a quarter of the cache's size, which still holds an ordinary first burst, took the running
+collator from 178 to 158 MiB and the verifier from 215 to 204, in one run each. With `MIMALLOC_PURGE_DELAY=1000`
+they were 102 and 108 MiB. So the rest is not backlog: it is the allocator's peak from filling the queue at
+60,000 messages per tick. Purging on a timer would put page faults into some ticks, so it stays off.
+
+## Missed before that change
 
 - **Running memory doubles.** It no longer follows the backlog on a collator: 167 MiB with 1 million and
   189 with 6 million (a verifier: 222 and 313). The cache fills its 48 MiB once, and the allocator never

@@ -31,4 +31,4 @@ the shard paused for up to 4.7 s and the burst took 30 s.
 
 - The burst, and whatever is accepted before the throttle, waits for the last old range: 17 s.
 - Inbound messages always fill a block. With the cores taken by builds, such a block took over 1.8 s, got no
-  certificate and was retried at the same size, for up to 40 s. Only `max_block_work` prevents that.
+  certificate and was retried at the same size, for up to 40 s. [Isolation](isolation.md) has the later fix.

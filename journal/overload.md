@@ -32,16 +32,51 @@ per tick with 150 validators even when nobody is behind.
 - **64 copies per payment are enough.** With 98% duplicates, 11 of 7,588 originals were refused. The
   limit is now on the total; this was not rerun.
 
-## Missed or not measured
+## The lost cadence at a load step
 
-- Others' p99 within 10% of the quiet phase: met for `hot_account` (5%) and `hot_account_costly` (7%),
-  borderline for `heavy_senders` (7 to 13%), missed for `hot_moving` (7 to 27%) and `warm_accounts`
-  (17 to 20%). The baseline phase is no reference: its last payments settle inside the hot phase. The
-  hot shard's long build runs on the same cores as everyone's, and before the throttle arrives, two or
-  three blocks of debits execute at the full offered rate. A smaller `max_block_work` was not tried.
-- The cadence is lost for one or two blocks when a tenfold step arrives, and ownership can move.
-- Goodput against the peak: no quiet run found the peak of 8 cores, so the 90% is unproven. 700,000/s is
-  3.6 times the goodput; the only run above 5 times was on a busy machine.
-- More hot accounts than `max_open_ranges` was not reached. With default limits a block is full before
-  500 accounts exceed their quota, and `warm_accounts` opened no range at all.
-- The workload format cannot set a forwarding rule, so a hot forwarder was not run on a real cluster.
+A tenfold step broke the cadence for one or two blocks, and moved ownership. I expected too large a first
+block, but it held 13,000 payments, as many as later blocks that took 200 ms. A profile by time showed half
+of the 8 cores in the kernel's page zeroing: the processes were growing, and this virtual machine's host
+backs memory on first touch, at 2.1 s per GiB against 0.05.
+
+The largest part was the transport's buffers. Queued payments were views of them, so the decoder could
+never reuse one and kept allocating larger ones. The queue now holds a copy, and its index of ids is 16
+bytes per entry instead of 40. One run each at 1,000,000/s offered, beside compilers:
+
+| | Longest interval at the onset | Settled/s at the onset, and afterwards |
+|---|---|---|
+| Before, three runs | 1,034 to 1,628 ms | 108,000 to 120,000; 154,000 to 173,000 |
+| After | 779 ms | 146,000; 185,000 |
+
+That is not the whole cure. After the machine had moved to a host that supplied pages more slowly, the onset
+again had intervals of 2.7 to 4.2 s, and even the start at 100,000/s was late. What grows then is every
+block's working set, spread over 20 call sites. Touching a reserve at start-up would hide it, at 200 MB
+for each of 64 collators on a host. I left that to the machine's owner: back its memory in advance.
+
+## A light connection beside a flood
+
+Connections took turns, but a pause or a spent budget stopped all of them, so a light one missed its tick.
+Each flush now has a reserve, an eighth of the last tick's work, for queues that fit in it.
+`greedy_connection.toml`, p99 of the light connection, none refused:
+
+| | p99, ms |
+|---|---|
+| Before | 2,427; 2,117 |
+| After | 1,661; 2,145; 2,293. In the second, one certificate at the onset took 577 ms, and its slices missed a tick |
+
+**Wrong at first:** the reserve could exceed `max_external_work`. The surplus stayed in the pool, and the
+flood simulation lost a third of its goodput.
+
+## 2% forged
+
+At half capacity beside an equal stream with 2% forged, the valid payments alone are 99% of capacity, so
+the p99 is that of a saturated cluster. The workload now has a control phase with no forgery. Small batches
+are 16 instead of 32, which by the measured batch costs is about 15% cheaper at 2%; I did not measure it alone.
+
+Rejected: admitting a forging connection only while certificates are fast. One forger behind a gateway
+would throttle all of its users, and an attacker gets the same effect with valid payments.
+
+## Earlier misses
+
+The 10% bar for other payments is in [isolation](isolation.md), the range limit in [many ranges](many-ranges.md),
+and forwarders in [hot forwarder](hot-forwarder.md).

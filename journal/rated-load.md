@@ -69,3 +69,22 @@ missed. `journal/consensus_vote_routing.md` has leader kills with 150 validators
 
 The cadence held (mean 600 ms, max 665 ms), and p99 was 2,307 ms. Tick to final is 517 ms at the median, so the slices
 often miss the next tick and the credit waits one more.
+
+## The same cluster at 8401ac8
+
+One run of 308 s with the faults and steps in it, after a first attempt to get the machines had failed. Its audit was
+clean. Since the runs above: the thread priorities under faults, a shorter wait for stragglers, batches served
+without decoding, and the smaller admission queue. I cannot say which of them gained what.
+
+| | Before | Now |
+|---|---|---|
+| 150,000/s: p99; cores per validator | 1,476 ms; 1.82 | 1,450 ms; 1.51 |
+| 200,000 and 250,000/s: p99 | 1,524 and 1,650 ms | 1,502 and 1,559 ms |
+| 300,000/s | 220,612 settled/s, 11% refused | 247,784 settled/s, none refused in 16 s, p99 4,087 ms |
+| Leader killed (confirmed this time) | | Resumes in 0.3 s |
+| 49 killed; their return: worst p99 of a second | 2.1 s; 3.2 s | 1.7 s; 2.1 s |
+| Resume after the heal; after the restart | 6.8 s; 14.5 s | 0.7 s; 3.9 s |
+| Refused after the two stalls | 3.5% of the run | 34,372 payments, all after the power loss |
+
+The resume times count from the moment that the last machine had the heal or the start command; from the first
+machine's they are 3.3 and 8.0 s. The machines differ between runs, so part of the lower CPU cost may be theirs.

@@ -100,6 +100,9 @@ pub struct NodeConfig {
     pub worker_thread_count: Option<NonZeroUsize>,
     /// Threads for signatures and execution. Defaults to the number of cores.
     pub compute_thread_count: Option<NonZeroUsize>,
+    /// Memory that the process touches in advance, so that a burst does not wait for new pages.
+    #[serde(default)]
+    pub min_resident_mib: u64,
     /// The size to which the log is pruned. See [`disk_budget_bytes`](Self::disk_budget_bytes).
     pub disk_budget_mib: Option<NonZeroU64>,
     /// The log format.

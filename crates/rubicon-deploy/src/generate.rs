@@ -374,6 +374,7 @@ fn write_node(
             .map(|port| SocketAddr::new(host.get_listen_ip(), port)),
         worker_thread_count: None,
         compute_thread_count: None,
+        min_resident_mib: 0,
         disk_budget_mib: host.disk_budget_mib,
         log_format: LogFormat::Text,
         enable_fault_hooks: options.enable_fault_hooks,
@@ -381,11 +382,10 @@ fn write_node(
         gateway: toml::Table::new(),
     };
     if let Some(core_count) = host.cores {
-        size_thread_pools(
-            &mut config,
-            core_count.get(),
-            nodes.iter().filter(is_sibling).count(),
-        );
+        let sibling_count = nodes.iter().filter(is_sibling).count();
+        size_thread_pools(&mut config, core_count.get(), sibling_count);
+        config.min_resident_mib =
+            size_resident_memory(&deployment.genesis, role, core_count.get(), sibling_count);
     }
     let key_files = [
         (Some(&config.key_file), Some(id)),
@@ -399,6 +399,26 @@ fn write_node(
         }
     }
     files::write_toml(&deployment.get_config_path(id), &config)
+}
+
+/// About what a process needs when its share of the host's cores is fully loaded. A small chain,
+/// such as a devnet, reserves nothing.
+fn size_resident_memory(
+    genesis: &Genesis,
+    role: RoleKind,
+    core_count: usize,
+    sibling_count: usize,
+) -> u64 {
+    const MIN_ACCOUNT_COUNT: u64 = 500_000;
+    const MIB_PER_CORE: usize = 320;
+    let account_count: u64 = genesis.shards.iter().map(|shard| shard.account_count).sum();
+    let max_mib = match role {
+        _ if account_count < MIN_ACCOUNT_COUNT => 0,
+        RoleKind::Collator => 384,
+        RoleKind::Verifier => 768,
+        RoleKind::Gateway | RoleKind::Indexer => 0,
+    };
+    (MIB_PER_CORE * core_count / sibling_count).min(max_mib) as u64
 }
 
 /// Gives a process twice its share of the cores, because load is uneven across shards.

@@ -4,6 +4,7 @@
 //! too. [`run_process`] runs any role from its configuration file, with real sockets and files.
 
 mod admin;
+mod memory;
 mod node;
 mod process;
 mod replay;

@@ -37,6 +37,7 @@ struct Service {
 /// Runs `role` from the file at `config_path`. Returns after SIGINT or SIGTERM.
 pub fn run_process(config_path: &Path, role: RoleKind) -> Result<()> {
     let setup = Arc::new(NodeSetup::load(config_path, role)?);
+    crate::memory::reserve_memory(&setup.config);
     let defaults = RuntimeConfig::default();
     let runtime_config = RuntimeConfig {
         worker_thread_count: setup
