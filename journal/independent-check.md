@@ -94,15 +94,19 @@ included, and four more hashes. They matched on the first try, from `docs/protoc
 subscriptions and that throttles lift, and detects all 29 alterations. New traffic: a debit that races with the credit that funds it,
 forwarding into a backlog while the rule changes, and 20 s bursts of 20,000 payments per second over 600.
 
-The same 11 machines, with 2 cores per server. Every fault was confirmed from the admin ports, polled each second, and from block times.
+The same 11 machines, with 2 cores per server. Every round was confirmed from the admin ports, polled each second, and from block times.
+Packet loss always overlapped another fault, and was not measured by itself.
 
 | Commit | Seed | Execution rounds | Traffic | Fault rounds | Recorded payments | Blocks | Messages | Longest block, settlement gap | Violations |
 |---|---|---|---|---|---|---|---|---|---|
 | 0ee88fd | 9311 | 200 | 300 s | 7 | 20,868 | 5,394 | 741,460 | 2,520, 2,546 ms | 0 |
 | 0ee88fd | 9312 | 0 | 300 s | 7 | 16,704 | 4,147 | 642,457 | 641, 1,908 ms | 0 |
 | 0ee88fd | 9313 | 400 | 160 s | 4 | 10,738 | 2,858 | 687,033 | 3,129, 1,296 ms | 0 |
+| 7b01958 | 9321 | 400 | 160 s | 4 | 10,568 | 2,682 | 598,219 | **6,290**, 1,428 ms | **1** |
+| 7b01958 | 9322 | 25 | 300 s | 7 | 21,566 | 4,991 | 738,601 | 1,808, 2,440 ms | 0 |
+| 7b01958 | 9323 | 0 | 300 s | 7 | 19,790 | 4,598 | 728,486 | 1,323, 2,242 ms | 0 |
 
-Gaps are outside fault rounds. Seed 9313 had the default `max_external_work`, so that its burst met the CPU limit instead.
+Gaps are outside fault rounds. Seeds 9313 and 9321 had the default `max_external_work`, so that their bursts met the CPU limit instead.
 
 - **9311:** power loss of a collator host, and again while it recovered; of all servers during a one-way partition and a burst, then of
   all validators 2 s into recovery; 8% packet loss with slow disks and a pause; a partition without a quorum, with a wiped collator host;
@@ -113,14 +117,34 @@ Gaps are outside fault rounds. Seed 9313 had the default `max_external_work`, so
   that moved between the collator hosts; an isolated gateway; collators cut off for 20 s.
 - **9313:** alternating one-way partitions; power losses, a wipe and a pause in the burst; collators losing power while the master
   chain had no quorum.
+- **9321 to 9323:** the same kinds in other orders and on other machines, and 1 s of added delay in a burst. In 9322 all servers lost power
+  just as a replacement validator started, and again 2 s into recovery.
 
-Two results looked wrong, and break no promise:
+**The violation: ownership flaps under CPU overload (`block_resume`, seed 9321).** The burst overlapped added delay, two power losses and
+a paused collator host. After that host resumed, shard 3 had no block for 6,290 ms, while the other shards went on and certificates
+took up to 1.5 s. Its owner changed three times:
+
+| After the last fault | Term | What happened |
+|---|---|---|
+| 1.0 s | 6 | The owner built its own height 113 and 114, and lost the race to term 5's height 113 |
+| 3.8 s | 7 | No certificate within 1.8 s |
+| 5.6 s | 8 | Height 114 was certified 0.7 s later |
+
+Term 7 lasted 1.83 s, although repeated failures should have given it 3 s. The reason for a change is not logged, so this is inferred
+from `ownership.rs`: a shard that finalizes nothing for 1.8 s always has a stale `master_ref`, and a standby's claim is due after 1.35 s
+at every back-off level. It was not fixed in 7b01958, and the run was not repeated. Nothing was lost or answered wrongly.
+
+Two other results looked wrong, and break no promise:
 
 1. **Up to 3,600 good background payments per run were `superseded`,** although each sender's go in order on one stream. The bench also
    resends 2% of one class on another connection, and after a failure such a copy can overtake the stream's replay. On one machine, with
    paused and killed collators, 300 were superseded with those copies and none without. With the copies but no fault, none were.
+   On 7b01958 it was at most 59 per run.
 2. **After a stall in a burst, blocks carry expired payments:** 72,235 of the 343,204 externals of seed 9311. The burst's payments
    live for 6 s, and admission may queue a burst for 7 s. None was executed.
 
 **Mistake.** Seed 9311's rollback restored the validator's `genesis.json` without syncing it, so the next power loss emptied that
 file. That validator stayed down for the last 40 s, and the other six carried on.
+
+**A changed oracle.** 7b01958 stamps the bench's answers with the wall clock instead of its start time plus a monotonic offset. The stamp is
+taken at the same point, with the same rounding and skew allowance, and the audit's comparisons are unchanged, so it is as strict.
