@@ -44,3 +44,24 @@ It was first in `.cargo/config.toml`. A build with its own `CFLAGS`, or one star
 | Rounding those sizes up past 512 KiB in a wrapper | Up to six times the memory per object |
 | A patched copy of the crate | Puts all of mimalloc's C source in the repository |
 | **A build script that compiles the crate's source again** | Chosen. It relies on link order, which a test checks through `mi_good_size` |
+
+## A floor of touched memory
+
+After the virtual machine had moved to another host, even plain `hot_account.toml` lost its cadence for 3.3 s
+at the onset, with p99 above 5 s. The step grew 68 processes by 2.8 GiB in all, and that host supplied new
+pages at under 1 GiB/s, however many cores waited: 20 of the 32 were in the kernel's page zeroing.
+
+| Option | Why not, or why |
+|---|---|
+| Grow less | The growth is every block's working set in every thread, spread over dozens of call sites |
+| No huge pages | It touches less, and was 10% slower in the table above |
+| Throttle sooner | It does nothing for a step that the chain should absorb |
+| Tell operators to back the memory | They often cannot, and the default would be wrong |
+| **Touch it at start-up** | The allocator never returns it, so later growth is free |
+
+A short `hot_account_costly` on that host, one run each: others' p99 went from 5,479 to 1,272 ms, the longest
+interval from 3,570 to 676 ms, and resident sizes stayed flat through the onset.
+
+The cost is that memory, 13 GiB for 68 processes on 32 cores, and a first start of 23 s on that host. A restart must not wait for
+it, so it grows in the background after 15 s. Chains under 500,000 accounts get no floor, which keeps devnets
+and tests small.

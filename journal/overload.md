@@ -50,8 +50,8 @@ bytes per entry instead of 40. One run each at 1,000,000/s offered, beside compi
 
 That is not the whole cure. After the machine had moved to a host that supplied pages more slowly, the onset
 again had intervals of 2.7 to 4.2 s, and even the start at 100,000/s was late. What grows then is every
-block's working set, spread over 20 call sites. Touching a reserve at start-up would hide it, at 200 MB
-for each of 64 collators on a host. I left that to the machine's owner: back its memory in advance.
+block's working set, spread over 20 call sites. I first left that to the machine's owner, until it also
+broke `hot_account.toml`. Processes now touch [a floor of memory](allocator.md) at start-up.
 
 ## A light connection beside a flood
 
