@@ -36,3 +36,12 @@ once the last shard is in. It stops waiting for a shard that has missed two tick
 It was 12 s, so that a slow start would not move ownership. Simulation seed 20581 showed the cost: on a new chain whose
 first owner was cut off, the shard stayed idle past the liveness bound. It is now 4.8 s, within the 5 s in which blocks
 must resume. A start that takes longer can begin on the standby, and hand-back corrects that.
+
+## Claims bypassed the back-off
+
+The independent check (seed 9321) found a shard without a block for 6.3 s in a CPU-limited burst, with a term
+that lasted 1.8 s instead of 3. A shard that is merely slow also has an old `master_ref`, so its standby
+claimed it, and a claim is due after 1.35 s at any back-off level. Scaling that delay would change the master
+chain's transition, and so the replay of stored blocks. Instead a standby attests only while the shard's last
+final block is within a tick of the master chain's time. That covers hand-backs too. A Byzantine standby can
+still claim a slow shard early, which costs time only.

@@ -104,7 +104,12 @@ async fn attest_readiness(shard: &Shard, index: u16, key: &SecretKey) -> std::co
             shard.final_height(),
             shard.inbound.get_view().complete_master_height,
         );
-        if shard.status.borrow().is_synced
+        // A late shard's `master_ref` is always old. Taking it over would bypass the timeouts'
+        // back-off, and discard an attempt that only needs longer (`journal/shard-ownership.md`).
+        let is_on_time =
+            state.time_ms <= state.shards[shard.id.index()].header.chain_time_ms + TICK_MS;
+        if is_on_time
+            && shard.status.borrow().is_synced
             && state.accepts_readiness(
                 &process.genesis,
                 index,

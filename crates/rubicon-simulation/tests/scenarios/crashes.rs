@@ -88,6 +88,21 @@ fn vote_timeout_leaves_queue_and_position_unchanged() {
 }
 
 #[test]
+fn shard_without_certificates_changes_owner_only_at_the_longest_timeout() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        drop_votes(cluster, cluster.chain.list_collators(SOURCE));
+        let get_term = || cluster.get_master_state().shards[SOURCE.index()].term;
+        cluster.sleep_ms(6_000).await;
+        let first_term = get_term();
+        cluster.sleep_ms(15_000).await;
+        // The timeout has backed off to 3 s, and no claim or hand-back may shorten a term.
+        let change_count = get_term() - first_term;
+        assert!((4..=5).contains(&change_count), "{change_count} changes");
+    });
+}
+
+#[test]
 fn crash_at_each_disk_operation_and_again_during_recovery() {
     run_scenario(1, create_pruning_parameters(), async |cluster| {
         warm_up(
