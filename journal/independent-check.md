@@ -148,3 +148,34 @@ file. That validator stayed down for the last 40 s, and the other six carried on
 
 **A changed oracle.** 7b01958 stamps the bench's answers with the wall clock instead of its start time plus a monotonic offset. The stamp is
 taken at the same point, with the same rounding and skew allowance, and the audit's comparisons are unchanged, so it is as strict.
+
+## After the claim fix: `block_resume` still fails under CPU overload
+
+Commit 6536bcc, on 11 machines of 2 cores. Each seed ran once, with 400 execution rounds, 160 s of traffic, 4 fault rounds and a
+CPU-limited burst. Gaps are outside fault rounds; the limit for blocks is 5,000 ms.
+
+| Seed | Recorded payments | Blocks | Messages | Longest block, settlement gap | Violations |
+|---|---|---|---|---|---|
+| 9321 | 10,330 | 2,661 | 591,386 | 4,293, 1,781 ms | 0 |
+| 9331 | 10,756 | 2,773 | 521,895 | **5,622**, 1,269 ms | **1** |
+
+- **9321** had the earlier run's inputs. Its faults were reconstructed from that run's logs and admin-port polls, to about 1 s: a partition
+  with a collator host's power loss; in the burst, 1 s of added delay, two power losses, a wiped validator and a paused collator host;
+  power loss of all servers without a quorum; paused validators and a wiped collator host. The partitions' sides were guessed, and the
+  first differs: collators lost the master chain, which they had not before. In its longest gap, shard 0 still changed owner twice.
+- **9331:** 10% packet loss with power loss of all collators and a wiped validator; in the burst, a delayed collator host, power loss of
+  all servers and a pause of the other collator host; a one-way partition with power loss of all servers, a wiped collator host, and
+  power loss of all validators 2 s into recovery; a paused collator host with the gateway's power loss and a wiped validator.
+
+**The violation is the product's.** Shard 3 had no block for 5,622 ms, starting 6.9 s after the last fault and 0.8 s after the burst,
+while its backlog drained. The owners' logs agree with the certificates' times, and the master chain advanced 29 heights meanwhile.
+Shards 1, 5 and 7 had gaps of 4.4 to 4.9 s at about the same time.
+
+| After height 111 | Term | What happened |
+|---|---|---|
+| 1.5 s | 7 | Term 6 ended with heights 112 and 113 not final. The new owner's height 112 got no certificate |
+| 3.5 s | 8 | The first attempt got no certificate; the second was certified at 5.6 s, with 5,018 internal messages |
+
+The two intervals, 1.52 and 1.94 s, match the progress timeouts of back-off levels 0 and 1 (1.35 and 1.95 s). So timeouts, not claims,
+probably moved a shard whose owners were alive but slow. This is inferred, because the reason for a change is not logged. It is not
+fixed in 6536bcc. Neither run had a safety violation.
