@@ -61,3 +61,19 @@ depend on its peers for old blocks. On a slower disk they are the next step.
 
 The profile at the rated load is flat: outside the signatures, no function of the servers exceeds 2 µs per
 payment. Slice copies in the request server did not appear in it.
+
+## Against 7b01958
+
+Alternated three times on an idle 32-core machine without AVX-512. Every audit was clean.
+
+| Workload, `--duration-scale` | | b7aedc4 | 7b01958 |
+|---|---|---|---|
+| `standard.toml`, 0.4 | Settled/s | 28,385; 34,649; 110,052, with refusals | All |
+| | p99, ms | Infinite | 1,348; 1,358; 1,346 |
+| | Server µs per payment | 1,008; 841; 239 | 119; 129; 119 |
+| `hot_account.toml`, 0.25 | Hot p99, ms | 1,386; 1,397; 1,412 | 1,282; 1,282; 1,278 |
+| | Server µs per payment | 294; 300; 306 | 144; 147; 144 |
+| `single_shard.toml`, 0.4 | p99, ms | 1,348; 1,362; 1,356 | 1,321; 1,322; 1,316 |
+| | Server µs per payment | 206; 210; 213 | 99; 100; 96 |
+| `overload.toml`, 0.7, 500,000/s on 8 cores | Settled/s | 40,609; 23,783; 41,343 | 97,524; 99,474; 99,596 |
+| | Longest interval, onset included, ms | 3,918; 4,104; 2,959 | 760; 793; 776 |
