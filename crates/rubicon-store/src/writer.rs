@@ -172,7 +172,10 @@ impl SegmentWriter {
         };
         let payload = borsh::to_vec(&index).with_context("encode the index of", &self.name)?;
         self.write_record(RecordKey::new_internal(INDEX_KIND, 0, chain_id), &payload)?;
-        self.sync()
+        self.sync()?;
+        // The next segment reuses these pages. New ones can be slow to get (`journal/allocator.md`).
+        self.file.evict_from_cache();
+        Ok(())
     }
 }
 

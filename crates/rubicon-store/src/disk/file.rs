@@ -121,6 +121,13 @@ impl Disk for FileDisk {
 }
 
 impl DiskFile for File {
+    #[cfg(target_os = "linux")]
+    fn evict_from_cache(&self) {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(self);
+        // SAFETY: the descriptor is open. It is only advice, so a failure changes nothing.
+        unsafe { libc::posix_fadvise(descriptor, 0, 0, libc::POSIX_FADV_DONTNEED) };
+    }
+
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

@@ -59,6 +59,9 @@ pub trait DiskFile: Send + Sync {
         Ok(())
     }
 
+    /// Advises the operating system to drop the file's synced content from its cache.
+    fn evict_from_cache(&self) {}
+
     /// Waits until the device has accepted `range`. This does not make the range durable.
     fn wait_for_writeback(&self, _range: Range<u64>) -> io::Result<()> {
         Ok(())
