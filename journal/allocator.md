@@ -65,3 +65,17 @@ interval from 3,570 to 676 ms, and resident sizes stayed flat through the onset.
 The cost is that memory, 13 GiB for 68 processes on 32 cores, and a first start of 23 s on that host. A restart must not wait for
 it, so it grows in the background after 15 s. Chains under 500,000 accounts get no floor, which keeps devnets
 and tests small.
+
+## The log's page cache
+
+On the same host `peak.toml` collapsed twice, after 27 and 34 s, each time at about 8 GB of log. I first blamed
+other tenants. But the log fills new pages at 340 MB/s, and the recently freed ones had run out.
+
+| `peak.toml` | p99, ms |
+|---|---|
+| Page cache left alone | Infinite, 23% refused; 7,287 |
+| A script drops sealed segments from it | 1,386 |
+| The store does so | 1,393 |
+
+A restart now reads its records from the disk. Killing every process after 40 s of that load resumed in 6.0 s. I did
+not measure the same case without the change, so its cost is unknown.
