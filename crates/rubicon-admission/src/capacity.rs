@@ -1,5 +1,6 @@
 //! How much work a tick may admit, and when queued payments are flushed to the verifiers.
 
+use rubicon_replica::FLUSH_OFFSETS_MS;
 use rubicon_types::TICK_MS;
 
 /// The time from tick to certificate above which the committee counts as overloaded. The cadence
@@ -18,9 +19,6 @@ const INBOUND_FLOOR_DIVISOR: u64 = 4;
 /// flushes of a tick get half of it at most, so admission still dies down in a lasting pause.
 const RESERVE_DIVISOR: u64 = 8;
 
-/// The flushes before the last one. The intervals shrink, so that few signatures remain to be
-/// verified at the tick (`journal/signature-batches.md`).
-const FLUSH_OFFSETS_MS: [u64; 3] = [200, 380, 520];
 const MIN_LEAD_US: u64 = 3_000;
 const MAX_LEAD_US: u64 = 40_000;
 /// How long a payment whose sequence number leaves a gap waits for a slower predecessor.
@@ -31,6 +29,8 @@ pub(crate) struct WorkBudget {
     transfer_work: u64,
     max_work: u64,
     budget: u64,
+    /// What the replicas can execute in the next block.
+    block_limit: u64,
     admitted_work: u64,
     /// The work admitted in the previous tick, which the last certificate covers.
     block_work: u64,
@@ -46,6 +46,7 @@ impl WorkBudget {
             transfer_work,
             max_work,
             budget: max_work.div_ceil(shard_count.into()),
+            block_limit: max_work,
             admitted_work: 0,
             block_work: 0,
             certification_ms: 0,
@@ -54,12 +55,16 @@ impl WorkBudget {
     }
 
     pub fn budget(&self) -> u64 {
-        self.budget
+        self.budget.min(self.block_limit)
+    }
+
+    pub fn set_block_limit(&mut self, max_block_work: Option<u64>) {
+        self.block_limit = max_block_work.unwrap_or(self.max_work);
     }
 
     /// What is left of this tick's budget. `pool_work` exceeds the admitted work when blocks are late.
     pub fn get_available_work(&self, pool_work: u64) -> u64 {
-        self.budget
+        self.budget()
             .saturating_sub(self.admitted_work.max(pool_work))
     }
 
@@ -67,7 +72,7 @@ impl WorkBudget {
     /// asked for a pause, as a count of single transfers and as work. It still fits in the block.
     pub fn get_reserve(&self, pool_work: u64, checking_work: u64) -> (usize, u64) {
         let used_work = self.admitted_work.max(pool_work) + checking_work;
-        let work = (self.block_work.min(self.budget) / RESERVE_DIVISOR)
+        let work = (self.block_work.min(self.budget()) / RESERVE_DIVISOR)
             .min(self.max_work.saturating_sub(used_work));
         ((work / self.transfer_work) as usize, work)
     }

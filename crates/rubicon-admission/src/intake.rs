@@ -18,7 +18,7 @@ use crate::{
     pool::Pool,
     queue::{Chunk, FairQueue},
     session::{ConnectionId, Ticket},
-    window::{Execution, OutcomeWindow, Resolution},
+    window::{BlockSummary, Execution, OutcomeWindow, Resolution},
 };
 
 /// The payments that are checked together, and that trigger a flush between the scheduled ones.
@@ -157,6 +157,7 @@ impl Intake {
 
     /// Starts checks while payments are due, and the tick's budget and the CPU pool have room.
     pub fn dispatch_checks(&mut self, status: &ShardStatus, answers: &Answers) {
+        self.budget.set_block_limit(status.max_block_work);
         while self.checks.len() <= self.shared.runtime.thread_count()
             && status.paused_until_ms <= self.shared.runtime.now_ms()
             && has_room(answers)
@@ -196,7 +197,8 @@ impl Intake {
     }
 
     fn find_refusal(&self, payment: &SignedPayment, now_ms: u64) -> Option<Refusal> {
-        if payment.expires_at_ms() < now_ms {
+        // It would take capacity in the next block, only to expire there.
+        if payment.expires_at_ms() < now_ms.next_multiple_of(TICK_MS) {
             return Some(Refusal::new(Reason::Expiring, 2 * TICK_MS));
         }
         let verdict = self.throttle.check_payment(
@@ -247,23 +249,14 @@ impl Intake {
     ) {
         self.checking_work -= sum_work(&batch.candidates);
         self.charge_signatures(&batch.candidates, answers);
-        let state_height = batch.state_block.map_or(0, |block| block.height);
         for mut candidate in batch.candidates {
             let (sender, sequence) = (candidate.payment.sender(), candidate.payment.sequence());
-            let resolution = batch
-                .state_block
-                .map_or(Resolution::Undecided, |state_block| {
-                    window.resolve_payment(
-                        &candidate.payment,
-                        &state_block,
-                        candidate.next_sequence,
-                        candidate.open_height,
-                    )
-                });
-            if matches!(resolution, Resolution::Open { .. }) {
-                candidate.open_height = state_height.max(window.last_block().height);
+            if candidate.signature == SignatureState::Invalid {
+                answers.refuse_payment(candidate.ticket, Refusal::new(Reason::BadSignature, 0));
+            } else {
+                let resolution = resolve_candidate(&mut candidate, batch.state_block, window);
+                self.commit_candidate(candidate, resolution, window, answers);
             }
-            self.commit_candidate(candidate, resolution, window, answers);
             self.pool.forget_expected(sender, sequence);
         }
         self.release_payments(answers);
@@ -288,9 +281,6 @@ impl Intake {
     ) {
         let is_verified = candidate.signature == SignatureState::Valid;
         match resolution {
-            _ if candidate.signature == SignatureState::Invalid => {
-                answers.refuse_payment(candidate.ticket, Refusal::new(Reason::BadSignature, 0))
-            }
             Resolution::Open { next_sequence } => match (candidate.refusal, next_sequence) {
                 (None, Some(next_sequence)) if is_verified => {
                     self.admit_candidate(candidate, next_sequence, answers)
@@ -432,6 +422,27 @@ impl Intake {
             .set(self.pool.payment_count() as f64);
         metrics::gauge!("rubicon_admission_work_budget", &labels).set(self.budget.budget() as f64);
     }
+}
+
+/// Resolves `candidate`, whose sender was read at `state_block`, and records how far it is still open.
+fn resolve_candidate(
+    candidate: &mut Candidate,
+    state_block: Option<BlockSummary>,
+    window: &OutcomeWindow,
+) -> Resolution {
+    let Some(state_block) = state_block else {
+        return Resolution::Undecided;
+    };
+    let resolution = window.resolve_payment(
+        &candidate.payment,
+        &state_block,
+        candidate.next_sequence,
+        candidate.open_height,
+    );
+    if matches!(resolution, Resolution::Open { .. }) {
+        candidate.open_height = state_block.height.max(window.last_block().height);
+    }
+    resolution
 }
 
 fn has_room(answers: &Answers) -> bool {

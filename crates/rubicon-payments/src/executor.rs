@@ -78,6 +78,12 @@ impl Payments {
         declare_work(payment, self.execution_rounds)
     }
 
+    /// The work of one credit.
+    #[inline]
+    pub fn credit_work(&self) -> u64 {
+        CREDIT_WORK + u64::from(self.execution_rounds)
+    }
+
     /// The fee of `payment`, or `None` if it exceeds 64 bits.
     #[inline]
     pub fn compute_fee(&self, payment: &SignedPayment) -> Option<u64> {
@@ -229,7 +235,7 @@ impl Executor for Payments {
     #[inline]
     fn declare_internal(&self, _payload: &[u8]) -> Cost {
         Cost {
-            work: CREDIT_WORK + u64::from(self.execution_rounds),
+            work: self.credit_work(),
             max_emitted: 1,
         }
     }

@@ -18,10 +18,39 @@ use crate::{Duty, archive::MAX_UNWRITTEN_BYTES, protocol::Request, shard::Shard}
 pub const MAX_BATCH_PAYMENTS: usize = 2048;
 /// The maximum encoded size of a batch.
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
+/// When in the tick an owner streams batches, besides just before its end. The intervals shrink, so
+/// that few signatures remain to be verified at the tick (`journal/signature-batches.md`).
+pub const FLUSH_OFFSETS_MS: [u64; 3] = [200, 380, 520];
 /// A batch that no final block has used is forgotten after this long, and fetched again if needed.
 const LIVE_DURATION_MS: u64 = 5_000;
 const MAX_LIVE_BYTES: usize = 96 << 20;
 const MAX_LIVE_BATCHES: usize = 4096;
+
+/// The work of some payments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Work {
+    /// What they count against `max_external_work`.
+    pub declared: u64,
+    /// That, and the work of their credits.
+    pub total: u64,
+}
+
+impl std::ops::Add for Work {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            declared: self.declared + other.declared,
+            total: self.total + other.total,
+        }
+    }
+}
+
+impl std::iter::Sum for Work {
+    fn sum<I: Iterator<Item = Self>>(works: I) -> Self {
+        works.fold(Self::default(), std::ops::Add::add)
+    }
+}
 
 pub(crate) struct Batch {
     pub hash: Hash,
@@ -180,6 +209,20 @@ impl Shard {
         if matches!(self.process.duty, Duty::Verifier { .. }) {
             self.start_signature_check(batch);
         }
+        self.record_streamed_batch(batch);
+    }
+
+    pub fn sum_work<'a>(&self, payments: impl IntoIterator<Item = &'a SignedPayment>) -> Work {
+        let executor = self.engine.executor();
+        let measure_payment = |payment: &SignedPayment| {
+            let declared = executor.declare_work(payment);
+            let credit_work = payment.recipients().len() as u64 * executor.credit_work();
+            Work {
+                declared,
+                total: declared + credit_work,
+            }
+        };
+        payments.into_iter().map(measure_payment).sum()
     }
 
     /// Returns a batch from memory or the log.

@@ -9,7 +9,7 @@ use rubicon_runtime::Priority;
 use rubicon_types::{Hash, MAX_UNFINALIZED_BLOCKS};
 
 use crate::{
-    Duty, FinalBlock, Finality,
+    FinalBlock, Finality,
     batch::{Batch, concatenate_payments},
     protocol::{BlockBody, Proposal},
     shard::Shard,
@@ -142,11 +142,7 @@ impl Shard {
     ) -> R {
         let (shard, mut guard) = (self.clone(), self.chain.clone().write_owned().await);
         // Nobody waits for a synced standby, so it yields the cores to owners and verifiers.
-        let is_standby = matches!(self.process.duty, Duty::Collator { .. }) && {
-            let status = self.status.borrow();
-            status.is_synced && status.owner_term.is_none()
-        };
-        let priority = if is_standby {
+        let priority = if self.is_standby() {
             Priority::Background
         } else {
             Priority::Critical
@@ -175,6 +171,7 @@ impl Shard {
         batches: Vec<Arc<Batch>>,
         queue: InboundQueue,
     ) -> Result<Arc<PreparedBlock>, ProposalError> {
+        let metered_build = self.start_metered_build(&batches);
         self.update_chain(move |shard, chain| {
             let chain = chain.as_mut().expect("tasks start after recovery");
             chain.select_parent(&proposal)?;
@@ -194,6 +191,9 @@ impl Shard {
             )?;
             metrics::histogram!("rubicon_block_build_seconds")
                 .record((shard.process.runtime.monotonic_us() - started_at_us) as f64 / 1e6);
+            if let Some(build) = metered_build {
+                build.finish(&block.header);
+            }
             let prepared = PreparedBlock::new(block, batches);
             chain.pending.push_back(prepared.clone());
             Ok(prepared)

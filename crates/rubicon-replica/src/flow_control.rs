@@ -4,11 +4,10 @@
 //! shard's checks are done. Admission waits while the paused verifiers could block a certificate.
 //! A committee that keeps up sends nothing (`journal/overload.md`).
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_master::compute_quorum;
-use rubicon_types::{ShardId, TICK_MS, encode};
+use rubicon_types::{ShardId, TICK_MS};
 
 use crate::{protocol::FLOW_CHANNEL, shard::Shard};
 
@@ -60,15 +59,8 @@ impl Shard {
     }
 
     fn send_flow_message(&self, is_paused: bool) {
-        if let Some(owner) = self.find_current_owner() {
-            let message = encode(&FlowMessage {
-                shard: self.id,
-                is_paused,
-            });
-            self.process
-                .network
-                .send(owner, FLOW_CHANNEL, message.into());
-        }
+        let shard = self.id;
+        self.send_to_owner(FLOW_CHANNEL, &FlowMessage { shard, is_paused });
     }
 
     /// Publishes until when the validators that have not asked for a pause are short of a quorum.
@@ -80,13 +72,8 @@ impl Shard {
                 .insert(validator, self.process.runtime.now_ms() + PAUSE_TIMEOUT_MS),
             false => flow.pauses.remove(&validator),
         };
-        let member_count = self.process.committees.get_members(self.id).len();
-        let mut ends_ms: Vec<u64> = flow.pauses.values().copied().collect();
-        ends_ms.sort_unstable();
-        let blocking_end_ms = ends_ms
-            .iter()
-            .nth_back(member_count - compute_quorum(member_count));
-        let paused_until_ms = blocking_end_ms.copied().unwrap_or(0);
+        let blocking_end = self.find_blocking_value(flow.pauses.values().copied().map(Reverse));
+        let paused_until_ms = blocking_end.map_or(0, |Reverse(end_ms)| end_ms);
         self.status.send_if_modified(|status| {
             std::mem::replace(&mut status.paused_until_ms, paused_until_ms) != paused_until_ms
         });

@@ -11,12 +11,15 @@
 //! | `speculation` | Executes costly messages before their tick |
 //! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments |
 //!
-//! `router` feeds them from the network and `server` answers peers' requests. All I/O and time go
+//! `router` feeds them from the network, and `server` answers peers' requests. `flow_control` and
+//! `capacity` slow an owner to what its verifiers can check and execute.
+//! All I/O and time go
 //! through `Runtime`, `Network` and `Store`, so the same code runs in the seeded simulator.
 
 mod archive;
 mod batch;
 mod blocks;
+mod capacity;
 mod chain;
 mod faults;
 mod finality;
@@ -41,7 +44,7 @@ mod snapshot;
 mod speculation;
 mod verifier;
 
-pub use batch::{MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
+pub use batch::{FLUSH_OFFSETS_MS, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
 pub use blocks::{FinalBlock, Finality, ReadError};
 pub use faults::SliceFault;
 pub use handle::{MissingSlice, ShardHandle, ShardStatus, StateGuard};

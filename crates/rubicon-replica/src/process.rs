@@ -18,7 +18,9 @@ use rubicon_types::{Genesis, Hash, SecretKey, ShardId, ShardSet, Topology};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    ShardHandle, SliceFault, finality, inbound, owner,
+    ShardHandle, SliceFault,
+    capacity::{self, Capacity},
+    finality, inbound, owner,
     peers::{ShardPeers, Suspects},
     recovery, retention, router, server,
     shard::Shard,
@@ -79,6 +81,7 @@ pub(crate) struct Process {
     pub peers: Vec<Arc<ShardPeers>>,
     pub suspects: Suspects,
     pub checks: CheckQueue,
+    pub capacity: Capacity,
     /// Limits the snapshots that are downloaded at once.
     pub download_permits: Semaphore,
     pub slice_fault: watch::Sender<Option<SliceFault>>,
@@ -101,6 +104,11 @@ impl Process {
     pub fn get_shard(&self, shard: ShardId) -> Option<Arc<Shard>> {
         self.shards.get()?.get(&shard)?.upgrade()
     }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = Arc<Shard>> {
+        let shards = self.shards.get().into_iter().flat_map(BTreeMap::values);
+        shards.filter_map(std::sync::Weak::upgrade)
+    }
 }
 
 /// The running replicas of one process.
@@ -122,6 +130,7 @@ impl Replicas {
                 .collect(),
             suspects: Suspects::default(),
             checks: CheckQueue::default(),
+            capacity: Capacity::new(config.runtime.build_thread_count()),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             slice_fault: watch::Sender::new(None),
             ignores_back_pressure: AtomicBool::new(false),
@@ -144,6 +153,7 @@ impl Replicas {
         });
         router::start(&process);
         server::start(&process);
+        (process.runtime).spawn("capacity", capacity::run(process.clone()));
         for (shard, mailbox) in shards.iter().cloned().zip(mailboxes) {
             process
                 .runtime

@@ -26,6 +26,11 @@ pub const FLOW_CHANNEL: Channel = Channel {
     id: 20,
     lane: Lane::Control,
 };
+/// Limits on the next block's work, from a verifier to the owner.
+pub const WORK_LIMIT_CHANNEL: Channel = Channel {
+    id: 21,
+    lane: Lane::Control,
+};
 /// [`Request`]s and their responses.
 pub const REQUEST_CHANNEL: Channel = Channel {
     id: 19,

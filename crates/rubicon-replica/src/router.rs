@@ -9,10 +9,12 @@ use tokio::sync::Semaphore;
 
 use crate::{
     batch::Batch,
+    capacity::WorkLimitMessage,
     flow_control::FlowMessage,
     process::Process,
     protocol::{
         BATCH_CHANNEL, FLOW_CHANNEL, PROPOSAL_CHANNEL, Proposal, VOTE_CHANNEL, VoteMessage,
+        WORK_LIMIT_CHANNEL,
     },
     shard::Shard,
     verifier::log_refusal,
@@ -26,6 +28,7 @@ pub(crate) fn start(process: &Arc<Process>) {
     route_channel(process, BATCH_CHANNEL, handle_batch);
     route_channel(process, VOTE_CHANNEL, handle_vote);
     route_channel(process, FLOW_CHANNEL, handle_flow_message);
+    route_channel(process, WORK_LIMIT_CHANNEL, handle_work_limit);
     let held_proposals = Arc::new(Semaphore::new(MAX_HELD_PROPOSALS));
     route_channel(process, PROPOSAL_CHANNEL, move |process, origin, bytes| {
         handle_proposal(process, origin, &bytes, &held_proposals)
@@ -73,6 +76,13 @@ fn handle_flow_message(process: &Process, origin: NodeId, bytes: Bytes) -> Optio
     let message: FlowMessage = decode(&bytes).ok()?;
     let shard = process.get_shard(message.shard)?;
     shard.handle_flow_message(*shard.peers.verifiers.get(&origin)?, &message);
+    Some(())
+}
+
+fn handle_work_limit(process: &Process, origin: NodeId, bytes: Bytes) -> Option<()> {
+    let message: WorkLimitMessage = decode(&bytes).ok()?;
+    let shard = process.get_shard(message.shard)?;
+    shard.handle_work_limit(*shard.peers.verifiers.get(&origin)?, &message);
     Some(())
 }
 

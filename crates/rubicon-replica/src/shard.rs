@@ -2,18 +2,20 @@
 
 use std::{sync::Arc, time::Duration};
 
+use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use rubicon_collator::Speculation;
-use rubicon_master::{MasterState, ShardEntry};
+use rubicon_master::{MasterState, ShardEntry, compute_quorum};
+use rubicon_network::Channel;
 use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_store::{Location, RecordKey};
-use rubicon_types::{NodeId, ShardId};
+use rubicon_types::{NodeId, ShardId, encode};
 use tokio::sync::{Notify, RwLock, watch};
 
 use crate::{
-    ShardStatus, archive::Archive, batch::LiveBatches, blocks::BlockCache, chain::Chain,
-    flow_control::FlowState, inbound::Inbound, owner, peers::ShardPeers, process::Process,
-    proposals::Proposals, snapshot::ServedSnapshot,
+    Duty, ShardStatus, archive::Archive, batch::LiveBatches, blocks::BlockCache,
+    capacity::WorkLimits, chain::Chain, flow_control::FlowState, inbound::Inbound, owner,
+    peers::ShardPeers, process::Process, proposals::Proposals, snapshot::ServedSnapshot,
 };
 
 pub(crate) struct Shard {
@@ -29,6 +31,7 @@ pub(crate) struct Shard {
     /// The latest guess at the next block.
     pub speculation: Mutex<Option<Arc<Speculation<Payments>>>>,
     pub flow: Mutex<FlowState>,
+    pub work_limits: WorkLimits,
     pub blocks: BlockCache,
     pub inbound: Inbound,
     pub proposals: watch::Sender<Proposals>,
@@ -65,6 +68,7 @@ impl Shard {
             batches: LiveBatches::default(),
             speculation: Mutex::default(),
             flow: Mutex::default(),
+            work_limits: WorkLimits::default(),
             blocks: BlockCache::default(),
             inbound: Inbound::default(),
             proposals: watch::Sender::default(),
@@ -98,6 +102,29 @@ impl Shard {
 
     pub fn find_current_owner(&self) -> Option<NodeId> {
         self.find_owner(self.read_master_entry(|entry| entry.term))
+    }
+
+    pub fn send_to_owner(&self, channel: Channel, message: &impl BorshSerialize) {
+        if let Some(owner) = self.find_current_owner() {
+            (self.process.network).send(owner, channel, encode(message).into());
+        }
+    }
+
+    /// The lowest value that no quorum can exceed. `values` has at most one per validator of the
+    /// committee, and the others count as infinite.
+    pub fn find_blocking_value<T: Ord>(&self, values: impl Iterator<Item = T>) -> Option<T> {
+        let member_count = self.process.committees.get_members(self.id).len();
+        let mut values: Vec<T> = values.collect();
+        values.sort_unstable();
+        (values.into_iter()).nth(member_count - compute_quorum(member_count))
+    }
+
+    /// Whether this is a collator that has caught up and does not own the shard.
+    pub fn is_standby(&self) -> bool {
+        let status = self.status.borrow();
+        matches!(self.process.duty, Duty::Collator { .. })
+            && status.is_synced
+            && status.owner_term.is_none()
     }
 
     pub fn final_height(&self) -> u64 {

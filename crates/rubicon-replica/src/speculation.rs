@@ -9,15 +9,21 @@ use rubicon_payments::{Payments, PaymentsState};
 use rubicon_runtime::Priority;
 use rubicon_types::{SignedPayment, TICK_MS};
 
-use crate::{batch::concatenate_payments, shard::Shard};
+use crate::{
+    batch::{FLUSH_OFFSETS_MS, concatenate_payments},
+    capacity::{Job, MeteredJob},
+    shard::Shard,
+};
 
 /// Below this, planning a block several times costs more than its execution.
 const MIN_EXECUTION_ROUNDS: u32 = 25;
-/// When a guess starts, after the tick: once slices have arrived, and after each early flush.
-const START_OFFSETS_MS: [u64; 4] = [120, 230, 410, 545];
+/// The first guess starts this long after the tick, once slices have arrived.
+const FIRST_OFFSET_MS: u64 = 120;
+/// The others start this long after a flush, once its batches have arrived.
+const FLUSH_ARRIVAL_MS: u64 = 28;
 
 impl Shard {
-    fn has_costly_messages(&self) -> bool {
+    pub fn has_costly_messages(&self) -> bool {
         self.process.genesis.execution_rounds >= MIN_EXECUTION_ROUNDS
     }
 
@@ -66,14 +72,19 @@ pub(crate) async fn run(shard: Arc<Shard>) {
     }
     loop {
         let now_ms = runtime.now_ms();
-        let next_offset_ms = (START_OFFSETS_MS.into_iter())
+        let next_offset_ms = std::iter::once(FIRST_OFFSET_MS)
+            .chain(FLUSH_OFFSETS_MS.map(|offset_ms| offset_ms + FLUSH_ARRIVAL_MS))
             .find(|offset_ms| *offset_ms > now_ms % TICK_MS)
-            .unwrap_or(TICK_MS + START_OFFSETS_MS[0]);
+            .unwrap_or(TICK_MS + FIRST_OFFSET_MS);
         let start_ms = now_ms / TICK_MS * TICK_MS + next_offset_ms;
         runtime.sleep_until_ms(start_ms).await;
+        if shard.is_standby() {
+            continue;
+        }
         let Some(speculation) = start_speculation(&shard, start_ms).await else {
             continue;
         };
+        let _job = MeteredJob::start(&shard.process, Job::Speculation);
         let thread_count = speculation.task_count().min(runtime.build_thread_count());
         join_all((0..thread_count).map(|_| run_tasks(&shard, &speculation))).await;
     }

@@ -85,7 +85,9 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::BadSignature => "the signature does not match the sender and the signed fields",
         Reason::UnknownSender => "the sender's account does not exist",
         Reason::LifetimeTooLong => "expires_at_ms is more than max_payment_lifetime_ms ahead",
-        Reason::Expiring => "expires_at_ms has passed, but not yet in final chain time",
+        Reason::Expiring => {
+            "expires_at_ms is before the next block, but has not passed in final chain time"
+        }
         Reason::SequenceGap => "sequence is above the sender's next, and allow_gaps is not set",
         Reason::SequencePending => "another payment with this or a higher sequence is pending",
         Reason::DestinationCongested => "a recipient has a backlog of credits",

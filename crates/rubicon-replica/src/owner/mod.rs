@@ -60,7 +60,10 @@ pub(crate) async fn run(shard: &Arc<Shard>, index: u16, key: &SecretKey, mut mai
             term = wait_for_term(shard, index) => term,
             term = attest_readiness(shard, index, key) => match term {},
         };
-        tracing::info!(shard = shard.id.0, term, "term started");
+        // Over two ticks means a timeout. Otherwise this collator asked for the shard.
+        let last_block_age_ms = (shard.process.runtime.now_ms())
+            .saturating_sub(shard.read_master_entry(|entry| entry.header.chain_time_ms));
+        tracing::info!(shard = shard.id.0, term, last_block_age_ms, "term started");
         shard
             .status
             .send_modify(|status| status.owner_term = Some(term));
@@ -68,6 +71,7 @@ pub(crate) async fn run(shard: &Arc<Shard>, index: u16, key: &SecretKey, mut mai
         shard.status.send_modify(|status| {
             (status.owner_term, status.pool_work, status.certification_ms) = (None, 0, 0)
         });
+        shard.release_share();
         tracing::info!(shard = shard.id.0, term, "term ended");
     }
 }

@@ -4,62 +4,80 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rubicon_types::{Limits, SignedPayment, TICK_MS};
 
-use crate::{MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS, batch::Batch, protocol::MAX_BLOCK_BATCHES};
+use crate::{
+    MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS,
+    batch::{Batch, Work},
+    protocol::MAX_BLOCK_BATCHES,
+};
 
-/// A batch with its declared work.
-pub(super) type PooledBatch = (Arc<Batch>, u64);
+/// A batch ends at this total work, because a block can exceed its limit by one batch.
+const BATCH_TOTAL_WORK: u64 = 200_000;
+
+pub(super) type PooledBatch = (Arc<Batch>, Work);
+
+fn sum_work<'a>(batches: impl IntoIterator<Item = &'a PooledBatch>) -> Work {
+    batches.into_iter().map(|(_, work)| *work).sum()
+}
 
 #[derive(Default)]
 pub(super) struct Pool {
     batches: VecDeque<PooledBatch>,
-    work: u64,
+    last_block_work: Work,
     /// Set after a block got no certificate. Retrying at the same size could fail forever.
     recovery_work: Option<u64>,
 }
 
 impl Pool {
-    pub fn work(&self) -> u64 {
-        self.work
+    pub fn get_work(&self) -> Work {
+        sum_work(&self.batches)
+    }
+
+    /// The declared work of payments that are like the recent ones and have `total_work`.
+    pub fn estimate_declared_work(&self, total_work: u64) -> u64 {
+        let recent = self.get_work() + self.last_block_work;
+        let declared_percent = (recent.declared * 100).checked_div(recent.total);
+        (total_work / 100)
+            .saturating_mul(declared_percent.unwrap_or(100))
+            .max(1)
     }
 
     pub fn push(&mut self, batch: PooledBatch) {
-        self.work += batch.1;
         self.batches.push_back(batch);
     }
 
     /// Puts an abandoned block's batches back at the head.
     pub fn restore(&mut self, batches: Vec<PooledBatch>) {
         for batch in batches.into_iter().rev() {
-            self.work += batch.1;
             self.batches.push_front(batch);
         }
     }
 
     /// Limits the next blocks to a fraction of `batches`, which the committee did not certify in time.
     pub fn record_timeout(&mut self, batches: &[PooledBatch]) {
-        self.recovery_work = Some(batches.iter().map(|batch| batch.1).sum::<u64>() / 4);
+        self.recovery_work = Some(sum_work(batches).total / 4);
     }
 
     /// Scales the limit of [`Self::record_timeout`] to what the committee certifies in a tick, and
     /// lifts it once the whole pool fits.
     pub fn record_certificate(&mut self, batches: &[PooledBatch], certification_ms: u64) {
-        let work: u64 = batches.iter().map(|batch| batch.1).sum();
+        let work = sum_work(batches).total;
         let scaled_work = work.saturating_mul(TICK_MS) / certification_ms.max(1);
         self.recovery_work = self
             .recovery_work
-            .filter(|_| scaled_work < self.work)
+            .filter(|_| scaled_work < self.get_work().total)
             .map(|_| scaled_work);
     }
 
-    /// Removes the longest prefix that fits in one block.
-    pub fn take_block(&mut self, limits: &Limits) -> Vec<PooledBatch> {
-        let (mut work, mut bytes) = (0, 0);
+    /// Removes the longest prefix that fits in one block, or the first that exceeds `max_total_work`.
+    pub fn take_block(&mut self, limits: &Limits, max_total_work: Option<u64>) -> Vec<PooledBatch> {
+        let max_total_work = max_total_work.into_iter().chain(self.recovery_work).min();
+        let (mut work, mut bytes) = (Work::default(), 0);
         let fits = |(batch, batch_work): &&PooledBatch| {
-            let is_below_recovery_limit = work <= self.recovery_work.unwrap_or(u64::MAX);
-            work += batch_work;
+            let has_capacity = work.total <= max_total_work.unwrap_or(u64::MAX);
+            work = work + *batch_work;
             bytes += batch.bytes.len() as u64;
-            is_below_recovery_limit
-                && work <= limits.max_external_work
+            has_capacity
+                && work.declared <= limits.max_external_work
                 && bytes <= limits.max_external_bytes
         };
         let count = self
@@ -68,10 +86,8 @@ impl Pool {
             .take(MAX_BLOCK_BATCHES)
             .take_while(fits)
             .count();
-        self.batches
-            .drain(..count)
-            .inspect(|batch| self.work -= batch.1)
-            .collect()
+        self.last_block_work = sum_work(self.batches.range(..count));
+        self.batches.drain(..count).collect()
     }
 }
 
@@ -80,14 +96,17 @@ impl Pool {
 pub(super) fn measure_batch(
     payments: &[SignedPayment],
     limits: &Limits,
-    declare_work: impl Fn(&SignedPayment) -> u64,
-) -> (usize, u64) {
+    measure_payment: impl Fn(&SignedPayment) -> Work,
+) -> (usize, Work) {
     let max_bytes = limits.max_external_bytes.min(MAX_BATCH_BYTES as u64);
-    let (mut length, mut work, mut bytes) = (0, 0, 0);
+    let (mut length, mut work, mut bytes) = (0, Work::default(), 0);
     for payment in payments.iter().take(MAX_BATCH_PAYMENTS) {
-        let next_work = work + declare_work(payment);
+        let next_work = work + measure_payment(payment);
         bytes += payment.as_bytes().len() as u64;
-        if next_work > limits.max_external_work || bytes > max_bytes {
+        if work.total >= BATCH_TOTAL_WORK
+            || next_work.declared > limits.max_external_work
+            || bytes > max_bytes
+        {
             break;
         }
         (length, work) = (length + 1, next_work);

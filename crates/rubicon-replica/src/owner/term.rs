@@ -15,6 +15,7 @@ use super::{
     pool::{Pool, PooledBatch, measure_batch},
 };
 use crate::{
+    ShardStatus,
     batch::Batch,
     chain::{PreparedBlock, ProposalError},
     inbound::get_missing_input,
@@ -115,7 +116,7 @@ impl Term<'_> {
         let (shard, process) = (self.shard, &self.shard.process);
         while term == self.number && !payments.is_empty() {
             let (length, work) = measure_batch(payments, &process.genesis.limits, |payment| {
-                shard.engine.executor().declare_work(payment)
+                shard.sum_work([payment])
             });
             if length == 0 {
                 // Admission answers `expired` in the end.
@@ -249,7 +250,7 @@ impl Term<'_> {
             // The attempt with the newest master block cannot run. One with the newest complete block follows.
             self.log_abort(tick_ms, height, "missing_slice", &missing);
         }
-        let batches = self.pool.take_block(&process.genesis.limits);
+        let batches = (self.pool).take_block(&process.genesis.limits, shard.get_work_limit());
         let proposal = Arc::new(Proposal {
             shard: shard.id,
             term: self.number,
@@ -397,11 +398,17 @@ impl Term<'_> {
                 .now_ms()
                 .saturating_sub(self.last_tick_ms)
         });
+        let pool_work = self.pool.get_work().declared;
+        let max_block_work =
+            (self.shard.get_work_limit()).map(|work| self.pool.estimate_declared_work(work));
         self.shard.status.send_if_modified(|status| {
-            let values = (self.pool.work(), status.certification_ms.max(waited_ms));
-            let is_changed = values != (status.pool_work, status.certification_ms);
-            (status.pool_work, status.certification_ms) = values;
-            is_changed
+            let published = ShardStatus {
+                pool_work,
+                max_block_work,
+                certification_ms: status.certification_ms.max(waited_ms),
+                ..*status
+            };
+            std::mem::replace(status, published) != *status
         });
     }
 }

@@ -179,6 +179,12 @@ fn unusable_payments_get_typed_answers() {
                 refuse(Reason::Expiring),
             ),
             (
+                create(1, &|content| {
+                    content.expires_at_ms = now_ms.next_multiple_of(TICK_MS) - 1
+                }),
+                refuse(Reason::Expiring),
+            ),
+            (
                 create(1, &|content| content.expires_at_ms = 0),
                 (PaymentStatus::Expired, Reason::None),
             ),

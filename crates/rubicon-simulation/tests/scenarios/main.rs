@@ -2,6 +2,7 @@
 
 mod admission;
 mod byzantine;
+mod capacity;
 mod crashes;
 mod failover;
 mod mock_collator;
