@@ -12,14 +12,14 @@ no document had it: an address's shard. [docs/checking.md](../docs/checking.md) 
 | P2 | No shard sees an abandoned block; final blocks are durable | Yes |
 | P3 | Byte-identical blocks; a restart rebuilds the groups | Five of each header's hashes are recomputed, the state root included; a second export is equal; no process exits |
 | P4 | Missing data is never filled in; blocks resume within 5 s | Yes, from the end of a round's last fault. Logs are not checked |
-| P5 | Expired payments never run; no reordering | Yes, also under overload, but not the order on a gRPC stream |
+| P5 | Expired payments never run; no reordering | Yes, also under overload. The order on a gRPC stream, outside faults and bursts |
 | P6 | Validators re-execute and store before they sign | Only that every payment in a block is signed |
 | P7 | Conservation; final answers never change | Yes. `debited` after `settled` would be accepted |
 | api.md | A resend returns the original result and never pays twice; `failed` stays failed; `expired` and `superseded` are true; a refusal is not final; `settled` follows the last credit; `pruned` only if no indexer knows; status codes; reads reflect returned results; proofs verify offline | Yes |
 | protocol.md | Outcomes, fees, closing, bounces, forwarding, open ranges | Yes |
 | overload.md | Refusals are typed and have a retry hint; blocks go on; a throttle lifts by itself | Yes, but not the latency of others |
 | indexer.md | Statements, subscriptions and traces are complete; a gap never causes a wrong answer | Yes |
-| architecture.md, storage.md | An old, empty or damaged disk catches up | Yes: ready within 49 s of a round |
+| architecture.md, storage.md | An old, empty or damaged disk catches up | Yes: ready within 49 s of a round, and no conflicting master votes |
 | deployment.md, operations.md | Failover timers, disk budgets, metrics, alerts, request limits, TLS | No |
 
 ## Runs
@@ -179,3 +179,28 @@ Shards 1, 5 and 7 had gaps of 4.4 to 4.9 s at about the same time.
 The two intervals, 1.52 and 1.94 s, match the progress timeouts of back-off levels 0 and 1 (1.35 and 1.95 s). So timeouts, not claims,
 probably moved a shard whose owners were alive but slow. This is inferred, because the reason for a change is not logged. It is not
 fixed in 6536bcc. Neither run had a safety violation.
+
+## Reproducible runs, and the gaps that were closed
+
+The scripts of the runs above were not kept, so no seed could be repeated exactly. Schedules are now data in `checks/schedules/`.
+Those of 9321 and 9331 give the same chain ids and background workloads as before. Their faults come from the old runs' start times,
+admin-port polls and logs, to about 0.5 s. Inferred: the sides of 9321's second partition, the direction of 9331's one-way partition,
+and that its packet loss applied to every server. Their traffic is unchanged, because the new shapes need `extended_traffic`.
+
+| Not checked before | Now |
+|---|---|
+| Answers on a `Submit` stream, except by the bench's audit | An own gRPC client, typed by reflection: ordered, strict and mixed streams with copies, forgeries and malformed bytes |
+| `GetStatus` with `from_indexer`, on which a replacement payment relies | Checked like any other result |
+| On several machines: that processes catch up, do not crash and do not vote twice | `/ready` and the conflict counter are polled each second, and the logs are scanned |
+| A hot account that moves, spends and closes; forwarding into closed accounts; payouts in the background load; totals over 64 bits | New shapes |
+
+Still not checked: that an aborted attempt is logged (P4), what a validator does before it votes (P6), several gateways, committees
+smaller than the whole set, clock skew, and a full disk.
+
+Three results of the first rehearsals were the checker's mistakes:
+
+1. **Payments on an ordered stream were superseded.** Other simulated clients resent them over HTTP before the stream did. They now learn
+   of them only afterwards.
+2. **A subscription had entries inside a reported gap** (seed 9402). It had received them before the indexer lost its disk. Such entries may
+   now be present, and must still be true, unique and in order. Statements, and runs without a gap, are checked as before.
+3. **A failed debit of 2^64 in total had the amount 2^64 - 1 in its trace.** The field has 64 bits, so the replay now saturates it too.

@@ -6,6 +6,7 @@ from pathlib import Path
 from .checker import check_record
 from .payments import Json
 from .record import Record, load_record
+from .stream_answers import is_undisturbed
 
 
 def list_slots(record: Record) -> Iterator[list[Json]]:
@@ -77,6 +78,22 @@ def refuse_genuine_payment(record: Record) -> None:
     next(refusals)["is_forged"] = False
 
 
+def find_stream(record: Record) -> Json:
+    """Returns a complete ordered stream, sent while the order is promised."""
+    streams = (s for s in record.events["stream"] if s["is_ordered"] and s["code"] == "OK")
+    return next(stream for stream in streams if is_undisturbed(record, stream))
+
+
+def swap_stream_results(record: Record) -> None:
+    """Gives a stream's expired payment the result of a settled one."""
+    results = [event for event in record.events["result"] if event["request"] == "stream"]
+    expired, settled = (
+        next(event for event in results if event["answer"]["status"] == status)
+        for status in ("expired", "settled")
+    )
+    expired["answer"] = settled["answer"]
+
+
 def alter_hash(name: str) -> tuple[str, Callable[[Record], object]]:
     return name, lambda record: record.blocks[0][30]["header"].update({name: "11" * 32})
 
@@ -112,6 +129,13 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("refusal", refuse_genuine_payment),
     ("subscription", lambda r: find_answer(r, "subscription")["entries"].pop(0)),
     ("throttle", lambda r: r.blocks[0][-1]["header"]["progress"].update(is_shard_congested=True)),
+    ("stream_results", lambda r: find_stream(r)["results"].pop()),
+    ("stream_results", lambda r: find_stream(r)["results"].append(find_stream(r)["results"][0])),
+    ("stream_results", lambda r: find_stream(r)["results"][0].update(status="debited")),
+    ("stream_order", lambda r: find_stream(r)["results"][0].update(status="superseded")),
+    ("answer_false", swap_stream_results),
+    ("conflicting_votes", lambda r: r.events["conflict"].append({"node": "verifier-0-0"})),
+    ("unready", lambda r: r.events["readiness"][-1].update(is_ready=False)),
     *map(alter_hash, ["state_root", "groups_hash", "externals_hash", "outcomes_root", "diff_root"]),
 ]
 

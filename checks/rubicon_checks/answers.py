@@ -7,6 +7,7 @@ from .ledger import ENTRY_FIELDS, Entry, Ledger
 from .payments import Json, get_shard
 from .record import FINAL_STATUSES, Record, Report
 
+GRPC_REQUESTS = ("stream", "indexer")
 HTTP_CODES = {"settled": 200, "failed": 422, "expired": 422, "superseded": 422}
 REFUSAL_CODES = {
     "bad_signature": 400,
@@ -55,6 +56,16 @@ class AnswerChecker:
         self.report.statistics[f"answer_{status}{reason}"] += 1
         if status == "refused" and event["request"] != "status":
             self.check_refusal(event)
+        if event["request"] not in GRPC_REQUESTS:
+            self.check_http_format(event, status)
+        if status not in FINAL_STATUSES:
+            return
+        self.check_stability(event)
+        for entry in self.check_truth(event["id"], answer, event["at_ms"]):
+            self.reported_heights[entry.account].append((event["at_ms"], entry.block["height"]))
+
+    def check_http_format(self, event: Json, status: str) -> None:
+        answer = event["answer"]
         if status not in FINAL_STATUSES:
             self.require(answer.get("is_debited") is None, "answer_format", event)
             return
@@ -63,14 +74,12 @@ class AnswerChecker:
         is_valid = (answer["id"], answer["is_debited"]) == (event["id"], is_debited)
         is_valid &= event["code"] == (200 if event["request"] == "status" else expected_code)
         self.require(is_valid, "answer_format", event)
-        self.check_stability(event)
-        for entry in self.check_truth(event["id"], answer, event["at_ms"]):
-            self.reported_heights[entry.account].append((event["at_ms"], entry.block["height"]))
 
     def check_refusal(self, event: Json) -> None:
         """Only a forged copy may be told that a resend cannot help. Others get a retry hint."""
         answer = event["answer"]
-        is_valid = event["code"] == REFUSAL_CODES.get(answer["reason"])
+        is_valid = event["request"] in GRPC_REQUESTS
+        is_valid = is_valid or event["code"] == REFUSAL_CODES.get(answer["reason"])
         has_hint = answer.get("retry_after_ms") is not None
         is_valid &= event["is_forged"] if answer["reason"] == "bad_signature" else has_hint
         self.require(is_valid, "refusal", event)
@@ -159,15 +168,18 @@ class AnswerChecker:
 
     def check_statement(self, event: Json) -> None:
         answer, entries = event["answer"], self.ledger.by_account[event["address"]]
+        actual = list_entries(answer)
+        # A subscriber keeps the entries that it received before the indexer lost them.
+        received = set(actual) if event["kind"] == "subscription" else set()
         expected = [
             entry.get_fields()
             for entry in entries
             if entry.block["height"] <= answer["height"]
-            and not any(
-                first <= entry.block["master_height"] <= last for first, last in answer["gaps"]
+            and (
+                entry.get_fields() in received
+                or not any(a <= entry.block["master_height"] <= b for a, b in answer["gaps"])
             )
         ]
-        actual = list_entries(answer)
         difference = sorted(set(actual) ^ set(expected), key=str)
         kind = event["kind"]
         self.require(actual == expected, kind, answer["gaps"], answer["height"], difference)

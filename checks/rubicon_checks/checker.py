@@ -1,8 +1,10 @@
 """Checks a record against every promise."""
 
+from .admin import check_processes
 from .answers import AnswerChecker
 from .ledger import Ledger
 from .record import Record, Report
+from .stream_answers import check_streams
 from .timing import check_resume_times
 
 
@@ -15,5 +17,7 @@ def check_record(record: Record, clock_skew_ms: int = 0) -> Report:
     ledger = Ledger(record, report)
     ledger.replay_blocks()
     AnswerChecker(record, ledger, report, clock_skew_ms).check_answers()
+    check_streams(record, report)
     check_resume_times(record, report)
+    check_processes(record, report)
     return report

@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Node
+from .damage import damage_files
 from .record import EventWriter, get_time_ms
 from .recorder import wait_until
 
@@ -87,7 +88,7 @@ class FaultInjector:
             if action == "rollback":
                 backup.rename(node.data_directory)
             if action == "damage":
-                damage_files(node, generator)
+                damage_files(node.data_directory, generator)
             time.sleep(duration_s)
             node.start_process()
             if action == "kill_twice" or (action in DISK_FAULTS and generator.random() < 0.4):
@@ -115,19 +116,3 @@ class FaultInjector:
         wait_until(lambda: node.call_admin("/faults", {**healthy, **change}), 10, description)
         time.sleep(duration_s)
         wait_until(lambda: node.call_admin("/faults", healthy), 10, description)
-
-
-def damage_files(node: Node, generator: random.Random) -> None:
-    """Overwrites, truncates or deletes up to four files of a stopped node."""
-    paths = sorted(path for path in node.data_directory.rglob("*") if path.is_file())
-    for path in generator.sample(paths, min(len(paths), generator.randint(1, 4))):
-        offset = generator.randrange(path.stat().st_size + 1)
-        damage = generator.choice(["byte", "block", "truncate", "delete"])
-        with path.open("r+b") as file:
-            file.seek(offset)
-            if damage == "truncate":
-                file.truncate()
-            else:
-                file.write(generator.randbytes(1 if damage == "byte" else 4096))
-        if damage == "delete":
-            path.unlink()

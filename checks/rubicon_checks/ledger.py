@@ -15,7 +15,7 @@ from .hashes import (
     encode_transfer,
     parse_key,
 )
-from .payments import Json, compute_id, decode_address, get_shard, has_valid_signature
+from .payments import MAX_AMOUNT, Json, compute_id, decode_address, get_shard, has_valid_signature
 from .record import Record, Report
 
 QueueKey = tuple[int, int, int, int]
@@ -206,7 +206,8 @@ class Ledger:
                     bytes.fromhex(payment_id) if kind == "debit" else encode_transfer(transfer)
                 )
                 account.digest = compute_digest(account.digest or ZERO_HASH, content, rounds)
-            entry = Entry(address, payment_id, kind, amount, outcome, lt, block)
+            # A failed debit's total can exceed the 64 bits of an entry's amount.
+            entry = Entry(address, payment_id, kind, min(amount, MAX_AMOUNT), outcome, lt, block)
             self.by_account[address].append(entry)
             self.by_payment[payment_id].append(entry)
 

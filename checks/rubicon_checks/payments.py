@@ -12,6 +12,7 @@ Json = dict[str, Any]
 
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 GENERATORS = (0x3B6A57B2, 0x26508E6D, 0x1EA119FA, 0x3D4233DD, 0x2A1462B3)
+MAX_AMOUNT = 2**64 - 1
 SIGNATURE_PREFIX = b"\x12rubicon-payment-v1"
 
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .intervals import FAULTS_FILE
 from .payments import Json
 
 FINAL_STATUSES = ("debited", "settled", "failed", "expired", "superseded")
@@ -49,6 +50,8 @@ def load_record(directory: Path) -> Record:
     events = defaultdict(list)
     for event in read_lines(directory / "events.jsonl"):
         events[event["kind"]].append(event)
+    if (faults_file := directory.parent / FAULTS_FILE).exists():
+        events["fault"] += read_lines(faults_file)
     shard_count = events["start"][0]["chain"]["shard_count"]
     return Record(events, [read_lines(directory / f"shard-{n}.jsonl") for n in range(shard_count)])
 
@@ -59,6 +62,7 @@ class Report:
     def __init__(self) -> None:
         self.violations: defaultdict[str, list[str]] = defaultdict(list)
         self.statistics: defaultdict[str, int] = defaultdict(int)
+        self.notes: list[str] = []
 
     def require(self, condition: object, kind: str, *details: object) -> bool:
         if not condition:
@@ -68,8 +72,13 @@ class Report:
     def track_maximum(self, name: str, value: int) -> None:
         self.statistics[name] = max(self.statistics[name], value)
 
+    def has_violations(self) -> bool:
+        return any(self.violations.values())
+
     def print_summary(self) -> None:
         print(", ".join(f"{name}={value}" for name, value in sorted(self.statistics.items())))
+        for note in self.notes:
+            print(note)
         for kind, messages in sorted(self.violations.items()):
             print(f"VIOLATION {kind} ({len(messages)}):", *messages[:3], sep="\n  ")
         print(f"{sum(map(len, self.violations.values()))} violations")

@@ -9,9 +9,13 @@ from bisect import bisect_right
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
+from itertools import islice
 from pathlib import Path
+from types import MethodType
 
 from .client import RecordingClient
+from .extended_traffic import EXTENDED_CLIENT_COUNTS, ExtendedShapes
+from .grpc_client import GrpcClient
 from .hashes import read_opening_accounts
 from .payments import OPENING_BALANCE, Json, derive_funded_wallets, get_shard
 from .record import EventWriter
@@ -137,27 +141,32 @@ class Recorder:
         for thread in [*self.followers, *self.subscribers]:
             thread.start()
 
-    def run_traffic(self, duration_s: float) -> None:
+    def run_traffic(self, duration_s: float, is_extended: bool) -> None:
+        grpc_client = GrpcClient(self.client.url, self.writer) if is_extended else None
         deadline = time.monotonic() + duration_s
         shard_count = len(self.followers)
         probes = {get_shard(wallet.address, shard_count): wallet for wallet in self.wallets}
         others = (wallet for wallet in self.wallets if wallet not in probes.values())
-        clients: list[tuple[Callable[[Shapes], None], Shapes]]
-        clients = [(Shapes.run_probe, Shapes(self.shared, wallet)) for wallet in probes.values()]
+        clients: list[Callable[[], None]]
+        clients = [Shapes(self.shared, wallet).run_probe for wallet in probes.values()]
         for shape, count in CLIENT_COUNTS.items():
-            clients += [(shape, Shapes(self.shared, next(others))) for _ in range(count)]
+            clients += [MethodType(shape, Shapes(self.shared, next(others))) for _ in range(count)]
+        if grpc_client:
+            for extended_shape, count in EXTENDED_CLIENT_COUNTS.items():
+                for wallet in islice(others, count):
+                    shapes = ExtendedShapes(self.shared, wallet, grpc_client)
+                    clients.append(MethodType(extended_shape, shapes))
 
-        def run_client(shape: Callable[[Shapes], None], shapes: Shapes) -> None:
+        def run_client(shape: Callable[[], None]) -> None:
             try:
                 while time.monotonic() < deadline:
-                    shape(shapes)
+                    shape()
             except Exception as error:
                 self.writer.write_event("error", message=f"{shape.__name__}: {error!r}")
 
         self.writer.write_event("traffic", duration_ms=int(duration_s * 1000))
         with ThreadPoolExecutor(len(clients)) as executor:
-            for shape, shapes in clients:
-                executor.submit(run_client, shape, shapes)
+            executor.map(run_client, clients)
 
     def finish_record(self) -> None:
         """Waits until the chain is idle, and reads every account and payment again."""

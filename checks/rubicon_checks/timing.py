@@ -11,6 +11,7 @@ MAX_BLOCK_GAP_MS = 5000
 MAX_SETTLEMENT_GAP_MS = MAX_BLOCK_GAP_MS + 1500
 # Overload may delay payments, but not blocks, until this long after a burst.
 OVERLOAD_RECOVERY_MS = 10_000
+LISTED_GAP_COUNT = 4
 
 
 def list_quiet_periods(record: Record, faults: list[Json]) -> Iterator[tuple[int, int]]:
@@ -24,6 +25,14 @@ def list_quiet_periods(record: Record, faults: list[Json]) -> Iterator[tuple[int
         yield start_ms, end_ms
 
 
+def list_overloads(record: Record) -> list[Json]:
+    """Returns each burst and the recovery from it, in the format of a fault."""
+    return [
+        {"start_ms": burst["start_ms"], "at_ms": burst["end_ms"] + OVERLOAD_RECOVERY_MS}
+        for burst in record.events["burst"]
+    ]
+
+
 def check_resume_times(record: Record, report: Report) -> None:
     shard_count = len(record.blocks)
     senders = {e["payment"]["id"]: e["payment"]["from"] for e in record.events["payment"]}
@@ -34,14 +43,12 @@ def check_resume_times(record: Record, report: Report) -> None:
             settlement_times[shard].append(event["at_ms"])
     block_times = [[block["certified_at_ms"] for block in blocks] for blocks in record.blocks]
     faults = record.events["fault"]
-    overloads = [
-        {"start_ms": burst["start_ms"], "at_ms": burst["end_ms"] + OVERLOAD_RECOVERY_MS}
-        for burst in record.events["burst"]
-    ]
+    traffic_start_ms = record.events["traffic"][0]["at_ms"]
     for name, times_by_shard, limit_ms, excluded in [
         ("block", block_times, MAX_BLOCK_GAP_MS, faults),
-        ("settlement", settlement_times, MAX_SETTLEMENT_GAP_MS, faults + overloads),
+        ("settlement", settlement_times, MAX_SETTLEMENT_GAP_MS, faults + list_overloads(record)),
     ]:
+        gaps = []
         for start_ms, end_ms in list_quiet_periods(record, excluded):
             report.statistics[f"{name}_checked_ms"] += end_ms - start_ms
             for shard, times in enumerate(times_by_shard):
@@ -50,4 +57,7 @@ def check_resume_times(record: Record, report: Report) -> None:
                 report.track_maximum(f"max_{name}_gap_ms", gap_ms)
                 details = f"shard {shard}: {gap_ms} ms from {at_ms}; no fault since {start_ms}"
                 report.require(gap_ms <= limit_ms, f"{name}_resume", details)
+                gaps.append((gap_ms, f"{details}; at {(at_ms - traffic_start_ms) / 1000:.1f} s"))
+        longest = sorted(gaps, reverse=True)[:LISTED_GAP_COUNT]
+        report.notes += [f"{name} gap on {details}" for _, details in longest]
     report.statistics["faults"] = len(record.events["fault"])

@@ -47,6 +47,15 @@ class Shapes:
     def sign_payment(
         self, action: Json, expected: str, wallet: Wallet | None = None, **overrides: Any
     ) -> Json:
+        """Like `sign_private_payment`, but other clients may resend the payment at any time."""
+        payment = self.sign_private_payment(action, expected, wallet, **overrides)
+        if expected:
+            self.shared.payments.append(payment)
+        return payment
+
+    def sign_private_payment(
+        self, action: Json, expected: str, wallet: Wallet | None = None, **overrides: Any
+    ) -> Json:
         """Signs and records a payment. `expected` lists its permitted final statuses."""
         wallet = wallet or self.wallet
         fields = {
@@ -62,8 +71,6 @@ class Shapes:
         payment = wallet.sign_payment(fields)
         wallet.next_sequence = payment["sequence"] + 1
         self.client.writer.write_event("payment", payment=payment, expected=expected.split())
-        if expected:
-            self.shared.payments.append(payment)
         return payment
 
     def wait_for_result(self, payment: Json, wait: str = "settled") -> str:

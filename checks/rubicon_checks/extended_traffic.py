@@ -1,0 +1,128 @@
+"""Further traffic shapes. They are optional so that an older schedule keeps its traffic."""
+
+import time
+from collections.abc import Callable
+from itertools import pairwise
+
+from .grpc_client import GrpcClient
+from .payments import MAX_AMOUNT, Json, Wallet
+from .record import FINAL_STATUSES, get_time_ms
+from .traffic import RESULT_TIMEOUT_S, Shapes, SharedState, transfer_to
+
+
+class ExtendedShapes(Shapes):
+    def __init__(self, shared: SharedState, wallet: Wallet, grpc_client: GrpcClient) -> None:
+        super().__init__(shared, wallet)
+        self.grpc_client = grpc_client
+
+    def stream_until_final(
+        self, payments: list[Json | None], wait: str = "settled", is_ordered: bool = False
+    ) -> None:
+        """Streams `payments`, then those without a final result again, in order."""
+        deadline = time.monotonic() + RESULT_TIMEOUT_S
+        while True:
+            results = self.grpc_client.submit_stream(
+                self.shared.chain_id, payments, wait, is_ordered
+            )
+            finished = {
+                result["index"]
+                for result in results
+                if result["status"] in FINAL_STATUSES
+                or result["reason"] in ("malformed", "bad_signature")
+            }
+            payments = [p for index, p in enumerate(payments) if index not in finished]
+            if not payments:
+                self.client.read_account(self.wallet.address)
+                return
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{payments[0]} has no final result in {RESULT_TIMEOUT_S} s")
+            is_ordered = False
+            time.sleep(min(max([200, *(r["retry_after_ms"] or 0 for r in results)]), 2000) / 1000)
+
+    def create_funded_wallets(self, count: int, amount: int) -> list[Wallet]:
+        wallets = [self.create_wallet() for _ in range(count)]
+        self.settle_action(transfer_to(*((wallet.address, amount) for wallet in wallets)))
+        return wallets
+
+    def run_stream_with_gaps(self) -> None:
+        """Any payment that overtakes another on the stream supersedes it."""
+        payments = []
+        for expected in ["settled superseded"] * 19 + ["settled"]:
+            self.wallet.next_sequence += self.random.randint(0, 3)
+            action = transfer_to((self.wallet.address, 1))
+            payments.append(self.sign_private_payment(action, expected, allow_gaps=True))
+        self.stream_until_final([*payments], is_ordered=True)
+        self.shared.payments.extend(payments)
+
+    def run_stream_strict(self) -> None:
+        payments = [self.sign_payment(self.draw_transfers(), "settled") for _ in range(12)]
+        self.stream_until_final([*payments], self.random.choice(["settled", "debited"]))
+
+    def run_stream_mixed(self) -> None:
+        """Neighbors have different shards and results, so a wrong index gives a false answer."""
+        payments: list[Json | None] = [None]
+        for index, wallet in enumerate(self.create_funded_wallets(9, 1000)):
+            expected = ["settled", "failed", "expired"][index % 3]
+            action = transfer_to((self.wallet.address, 5000 if expected == "failed" else 5))
+            expiry = {"expires_at_ms": get_time_ms() - 5000} if expected == "expired" else {}
+            payment = self.sign_payment(action, expected, wallet, **expiry)
+            payments += [payment, *self.random.choice([[], [payment]])]
+            if expected == "settled":
+                payments.append({**payment, "signature": payment["signature"][::-1]})
+        self.random.shuffle(payments)
+        self.stream_until_final(payments)
+
+    def run_indexer_status(self) -> None:
+        """Asks the indexer, as a client does before it signs a replacement."""
+        time.sleep(0.05)
+        if count := len(self.shared.payments):
+            age = int(count ** self.random.random())
+            self.grpc_client.read_indexer_status(self.shared.payments[count - age])
+
+    def run_moving_hot_account(self) -> None:
+        """A new account gets a backlog, and spends and closes while that drains."""
+        (hot,) = self.create_funded_wallets(1, 100)
+        burst = transfer_to(*((hot.address, 10 + n) for n in range(255)))
+        result = self.shared.executor.submit(
+            self.wait_for_result, self.sign_payment(burst, "settled")
+        )
+        time.sleep(self.random.uniform(0, 1.2))
+        spending = transfer_to((self.wallet.address, self.random.randint(50, 8000)))
+        payments = [self.sign_payment(spending, "settled failed", hot)]
+        payments.append(self.sign_payment({"close": True}, "settled failed", hot))
+        self.stream_until_final([*payments], "debited")
+        result.result()
+
+    def run_forwarding_into_closed(self) -> None:
+        """Credits pass along a chain whose end is closed, while another of its accounts closes."""
+        wallets = self.create_funded_wallets(self.random.choice([2, 4, 9]), 100)
+        payments = [self.sign_payment({"close": True}, "settled", wallets[-1])]
+        for wallet, target in pairwise(wallets):
+            rule = {"to": target.address, "share_basis_points": self.random.choice([10_000, 7500])}
+            payments.append(self.sign_payment({"forwarding": rule}, "settled", wallet))
+        self.wait_for_results(payments)
+        burst = transfer_to(*((wallets[0].address, 1000 + n) for n in range(20)))
+        self.settle_action(burst)
+        closing = self.sign_payment({"close": True}, "settled", self.random.choice(wallets[:-1]))
+        self.wait_for_results([self.sign_payment(burst, "settled"), closing])
+
+    def run_extreme_amounts(self) -> None:
+        """Totals that overflow 64 bits, and an account that is spent to exactly 0."""
+        (fresh,) = self.create_funded_wallets(1, 255 * (1 + self.shared.fee))
+        address = self.wallet.address
+        for amounts in ([MAX_AMOUNT], [2**63, 2**63], [MAX_AMOUNT, 2], [1] * 254 + [2]):
+            action = transfer_to(*((address, amount) for amount in amounts))
+            self.wait_for_result(self.sign_payment(action, "failed", fresh))
+        recipients = self.random.sample(self.shared.recipients, 255)
+        self.settle_action(transfer_to(*((recipient, 1) for recipient in recipients)), fresh)
+
+
+EXTENDED_CLIENT_COUNTS: dict[Callable[[ExtendedShapes], None], int] = {
+    ExtendedShapes.run_stream_with_gaps: 3,
+    ExtendedShapes.run_stream_strict: 2,
+    ExtendedShapes.run_stream_mixed: 2,
+    ExtendedShapes.run_indexer_status: 2,
+    ExtendedShapes.run_moving_hot_account: 2,
+    ExtendedShapes.run_forwarding_into_closed: 2,
+    ExtendedShapes.run_extreme_amounts: 1,
+}

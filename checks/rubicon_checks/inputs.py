@@ -1,0 +1,139 @@
+"""A run's parameters, and the chain and the background workload that they determine."""
+
+import json
+import subprocess
+from dataclasses import dataclass
+from itertools import chain, pairwise
+from pathlib import Path
+
+from .payments import OPENING_BALANCE, Json, derive_funded_wallets
+
+BACKGROUND_ACCOUNT_COUNT = 2000
+# A burst takes the seconds from BURST_START_S to BURST_END_S of each whole BURST_PERIOD_S.
+BURST_START_S, BURST_END_S, BURST_PERIOD_S = 40, 60, 120
+# In extended traffic, the hot account moves to the next of these after each period.
+HOT_ACCOUNT_COUNT, HOT_ACCOUNT_PERIOD_S = 5, 10
+
+
+@dataclass
+class RunParameters:
+    seed: int
+    duration_s: int
+    rate: int
+    burst_rate: int
+    execution_rounds: int
+    cpu_limited: bool = False
+    """Keeps the default `max_external_work`, so that a burst meets the CPU limit instead."""
+    extended_traffic: bool = False
+    """Adds the shapes of `extended_traffic.py`, and `format_extended_classes`."""
+
+    def list_bursts(self) -> list[tuple[int, int]]:
+        """Returns the start and end of each overload burst, in seconds of traffic."""
+        count = self.duration_s // BURST_PERIOD_S if self.burst_rate else 0
+        offsets = (index * BURST_PERIOD_S for index in range(count))
+        return [(offset + BURST_START_S, offset + BURST_END_S) for offset in offsets]
+
+
+def format_limits(parameters: RunParameters) -> str:
+    """Returns limits at which a few payments open ranges, fill their table and cause congestion."""
+    credit_work = 4 + parameters.execution_rounds
+    limits = f"account_quota_work = {15 * credit_work}\nmax_account_work = {100 * credit_work}\n"
+    if parameters.burst_rate and not parameters.cpu_limited:
+        # 400 payments per shard and tick: about 5,300 per second in all.
+        limits += f"max_external_work = {400 * (20 + parameters.execution_rounds)}\n"
+    return limits + "max_open_ranges = 2\n"
+
+
+def format_phases(parameters: RunParameters) -> str:
+    bursts = parameters.list_bursts()
+    boundaries_s = {0, *chain.from_iterable(bursts), parameters.duration_s}
+    if parameters.extended_traffic:
+        boundaries_s.update(range(0, parameters.duration_s, HOT_ACCOUNT_PERIOD_S))
+    phases = ""
+    for index, (start_s, end_s) in enumerate(pairwise(sorted(boundaries_s))):
+        rate, weights = parameters.rate, "retail = 4, forwarded = 1"
+        if any(first_s <= start_s < last_s for first_s, last_s in bursts):
+            rate, weights = parameters.burst_rate, "retail = 1, forwarded = 1, bulk = 18"
+        if parameters.extended_traffic:
+            weights += f", payout = 0.02, moving_{index % HOT_ACCOUNT_COUNT} = 2"
+        phases += f'\n[[phase]]\nname = "from_{start_s}"\nduration_s = {end_s - start_s}\n'
+        phases += f"rate = {rate}\nweights = {{ {weights} }}\n"
+    return phases
+
+
+def format_extended_classes() -> str:
+    """Returns payouts to many recipients, and one class per position of a moving hot account."""
+    receivers = {
+        "payout": '{ dist = "zipf", exponent = 0.5, set = "staff" }\nrecipients = [2, 255]'
+    }
+    for index in range(HOT_ACCOUNT_COUNT):
+        name = f"moving_{index}"
+        receivers[name] = f'{{ dist = "hot", n = 1, set = "{name}", shard = {3 + index} }}'
+    return "".join(
+        f'\n[[class]]\nname = "{name}"\nsender = {{ dist = "uniform" }}\nreceiver = {receiver}\n'
+        for name, receiver in receivers.items()
+    )
+
+
+def write_inputs(directory: Path, parameters: RunParameters) -> None:
+    """Writes the inputs of `rubicon genesis`, and a background workload for `rubicon bench`."""
+    directory.mkdir(parents=True, exist_ok=True)
+    wallets = derive_funded_wallets(parameters.seed)
+    rows = (f"{wallet.address},{OPENING_BALANCE}\n" for wallet in wallets)
+    (directory / "balances.csv").write_text("".join(rows))
+    (directory / "limits.toml").write_text(format_limits(parameters))
+    extended_classes = format_extended_classes() if parameters.extended_traffic else ""
+    (directory / "background.toml").write_text(f"""\
+name = "background"
+seed = {parameters.seed}
+shards = 8
+accounts = {BACKGROUND_ACCOUNT_COUNT}
+validators = 7
+execution_rounds = {parameters.execution_rounds}
+
+[[forwarding]]
+accounts = {{ dist = "hot", n = 2, set = "merchants", shard = 1 }}
+target = {{ dist = "hot", n = 1, set = "treasury", shard = 2 }}
+share_basis_points = 9000
+
+[[class]]
+name = "retail"
+sender = {{ dist = "zipf", exponent = 0.6, set = "payers" }}
+receiver = {{ dist = "zipf", exponent = 0.8, set = "payees" }}
+duplicates = 0.02
+bad_signatures = 0.01
+insufficient_funds = 0.01
+
+[[class]]
+name = "forwarded"
+sender = {{ dist = "uniform" }}
+receiver = {{ dist = "hot", n = 2, set = "merchants", shard = 1 }}
+
+[[class]]
+name = "bulk"
+sender = {{ dist = "uniform" }}
+receiver = {{ dist = "uniform" }}
+ttl_s = 6
+{extended_classes}{format_phases(parameters)}""")
+
+
+def create_chain(
+    binary: Path, directory: Path, parameters: RunParameters, host_list: str, *options: str
+) -> None:
+    """Writes the inputs to `directory`, and the chain for `host_list` to `directory/chain`."""
+    write_inputs(directory, parameters)
+    (directory / "hosts.toml").write_text(host_list)
+    arguments = (
+        f"genesis --hosts hosts.toml --output chain --shards 8 --validators 7 "
+        f"--seed {parameters.seed} --execution-rounds {parameters.execution_rounds} "
+        f"--test-chain --accounts {BACKGROUND_ACCOUNT_COUNT} --balances balances.csv --fee 3 "
+        "--limits limits.toml"
+    )
+    command = [str(binary), *arguments.split(), *options]
+    subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+
+
+def read_topology(directory: Path) -> list[Json]:
+    """Returns the processes of the chain in `directory/chain`."""
+    entries: list[Json] = json.loads((directory / "chain" / "topology.json").read_text())["nodes"]
+    return entries
