@@ -26,32 +26,6 @@ const LIVE_DURATION_MS: u64 = 5_000;
 const MAX_LIVE_BYTES: usize = 96 << 20;
 const MAX_LIVE_BATCHES: usize = 4096;
 
-/// The work of some payments.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Work {
-    /// What they count against `max_external_work`.
-    pub declared: u64,
-    /// That, and the work of their credits.
-    pub total: u64,
-}
-
-impl std::ops::Add for Work {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            declared: self.declared + other.declared,
-            total: self.total + other.total,
-        }
-    }
-}
-
-impl std::iter::Sum for Work {
-    fn sum<I: Iterator<Item = Self>>(works: I) -> Self {
-        works.fold(Self::default(), std::ops::Add::add)
-    }
-}
-
 pub(crate) struct Batch {
     pub hash: Hash,
     pub bytes: Bytes,
@@ -210,19 +184,6 @@ impl Shard {
             self.start_signature_check(batch);
         }
         self.record_streamed_batch(batch);
-    }
-
-    pub fn sum_work<'a>(&self, payments: impl IntoIterator<Item = &'a SignedPayment>) -> Work {
-        let executor = self.engine.executor();
-        let measure_payment = |payment: &SignedPayment| {
-            let declared = executor.declare_work(payment);
-            let credit_work = payment.recipients().len() as u64 * executor.credit_work();
-            Work {
-                declared,
-                total: declared + credit_work,
-            }
-        };
-        payments.into_iter().map(measure_payment).sum()
     }
 
     /// Returns a batch from memory or the log.

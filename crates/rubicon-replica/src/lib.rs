@@ -43,6 +43,7 @@ mod slices;
 mod snapshot;
 mod speculation;
 mod verifier;
+mod work;
 
 pub use batch::{FLUSH_OFFSETS_MS, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
 pub use blocks::{FinalBlock, Finality, ReadError};

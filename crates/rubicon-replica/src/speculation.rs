@@ -13,6 +13,7 @@ use crate::{
     batch::{FLUSH_OFFSETS_MS, concatenate_payments},
     capacity::{Job, MeteredJob},
     shard::Shard,
+    work::count_block_batches,
 };
 
 /// Below this, planning a block several times costs more than its execution.
@@ -105,9 +106,14 @@ async fn start_speculation(
         let (chain, view) = (guard.as_ref()?, shard.inbound.get_view());
         let mut batches = shard.batches.list_by_arrival();
         batches.retain(|batch| !chain.contains_batch(&batch.hash));
+        batches.truncate(count_block_batches(
+            (batches.iter()).map(|batch| (&**batch, shard.sum_work(&batch.payments))),
+            &shard.process.genesis.limits,
+            shard.get_work_limit(),
+        ));
         let inputs = BlockInputs {
             chain_time_ms,
-            master_ref: view.complete_master_height,
+            master_ref: (view.complete_master_height).max(chain.state.tip_header().master_ref),
             externals: concatenate_payments(&batches),
         };
         shard.replace_speculation(&chain.state, inputs, &view.queue)

@@ -2,10 +2,12 @@
 
 use rubicon_types::TICK_MS;
 
-/// What one fast, unshared core executes in a tick. The estimate starts here, and never exceeds it.
-const MAX_THREAD_WORK: u64 = 10_000 * TICK_MS;
-/// The estimate is at least this part of its maximum.
+/// The first estimate for each thread: the execution rounds of one fast, unshared core in a tick.
+const INITIAL_THREAD_WORK: u64 = 10_000 * TICK_MS;
+/// The estimate is at least this part of the first one.
 const MIN_CAPACITY_DIVISOR: u64 = 64;
+/// Above the first one, it is at most this much of the work of the last tick.
+const MAX_STEP_PERCENT: u64 = 150;
 /// The part of a tick that execution may take. The rest drains what a late shard has accumulated.
 const TARGET_BUSY_MS: u64 = 450;
 /// Builds that are outstanding for this much of a tick are about to lose the cadence.
@@ -46,7 +48,7 @@ impl BusyTimer {
 /// Call `start_job` and `finish_job` around each job, and `finish_interval` once per tick, all with a
 /// monotonic time.
 pub(super) struct Meter {
-    max_capacity: u64,
+    initial_capacity: u64,
     capacity: u64,
     builds: BusyTimer,
     all_jobs: BusyTimer,
@@ -58,10 +60,10 @@ pub(super) struct Meter {
 
 impl Meter {
     pub fn new(thread_count: usize) -> Self {
-        let max_capacity = MAX_THREAD_WORK * thread_count as u64;
+        let initial_capacity = INITIAL_THREAD_WORK * thread_count as u64;
         Self {
-            max_capacity,
-            capacity: max_capacity,
+            initial_capacity,
+            capacity: initial_capacity,
             builds: BusyTimer::default(),
             all_jobs: BusyTimer::default(),
             built_work: 0,
@@ -101,7 +103,10 @@ impl Meter {
             FAST_BUILD_MS.. => measured.max(self.capacity),
             _ => measured.max(self.capacity * GROWTH_PERCENT / 100),
         };
-        self.capacity = capacity.clamp(self.max_capacity / MIN_CAPACITY_DIVISOR, self.max_capacity);
+        self.capacity = capacity.clamp(
+            self.initial_capacity / MIN_CAPACITY_DIVISOR,
+            (self.initial_capacity).max(self.built_work * MAX_STEP_PERCENT / 100),
+        );
         if build_ms < LATE_BUILD_MS {
             (self.built_work, self.busy_ms) = (0, 0);
         }
@@ -137,7 +142,16 @@ mod tests {
         let mut meter = Meter::new(2);
         run_tick(&mut meter, 0, Job::Build, 1_000, 400);
         run_tick(&mut meter, 1, Job::Speculation, 0, 599);
-        assert_eq!(meter.capacity(), 2 * MAX_THREAD_WORK);
+        assert_eq!(meter.capacity(), 2 * INITIAL_THREAD_WORK);
+    }
+
+    #[test]
+    fn capacity_exceeds_the_first_estimate_only_while_it_is_used() {
+        let mut meter = Meter::new(1);
+        run_tick(&mut meter, 0, Job::Build, INITIAL_THREAD_WORK, 100);
+        assert_eq!(meter.capacity(), INITIAL_THREAD_WORK * 3 / 2);
+        run_tick(&mut meter, 1, Job::Build, 1_000, 1);
+        assert_eq!(meter.capacity(), INITIAL_THREAD_WORK);
     }
 
     #[test]
@@ -145,7 +159,7 @@ mod tests {
         let mut meter = Meter::new(2);
         run_tick(&mut meter, 0, Job::Build, 1_000, 599);
         let min_capacity = meter.capacity();
-        assert_eq!(min_capacity, 2 * MAX_THREAD_WORK / MIN_CAPACITY_DIVISOR);
+        assert_eq!(min_capacity, 2 * INITIAL_THREAD_WORK / MIN_CAPACITY_DIVISOR);
         run_tick(&mut meter, 1, Job::Build, min_capacity, 10);
         run_tick(&mut meter, 2, Job::Build, min_capacity, 10);
         assert_eq!(meter.capacity(), 45 * min_capacity);

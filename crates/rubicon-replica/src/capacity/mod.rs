@@ -156,7 +156,7 @@ impl Shard {
         };
     }
 
-    /// On the owner: the most total work that this process and a quorum take in the next block.
+    /// The most total work that this process, and on a collator also a quorum, takes in the next block.
     pub fn get_work_limit(&self) -> Option<u64> {
         let now_ms = self.process.runtime.now_ms();
         let own_limit = self.process.capacity.shares.lock().limit;

@@ -6,8 +6,8 @@ use rubicon_types::{Limits, SignedPayment, TICK_MS};
 
 use crate::{
     MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS,
-    batch::{Batch, Work},
-    protocol::MAX_BLOCK_BATCHES,
+    batch::Batch,
+    work::{Work, count_block_batches},
 };
 
 /// A batch ends at this total work, because a block can exceed its limit by one batch.
@@ -68,24 +68,11 @@ impl Pool {
             .map(|_| scaled_work);
     }
 
-    /// Removes the longest prefix that fits in one block, or the first that exceeds `max_total_work`.
+    /// Removes the batches of the next block.
     pub fn take_block(&mut self, limits: &Limits, max_total_work: Option<u64>) -> Vec<PooledBatch> {
         let max_total_work = max_total_work.into_iter().chain(self.recovery_work).min();
-        let (mut work, mut bytes) = (Work::default(), 0);
-        let fits = |(batch, batch_work): &&PooledBatch| {
-            let has_capacity = work.total <= max_total_work.unwrap_or(u64::MAX);
-            work = work + *batch_work;
-            bytes += batch.bytes.len() as u64;
-            has_capacity
-                && work.declared <= limits.max_external_work
-                && bytes <= limits.max_external_bytes
-        };
-        let count = self
-            .batches
-            .iter()
-            .take(MAX_BLOCK_BATCHES)
-            .take_while(fits)
-            .count();
+        let batches = self.batches.iter().map(|(batch, work)| (&**batch, *work));
+        let count = count_block_batches(batches, limits, max_total_work);
         self.last_block_work = sum_work(self.batches.range(..count));
         self.batches.drain(..count).collect()
     }
