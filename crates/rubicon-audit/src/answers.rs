@@ -212,10 +212,20 @@ impl AnswerChecker {
             return;
         };
         let first_status = *state.answer.get_or_insert(status);
+        // A forged payment also expires or is superseded. Either answer replaces `Forged`: it
+        // forbids an execution too, and a later answer must equal it.
+        let is_consistent = match (first_status, status) {
+            (AnswerStatus::Forged, AnswerStatus::Expired | AnswerStatus::Superseded) => {
+                state.answer = Some(status);
+                true
+            }
+            (AnswerStatus::Expired | AnswerStatus::Superseded, AnswerStatus::Forged) => true,
+            _ => status == first_status,
+        };
         check!(
             violations,
             Answer,
-            status == first_status,
+            is_consistent,
             "{key} was reported as {first_status:?}, and then as {status:?}"
         );
         match (state.execution, status) {

@@ -73,6 +73,35 @@ fn changed_answer() {
 }
 
 #[test]
+fn forged_payment_may_expire_or_be_superseded_but_not_both() {
+    for statuses in [
+        &[Forged, Expired, Forged][..],
+        &[Expired, Forged, Expired],
+        &[Forged, Superseded],
+        &[Superseded, Forged],
+    ] {
+        let mut record = create_record();
+        replace_superseded_answer(&mut record, statuses);
+        assert_eq!(record.run_audit().violations, [], "{statuses:?}");
+    }
+    assert_detected(create_record(), "and then as", |record| {
+        replace_superseded_answer(record, &[Forged, Superseded, Forged, Expired])
+    });
+}
+
+/// Gives `statuses`, in order and after its expiry, to a payment that no block executed.
+fn replace_superseded_answer(record: &mut Record, statuses: &[AnswerStatus]) {
+    let answer = *find_answer(record, Superseded);
+    let answers = &mut record.shards[0].answers;
+    answers.retain(|other| other.payment_id != answer.payment_id);
+    answers.extend(statuses.iter().map(|&status| ClientAnswer {
+        status,
+        received_at_ms: answer.expires_at_ms + 1,
+        ..answer
+    }));
+}
+
+#[test]
 fn expired_before_the_expiry() {
     assert_detected(create_record(), "before its expiry", |record| {
         find_answer(record, Expired).received_at_ms -= TICK_MS
