@@ -173,6 +173,8 @@ fn check_trace_follows_forward_and_bounce(devnet: &Devnet, directory: &Path) {
     let payment = parse_json(&devnet.run_client(&format!(
         "pay --from chain/accounts/3.key --to {forwarder} --amount 400 --reference order-9 --json"
     )));
+    let statement = devnet.run_client(&format!("statement {forwarder}"));
+    assert!(statement.contains("order-9"), "{statement}");
     let mut trace = Value::Null;
     wait_until("the trace is complete", || {
         trace = parse_json(

@@ -1,13 +1,20 @@
 //! `rubicon statement`: an account's debits and credits.
 
+use std::time::Duration;
+
 use rubicon_client::{
+    Client, ClientError,
     json::StatementJson,
-    proto::{GetStatementRequest, WatchAccountRequest},
+    proto::{GetStatementRequest, StatementPage, WatchAccountRequest},
 };
 use rubicon_types::Address;
 
 use crate::client_arguments::ApiArguments;
 use crate::output::{OutputArguments, format_table};
+
+/// How long the indexer may take to reach the account's final height.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The arguments of `rubicon statement`.
 #[derive(clap::Args)]
@@ -52,9 +59,29 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             limit: arguments.limit,
             newest_first: arguments.newest_first,
         };
-        let page = client.get_statement(&request).await?;
+        let page = get_current_page(&client, &arguments.address, &request).await?;
         arguments.output.print_value(&(&page).into(), format_page)
     })
+}
+
+/// Reads a page that covers the payments that have settled by now. If the indexer stays behind or no
+/// collator answers, the page's `height` says what it covers.
+async fn get_current_page(
+    client: &Client,
+    address: &Address,
+    request: &GetStatementRequest,
+) -> Result<StatementPage, ClientError> {
+    let mut page = client.get_statement(request).await?;
+    let catch_up = async {
+        let final_height = client.get_account(address, false).await?.height;
+        while page.height < final_height {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            page = client.get_statement(request).await?;
+        }
+        Ok::<_, ClientError>(())
+    };
+    let _ = tokio::time::timeout(CATCH_UP_TIMEOUT, catch_up).await;
+    Ok(page)
 }
 
 fn format_page(page: &StatementJson) -> String {
