@@ -6,7 +6,7 @@ use std::path::Path;
 use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_types::{Genesis, MAX_SHARDS};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::faults::Fault;
 
@@ -93,6 +93,7 @@ pub struct Forwarding {
 #[serde(tag = "dist", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Distribution {
     /// Any ordinary account.
+    #[serde(deserialize_with = "refuse_keys")]
     Uniform,
     /// The ordinary account of rank `r`, with weight `r^-exponent`.
     Zipf {
@@ -116,9 +117,20 @@ pub enum Distribution {
         shard: u8,
     },
     /// An ordinary account of the sender's shard.
+    #[serde(deserialize_with = "refuse_keys")]
     SameShard,
     /// A new, unfunded account each time.
+    #[serde(deserialize_with = "refuse_keys")]
     Fresh,
+}
+
+/// `deny_unknown_fields` does not apply to a variant without fields.
+fn refuse_keys<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct NoKeys {}
+
+    NoKeys::deserialize(deserializer).map(drop)
 }
 
 /// A period with one mix of traffic.
@@ -416,6 +428,10 @@ pub(crate) mod tests {
             ("duplicates = 0.6\nbad_signatures = 0.6", "is 1.2"),
             ("ttl = 3", "unknown field `ttl`"),
             (fault, "needs a shard"),
+            (
+                &format!("{forwarding}accounts = {{ dist = 'uniform', shard = 1 }}"),
+                "unknown field `shard`",
+            ),
             (
                 &format!("{forwarding}accounts = {{ dist = 'uniform' }}"),
                 "accounts is Uniform",

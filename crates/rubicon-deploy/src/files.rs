@@ -61,17 +61,18 @@ pub(crate) fn remove_directory(path: &Path) -> Result<()> {
         .with_context(|| format!("cannot remove {}", path.display()))
 }
 
-/// Copies a tree in name order, skipping files that their owner deletes meanwhile.
+/// Copies a tree in name order, skipping what is missing or what its owner deletes meanwhile.
 pub(crate) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
     fs::create_dir_all(destination)?;
-    let mut entries = fs::read_dir(source)?.collect::<io::Result<Vec<_>>>()?;
+    let mut entries =
+        ignore_missing(fs::read_dir(source).and_then(Iterator::collect::<io::Result<Vec<_>>>))?;
     entries.sort_by_key(fs::DirEntry::file_name);
     for entry in entries {
         let (source, destination) = (entry.path(), destination.join(entry.file_name()));
-        ignore_missing(match source.is_dir() {
-            true => copy_directory(&source, &destination),
-            false => fs::copy(source, destination).map(drop),
-        })?;
+        match source.is_dir() {
+            true => copy_directory(&source, &destination)?,
+            false => ignore_missing(fs::copy(source, destination).map(drop))?,
+        }
     }
     Ok(())
 }
@@ -91,9 +92,9 @@ pub fn measure_directory_bytes(directory: &Path) -> u64 {
         .sum()
 }
 
-fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+fn ignore_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
     match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
         result => result,
     }
 }

@@ -29,7 +29,7 @@ pub struct ChainSpec {
     pub validator_count: u16,
     /// Validators per shard. `None` is all of them.
     pub committee_size: Option<u16>,
-    /// The processes over which each validator spreads its shards.
+    /// The processes over which each validator spreads its shards. Some may get none.
     pub verifiers_per_validator: u16,
     /// The number of gateways.
     pub gateway_count: u16,
@@ -120,8 +120,8 @@ impl ChainSpec {
             "committee_size is {committee_size}; expected 1 to {validator_count}"
         );
         ensure!(
-            (1..=u16::from(shard_count)).contains(&verifiers_per_validator),
-            "verifiers_per_validator is {verifiers_per_validator}; expected 1 to the shard count, {shard_count}"
+            verifiers_per_validator > 0,
+            "verifiers_per_validator is 0; expected at least 1"
         );
         let process_count = usize::from(validator_count) * usize::from(verifiers_per_validator)
             + usize::from(self.get_collator_count())

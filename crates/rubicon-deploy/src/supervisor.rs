@@ -303,6 +303,7 @@ impl Supervisor {
     }
 
     /// Copies the data directory of `node`, which may be running, to the new directory `copy`.
+    /// The copy of a wiped directory is empty.
     pub fn copy_data(&self, node: NodeId, copy: &Path) -> Result<()> {
         let source = self.get_data_directory(node)?;
         files::copy_directory(&source, copy)

@@ -154,6 +154,8 @@ fn data_is_copied_restored_and_wiped_without_touching_the_key() {
     assert!(data.join("log/0").exists() && !data.join("log/1").exists());
     supervisor.wipe_data(NODE).unwrap();
     assert!(!data.exists());
+    supervisor.copy_data(NODE, &copy).unwrap();
+    assert_eq!(fs::read_dir(&copy).unwrap().count(), 0);
     NodeSetup::load(
         &supervisor.deployment().get_config_path(NODE),
         RoleKind::Collator,

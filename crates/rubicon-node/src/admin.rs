@@ -112,7 +112,7 @@ async fn set_faults(admin: AdminState, Json(settings): Json<FaultSettings>) -> S
     node.network.set_partitioned(settings.partitioned);
     node.replicas
         .set_ignores_back_pressure(settings.ignores_back_pressure);
-    node.replicas.set_slice_fault(match settings.slices {
+    let slice_faults = settings.slices.iter().filter_map(|fault| match *fault {
         SliceFault::None => None,
         SliceFault::Delay {
             shards,
@@ -124,8 +124,9 @@ async fn set_faults(admin: AdminState, Json(settings): Json<FaultSettings>) -> S
         } => Some(rubicon_replica::SliceFault {
             destinations: shards,
             sources: from_shards,
-            discards: matches!(settings.slices, SliceFault::Drop { .. }),
+            discards: matches!(fault, SliceFault::Drop { .. }),
         }),
     });
+    node.replicas.set_slice_faults(slice_faults.collect());
     StatusCode::NO_CONTENT
 }

@@ -26,21 +26,21 @@ pub(crate) async fn pass_delivery(
     destination: ShardId,
     master_height: u64,
 ) -> bool {
-    let is_affected = |fault: &SliceFault| {
-        fault.destinations.contains(destination) && fault.sources.contains(source)
+    // `None` if no fault applies, and otherwise whether any of them discards.
+    let find_effect = || {
+        (process.slice_faults.borrow().iter())
+            .filter(|fault| {
+                fault.destinations.contains(destination) && fault.sources.contains(source)
+            })
+            .map(|fault| fault.discards)
+            .max()
     };
-    let fault = process.slice_fault.borrow().filter(is_affected);
-    match fault {
+    match find_effect() {
         None => true,
-        Some(fault) if fault.discards => false,
-        Some(_) => {
+        Some(true) => false,
+        Some(false) => {
             // Polling releases concurrent deliveries in a reproducible order; a `watch` would not.
-            while process
-                .slice_fault
-                .borrow()
-                .as_ref()
-                .is_some_and(is_affected)
-            {
+            while find_effect().is_some() {
                 process.runtime.sleep(RELEASE_POLL_INTERVAL).await;
             }
             let age = process

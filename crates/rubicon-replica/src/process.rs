@@ -84,7 +84,7 @@ pub(crate) struct Process {
     pub capacity: Capacity,
     /// Limits the snapshots that are downloaded at once.
     pub download_permits: Semaphore,
-    pub slice_fault: watch::Sender<Option<SliceFault>>,
+    pub slice_faults: watch::Sender<Vec<SliceFault>>,
     pub ignores_back_pressure: AtomicBool,
     /// Set to the reason when an internal check fails and the process must stop.
     pub failure: watch::Sender<Option<String>>,
@@ -132,7 +132,7 @@ impl Replicas {
             checks: CheckQueue::default(),
             capacity: Capacity::new(config.runtime.build_thread_count()),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
-            slice_fault: watch::Sender::new(None),
+            slice_faults: watch::Sender::new(Vec::new()),
             ignores_back_pressure: AtomicBool::new(false),
             failure: watch::Sender::new(None),
             shards: OnceLock::new(),
@@ -173,9 +173,9 @@ impl Replicas {
         &self.handles
     }
 
-    /// Fault hook: withholds inbound slices until it is called with `None`.
-    pub fn set_slice_fault(&self, fault: Option<SliceFault>) {
-        self.process.slice_fault.send_replace(fault);
+    /// Fault hook: withholds inbound slices. `faults` replaces the previous ones.
+    pub fn set_slice_faults(&self, faults: Vec<SliceFault>) {
+        self.process.slice_faults.send_replace(faults);
     }
 
     /// Fault hook: sets what [`ShardHandle::ignores_back_pressure`] returns.

@@ -193,7 +193,7 @@ impl Cluster {
             Fault::Slices(slice_fault) => self
                 .get_node(id)
                 .iter()
-                .for_each(|node| node.replicas.set_slice_fault(Some(*slice_fault))),
+                .for_each(|node| node.replicas.set_slice_faults(vec![*slice_fault])),
         }
     }
 
@@ -222,7 +222,7 @@ impl Cluster {
             Fault::Slices(_) => self
                 .get_node(id)
                 .iter()
-                .for_each(|node| node.replicas.set_slice_fault(None)),
+                .for_each(|node| node.replicas.set_slice_faults(Vec::new())),
         }
     }
 

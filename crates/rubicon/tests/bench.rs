@@ -26,6 +26,7 @@ name = "late"
 sender = { dist = "uniform" }
 receiver = { dist = "fresh" }
 ttl_s = -5
+bad_signatures = 0.2
 duplicates = 0.2
 
 [[phase]]
@@ -55,6 +56,32 @@ fn create_directory(workload: &str) -> tempfile::TempDir {
     std::fs::create_dir(directory.path().join("tmp")).unwrap();
     std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
     directory
+}
+
+/// Runs `workload`, which must succeed, and returns its report.
+fn run_workload(workload: &str) -> Value {
+    let directory = create_directory(workload);
+    let arguments = ["bench", "workload.toml", "--report", "report.json"];
+    let output = run_rubicon(directory.path(), &arguments);
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice(&std::fs::read(directory.path().join("report.json")).unwrap()).unwrap()
+}
+
+/// Runs 2 idle seconds and 4 s of load on two shards, with the top-level `fields`.
+fn run_small_workload(fields: &str) -> Value {
+    run_workload(&format!(
+        r#"name = "test"
+        seed = 13
+        shards = 2
+        accounts = 500
+        validators = 1
+        class = [{{ name = "retail", sender = {{ dist = "uniform" }}, receiver = {{ dist = "uniform" }}, ttl_s = 120 }}]
+        phase = [
+            {{ name = "idle", duration_s = 2, rate = 0, weights = {{}} }},
+            {{ name = "steady", duration_s = 4, rate = 100, weights = {{ retail = 1 }} }},
+        ]
+        {fields}"#
+    ))
 }
 
 #[test]
@@ -125,17 +152,40 @@ fn forwarded_credits_are_executed_and_audited_before_the_run_ends() {
             { accounts = { dist = "hot", n = 3, set = "a" }, target = { dist = "hot", n = 1, set = "b" }, share_basis_points = 10_000 },
             { accounts = { dist = "hot", n = 1, set = "b" }, target = { dist = "fresh" }, share_basis_points = 10_000 },
         ]"#;
-    let directory = create_directory(workload);
-    let arguments = ["bench", "workload.toml", "--report", "report.json"];
-    let output = run_rubicon(directory.path(), &arguments);
-    assert!(output.status.success(), "{output:?}");
-    let bytes = std::fs::read(directory.path().join("report.json")).unwrap();
-    let report: Value = serde_json::from_slice(&bytes).unwrap();
+    let report = run_workload(workload);
     let settled_count = report["phases"][0]["total"]["settled"].as_u64().unwrap();
     assert!(settled_count > 0);
     // Four rules; then a debit, a credit and two forwards per payment.
     assert_eq!(report["audit"]["messages"], 4 + 4 * settled_count);
     assert_eq!(report["audit"]["messages_in_flight"], 0);
+}
+
+#[test]
+fn overlapping_diff_faults_on_one_collator_both_withhold_their_slices() {
+    let report = run_small_workload(
+        r#"fault = [
+            { at_s = 0, duration_s = 8, role = "collator", action = "delay_diffs", shard = 0, from_shard = 1 },
+            { at_s = 0, duration_s = 8, role = "collator", action = "drop_diffs", shard = 1, from_shard = 0 },
+        ]"#,
+    );
+    let phase = &report["phases"][1];
+    assert_eq!(phase["settled_per_s"], 0.0);
+    assert!(phase["total"]["settled"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn fault_that_outlasts_every_answer_has_a_resume_time() {
+    let report = run_small_workload(
+        r#"verifiers_per_validator = 3
+        fault = [
+            { at_s = 8, duration_s = 3, role = "validator", action = "pause" },
+            { at_s = 9, duration_s = 1, role = "master_leader", action = "pause" },
+            { at_s = 9, duration_s = 2, role = "collator", action = "kill", shard = "all" },
+        ]"#,
+    );
+    for fault in report["faults"].as_array().unwrap() {
+        assert!(fault["resume_after_start_ms"].is_u64(), "{fault}");
+    }
 }
 
 #[test]

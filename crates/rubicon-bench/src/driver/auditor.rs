@@ -1,7 +1,7 @@
 //! Feeds each shard's export stream and client answers to the audit, and samples its blocks.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
@@ -105,30 +105,25 @@ impl OnlineAudit {
 
     /// Waits until the blocks in `summary` are audited, so that old ones do not slow the run.
     pub async fn catch_up(&self, summary: &MasterSummary, timeout: Duration) -> Result<()> {
-        let (mut last_heights, mut deadline) = (Vec::new(), tokio::time::Instant::now());
-        loop {
-            let heights = self.shared.progress.lock().heights.clone();
-            let is_behind =
-                |shard: &ShardId| heights[shard.index()] < summary.shards[shard.index()].height;
-            let Some(shard) = self.shards.iter().find(is_behind) else {
-                return Ok(());
-            };
-            if heights[shard.index()..=shard.index()] != last_heights {
-                (last_heights, deadline) = (
-                    vec![heights[shard.index()]],
-                    tokio::time::Instant::now() + timeout,
+        for shard in self.shards.iter() {
+            let get_height = || self.shared.progress.lock().heights[shard.index()];
+            let (mut height, mut deadline) = (get_height(), Instant::now() + timeout);
+            while height < summary.shards[shard.index()].height {
+                ensure!(
+                    self.errors.0.lock().is_empty(),
+                    "the audit cannot follow the chain"
                 );
+                ensure!(
+                    Instant::now() < deadline,
+                    "shard {shard} exported no block for {timeout:?}"
+                );
+                tokio::time::sleep(POLL_INTERVAL).await;
+                if get_height() > height {
+                    (height, deadline) = (get_height(), Instant::now() + timeout);
+                }
             }
-            ensure!(
-                self.errors.0.lock().is_empty(),
-                "the audit cannot follow the chain"
-            );
-            ensure!(
-                tokio::time::Instant::now() < deadline,
-                "shard {shard} exported no block for {timeout:?}"
-            );
-            tokio::time::sleep(POLL_INTERVAL).await;
         }
+        Ok(())
     }
 
     /// Audits every shard up to one common master height after `last_master_height`.

@@ -317,6 +317,10 @@ impl<'a> Run<'a> {
         if self.part != Part::WHOLE || !self.workload.forwarding_rules.is_empty() {
             self.errors
                 .record(chain::wait_until_idle(client, self.timeout).await);
+        } else if !self.workload.faults.is_empty() {
+            // A fault may outlast every answer, and its resume time needs the blocks after it.
+            self.errors
+                .record(chain::wait_until_live(client, self.timeout).await);
         }
         let summary = self
             .errors

@@ -29,6 +29,9 @@ pub(crate) struct Injector {
     faults: Vec<Fault>,
     /// The processes of each fault in force, by fault index.
     active: Mutex<BTreeMap<usize, Vec<NodeId>>>,
+    /// Held while a fault chooses, stops or starts processes, so that simultaneous faults see each
+    /// other's choices and one's end cannot undo another's start.
+    transition_lock: Mutex<()>,
     /// When each fault hit its processes, by fault index.
     start_times_unix_ms: Mutex<BTreeMap<usize, u64>>,
 }
@@ -51,6 +54,7 @@ impl Injector {
             cluster,
             faults,
             active: Mutex::default(),
+            transition_lock: Mutex::default(),
             start_times_unix_ms: Mutex::default(),
         })
     }
@@ -141,6 +145,7 @@ impl Injector {
     /// Returns a description of the processes that the fault hits.
     fn start_fault(&self, index: usize, copied_nodes: Vec<NodeId>) -> Result<String> {
         let fault = &self.faults[index];
+        let transition = self.transition_lock.lock();
         let nodes = match (fault.action, fault.role) {
             (Action::RollbackDisk, Role::Validator) => copied_nodes,
             _ => self.read_duties(index)?.list_targets(fault, index),
@@ -160,6 +165,7 @@ impl Injector {
                     .try_for_each(|node| supervisor.pause_node(*node))?;
             }
             Action::Partition | Action::DelayDiffs | Action::DropDiffs => {
+                drop(transition);
                 self.send_settings(&nodes)?
             }
         }
@@ -194,6 +200,7 @@ impl Injector {
 
     /// Gives the fault's processes the state that the remaining faults prescribe.
     fn end_fault(&self, index: usize) -> Result<()> {
+        let transition = self.transition_lock.lock();
         let mut nodes = self.active.lock().remove(&index).unwrap_or_default();
         if self.faults[index].action.needs_supervisor() {
             let supervisor = self.get_local()?.0;
@@ -219,6 +226,7 @@ impl Injector {
             let was_paused = self.faults[index].action == Action::Pause;
             nodes.retain(|node| was_paused || !self.list_active_faults(*node).is_empty());
         }
+        drop(transition);
         self.send_settings(&nodes)
     }
 
@@ -271,18 +279,14 @@ impl Injector {
             let (shards, from_shards) = (list(fault.shard), list(fault.from_shard));
             match fault.action {
                 Action::Partition => settings.partitioned = true,
-                Action::DelayDiffs => {
-                    settings.slices = SliceFault::Delay {
-                        shards,
-                        from_shards,
-                    }
-                }
-                Action::DropDiffs => {
-                    settings.slices = SliceFault::Drop {
-                        shards,
-                        from_shards,
-                    }
-                }
+                Action::DelayDiffs => settings.slices.push(SliceFault::Delay {
+                    shards,
+                    from_shards,
+                }),
+                Action::DropDiffs => settings.slices.push(SliceFault::Drop {
+                    shards,
+                    from_shards,
+                }),
                 _ => return None,
             }
         }
@@ -304,10 +308,9 @@ impl Injector {
         let leader = needs_leader
             .then(|| self.find_leader(&faulty_nodes))
             .flatten();
-        ensure!(
-            leader.is_some() || role != Role::MasterLeader,
-            "no validator reports a master leader"
-        );
+        if leader.is_none() && role == Role::MasterLeader {
+            eprintln!("warning: no validator reports a master leader, so validator 0 stands in");
+        }
         Ok(Duties {
             genesis: self.cluster.client.genesis(),
             topology: &self.cluster.topology,

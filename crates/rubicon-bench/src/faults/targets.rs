@@ -10,7 +10,7 @@ pub(super) struct Duties<'a> {
     pub topology: &'a Topology,
     /// Each shard's owner, as a collator index.
     pub owners: Vec<u16>,
-    /// The master leader's validator index.
+    /// The master leader's validator index. There is none while other faults hit every validator.
     pub leader: Option<u16>,
     /// The processes that other faults are hitting.
     pub faulty_nodes: Vec<NodeId>,
@@ -28,10 +28,9 @@ impl Duties<'_> {
                     .map(|shard| self.owners[usize::from(shard)]);
                 sort_nodes(owners.filter_map(|owner| self.topology.find_collator(owner)))
             }
-            Role::MasterLeader => sort_nodes(
-                self.leader
-                    .and_then(|leader| self.topology.find_consensus_node(leader)),
-            ),
+            Role::MasterLeader => {
+                sort_nodes(self.topology.find_consensus_node(self.leader.unwrap_or(0)))
+            }
             Role::Validator => {
                 let validators = self.choose_validators(fault, fault_index);
                 sort_nodes(

@@ -184,7 +184,7 @@ impl ShardGenerator {
         arrival: Arrival,
         kind: SubmissionKind,
     ) -> SignedPayment {
-        let (state, random) = (&self.classes[arrival.class_index], &mut self.random);
+        let (state, random) = (&mut self.classes[arrival.class_index], &mut self.random);
         let (key_index, sender) = state.sender.draw(&self.population, self.shard, random);
         let [minimum, maximum] = state.class.recipients;
         let mut recipients: Vec<Recipient> = (0..random.random_range(minimum..=maximum))

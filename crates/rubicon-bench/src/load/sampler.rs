@@ -20,7 +20,8 @@ pub(super) enum SenderSampler {
     /// Draws an index into the shard's ordinary accounts.
     Weighted(WeightedAliasIndex<f64>),
     OneOf(Vec<Account>),
-    Fresh,
+    /// The unused senders of the last derived batch, with their key indexes.
+    Fresh(Vec<(u64, Address)>),
 }
 
 impl SenderSampler {
@@ -59,13 +60,13 @@ impl SenderSampler {
             Distribution::OneShard { shard: only_shard } => {
                 (Self::Uniform, f64::from(*only_shard == shard.0))
             }
-            Distribution::Fresh => (Self::Fresh, 1.0 / f64::from(shard_count)),
+            Distribution::Fresh => (Self::Fresh(Vec::new()), 1.0 / f64::from(shard_count)),
         })
     }
 
     /// Returns a sender's key index and address.
     pub fn draw(
-        &self,
+        &mut self,
         population: &Population,
         shard: ShardId,
         random: &mut Random,
@@ -73,9 +74,9 @@ impl SenderSampler {
         let ordinary = &population.ordinary[shard.index()];
         let account = match self {
             Self::Uniform => draw_uniform(ordinary, random),
-            Self::Weighted(weights) => &ordinary[random.sample(weights)],
+            Self::Weighted(weights) => &ordinary[random.sample(&*weights)],
             Self::OneOf(accounts) => draw_uniform(accounts, random),
-            Self::Fresh => return draw_fresh_sender(population, shard, random),
+            Self::Fresh(unused) => return draw_fresh_sender(unused, population, shard, random),
         };
         (account.index.into(), account.address)
     }
@@ -151,21 +152,25 @@ fn draw_uniform<'a>(accounts: &'a [Account], random: &mut Random) -> &'a Account
 }
 
 fn draw_fresh_sender(
+    unused: &mut Vec<(u64, Address)>,
     population: &Population,
     shard: ShardId,
     random: &mut Random,
 ) -> (u64, Address) {
     loop {
+        if let Some(sender) = unused.pop() {
+            return sender;
+        }
         let start = random.random_range(FIRST_FRESH_INDEX..u64::MAX / 2);
         let addresses = population
             .keys
             .derive_addresses(start..start + FRESH_BATCH_LENGTH);
-        let mut candidates = (start..).zip(addresses);
-        if let Some(sender) =
-            candidates.find(|(_, address)| address.shard(population.get_shard_count()) == shard)
-        {
-            return sender;
-        }
+        let shard_count = population.get_shard_count();
+        unused.extend(
+            (start..)
+                .zip(addresses)
+                .filter(|(_, address)| address.shard(shard_count) == shard),
+        );
     }
 }
 

@@ -65,10 +65,12 @@ impl Display for PhaseReport {
         for (role, cpu_s) in &self.cpu_s_by_role {
             write!(output, " {role} {:.2},", cpu_s / duration_s)?;
         }
-        let cpu_us = self.server_cpu_us_per_payment.unwrap_or(f64::NAN);
+        if let Some(cpu_us) = self.server_cpu_us_per_payment {
+            write!(output, " {cpu_us:.1} us of server CPU per payment;")?;
+        }
         writeln!(
             output,
-            " {cpu_us:.1} us of server CPU per payment; generator lag p99 {} ms",
+            " generator lag p99 {} ms",
             self.generator_lag_p99_ms
         )
     }
@@ -116,7 +118,7 @@ impl Display for Report {
                 self.name, phase.name, phase.settled_per_s
             )?;
         }
-        match (self.audit.violations.len(), self.errors.is_empty()) {
+        match (self.audit.violation_count, self.errors.is_empty()) {
             (0, true) => write!(
                 output,
                 "audit clean ({} blocks, {} messages)",

@@ -142,11 +142,11 @@ fn slices_survive_destroying_the_source_right_after_finality() {
             cluster.chain.list_verifiers(DESTINATION),
         ]
         .concat();
-        let set_fault = |fault| {
+        let set_fault = |fault: Option<SliceFault>| {
             replicas
                 .iter()
                 .filter_map(|id| cluster.get_node(*id))
-                .for_each(|node| node.replicas.set_slice_fault(fault))
+                .for_each(|node| node.replicas.set_slice_faults(Vec::from_iter(fault)))
         };
         set_fault(Some(fault));
         cluster.submit_payment(SOURCE, &[cluster.chain.get_address(DESTINATION, 0)], 1);

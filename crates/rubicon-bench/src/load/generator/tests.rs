@@ -100,6 +100,14 @@ fn shard_and_fresh_distributions_draw_what_they_name() {
 }
 
 #[test]
+fn fresh_senders_are_distinct_and_sign_validly() {
+    let load = generate_load("sender = { dist = 'fresh' }\nreceiver = { dist = 'uniform' }");
+    let senders: BTreeSet<_> = load.iter().map(|item| item.payment.sender()).collect();
+    assert_eq!(senders.len(), load.len());
+    assert!(verify_payments(load.iter().map(|item| &item.payment)));
+}
+
+#[test]
 fn each_kind_has_its_share_and_its_defect() {
     let shares = "duplicates = 0.1\nbad_signatures = 0.02\ninsufficient_funds = 0.2";
     let load = generate_load(&format!(
