@@ -75,3 +75,34 @@ up to 21 KB, so one tick of 64 has 1.3 MB. The first three rows were reproduced 
 | Fetches timed out after a fixed 300 ms, and the late response was discarded. With a round trip of 440 ms, neither a validator nor a follower ever caught up | The retry still starts after 300 ms, but a response is used for 3 s | A timeout that doubles up to 3 s. Built first: it delays the retry after a stall, and a collator then lost its shard (`five_second_stall_with_a_status_flood_refuses_nothing`) |
 | A proposal was held until the head reached its height, which only its view bounded. Every nullified term widens that gap, so a Byzantine leader could add 256 MiB per term for ever longer | The bound is the last finalized height plus the views since | |
 | With Ed25519 certificates, 64 shards and over 215 members, 4 unfinalized blocks per shard can exceed a message | Refused at genesis | A smaller master block would change the inclusion duty |
+
+## The bench, the audit and the command line
+
+A second reading, and 35 small workloads that differ from `workloads/`, on a shared machine. The first seven rows were
+reproduced with the installed 0.2.0.
+
+| Finding | Fix | Test |
+|---|---|---|
+| A class with `bad_signatures` and `ttl_s <= 0` failed its audit with 1,408 false violations: a forged payment is answered `expired`, truly, and that counted as a changed answer | `Forged` is consistent with one of `Expired` and `Superseded`. An execution, or both answers, is still a violation | `forged_payment_may_expire_or_be_superseded_but_not_both` |
+| A collator held one diff fault. Each collator is also a standby, so faults on neighbouring shards replaced each other silently | The hook takes a list | `overlapping_diff_faults_on_one_collator_both_withhold_their_slices` |
+| A fault that outlasted the last answer had the resume time `null`, because the audit ended before the next block | A run with faults ends once every shard has a new block | `fault_that_outlasts_every_answer_has_a_resume_time` |
+| A `master_leader` fault failed the run while every validator was down; `verifiers_per_validator` above `shards` was refused, although committees already leave processes without a shard | Validator 0 stands in, with a warning; the bound is gone | The same |
+| `rollback_disk` failed if a `wipe_disk` was in force 10 s earlier | The copy is empty | `data_is_copied_restored_and_wiped_without_touching_the_key` |
+| Each `fresh` sender derived 256 addresses and used one: 2 cores and 2.1 s of generator lag at 10,000/s on 8 shards | The shard uses all of its addresses in the batch. 0.39 cores and 19 ms, one run | `fresh_senders_are_distinct_and_sign_validly` |
+| The quick start's `statement`, right after `pay`, was empty: the indexer was one block behind | The command waits up to 2 s for the account's final height | `integrator.rs` |
+| By reading: `{ dist = "uniform", shard = 1 }` ignored `shard`, since serde's `deny_unknown_fields` skips unit variants | Refused | `errors_name_the_field_and_value` |
+| By reading: one fault's end could restart a process that another had just killed, and simultaneous faults could choose the same validator | One lock around each choice, stop and start | None: it is a race |
+
+The report's figures match their definitions, with two approximations. `settled_per_s` omits a refused payment that a
+duplicate later settles. A diff fault counts as resumed when the withheld messages are read, even into an open range.
+
+Wiping or rolling back every process, which is outside the fault model, loses final blocks. The audit reported 1,994 and
+1,859 violations, so it detects a real loss end to end. `docs/audit.md` now says what a record cannot show.
+
+Not changed: after all collators are down for 6 s, 420 of 10,813 good payments were refused as `destination_congested`.
+A shard whose only later payments are already expired has the resume time `null`, as the definition implies.
+
+Payout, balance, host, limit, workload, configuration and key files were each read in 11 to 61 variants of encoding, layout and number
+format. None was misread. A search for shared lines found only derive lists, test set-up and the audit's deliberate
+second implementation of the payment rules. No dependency is unused, and no public item is without a caller,
+though 11 are called only by tests.
