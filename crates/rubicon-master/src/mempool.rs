@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rubicon_types::{Genesis, Hash, Header, ShardId, TICK_MS};
+use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, TICK_MS};
 
 use crate::{
     CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState, Readiness, ShardEntry,
@@ -40,9 +40,10 @@ pub struct Mempool {
     shards: Vec<PendingShard>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct PendingShard {
     final_height: u64,
+    final_hash: Hash,
     /// Keyed by (height, header hash).
     certificates: BTreeMap<(u64, Hash), PendingCertificate>,
     /// Each collator's latest statement.
@@ -58,15 +59,22 @@ struct PendingCertificate {
 impl Mempool {
     /// Creates an empty pool.
     pub fn new(genesis: &Genesis) -> Self {
+        let create_shard = |shard| PendingShard {
+            final_height: 0,
+            final_hash: genesis.get_header(shard).hash(),
+            certificates: BTreeMap::new(),
+            readiness: BTreeMap::new(),
+        };
+        let shards = ShardSet::all(genesis.shard_count());
         Self {
-            shards: vec![PendingShard::default(); genesis.shards.len()],
+            shards: shards.iter().map(create_shard).collect(),
         }
     }
 
     /// Whether a certificate for `header` is neither held nor obsolete, and so worth verifying.
     pub fn needs_certificate(&self, header: &Header) -> bool {
         self.shards.get(header.shard.index()).is_some_and(|shard| {
-            header.height > shard.final_height
+            can_become_final(header, shard.final_height, shard.final_hash)
                 && !shard
                     .certificates
                     .contains_key(&(header.height, header.hash()))
@@ -117,10 +125,14 @@ impl Mempool {
     /// Drops what `final_state` has made obsolete.
     pub fn prune(&mut self, final_state: &MasterState) {
         for (shard, entry) in self.shards.iter_mut().zip(&final_state.shards) {
-            shard.final_height = entry.header.height;
-            shard
-                .certificates
-                .retain(|&(height, _), _| height > entry.header.height);
+            (shard.final_height, shard.final_hash) = (entry.header.height, entry.header_hash);
+            shard.certificates.retain(|_, pending| {
+                can_become_final(
+                    &pending.certified.header,
+                    entry.header.height,
+                    entry.header_hash,
+                )
+            });
             shard
                 .readiness
                 .retain(|_, readiness| readiness.term >= entry.term);
@@ -246,6 +258,13 @@ impl Mempool {
                 .unwrap_or(0)
                 .saturating_sub(parent.clock.now_ms())
     }
+}
+
+/// False at or below `final_height`, and for the child of an abandoned block. Such children could
+/// otherwise fill [`MAX_PENDING_PER_SHARD`], and keep out the one certificate that extends the shard.
+fn can_become_final(header: &Header, final_height: u64, final_hash: Hash) -> bool {
+    header.height > final_height + 1
+        || (header.height, header.parent_hash) == (final_height + 1, final_hash)
 }
 
 /// The time of a tick's first block while `awaited_count` shards stay out. A fixed deadline splits

@@ -1,5 +1,5 @@
 use rubicon_master::{Mempool, PROPOSAL_DEADLINE_MS};
-use rubicon_types::{Header, ShardId, TICK_MS};
+use rubicon_types::{Hash, Header, ShardId, TICK_MS};
 
 use crate::fixture::{CERTIFICATION_MS, Chain, attach_placeholder, create_child};
 
@@ -159,4 +159,30 @@ fn validator_refuses_a_proposal_that_omits_a_shard_for_a_tick() {
         None,
         "a competing block is progress too"
     );
+}
+
+#[test]
+fn children_of_an_abandoned_block_do_not_displace_the_next_block() {
+    for is_parent_final in [false, true] {
+        let mut chain = Chain::start(1);
+        let winner = create_next_header(&chain, 0);
+        let expected = create_child(&winner, winner.chain_time_ms + TICK_MS, winner.master_ref);
+        // An owner can choose inputs that give a low hash.
+        let orphans = (1..)
+            .map(|fees| Header {
+                fees,
+                parent_hash: Hash::of(b"abandoned"),
+                ..expected.clone()
+            })
+            .filter(|orphan| orphan.hash() < expected.hash());
+        chain.submit_header(winner);
+        if is_parent_final {
+            chain.run_until(chain.now_ms + TICK_MS);
+        }
+        (orphans.take(32)).for_each(|orphan| chain.submit_header(orphan));
+        chain.run_until(chain.now_ms + TICK_MS);
+        chain.submit_header(expected.clone());
+        chain.run_until(chain.now_ms + TICK_MS);
+        assert_eq!(chain.state.shards[0].header, expected);
+    }
 }
