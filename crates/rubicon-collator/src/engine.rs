@@ -86,14 +86,7 @@ impl<E: Executor> Engine<E> {
         queue: &InboundQueue,
         previous: Option<&Speculation<E>>,
     ) -> Result<Speculation<E>, BuildError> {
-        self.check_inputs(state.tip_header(), &inputs)?;
-        let plan = plan_block(&self.gather_plan_inputs(
-            state.tip_header(),
-            state.tip_position(),
-            inputs.master_ref,
-            &inputs.externals,
-            queue,
-        ))?;
+        let plan = self.plan_next_block(state, &inputs, queue)?;
         let accounts = state.load_accounts(&plan.accounts).accounts;
         Ok(Speculation::new(
             plan,
@@ -115,17 +108,9 @@ impl<E: Executor> Engine<E> {
         speculation: Option<&Speculation<E>>,
     ) -> Result<Block<E>, BuildError> {
         let (parent, externals) = (state.tip_header(), &inputs.externals);
-        self.check_inputs(parent, inputs)?;
-        let plan_inputs = self.gather_plan_inputs(
-            parent,
-            state.tip_position(),
-            inputs.master_ref,
-            externals,
-            queue,
-        );
         let (plan, (externals_hash, owned_externals)) =
             Workers::new(pool, 2 * externals.len() >= MIN_PARALLEL_ITEMS).join(
-                || plan_block(&plan_inputs),
+                || self.plan_next_block(state, inputs, queue),
                 || (hash_externals(externals), externals.clone()),
             );
         let mut plan = plan?;
@@ -172,22 +157,18 @@ impl<E: Executor> Engine<E> {
                 build_outcome_tree::<E>(externals, &results.external_outcomes).root(),
             )
         };
-        let (update, ((diff, credits), hashes)) = workers.join(
+        let build_diff = || {
+            derive_diff(
+                &self.executor,
+                self.shard_count,
+                externals,
+                &results,
+                workers,
+            )
+        };
+        let (((diff, credits), hashes), update) = workers.join(
+            || workers.join(build_diff, hash_plan),
             || state.store_accounts(&plan.accounts, loaded),
-            || {
-                workers.join(
-                    || {
-                        derive_diff(
-                            &self.executor,
-                            self.shard_count,
-                            externals,
-                            &results,
-                            workers,
-                        )
-                    },
-                    hash_plan,
-                )
-            },
         );
         let body = results.encode_body(header.end_lt, &update.changes);
         (header.groups_hash, header.outcomes_root) = hashes;
@@ -301,14 +282,15 @@ impl<E: Executor> Engine<E> {
     ) -> Result<BlockPlan, BlockError> {
         let header = &block.header;
         check_parent(header, parent_header.hash())?;
-        let inputs = self.gather_plan_inputs(
-            parent_header,
-            parent_position,
-            header.master_ref,
-            &block.externals,
+        let plan = plan_block(&PlanInputs {
+            executor: &self.executor,
+            limits: &self.limits,
+            parent: parent_header,
+            position: parent_position,
             queue,
-        );
-        let plan = plan_block(&inputs)?;
+            master_ref: header.master_ref,
+            externals: &block.externals,
+        })?;
         check_field(
             "groups_hash",
             header.height,
@@ -347,23 +329,23 @@ impl<E: Executor> Engine<E> {
         ))
     }
 
-    fn gather_plan_inputs<'a>(
-        &'a self,
-        parent: &'a Header,
-        position: &'a ProcessingPosition,
-        master_ref: u64,
-        externals: &'a [E::External],
-        queue: &'a InboundQueue,
-    ) -> PlanInputs<'a, E> {
-        PlanInputs {
+    /// Checks `inputs` against the tip of `state`, and plans their block.
+    fn plan_next_block(
+        &self,
+        state: &ShardState<E>,
+        inputs: &BlockInputs<E::External>,
+        queue: &InboundQueue,
+    ) -> Result<BlockPlan, BuildError> {
+        self.check_inputs(state.tip_header(), inputs)?;
+        Ok(plan_block(&PlanInputs {
             executor: &self.executor,
             limits: &self.limits,
-            parent,
-            position,
+            parent: state.tip_header(),
+            position: state.tip_position(),
             queue,
-            master_ref,
-            externals,
-        }
+            master_ref: inputs.master_ref,
+            externals: &inputs.externals,
+        })?)
     }
 
     fn check_inputs(

@@ -1,8 +1,11 @@
 //! Runs the independent parts of a build on a thread pool, or inline without one.
 
-use std::sync::{
-    Mutex,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    marker::PhantomData,
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use rayon::{Scope, ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
@@ -58,18 +61,27 @@ impl Drop for HelperClaim<'_> {
 
 /// The threads of one build phase. The calling thread always takes part, because waking an idle
 /// pool can take longer than a small block.
+///
+/// It is neither `Send` nor `Sync`, so that only the calling thread can wait for helpers. A rayon
+/// thread that waits runs other jobs of its pool meanwhile, which can be a whole block of another shard.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Workers<'a>(Option<(&'a SlotPool, &'a ThreadPool)>);
+pub(crate) struct Workers<'a> {
+    pool: Option<(&'a SlotPool, &'a ThreadPool)>,
+    _not_send: PhantomData<*const ()>,
+}
 
 impl<'a> Workers<'a> {
     /// Uses `pool` if it has several threads and `is_worthwhile`.
     pub fn new(pool: Option<&'a SlotPool>, is_worthwhile: bool) -> Self {
         let pool = pool.filter(|_| is_worthwhile);
-        Self(pool.and_then(|pool| Some((pool, pool.helpers.as_ref()?))))
+        Self {
+            pool: pool.and_then(|pool| Some((pool, pool.helpers.as_ref()?))),
+            _not_send: PhantomData,
+        }
     }
 
     pub fn thread_count(self) -> usize {
-        self.0
+        self.pool
             .map_or(1, |(_, helpers)| helpers.current_num_threads() + 1)
     }
 
@@ -79,7 +91,7 @@ impl<'a> Workers<'a> {
         first: impl FnOnce() -> A,
         second: impl FnOnce() -> B + Send,
     ) -> (A, B) {
-        let claimed = (self.0).and_then(|(pool, helpers)| Some((pool.claim_helper()?, helpers)));
+        let claimed = (self.pool).and_then(|(pool, helpers)| Some((pool.claim_helper()?, helpers)));
         let Some((claim, helpers)) = claimed else {
             return (first(), second());
         };
@@ -100,7 +112,7 @@ impl<'a> Workers<'a> {
     /// Maps `tasks` through `run`. Tasks start in order, the first on this thread, and results keep
     /// that order.
     pub fn map<T: Send, R: Send>(self, tasks: Vec<T>, run: impl Fn(T) -> R + Sync) -> Vec<R> {
-        let Some((pool, helpers)) = self.0.filter(|_| tasks.len() > 1) else {
+        let Some((pool, helpers)) = self.pool.filter(|_| tasks.len() > 1) else {
             return tasks.into_iter().map(run).collect();
         };
         let mut results: Vec<Option<R>> = tasks.iter().map(|_| None).collect();
@@ -149,7 +161,7 @@ mod tests {
         let (all_started, may_finish) = (Barrier::new(5), Barrier::new(5));
         thread::scope(|scope| {
             scope.spawn(|| {
-                workers.map(vec![(); 4], |()| {
+                Workers::new(Some(&pool), true).map(vec![(); 4], |()| {
                     all_started.wait();
                     may_finish.wait();
                 })
