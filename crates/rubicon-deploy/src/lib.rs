@@ -33,4 +33,4 @@ pub use local::{LocalCluster, LocalOptions};
 pub use opening_state::OpeningAccounts;
 pub use spec::{ChainSpec, read_limits_file};
 pub use supervisor::{ProcessFailure, Supervisor, SupervisorEvent, SupervisorOptions};
-pub use usage::ProcessUsage;
+pub use usage::{ProcessUsage, read_resident_bytes};

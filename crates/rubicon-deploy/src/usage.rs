@@ -19,7 +19,7 @@ impl ProcessUsage {
         Self {
             cpu_s: read_cpu_ticks(pid).unwrap_or(0) as f64
                 / rustix::param::clock_ticks_per_second() as f64,
-            peak_rss_bytes: read_peak_rss_kib(pid).unwrap_or(0) * 1024,
+            peak_rss_bytes: read_status_bytes(pid, "VmHWM:").unwrap_or(0),
         }
     }
 
@@ -43,13 +43,13 @@ fn read_cpu_ticks(pid: u32) -> Option<u64> {
         .sum()
 }
 
-fn read_peak_rss_kib(pid: u32) -> Option<u64> {
+/// Reads the resident memory of process `pid` from `/proc`.
+pub fn read_resident_bytes(pid: u32) -> Option<u64> {
+    read_status_bytes(pid, "VmRSS:")
+}
+
+fn read_status_bytes(pid: u32, label: &str) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    status
-        .split_once("VmHWM:")?
-        .1
-        .split_whitespace()
-        .next()?
-        .parse()
-        .ok()
+    let value_kib = status.split_once(label)?.1.split_whitespace().next()?;
+    Some(value_kib.parse::<u64>().ok()? * 1024)
 }

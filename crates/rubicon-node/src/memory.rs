@@ -5,12 +5,12 @@
 //! keeps what is freed here.
 
 use std::{
-    fs, thread,
+    fs, process, thread,
     time::{Duration, Instant},
 };
 
-use rubicon_deploy::NodeConfig;
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use rubicon_deploy::{NodeConfig, read_resident_bytes};
+use sysinfo::System;
 
 const CHUNK_BYTES: usize = 4 << 20;
 /// The longest that growing may take, and so delay a first start.
@@ -41,20 +41,13 @@ fn grow_process(target_bytes: u64, chunk_interval: Duration) -> usize {
     let deadline = Instant::now() + GROWTH_TIMEOUT;
     while Instant::now() < deadline
         && (chunks.len() as u64) < target_bytes / CHUNK_BYTES as u64
-        && read_resident_bytes(&mut system).is_some_and(|bytes| bytes < target_bytes)
+        && read_resident_bytes(process::id()).is_some_and(|bytes| bytes < target_bytes)
         && has_spare_memory(&mut system)
     {
         chunks.push(std::hint::black_box(vec![1u8; CHUNK_BYTES]));
         thread::sleep(chunk_interval);
     }
     chunks.len()
-}
-
-fn read_resident_bytes(system: &mut System) -> Option<u64> {
-    let pid = sysinfo::get_current_pid().ok()?;
-    let kind = ProcessRefreshKind::nothing().without_tasks().with_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, kind);
-    Some(system.process(pid)?.memory())
 }
 
 /// Whether over half of the machine's memory, and of the container's, is unused.
@@ -71,7 +64,7 @@ mod tests {
     #[test]
     fn growth_stops_at_the_target() {
         let mut system = System::new();
-        let resident_bytes = read_resident_bytes(&mut system).unwrap();
+        let resident_bytes = read_resident_bytes(process::id()).unwrap();
         assert_eq!(grow_process(resident_bytes / 2, Duration::ZERO), 0);
         let chunk_count = grow_process(resident_bytes + 8 * CHUNK_BYTES as u64, Duration::ZERO);
         let expected = if has_spare_memory(&mut system) {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rubicon_deploy::Supervisor;
+use rubicon_deploy::{Supervisor, read_resident_bytes};
 use rubicon_types::NodeId;
 
 use crate::traffic::sleep_until_offset;
@@ -42,13 +42,7 @@ impl Probe<'_> {
             .supervisor
             .get_pid(self.node)
             .context("the process has exited")?;
-        let statistics = std::fs::read_to_string(format!("/proc/{pid}/statm"))?;
-        let page_count: u64 = statistics
-            .split(' ')
-            .nth(1)
-            .context("statm is too short")?
-            .parse()?;
-        Ok((page_count * 4096) >> 20)
+        Ok(read_resident_bytes(pid).context("the process has no VmRSS in /proc")? >> 20)
     }
 
     /// Kills and starts the process. Returns the times from the kill until it is ready, and until
