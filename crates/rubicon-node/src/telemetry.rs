@@ -6,6 +6,7 @@ use anyhow::Result;
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use rubicon_deploy::{LogFormat, NodeStatus};
+use rubicon_types::Progress;
 use tracing_subscriber::EnvFilter;
 
 use crate::Node;
@@ -50,18 +51,8 @@ pub(crate) fn update_shard_gauges(node: &Node, now_ms: u64) {
         );
         let header = &state.shards[shard.shard().index()].header;
         let progress = &header.progress;
-        let oldest_master_height = progress
-            .oldest_ranges
-            .iter()
-            .map(|range| range.from)
-            .fold(progress.executed_to, Ord::min)
-            .master_height;
-        // A backlog that is older than the cached master blocks gets the age of the oldest one.
-        let oldest_block = (oldest_master_height..=state.height)
-            .rev()
-            .map_while(|height| node.master.get_block(height))
-            .last()
-            .filter(|_| progress.backlog_count > 0);
+        let get_block_time_ms = |height| Some(node.master.get_block(height)?.block.time_ms);
+        let backlog_start_ms = find_backlog_start_ms(progress, state.height, get_block_time_ms);
         let gauges = [
             ("rubicon_shard_height", status.final_height as f64),
             (
@@ -81,7 +72,7 @@ pub(crate) fn update_shard_gauges(node: &Node, now_ms: u64) {
             ("rubicon_queue_depth", progress.backlog_count as f64),
             (
                 "rubicon_queue_age_seconds",
-                oldest_block.map_or(0.0, |oldest| compute_age_s(oldest.block.time_ms, now_ms)),
+                backlog_start_ms.map_or(0.0, |start_ms| compute_age_s(start_ms, now_ms)),
             ),
             ("rubicon_open_ranges", f64::from(progress.open_range_count)),
             (
@@ -101,6 +92,22 @@ pub(crate) fn update_shard_gauges(node: &Node, now_ms: u64) {
             gauge!(name, "shard" => shard.shard().to_string()).set(value);
         }
     }
+}
+
+/// The time of the master block that released the oldest unexecuted message, if there is one. A
+/// backlog that is older than the cached master blocks gets the time of the oldest of them.
+fn find_backlog_start_ms(
+    progress: &Progress,
+    master_height: u64,
+    get_block_time_ms: impl Fn(u64) -> Option<u64>,
+) -> Option<u64> {
+    let range_starts = progress.oldest_ranges.iter().map(|range| range.from);
+    let oldest = range_starts.fold(progress.executed_to, Ord::min);
+    (oldest.master_height..=master_height)
+        .rev()
+        .map_while(get_block_time_ms)
+        .last()
+        .filter(|_| progress.backlog_count > 0)
 }
 
 /// Renders the accounts with the longest backlogs. They bypass the recorder, which would keep a
@@ -128,4 +135,39 @@ pub(crate) fn render_hottest_accounts(node: &Node) -> String {
 
 fn compute_age_s(time_ms: u64, now_ms: u64) -> f64 {
     now_ms.saturating_sub(time_ms) as f64 / 1e3
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::{Address, OpenRange, QueueKey};
+
+    use super::*;
+
+    #[test]
+    fn backlog_starts_at_its_oldest_message_or_the_oldest_cached_block() {
+        let get_block_time_ms = |height| (50..=100).contains(&height).then_some(1_000 * height);
+        let cases = [
+            // The master heights of `executed_to` and of an open range, `backlog_count`, the start.
+            (90, None, 0, None),
+            (90, None, 1, Some(90_000)),
+            (90, Some(70), 1, Some(70_000)),
+            (101, Some(10), 1, Some(50_000)),
+            (10, None, 1, Some(50_000)),
+        ];
+        for (executed_height, range_height, backlog_count, expected) in cases {
+            let create_range = |height| OpenRange {
+                account: Address::default(),
+                from: QueueKey::start_of(height),
+                pending_count: 1,
+            };
+            let progress = Progress {
+                executed_to: QueueKey::start_of(executed_height),
+                oldest_ranges: range_height.into_iter().map(create_range).collect(),
+                backlog_count,
+                ..Progress::default()
+            };
+            let start_ms = find_backlog_start_ms(&progress, 100, get_block_time_ms);
+            assert_eq!(start_ms, expected, "{progress:?}");
+        }
+    }
 }
