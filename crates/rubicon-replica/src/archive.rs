@@ -125,10 +125,6 @@ impl Archive {
         });
     }
 
-    pub async fn read_batch(&self, chain_id: &Hash, hash: &Hash) -> Option<Arc<Batch>> {
-        Batch::decode(chain_id, self.read_encoded_batch(hash).await?).ok()
-    }
-
     pub async fn read_encoded_batch(&self, hash: &Hash) -> Option<Bytes> {
         self.read_payload((BATCH_KIND, 0, *hash)).await
     }
@@ -143,7 +139,7 @@ impl Archive {
         let body = self.read_body(height, hash).await?;
         let mut batches = Vec::new();
         for hash in &body.batch_hashes {
-            batches.push(self.read_batch(chain_id, hash).await?);
+            batches.push(Batch::decode(chain_id, self.read_encoded_batch(hash).await?).ok()?);
         }
         Some((body.record, batches))
     }

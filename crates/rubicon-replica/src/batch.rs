@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    convert::identity,
     sync::{Arc, OnceLock},
 };
 
@@ -12,7 +13,12 @@ use rubicon_types::{
 };
 use tokio::sync::watch;
 
-use crate::{Duty, archive::MAX_UNWRITTEN_BYTES, protocol::Request, shard::Shard};
+use crate::{
+    Duty,
+    archive::MAX_UNWRITTEN_BYTES,
+    protocol::{MAX_BLOCK_BATCHES, Request},
+    shard::Shard,
+};
 
 /// The maximum number of payments in a batch.
 pub const MAX_BATCH_PAYMENTS: usize = 2048;
@@ -186,12 +192,29 @@ impl Shard {
         self.record_streamed_batch(batch);
     }
 
-    /// Returns a batch from memory or the log.
-    async fn read_local_batch(&self, hash: &Hash) -> Option<Arc<Batch>> {
-        match self.batches.get(hash) {
-            Some(batch) => Some(batch),
-            None => self.archive.read_batch(&self.process.chain_id, hash).await,
+    /// Looks up each of `hashes` in memory and then in the log, and converts it with `map_live` or
+    /// `map_logged`. Returns `None` if they exceed the number or size of one block's batches.
+    pub async fn read_local_batches<T>(
+        &self,
+        hashes: &[Hash],
+        map_live: impl Fn(Arc<Batch>) -> T,
+        map_logged: impl Fn(Bytes) -> Option<T>,
+    ) -> Option<Vec<Option<T>>> {
+        if hashes.len() > MAX_BLOCK_BATCHES {
+            return None;
         }
+        let mut batches = Vec::with_capacity(hashes.len());
+        let mut remaining_bytes = self.process.genesis.limits.max_external_bytes;
+        for hash in hashes {
+            let (byte_count, batch) = match self.batches.get(hash) {
+                Some(batch) => (batch.bytes.len(), Some(map_live(batch))),
+                None => (self.archive.read_encoded_batch(hash).await)
+                    .map_or((0, None), |bytes| (bytes.len(), map_logged(bytes))),
+            };
+            remaining_bytes = remaining_bytes.checked_sub(byte_count as u64)?;
+            batches.push(batch);
+        }
+        Some(batches)
     }
 
     /// Returns the batches `hashes` in order. Those that are not local come from `peer`.
@@ -200,16 +223,10 @@ impl Shard {
         hashes: &[Hash],
         peer: Option<NodeId>,
     ) -> Option<Vec<Arc<Batch>>> {
-        let mut batches = Vec::with_capacity(hashes.len());
-        let mut total_bytes = 0;
-        for hash in hashes {
-            let batch = self.read_local_batch(hash).await;
-            total_bytes += batch.as_ref().map_or(0, |batch| batch.bytes.len() as u64);
-            if total_bytes > self.process.genesis.limits.max_external_bytes {
-                return None;
-            }
-            batches.push(batch);
-        }
+        let decode_batch = |bytes| Batch::decode(&self.process.chain_id, bytes).ok();
+        let batches = self
+            .read_local_batches(hashes, identity, decode_batch)
+            .await?;
         let missing: Vec<Hash> = hashes
             .iter()
             .zip(&batches)
@@ -231,9 +248,7 @@ impl Shard {
         }
         let fill_gap = |(batch, hash): (Option<Arc<Batch>>, &Hash)| {
             batch.or_else(|| {
-                Batch::decode(&self.process.chain_id, fetched.next()?.into())
-                    .ok()
-                    .filter(|batch| batch.hash == *hash)
+                decode_batch(fetched.next()?.into()).filter(|batch| batch.hash == *hash)
             })
         };
         batches.into_iter().zip(hashes).map(fill_gap).collect()

@@ -7,10 +7,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     process::Process,
-    protocol::{
-        BlockResponse, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, ProvenSlice, REQUEST_CHANNEL,
-        Request,
-    },
+    protocol::{BlockResponse, MAX_REQUESTED_SLICES, ProvenSlice, REQUEST_CHANNEL, Request},
     snapshot,
 };
 
@@ -19,7 +16,7 @@ const FINALITY_TIMEOUT_MS: u64 = 400;
 const MAX_REQUESTS_PER_PEER: usize = 256;
 /// Each read of batches holds up to `max_external_bytes` in memory. A peer's further ones wait.
 const MAX_BATCH_READS_PER_PEER: usize = 8;
-/// Above the size of a request for [`MAX_BLOCK_BATCHES`] batches or [`MAX_REQUESTED_SLICES`] slices.
+/// Above the size of a request for one block's batches or [`MAX_REQUESTED_SLICES`] slices.
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// A slice response is closed once it is this large. The requester asks again for the rest.
 const SLICE_RESPONSE_BYTES: usize = 8 << 20;
@@ -90,23 +87,14 @@ async fn answer_request(process: &Process, request: Request, slice_bytes: &Semap
 }
 
 async fn read_batches(process: &Process, shard: ShardId, hashes: &[Hash]) -> Option<Vec<Vec<u8>>> {
-    let shard = process
-        .get_shard(shard)
-        .filter(|_| hashes.len() <= MAX_BLOCK_BATCHES)?;
+    let shard = process.get_shard(shard)?;
     // They are not decoded: the requester checks them, and a catch-up asks for millions of payments.
-    let (mut batches, mut total_bytes) = (Vec::new(), 0);
-    for hash in hashes {
-        let bytes = match shard.batches.get(hash) {
-            Some(batch) => batch.bytes.clone(),
-            None => shard.archive.read_encoded_batch(hash).await?,
-        };
-        total_bytes += bytes.len() as u64;
-        if total_bytes > process.genesis.limits.max_external_bytes {
-            return None;
-        }
-        batches.push(bytes.to_vec());
-    }
-    Some(batches)
+    let batches = shard.read_local_batches(
+        hashes,
+        |batch| batch.bytes.to_vec(),
+        |bytes| Some(bytes.to_vec()),
+    );
+    batches.await?.into_iter().collect()
 }
 
 async fn read_block(process: &Process, shard: ShardId, height: u64) -> Option<BlockResponse> {
