@@ -1,9 +1,13 @@
 //! Drains backlogs through the real planner, and counts what the cache loads and holds.
 
+use std::{collections::HashSet, mem::discriminant};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rubicon_collator::{BlockInputs, InboundSlice, SliceContent};
 use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
 use rubicon_types::{
-    Address, Hash, Limits, Message, ShardId, SliceBuilder, Transfer, TransferKind,
+    Address, Hash, Limits, MAX_UNFINALIZED_BLOCKS, Message, ShardId, SliceBuilder, Transfer,
+    TransferKind,
 };
 
 use super::*;
@@ -12,6 +16,58 @@ use crate::inbound::get_missing_input;
 const SLICE_LENGTH: u32 = 400;
 /// Less than one slice.
 const LIMIT_BYTES: usize = 32 << 10;
+const EXECUTOR: Payments = Payments {
+    fee: 1,
+    max_payment_lifetime_ms: 1,
+    execution_rounds: 96,
+};
+
+/// A slice with one credit to each of `accounts`, which must be ascending.
+fn create_slice(
+    source: u8,
+    source_height: u64,
+    accounts: impl Iterator<Item = u32>,
+) -> InboundSlice {
+    let mut builder = SliceBuilder::default();
+    for (lt, account) in (0..).zip(accounts) {
+        let mut destination = Address([0; 32]);
+        destination.0[28..].copy_from_slice(&account.to_be_bytes());
+        let transfer = Transfer {
+            kind: TransferKind::Credit,
+            hops: 0,
+            payment_id: Hash::ZERO,
+            sender: destination,
+            amount: 1,
+        };
+        builder.push(Message {
+            destination,
+            lt,
+            payload: &transfer.encode(),
+        });
+    }
+    InboundSlice::new(ShardId(source), source_height, builder.finish())
+}
+
+/// Runs the loads of `cache` from `segments`, indexed by master height. Returns the number of loaded slices.
+fn fill_cache(cache: &mut Cache, demand: &Demand, segments: &[Segment]) -> usize {
+    let mut slice_count = 0;
+    for _ in 0..10_000 {
+        cache.evict(demand);
+        let Some((height, selection)) = cache.list_loads(demand, segments.len() as u64 - 1).pop()
+        else {
+            return slice_count;
+        };
+        let mut segment = segments[height as usize].clone();
+        for (index, inbound) in segment.slices.iter_mut().enumerate() {
+            match selection.contains(index) {
+                true => slice_count += 1,
+                false => inbound.content = SliceContent::Unknown,
+            }
+        }
+        cache.insert(height, segment);
+    }
+    panic!("the cache loads and evicts in a cycle");
+}
 
 /// Shard 0 of a chain whose master block 1 releases the whole backlog.
 struct Replica {
@@ -28,30 +84,8 @@ impl Replica {
     /// Each slice pays `account_count` accounts equally. A block executes 50 messages.
     fn new(slice_count: u8, account_count: u32) -> Self {
         let create_slice = |source| {
-            let mut builder = SliceBuilder::default();
-            for index in 0..SLICE_LENGTH {
-                let mut destination = Address([0; 32]);
-                destination.0[28..]
-                    .copy_from_slice(&(index * account_count / SLICE_LENGTH).to_be_bytes());
-                let transfer = Transfer {
-                    kind: TransferKind::Credit,
-                    hops: 0,
-                    payment_id: Hash::ZERO,
-                    sender: destination,
-                    amount: 1,
-                };
-                builder.push(Message {
-                    destination,
-                    lt: index.into(),
-                    payload: &transfer.encode(),
-                });
-            }
-            InboundSlice::new(ShardId(source), 1, builder.finish())
-        };
-        let executor = Payments {
-            fee: 1,
-            max_payment_lifetime_ms: 1,
-            execution_rounds: 96,
+            let accounts = (0..SLICE_LENGTH).map(|index| index * account_count / SLICE_LENGTH);
+            create_slice(source, 1, accounts)
         };
         let limits = Limits {
             max_block_work: if account_count == 1 {
@@ -65,7 +99,7 @@ impl Replica {
             ..Limits::default()
         };
         let mut replica = Self {
-            engine: PaymentsEngine::new(executor, ShardId(0), 64, limits),
+            engine: PaymentsEngine::new(EXECUTOR, ShardId(0), 64, limits),
             state: PaymentsState::from_genesis_accounts(ShardId(0), []),
             backlog: Segment {
                 slices: (0..slice_count).map(create_slice).collect(),
@@ -87,22 +121,8 @@ impl Replica {
     }
 
     fn fill_cache(&mut self) {
-        self.cache.evict(&self.demand);
-        while let Some((height, selection)) = self.cache.list_loads(&self.demand, 1).pop() {
-            let mut segment = if height == 1 {
-                self.backlog.clone()
-            } else {
-                Segment::default()
-            };
-            for (index, inbound) in segment.slices.iter_mut().enumerate() {
-                match selection.contains(index) {
-                    true => self.loaded_slice_count += 1,
-                    false => inbound.content = SliceContent::Unknown,
-                }
-            }
-            self.cache.insert(height, segment);
-            self.cache.evict(&self.demand);
-        }
+        let segments = [Segment::default(), self.backlog.clone()];
+        self.loaded_slice_count += fill_cache(&mut self.cache, &self.demand, &segments);
     }
 
     /// Builds and finalizes `block_count` blocks. Returns the most slices in memory after any one.
@@ -196,4 +216,86 @@ fn plan_that_leaves_the_window_gets_the_whole_segment() {
     replica.demand.add_input(MissingInput::Slice(key));
     replica.fill_cache();
     assert_eq!(*replica.cache.entries[&1].segment, replica.backlog);
+}
+
+/// Up to five slices that pay a few hot accounts and many others.
+fn draw_segment(random: &mut StdRng, master_height: u64) -> Segment {
+    let mut slices = Vec::new();
+    for source in 0..random.random_range(0..6) {
+        let account_count = [2, 8, 1_000][random.random_range(0..3)];
+        let mut accounts: Vec<u32> = (0..random.random_range(1..40))
+            .map(|_| random.random_range(0..account_count))
+            .collect();
+        accounts.sort_unstable();
+        slices.push(create_slice(source, master_height, accounts.into_iter()));
+    }
+    Segment { slices }
+}
+
+#[test]
+fn any_cache_size_builds_the_blocks_of_the_whole_queue() {
+    let mut missing_kinds = HashSet::new();
+    for seed in 0..24 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let limits = Limits {
+            max_block_work: random.random_range(2_000..20_000),
+            account_quota_work: 300,
+            max_account_work: random.random_range(300..3_000),
+            reserved_range_work: 1_000,
+            max_open_ranges: random.random_range(1..12),
+            max_scanned_messages: random.random_range(1..1_000),
+            ..Limits::default()
+        };
+        let engine = PaymentsEngine::new(EXECUTOR, ShardId(0), 64, limits);
+        let limit_bytes = [0, 1 << 10, 16 << 10, 256 << 10][seed as usize % 4];
+        let (mut cache, mut demand) = (Cache::new(limit_bytes), Demand::default());
+        let mut state = PaymentsState::from_genesis_accounts(ShardId(0), []);
+        demand.set_position(state.final_header(), state.final_position());
+        let (mut segments, mut whole_queue) = (vec![Segment::default()], InboundQueue::new());
+        whole_queue.insert(0, Arc::default());
+        for chain_time_ms in 1..60 {
+            // Sometimes more segments arrive than the lookahead has, as after a stall.
+            for _ in 0..[0, 1, 1, 2, 10][random.random_range(0..5)] {
+                let segment = draw_segment(&mut random, segments.len() as u64);
+                whole_queue.insert(segments.len() as u64, Arc::new(segment.clone()));
+                segments.push(segment);
+            }
+            let inputs = BlockInputs {
+                chain_time_ms,
+                master_ref: segments.len() as u64 - 1,
+                externals: Vec::new(),
+            };
+            let expected = engine
+                .build_block(&mut state, &inputs, &whole_queue, None)
+                .unwrap();
+            state.revert_tip();
+            let block = loop {
+                fill_cache(&mut cache, &demand, &segments);
+                let queue = cache.create_view(&demand).queue;
+                let input = match engine.build_block(&mut state, &inputs, &queue, None) {
+                    Ok(block) => break block,
+                    Err(error) => get_missing_input(&error).unwrap(),
+                };
+                assert!(
+                    demand.add_input(input),
+                    "seed {seed}: {input:?} is missing again"
+                );
+                missing_kinds.insert(discriminant(&input));
+            };
+            assert_eq!(block.record, expected.record, "seed {seed}");
+            while state.pending_count() > random.random_range(0..MAX_UNFINALIZED_BLOCKS) {
+                state.finalize_oldest();
+                demand.set_position(state.final_header(), state.final_position());
+            }
+            if random.random_bool(0.1) {
+                (cache, demand) = (Cache::new(limit_bytes), Demand::default());
+                demand.set_position(state.final_header(), state.final_position());
+            }
+        }
+    }
+    assert_eq!(
+        missing_kinds.len(),
+        3,
+        "a kind of MissingInput did not occur"
+    );
 }
