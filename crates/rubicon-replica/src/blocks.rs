@@ -16,7 +16,7 @@ use crate::{
     Duty,
     batch::Batch,
     chain::PreparedBlock,
-    protocol::{BlockResponse, MAX_BLOCK_BATCHES, Request},
+    protocol::{BlockResponse, Request},
     segments::{Selection, list_uncounted, merge_segment},
     shard::Shard,
     slices,
@@ -193,9 +193,6 @@ impl Shard {
             }
         };
         let body = response.body;
-        if body.batch_hashes.len() > MAX_BLOCK_BATCHES {
-            return None;
-        }
         let batches = self.collect_batches(&body.batch_hashes, Some(peer)).await?;
         let prepared = self
             .decode_block(hash, body.record, batches, Some(peer))
@@ -373,7 +370,8 @@ async fn load_old_segment(
                 < shard.read_master_entry(|entry| entry.header.retain_from_master_height)
             && slices::check_segment(shard, master_height).await.is_none()
     };
-    let load = slices::load_segment(shard, master_height, selection);
+    // No new block waits for this load, so it reports no slice as missing.
+    let load = slices::load_segment(shard, master_height, selection, drop);
     tokio::select! {
         biased;
         Some(segment) = runtime.timeout(HISTORY_TIMEOUT, load) => Ok(segment),

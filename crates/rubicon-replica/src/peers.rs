@@ -22,6 +22,8 @@ const SUSPECT_DURATION_MS: u64 = 3_000;
 /// Far above [`REQUEST_TIMEOUT`], so that waiting for some silent peers does not outlast the suspicion of others.
 const SILENT_SUSPECT_DURATION_MS: u64 = 60_000;
 const MAX_HEDGED_REQUESTS: usize = 3;
+/// Each costs a hedge delay. Some are asked, because all count as unreachable just after a partition.
+const MAX_UNREACHABLE_ATTEMPTS: usize = 3;
 
 /// The processes that hold one shard.
 pub(crate) struct ShardPeers {
@@ -143,14 +145,17 @@ impl Process {
     }
 
     /// Runs `fetch` against each of `peers` in turn until one succeeds. The next peer starts when
-    /// one fails, or `hedge_delay` after the previous start.
+    /// one fails, or `hedge_delay` after the previous start. It skips unreachable peers after the first few.
     pub async fn fetch_hedged<T, F: Future<Output = Option<T>>>(
         &self,
         peers: Vec<NodeId>,
         hedge_delay: Duration,
         fetch: impl Fn(NodeId) -> F,
     ) -> Option<T> {
-        let mut peers = peers.into_iter();
+        let mut unreachable_attempts = 0..MAX_UNREACHABLE_ATTEMPTS;
+        let mut peers = (peers.into_iter()).filter(|peer| {
+            self.network.is_reachable(*peer) || unreachable_attempts.next().is_some()
+        });
         let mut in_flight = FuturesUnordered::new();
         let mut newest_peer = None;
         loop {

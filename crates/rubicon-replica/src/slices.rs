@@ -79,11 +79,13 @@ impl ProvenSlice {
     }
 }
 
-/// Loads a `selection` of the slices that master block `master_height` releases to `shard`. Retries until it has them.
+/// Loads a `selection` of the slices that master block `master_height` releases to `shard`. Retries until it has
+/// them, and passes the first overdue one to `report_missing`.
 pub(crate) async fn load_segment(
     shard: &Arc<Shard>,
     master_height: u64,
     selection: &Selection,
+    report_missing: impl Fn(MissingSlice),
 ) -> Segment {
     let runtime = &shard.process.runtime;
     let master_block = loop {
@@ -112,6 +114,11 @@ pub(crate) async fn load_segment(
     };
     let mut round = 0;
     while load.missing_count > 0 {
+        if round > 1
+            && let Some(missing) = load.find_missing_slice()
+        {
+            report_missing(missing);
+        }
         load.start_round(round);
         round = MAX_HEDGE_FACTOR.min(round + 1);
         if runtime
@@ -206,6 +213,15 @@ struct SegmentLoad<'a> {
 }
 
 impl<'a> SegmentLoad<'a> {
+    fn find_missing_slice(&self) -> Option<MissingSlice> {
+        let header = self.headers[self.slices.iter().position(Option::is_none)?];
+        Some(MissingSlice {
+            source_shard: header.shard,
+            source_height: header.height,
+            master_height: self.master_height,
+        })
+    }
+
     fn start_round(&mut self, round: u32) {
         let (process, destination) = (&self.shard.process, self.shard.id);
         let mut requests: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
@@ -214,13 +230,6 @@ impl<'a> SegmentLoad<'a> {
             .filter(|&index| self.slices[index].is_none())
         {
             let header = self.headers[index];
-            if round > 1 {
-                self.shard.inbound.report_missing_slice(MissingSlice {
-                    source_shard: header.shard,
-                    source_height: header.height,
-                    master_height: self.master_height,
-                });
-            }
             if let Some(source) = process.get_shard(header.shard) {
                 self.deliver_slice(index, read_local_slice(source, header.height, destination));
                 if round == 0 {

@@ -59,7 +59,7 @@ impl Inbound {
             .send_if_modified(|demand| demand.add_input(input));
     }
 
-    pub fn report_missing_slice(&self, slice: MissingSlice) {
+    fn report_missing_slice(&self, slice: MissingSlice) {
         self.missing.lock().insert(slice.master_height, slice);
     }
 
@@ -106,10 +106,9 @@ pub(crate) async fn run(shard: Arc<Shard>) {
                 if has_capacity && !loading.contains_key(&height) {
                     let shard = &shard;
                     let (load, handle) = abortable(async move {
-                        (
-                            height,
-                            slices::load_segment(shard, height, &selection).await,
-                        )
+                        let report = |slice| inbound.report_missing_slice(slice);
+                        let segment = slices::load_segment(shard, height, &selection, report).await;
+                        (height, segment)
                     });
                     loads.push(load);
                     loading.insert(height, handle);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_replica::ReadError;
 use rubicon_replica::protocol::{BATCH_CHANNEL, REQUEST_CHANNEL, Request, SnapshotChunk};
@@ -66,6 +67,37 @@ fn replica_catches_up_although_its_first_three_providers_never_answer() {
             (!silent_peers.contains(&delivery.recipient)).then_some(delivery.payload)
         });
         wait_until_ready(cluster, joiner, 10_000).await;
+    });
+}
+
+#[test]
+fn search_for_a_pruned_block_asks_few_unreachable_providers() {
+    let parameters = ChainParameters {
+        validator_count: 19,
+        committee_size: 19,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let owner = cluster.chain.list_collators(SOURCE)[0];
+        cluster.inject_fault(&[owner], Fault::WipeDisk, 1).await;
+        cluster.set_filter(|delivery| match decode_request(&delivery) {
+            Some(Request::Block { height: 1, .. }) => Some(Bytes::new()),
+            _ => Some(delivery.payload),
+        });
+        wait_until_ready(cluster, owner, 20_000).await;
+        let paused = &cluster.chain.list_verifiers(SOURCE)[..6];
+        cluster.start_fault(paused, Fault::Pause, 15_000);
+        cluster.wait_for_blocks(15, 20_000).await;
+        let start_ms = cluster.get_elapsed_ms();
+        let replica = cluster.get_replica(owner, SOURCE).unwrap();
+        assert_eq!(
+            replica.read_final_block(1).await.err(),
+            Some(ReadError::Pruned)
+        );
+        // Three hedge delays of 400 ms and one reply timeout of 700 ms, whatever the number of paused peers.
+        let elapsed_ms = cluster.get_elapsed_ms() - start_ms;
+        assert!(elapsed_ms <= 1_900, "elapsed_ms is {elapsed_ms}");
     });
 }
 
@@ -214,7 +246,17 @@ fn kept_block_whose_inbound_slices_were_pruned_is_reported_as_pruned() {
         let mut errors = Vec::new();
         for height in 1..12 {
             assert!(replica.read_final_block(height).await.is_ok());
-            errors.extend(replica.trace_block(height).await.err());
+            // No new block needs the pruned slices, so they must not raise the alert for missing ones.
+            let watch_missing_slice = async {
+                while replica.get_missing_slice().is_none() {
+                    cluster.sleep_ms(10).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = watch_missing_slice => panic!("the trace of block {height} reported a missing slice"),
+                result = replica.trace_block(height) => errors.extend(result.err()),
+            }
         }
         errors.dedup();
         assert_eq!(errors, [ReadError::Pruned]);
