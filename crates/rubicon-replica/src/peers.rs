@@ -22,8 +22,6 @@ const SUSPECT_DURATION_MS: u64 = 3_000;
 /// Far above [`REQUEST_TIMEOUT`], so that waiting for some silent peers does not outlast the suspicion of others.
 const SILENT_SUSPECT_DURATION_MS: u64 = 60_000;
 const MAX_HEDGED_REQUESTS: usize = 3;
-/// Each costs a hedge delay. Some are asked, because all count as unreachable just after a partition.
-const MAX_UNREACHABLE_ATTEMPTS: usize = 3;
 
 /// The processes that hold one shard.
 pub(crate) struct ShardPeers {
@@ -145,25 +143,33 @@ impl Process {
     }
 
     /// Runs `fetch` against each of `peers` in turn until one succeeds. The next peer starts when
-    /// one fails, or `hedge_delay` after the previous start. It skips unreachable peers after the first few.
+    /// one fails, or `hedge_delay` after the previous start.
+    ///
+    /// Unreachable peers come last and cost no `hedge_delay`. Only a few of those that are still
+    /// unreachable at their turn are asked; not none, because just after a partition all are.
     pub async fn fetch_hedged<T, F: Future<Output = Option<T>>>(
         &self,
         peers: Vec<NodeId>,
         hedge_delay: Duration,
         fetch: impl Fn(NodeId) -> F,
     ) -> Option<T> {
-        let mut unreachable_attempts = 0..MAX_UNREACHABLE_ATTEMPTS;
-        let mut peers = (peers.into_iter()).filter(|peer| {
-            self.network.is_reachable(*peer) || unreachable_attempts.next().is_some()
-        });
+        let is_reachable = |peer: &NodeId| self.network.is_reachable(*peer);
+        let (reachable, unreachable): (Vec<_>, Vec<_>) = peers.into_iter().partition(is_reachable);
+        let mut attempts = 0..MAX_HEDGED_REQUESTS;
+        let unreachable = (unreachable.into_iter())
+            .filter(|peer| is_reachable(peer) || attempts.next().is_some());
+        let mut peers = reachable.into_iter().chain(unreachable);
         let mut in_flight = FuturesUnordered::new();
         let mut newest_peer = None;
         loop {
-            if in_flight.len() < MAX_HEDGED_REQUESTS
+            while in_flight.len() < MAX_HEDGED_REQUESTS
                 && let Some(peer) = peers.next()
             {
                 in_flight.push(fetch(peer));
                 newest_peer = Some(peer);
+                if is_reachable(&peer) {
+                    break;
+                }
             }
             match self.runtime.timeout(hedge_delay, in_flight.next()).await {
                 Some(None) => return None,

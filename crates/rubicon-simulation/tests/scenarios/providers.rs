@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_replica::ReadError;
 use rubicon_replica::protocol::{BATCH_CHANNEL, REQUEST_CHANNEL, Request, SnapshotChunk};
@@ -88,16 +89,24 @@ fn search_for_a_pruned_block_asks_few_unreachable_providers() {
         wait_until_ready(cluster, owner, 20_000).await;
         let paused = &cluster.chain.list_verifiers(SOURCE)[..6];
         cluster.start_fault(paused, Fault::Pause, 15_000);
-        cluster.wait_for_blocks(15, 20_000).await;
+        let network = cluster.get_node(owner).unwrap().network;
+        let send_request = |peer: &NodeId| {
+            network.request(*peer, REQUEST_CHANNEL, Bytes::new(), Duration::from_secs(5))
+        };
+        // The first requests close the connections. The second ones fail at about the same time.
+        for _ in 0..2 {
+            join_all(paused.iter().map(send_request)).await;
+        }
+        assert!(!paused.iter().any(|peer| network.is_reachable(*peer)));
         let start_ms = cluster.get_elapsed_ms();
         let replica = cluster.get_replica(owner, SOURCE).unwrap();
         assert_eq!(
             replica.read_final_block(1).await.err(),
             Some(ReadError::Pruned)
         );
-        // Three hedge delays of 400 ms and one reply timeout of 700 ms, whatever the number of paused peers.
+        // One reply timeout of 700 ms and some round trips, whatever the number of paused peers.
         let elapsed_ms = cluster.get_elapsed_ms() - start_ms;
-        assert!(elapsed_ms <= 1_900, "elapsed_ms is {elapsed_ms}");
+        assert!(elapsed_ms <= 1_000, "elapsed_ms is {elapsed_ms}");
     });
 }
 
