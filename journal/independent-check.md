@@ -65,9 +65,9 @@ simulator then found that data loss ([simulation.md](simulation.md)).
 
 ## Left as it is
 
-- A peer can hold 256 slice responses of 8 MiB. A lower limit would queue current slices behind a backlog's.
+- A peer can hold 256 slice responses of 8 MiB. A lower limit would queue current slices behind a backlog's. Fixed later ([replica-design.md](replica-design.md)).
 - A Byzantine owner's batches delay a verifier's signature checks for all of its shards, which can pause their admission. Read, not measured.
-- A replica that cannot sync one shard does not prune its log.
+- A replica that cannot sync one shard does not prune its log. Fixed later, as above.
 - An indexer with a damaged database may exit until an operator deletes it. The injector does that.
 - After an indexer has lost its disk, the check requires only the history after its last gap.
 

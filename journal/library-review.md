@@ -106,3 +106,31 @@ Payout, balance, host, limit, workload, configuration and key files were each re
 format. None was misread. A search for shared lines found only derive lists, test set-up and the audit's deliberate
 second implementation of the payment rules. No dependency is unused, and no public item is without a caller,
 though 11 are called only by tests.
+
+## Second reading of the engine, the inbound cache and the master mempool
+
+Read: `rubicon-collator`, `rubicon-payments`, `rubicon-node`, the log, pruning and snapshots of `rubicon-store`, `rubicon-master`
+(without ownership, `bls.rs`, `vote.rs` and `readiness.rs`) and `rubicon-replica`. Each of the first four findings was reproduced before its fix.
+
+| Finding | Fix |
+|---|---|
+| A shard could halt until its validators restarted. The mempool keeps a shard's 32 lowest (height, hash) certificates, and pruned only by height. An owner with 32 certified children of an abandoned block, with low hashes, kept out the block that extends the final one. Collecting them takes 32 ticks without an ownership change, as in a master outage | A certificate at the next height must have the final block as its parent. The transition is unchanged |
+| A rayon thread that waits for a scope runs other jobs of its pool (`CountLatch::wait`). The diff's sort was a scope on a helper, so a large block could wait for a whole block of another shard, which `SlotPool` exists to prevent. With sleeps as tasks, a 20 ms build took over 80 ms in 33 of 40 trials; afterwards in none | The building thread derives the diff, and a helper updates the state. `Workers` is not `Send`, so a nested wait does not compile |
+| Tracing a block whose inbound slices were pruned reported them as missing, which sets the alert's gauge and makes an owner log `aborted` | Only the inbound task reports missing slices |
+| `fetch_hedged` spent a hedge delay on each unreachable provider. With 6 of 19 validators paused, a search for a pruned block took 1,719 ms in simulation | It asks three of them, together: 380 ms. The cost: for up to 2 s after a partition, a block that only a skipped peer has still reads as pruned |
+
+**A wrong guess.** The first `fetch_hedged` fix only limited the count, and its test assumed that paused peers stay marked
+as unreachable. The mark expires after 2 s, and a request to an unmarked silent peer takes about 3 s, with or without the fix.
+Giving up on a request once its peer is marked would shorten that, but would answer `pruned` whenever the only holder stalls for 0.7 s.
+
+No way was found in which speculation, cache size or thread count changes a block. `any_cache_size_builds_the_blocks_of_the_whole_queue`
+drives the real cache and planner with random limits, restarts and unfinalized blocks. It passed 1,000 seeds once, and keeps 24.
+
+Left as it is:
+
+- A build after a missed tick plans twice. A whole plain block costs under 1 µs per two messages, and this path has at least 25 hash
+  rounds per message. Reusing the plan would need a second proof that the inputs are equal.
+- Speculation covers a plan's first group. The default limits give one group; with lower `max_slot_work` or `max_group_slots`,
+  a retry executes the later groups again.
+- A slice response that its provider closes at 8 MiB makes that provider a suspect for 3 s. That also moves the requester away from one that sends a slice at a time.
+- `build_benchmark` reads its own resident memory. The shared function is in `rubicon-deploy`, which depends on `rubicon-payments`.
