@@ -1,6 +1,6 @@
 //! A payment's status, receipt and trace.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::{collections::BTreeSet, ops::RangeInclusive, rc::Rc};
 
 use bytes::Bytes;
 use rubicon_client::{
@@ -17,10 +17,11 @@ use rubicon_types::{
 use crate::{
     error::Result,
     reader::{Reader, Source},
-    schema::{BlockRow, Location, MAX_ORDINAL, Origin, StoredSource, get_payment_prefix},
+    schema::{BlockRow, Location, MAX_ORDINAL, Origin, SlotRow, StoredSource, get_payment_prefix},
 };
 
-/// A sender's slots that are searched for its last payment before a status stays undecided.
+/// The slots of a sender that one search for its payments reads. A payment that was superseded
+/// further back reads as expired, once it is.
 const MAX_SEARCHED_SLOTS: usize = 100_000;
 
 /// The execution in which a payment consumed its sequence number.
@@ -30,6 +31,11 @@ pub(crate) struct Debit {
     input_index: u32,
     outcome: u8,
     pub payment: SignedPayment,
+}
+
+/// The locations of every message in the blocks at `heights`.
+fn cover_heights(heights: RangeInclusive<u64>) -> RangeInclusive<Location> {
+    Location::new(*heights.start(), 0)..=Location::new(*heights.end(), MAX_ORDINAL)
 }
 
 impl Reader<'_> {
@@ -106,7 +112,7 @@ impl Reader<'_> {
             master_height: self.tip.master_height,
             ..Default::default()
         };
-        if !self.tip.gaps.is_empty() {
+        if self.may_be_in_gap(payment.as_ref())? {
             result.set_status(PaymentStatus::Pruned);
         } else if let Some(payment) = payment
             && let Some(block) = self.get_newest_block(self.get_shard(&payment.sender()))?
@@ -119,6 +125,58 @@ impl Reader<'_> {
             );
         }
         Ok(result)
+    }
+
+    /// Whether a gap may hide the execution of a payment that is not stored. Sequence numbers rise,
+    /// so it does not if the sender used this or a lower one after the last gap.
+    fn may_be_in_gap(&mut self, payment: Option<&SignedPayment>) -> Result<bool> {
+        let Some(&(_, gap_end)) = self.tip.gaps.last() else {
+            return Ok(false);
+        };
+        let Some(payment) = payment else {
+            return Ok(true);
+        };
+        let (sender, shard) = (payment.sender(), self.get_shard(&payment.sender()));
+        let Some(first) = self.find_first_block(shard, |block| block.master_height > gap_end)?
+        else {
+            return Ok(true);
+        };
+        let heights = first.header.height..=self.get_tip_height(shard);
+        let slots = self.list_slots(&sender, cover_heights(heights));
+        let sequences = self.find_used_sequences(&sender, slots)?;
+        Ok(sequences
+            .first()
+            .is_none_or(|&first| first > payment.sequence()))
+    }
+
+    /// The ascending sequence numbers that `sender` used in the first of `slots` that has any.
+    fn find_used_sequences(
+        &mut self,
+        sender: &Address,
+        slots: impl Iterator<Item = Result<(Location, SlotRow)>>,
+    ) -> Result<Vec<u64>> {
+        let mut sequences = Vec::new();
+        for slot in slots.take(MAX_SEARCHED_SLOTS) {
+            let (start, slot) = slot?;
+            if !slot.has_debit {
+                continue;
+            }
+            let block = self.get_block(self.get_shard(sender), start.height())?.id();
+            let ordinals = start.ordinal()..start.ordinal() + slot.length;
+            self.visit_messages(block, ordinals, |reader, _, message| {
+                if let StoredSource::External { payment, .. } = message.source
+                    && Outcome::try_from(message.outcome)?.consumes_sequence()
+                {
+                    let payment = reader.decode_payment(payment)?;
+                    sequences.extend((payment.sender() == *sender).then(|| payment.sequence()));
+                }
+                Ok(())
+            })?;
+            if !sequences.is_empty() {
+                break;
+            }
+        }
+        Ok(sequences)
     }
 
     /// The status of a payment that no block up to `newest` executed: whichever of "superseded"
@@ -135,35 +193,8 @@ impl Reader<'_> {
         let last_height = expired_in
             .as_ref()
             .map_or(newest.header.height, |block| block.header.height - 1);
-        let slots = self.list_slots(
-            &sender,
-            Location::default()..=Location::new(last_height, MAX_ORDINAL),
-        );
-        let mut last_sequence = None;
-        for slot in slots.rev().take(MAX_SEARCHED_SLOTS) {
-            let (start, slot) = slot?;
-            if !slot.has_debit {
-                continue;
-            }
-            let block = self.get_block(shard, start.height())?.id();
-            self.visit_messages(
-                block,
-                start.ordinal()..start.ordinal() + slot.length,
-                |reader, _, message| {
-                    if let StoredSource::External { payment, .. } = message.source
-                        && Outcome::try_from(message.outcome)?.consumes_sequence()
-                    {
-                        let other = reader.decode_payment(payment)?;
-                        last_sequence =
-                            last_sequence.max((other.sender() == sender).then(|| other.sequence()));
-                    }
-                    Ok(())
-                },
-            )?;
-            if last_sequence.is_some() {
-                break;
-            }
-        }
+        let slots = self.list_slots(&sender, cover_heights(0..=last_height));
+        let last_sequence = self.find_used_sequences(&sender, slots.rev())?.pop();
         Ok(match expired_in {
             _ if last_sequence >= Some(payment.sequence()) => PaymentStatus::Superseded,
             Some(_) => PaymentStatus::Expired,
@@ -315,10 +346,7 @@ impl Reader<'_> {
             return Ok(None);
         };
         let (height, mut found) = (block.header.height, None);
-        for slot in self.list_slots(
-            account,
-            Location::new(height, 0)..=Location::new(height, MAX_ORDINAL),
-        ) {
+        for slot in self.list_slots(account, cover_heights(height..=height)) {
             let (start, slot) = slot?;
             self.visit_messages(block.id(), start.ordinal()..start.ordinal() + slot.length, |_, ordinal, message| {
                 if matches!(message.source, StoredSource::Internal { key: executed, .. } if executed == *key) {

@@ -149,12 +149,15 @@ impl<'a> Reader<'a> {
     pub fn get_master_bytes(&self, height: u64) -> Result<Bytes> {
         match self.store.get_master_bytes(height)? {
             Some(bytes) => Ok(bytes),
-            None if height <= self.tip.master_height => {
+            None if is_in_gap(&self.tip.gaps, height) => {
                 Err(describe_gap(&format!("master block {height}")).into())
+            }
+            None if (1..=self.tip.master_height).contains(&height) => {
+                Err(DecodeError(format!("master block {height} is missing")).into())
             }
             None => {
                 let message = format!(
-                    "master block {height} is above the indexed height {}",
+                    "master height is {height}; indexed blocks are 1 to {}",
                     self.tip.master_height
                 );
                 Err(ClientError::new(Code::NotFound, message).into())

@@ -4,6 +4,7 @@
 //! keyspace   key                                         value
 //! summary    "format"                                    borsh(version:u32 chain_id)
 //!            "tip"                                       borsh(Tip)
+//!            "row_counts"                                borsh(Tip RowCounts)
 //! blocks     shard:u8 height:u64                         borsh(BlockRow)
 //! content    master_height:u64                           borsh(FinalMasterBlock)
 //!            block 0 0 page:u32                          message{<= 32}
@@ -53,6 +54,10 @@ pub(crate) struct Tip {
     /// The first and last master height of each gap, ascending.
     pub gaps: Vec<(u64, u64)>,
 }
+
+/// The number of rows in `blocks`, `payments` and `slots`, where a missing row would change an
+/// answer. A missing row of `content` fails the read.
+pub(crate) type RowCounts = [u64; 3];
 
 pub(crate) fn is_in_gap(gaps: &[(u64, u64)], master_height: u64) -> bool {
     gaps.iter()

@@ -14,13 +14,14 @@ use crate::{
     IndexerError,
     error::Result,
     ingest::BlockRows,
-    schema::{FORMAT_VERSION, Tip, encode_block_key},
+    schema::{FORMAT_VERSION, RowCounts, Tip, encode_block_key},
 };
 
 const CACHE_BYTES: u64 = 128 << 20;
 const WORKER_THREAD_COUNT: usize = 4;
 const FORMAT_KEY: &str = "format";
 const TIP_KEY: &str = "tip";
+const ROW_COUNTS_KEY: &str = "row_counts";
 
 /// A master block and some or all of its shard blocks.
 pub(crate) struct Commit {
@@ -76,8 +77,7 @@ impl Store {
                 .data_block_compression_policy(CompressionPolicy::disabled())
                 .data_block_size_policy(BlockSizePolicy::all(block_bytes))
         };
-        // fjall discards a keyspace that has lost its `current` file. An empty replacement would
-        // make executed payments look expired.
+        // fjall discards a keyspace that has lost its `current` file.
         let has_commits = summary.contains_key(TIP_KEY)?;
         let open_keyspace = |name: &str, options: KeyspaceCreateOptions| -> Result<Keyspace> {
             if has_commits && !database.keyspace_exists(name) {
@@ -85,7 +85,7 @@ impl Store {
             }
             Ok(database.keyspace(name, || options)?)
         };
-        Ok(Self {
+        let store = Self {
             blocks: open_keyspace("blocks", KeyspaceCreateOptions::default())?,
             content: open_keyspace("content", create_options(16 << 10))?,
             payments: open_keyspace("payments", create_options(8 << 10))?,
@@ -93,7 +93,45 @@ impl Store {
             tip: watch::Sender::new(Arc::new(tip)),
             summary,
             database,
+        };
+        store.check_row_counts()?;
+        Ok(store)
+    }
+
+    /// Fails unless the keyspaces hold the rows of exactly the commits up to the tip.
+    ///
+    /// fjall recovers from a deleted or truncated journal without an error. It flushes each
+    /// keyspace on its own, so the rows of any commit can then be missing under a newer tip.
+    fn check_row_counts(&self) -> Result<()> {
+        let (tip, found) = (self.get_tip(), self.count_rows());
+        let expected = match self.read_row_counts()? {
+            Some((counted_tip, counts)) if counted_tip == *tip => counts,
+            _ if !self.summary.contains_key(TIP_KEY)? => RowCounts::default(),
+            // Version 0.2.0, which does not count rows, wrote the tip.
+            _ => found,
+        };
+        if found != expected {
+            return Err(DecodeError(format!(
+                "keyspaces blocks, payments and slots have {found:?} rows; expected {expected:?}"
+            ))
+            .into());
+        }
+        let counts = encode(&(&*tip, found));
+        Ok(self.summary.insert(ROW_COUNTS_KEY, counts)?)
+    }
+
+    /// `approximate_len` reads only metadata, and is exact because no key is written twice. It
+    /// counts a memtable twice if its flush ends during the call, hence the minimum.
+    fn count_rows(&self) -> RowCounts {
+        [&self.blocks, &self.payments, &self.slots].map(|keyspace| {
+            let counts = (0..3).map(|_| keyspace.approximate_len() as u64);
+            counts.fold(u64::MAX, u64::min)
         })
+    }
+
+    fn read_row_counts(&self) -> Result<Option<(Tip, RowCounts)>> {
+        let bytes = self.summary.get(ROW_COUNTS_KEY)?;
+        Ok(bytes.map(|bytes| decode(&bytes)).transpose()?)
     }
 
     pub fn get_tip(&self) -> Arc<Tip> {
@@ -126,8 +164,13 @@ impl Store {
                 &bytes[..],
             );
         }
+        let (_, [mut block_count, mut payment_count, mut slot_count]) =
+            self.read_row_counts()?.unwrap_or_default();
         let (mut payment_keys, mut slot_value) = (Vec::new(), Vec::new());
         for rows in commit.blocks {
+            block_count += 1;
+            payment_count += rows.payment_keys.len() as u64;
+            slot_count += rows.slots.len() as u64;
             let header = &rows.block.header;
             tip.heights[header.shard.index()] = header.height;
             batch.insert(
@@ -154,6 +197,8 @@ impl Store {
             .into_iter()
             .for_each(|key| batch.insert(&self.payments, key, []));
         batch.insert(&self.summary, TIP_KEY, encode(&tip));
+        let counts: RowCounts = [block_count, payment_count, slot_count];
+        batch.insert(&self.summary, ROW_COUNTS_KEY, encode(&(&tip, counts)));
         batch.commit()?;
         metrics::gauge!("rubicon_indexer_master_height").set(tip.master_height as f64);
         metrics::gauge!("rubicon_indexer_gaps").set(tip.gaps.len() as f64);

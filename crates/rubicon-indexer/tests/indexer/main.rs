@@ -340,6 +340,32 @@ async fn pruned_history_is_reported_as_a_gap() {
 }
 
 #[tokio::test]
+async fn gap_leaves_undecided_only_the_payments_that_it_may_hide() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    let action = || create_transfers(&[(1, 1)]);
+    let hidden = chain.submit(0, action());
+    chain.run_ticks(2);
+    let [_, skipped, _, unsent] = [true, false, true, false].map(|is_sent| match is_sent {
+        true => chain.submit(0, action()),
+        false => chain.sign(0, action()),
+    });
+    let without_predecessor = chain.sign(5, action());
+    chain.run_ticks(4);
+    chain.history.lock().unwrap().pruned_height = 2;
+    let running = RunningIndexer::start(&chain, directory.path()).await;
+    for (payment, expected) in [
+        (hidden, PaymentStatus::Pruned),
+        (skipped, PaymentStatus::Superseded),
+        (unsent, PaymentStatus::Expired),
+        (without_predecessor, PaymentStatus::Pruned),
+    ] {
+        let locator = PaymentLocator::from_payment(&payment);
+        let result = running.client.get_indexed_status(&locator).await;
+        assert_eq!(result.unwrap().status(), expected);
+    }
+}
+
+#[tokio::test]
 async fn altered_traces_never_reach_the_store() {
     /// Flips a bit that depends on the trace, and differs between attempts.
     fn flip_bit(trace: &mut [u8]) {
