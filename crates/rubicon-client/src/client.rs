@@ -9,7 +9,9 @@ use rubicon_types::{Genesis, Hash, ShardId};
 use tonic::Code;
 
 use crate::{
-    ClientError, RoutingReceiver, Verifier, get_unix_time_ms,
+    ClientError, RoutingReceiver, Verifier,
+    confirmation::ConfirmationLimits,
+    get_unix_time_ms,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
     reported_heights::ReportedHeights,
     routing::{Routing, wait_for_summary},
@@ -42,6 +44,7 @@ struct Shared {
     indexers: Vec<Arc<Server>>,
     routing: OnceLock<Routing>,
     reported_heights: ReportedHeights,
+    confirmation_limits: ConfirmationLimits,
 }
 
 /// Where a shard's payments go during one ownership term.
@@ -105,6 +108,7 @@ impl Client {
             collators,
             indexers,
             routing: OnceLock::new(),
+            confirmation_limits: ConfirmationLimits::default(),
         })))
     }
 
@@ -174,6 +178,10 @@ impl Client {
 
     pub(crate) fn is_direct(&self) -> bool {
         self.0.gateway.is_none()
+    }
+
+    pub(crate) fn confirmation_limits(&self) -> &ConfirmationLimits {
+        &self.0.confirmation_limits
     }
 
     /// Makes later reads wait for `master_height`, from a result about a sender in `shard`.

@@ -23,6 +23,7 @@ mod proof;
 pub mod proto;
 mod reads;
 mod reported_heights;
+mod reviewer;
 mod routing;
 mod server;
 mod stream;

@@ -25,6 +25,19 @@ impl PaymentLocator {
             hint: Some(Hint::Payment(payment.as_bytes().clone())),
         }
     }
+
+    /// The id that this locator names, and the payment if it carries one.
+    pub fn parse(&self, chain_id: &Hash) -> Result<(Hash, Option<SignedPayment>), ClientError> {
+        let Some(Hint::Payment(bytes)) = &self.hint else {
+            return Ok((Hash(parse_field("id", &self.id)?), None));
+        };
+        let payment = SignedPayment::decode(chain_id, bytes.clone())?;
+        if !self.id.is_empty() && self.id != payment.id().0[..] {
+            let message = format!("id differs from the payment's id {}", payment.id());
+            return Err(ClientError::new(Code::InvalidArgument, message));
+        }
+        Ok((*payment.id(), Some(payment)))
+    }
 }
 
 impl PaymentStatus {
@@ -34,6 +47,11 @@ impl PaymentStatus {
             self,
             Self::Debited | Self::Settled | Self::Failed | Self::Expired | Self::Superseded
         )
+    }
+
+    /// Whether this status says that the amounts will never move, so a replacement is safe.
+    pub fn is_unpaid(self) -> bool {
+        matches!(self, Self::Failed | Self::Expired | Self::Superseded)
     }
 
     /// The lower-case name, as in JSON.
@@ -69,6 +87,20 @@ impl PaymentResult {
                 self.reason(),
                 Reason::Malformed | Reason::WrongChain | Reason::WrongShard | Reason::BadSignature
             )
+    }
+
+    /// Turns an unpaid result that nothing has confirmed into `UNKNOWN`.
+    pub(crate) fn withhold_unpaid(self) -> Self {
+        if !self.status().is_unpaid() {
+            return self;
+        }
+        metrics::counter!("rubicon_unconfirmed_results_total").increment(1);
+        Self {
+            index: self.index,
+            id: self.id,
+            shard: self.shard,
+            ..Self::default()
+        }
     }
 
     pub(crate) fn get_latest_master_height(&self) -> u64 {

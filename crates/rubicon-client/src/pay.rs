@@ -8,7 +8,7 @@ use tonic::Code;
 
 use crate::{
     Client, ClientError,
-    proto::{PaymentResult, PaymentStatus, SubmitPaymentRequest, WaitLevel},
+    proto::{PaymentLocator, PaymentResult, PaymentStatus, SubmitPaymentRequest, WaitLevel},
     server::Backoff,
 };
 
@@ -105,51 +105,12 @@ impl Client {
             let result = self
                 .submit_until_final(&payment, options.wait_level, timeout)
                 .await;
-            let result = match result.status() {
-                PaymentStatus::Superseded | PaymentStatus::Expired => {
-                    self.confirm_unexecuted(&payment, result, options.wait_level, deadline)
-                        .await
-                }
-                _ => result,
-            };
             if result.status() != PaymentStatus::Superseded
                 || tokio::time::Instant::now() >= deadline
             {
                 return Ok(SentPayment { payment, result });
             }
             content.sequence += 1;
-        }
-    }
-
-    /// Replaces `reported` by an indexer's result, or by `UNKNOWN` if none arrives by `deadline`.
-    /// A Byzantine owner could otherwise execute every replacement that its false results cause.
-    async fn confirm_unexecuted(
-        &self,
-        payment: &SignedPayment,
-        reported: PaymentResult,
-        wait_level: WaitLevel,
-        deadline: tokio::time::Instant,
-    ) -> PaymentResult {
-        let mut result = self.create_unknown_result(payment);
-        let confirm = async {
-            loop {
-                let indexed = self.wait_for_indexed_result(payment).await;
-                result = indexed.unwrap_or_else(|| reported.clone());
-                if result.status() != PaymentStatus::Debited || wait_level == WaitLevel::Debited {
-                    break;
-                }
-                tokio::time::sleep(MIN_RESEND_DELAY).await;
-            }
-        };
-        let _ = tokio::time::timeout_at(deadline, confirm).await;
-        result
-    }
-
-    fn create_unknown_result(&self, payment: &SignedPayment) -> PaymentResult {
-        PaymentResult {
-            id: Bytes::copy_from_slice(&payment.id().0),
-            shard: payment.sender().shard(self.shard_count()).0.into(),
-            ..PaymentResult::default()
         }
     }
 
@@ -172,7 +133,11 @@ impl Client {
         wait_level: WaitLevel,
         timeout: Duration,
     ) -> PaymentResult {
-        let mut result = self.create_unknown_result(payment);
+        let mut result = PaymentResult {
+            id: Bytes::copy_from_slice(&payment.id().0),
+            shard: payment.sender().shard(self.shard_count()).0.into(),
+            ..PaymentResult::default()
+        };
         let resend = async {
             loop {
                 if let Ok(answer) = self.submit_payment(payment, wait_level).await {
@@ -194,7 +159,8 @@ impl Client {
         result
     }
 
-    /// Sends `payment` and returns its first result, which may be a refusal.
+    /// Sends `payment` and returns its first result, which may be a refusal, after
+    /// [`review_result`](Self::review_result).
     ///
     /// It follows owner changes and reconnects without limit, so call it under a timeout.
     pub async fn submit_payment(
@@ -218,10 +184,12 @@ impl Client {
             };
             match response.map_err(ClientError::from) {
                 Ok(response) => {
-                    let mut result = response.into_inner();
-                    self.resolve_pruned(payment.as_bytes(), &mut result).await;
+                    let (locator, result) =
+                        (PaymentLocator::from_payment(payment), response.into_inner());
                     self.observe_master_height(shard, result.get_latest_master_height());
-                    return Ok(result);
+                    return Ok(self
+                        .review_result(&locator, result, tokio::time::Instant::now())
+                        .await);
                 }
                 Err(error) if error.is_retryable() => backoff.wait().await,
                 Err(error) => return Err(error),

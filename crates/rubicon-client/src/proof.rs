@@ -18,7 +18,10 @@ use utoipa::ToSchema;
 use crate::{
     Client, ClientError, Code,
     json::{Amount, PaymentJson},
-    proto::{FinalHeader, GetAccountResponse, PaymentLocator, PaymentStatus, Receipt},
+    proto::{
+        FinalHeader, GetAccountResponse, PaymentLocator, PaymentResult, PaymentStatus, Reason,
+        Receipt,
+    },
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -374,19 +377,45 @@ impl Client {
         id: &Hash,
         sender: Option<&Address>,
     ) -> Result<Proof, ClientError> {
-        let receipt = self
-            .get_receipt(&PaymentLocator::from_id(id, sender))
-            .await?;
-        let proof = self
-            .verifier()
-            .verify_receipt(&receipt)
-            .map_err(ClientError::from_response)?;
-        match &proof.claim {
-            Claim::Receipt { payment, .. } if payment.id == Some(*id) => Ok(proof),
-            _ => Err(ClientError::from_response(format!(
-                "the receipt is not for payment {id}"
-            ))),
+        let locator = PaymentLocator::from_id(id, sender);
+        Ok(self.fetch_receipt(&locator).await?.1)
+    }
+
+    /// Verifies that `receipt` is about the payment `id`, and sets its `result` to what it proves.
+    pub(crate) fn check_receipt(
+        &self,
+        id: &Hash,
+        mut receipt: Receipt,
+    ) -> Result<(Receipt, Proof), ClientError> {
+        let proof =
+            (self.verifier().verify_receipt(&receipt)).map_err(ClientError::from_response)?;
+        let status_name = match &proof.claim {
+            Claim::Receipt { status, payment } if payment.id == Some(*id) => status,
+            _ => {
+                let reason = format!("the receipt is not for payment {id}");
+                return Err(ClientError::from_response(reason));
+            }
+        };
+        let mut result = PaymentResult {
+            id: id.0.to_vec().into(),
+            status: PaymentStatus::Debited.into(),
+            shard: proof.block.shard.into(),
+            height: proof.block.height,
+            master_height: proof.block.master_height,
+            ..PaymentResult::default()
+        };
+        if *status_name == PaymentStatus::Failed.to_name() {
+            // No other failure has a receipt.
+            result.set_status(PaymentStatus::Failed);
+            result.set_reason(Reason::InsufficientFunds);
+        } else if *status_name == PaymentStatus::Settled.to_name() {
+            result.set_status(PaymentStatus::Settled);
+            result.settled_master_height = receipt
+                .result
+                .map_or(0, |result| result.settled_master_height);
         }
+        receipt.result = Some(result);
+        Ok((receipt, proof))
     }
 
     /// Fetches and verifies the balance of `address`. The absence of an account has no proof.

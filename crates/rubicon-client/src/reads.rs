@@ -1,14 +1,18 @@
 //! Reads, each tried on every server that may have the answer.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rubicon_types::{Address, ShardId, SignedPayment};
+use tokio::time::Instant;
 use tonic::{Code, Response, Status};
 
 use crate::{
-    Client, ClientError, READ_TIMEOUT,
+    Client, ClientError, Proof, READ_TIMEOUT,
     locator::parse_field,
     proto::{
         GetAccountRequest, GetAccountResponse, GetMasterBlockRequest, GetMasterBlockResponse,
@@ -20,8 +24,10 @@ use crate::{
 
 /// How long a read waits for one server before it also asks the next.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
-/// How long a status read waits for an indexer, without which it still has an answer.
-const INDEXER_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a status read waits for a further source, without which it still has an answer.
+const OPTIONAL_STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a status read waits for the confirmation of an unpaid result.
+const STATUS_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Reads an account from final state that reflects every result this client has returned.
@@ -53,33 +59,41 @@ impl Client {
     }
 
     /// Returns what is known about a payment now, from its shard or else from an indexer.
+    ///
+    /// `FAILED`, `EXPIRED` and `SUPERSEDED` are confirmed as in [`review_result`](Self::review_result),
+    /// but for 2 s.
     pub async fn get_status(&self, locator: &PaymentLocator) -> Result<PaymentResult, ClientError> {
-        let shard = self.locate_shard(locator)?;
-        let result = match shard {
-            _ if !self.is_direct() => self.ask_shard(ShardId(0), locator).await?,
+        let reported = match self.locate_shard(locator)? {
+            _ if !self.is_direct() => return self.ask_shard(ShardId(0), locator).await,
             Some(shard) => {
                 let recent = self.ask_shard(shard, locator).await;
-                match &recent {
-                    Ok(result) if is_known(result) => recent?,
-                    _ => self.ask_indexer(locator).await.map_or(recent, Ok)?,
+                if !recent.as_ref().is_ok_and(is_known) {
+                    return self.ask_indexer(locator).await.map_or(recent, Ok);
                 }
+                recent?
             }
             None => match self.ask_indexer(locator).await {
-                // The indexer may lag, so the shard has the last word on a payment in flight.
+                // The indexer may lag, so the shard has the last word on the credits.
                 Some(indexed) if indexed.status() == PaymentStatus::Debited => {
-                    match self
+                    let recent = self
                         .ask_shard(self.parse_shard(indexed.shard)?, locator)
-                        .await
-                    {
-                        Ok(recent) if recent.status().is_final() => recent,
-                        _ => indexed,
-                    }
+                        .await;
+                    let settled = recent
+                        .ok()
+                        .filter(|recent| recent.status() == PaymentStatus::Settled);
+                    return Ok(settled.unwrap_or(indexed));
                 }
-                Some(indexed) => indexed,
+                Some(indexed) => return Ok(indexed),
                 None => self.ask_every_shard(locator).await?,
             },
         };
-        Ok(result)
+        let confirmed = self.confirm_unpaid(
+            locator,
+            reported,
+            Instant::now(),
+            STATUS_CONFIRMATION_TIMEOUT,
+        );
+        Ok(confirmed.await)
     }
 
     /// Returns what an indexer knows about a payment. It may lag, but trusts no collator.
@@ -95,17 +109,26 @@ impl Client {
         Ok(result)
     }
 
-    /// Fetches the proof of an executed payment's result. See [`Verifier`](crate::Verifier).
+    /// Fetches the proof of an executed payment's result, and verifies it. Its `result` is the proved one.
     pub async fn get_receipt(&self, locator: &PaymentLocator) -> Result<Receipt, ClientError> {
+        Ok(self.fetch_receipt(locator).await?.0)
+    }
+
+    /// Returns the first valid receipt, and what it proves.
+    pub(crate) async fn fetch_receipt(
+        &self,
+        locator: &PaymentLocator,
+    ) -> Result<(Receipt, Proof), ClientError> {
+        let (id, _) = &locator.parse(self.chain_id())?;
         let shard = match self.locate_shard(locator)? {
             Some(shard) => shard,
             None if self.is_direct() => {
-                let result = self.get_status(locator).await?;
+                let result = match self.ask_indexer(locator).await {
+                    Some(indexed) => indexed,
+                    None => self.ask_every_shard(locator).await?,
+                };
                 if !is_known(&result) {
-                    let message = format!(
-                        "no final block is known to have executed payment {}",
-                        hex::encode(&locator.id)
-                    );
+                    let message = format!("no final block is known to have executed payment {id}");
                     return Err(ClientError::new(Code::NotFound, message));
                 }
                 self.parse_shard(result.shard)?
@@ -115,7 +138,8 @@ impl Client {
         let locator = &self.add_shard_hint(locator, shard);
         self.call_with_history(&self.list_shard_servers(shard), |mut stub| async move {
             let locator = Some(locator.clone());
-            stub.get_receipt(GetReceiptRequest { locator }).await
+            let receipt = stub.get_receipt(GetReceiptRequest { locator }).await?;
+            Ok(Response::new(self.check_receipt(id, receipt.into_inner())?))
         })
         .await
     }
@@ -151,7 +175,8 @@ impl Client {
         .await
     }
 
-    /// Asks `servers`, and then the indexers if the data may be older than what `servers` keep.
+    /// Asks `servers`, and then the indexers if the data may be older than what `servers` keep, or
+    /// their answer was invalid.
     async fn call_with_history<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         servers: &[Arc<Server>],
@@ -159,7 +184,11 @@ impl Client {
     ) -> Result<T, ClientError> {
         match call_any(servers, &call).await {
             Err(error)
-                if self.is_direct() && matches!(error.code, Code::OutOfRange | Code::NotFound) =>
+                if self.is_direct()
+                    && matches!(
+                        error.code,
+                        Code::OutOfRange | Code::NotFound | Code::DataLoss
+                    ) =>
             {
                 let indexed = call_hedged(self.list_history_servers().unwrap_or_default(), &call);
                 let outcome = tokio::time::timeout(READ_TIMEOUT, indexed).await;
@@ -201,29 +230,14 @@ impl Client {
         locator
     }
 
-    /// Replaces a collator's `PRUNED` answer to the encoded `payment` by an indexer's final one.
-    pub(crate) async fn resolve_pruned(&self, payment: &Bytes, result: &mut PaymentResult) {
-        if !self.is_direct() || result.status() != PaymentStatus::Pruned {
-            return;
-        }
-        let locator = PaymentLocator {
-            id: Bytes::new(),
-            hint: Some(Hint::Payment(payment.clone())),
-        };
-        if let Some(indexed) = self.ask_indexer(&locator).await {
-            *result = PaymentResult {
-                index: result.index,
-                id: result.id.clone(),
-                ..indexed
-            };
-        }
+    /// Returns an indexer's answer if it is final.
+    async fn ask_indexer(&self, locator: &PaymentLocator) -> Option<PaymentResult> {
+        wait_for_final(self.get_indexed_status(locator)).await
     }
 
-    /// Returns the indexer's answer if it is final.
-    async fn ask_indexer(&self, locator: &PaymentLocator) -> Option<PaymentResult> {
-        let call = self.get_indexed_status(locator);
-        let result = tokio::time::timeout(INDEXER_STATUS_TIMEOUT, call).await;
-        (result.ok()?.ok()).filter(|result| result.status().is_final())
+    /// Returns the answer of the collators of the payment's shard if it is final.
+    pub(crate) async fn ask_collators(&self, locator: &PaymentLocator) -> Option<PaymentResult> {
+        wait_for_final(self.ask_shard(self.locate_shard(locator).ok()??, locator)).await
     }
 
     /// A payment is unknown only if every shard says so.
@@ -260,20 +274,40 @@ fn is_known(result: &PaymentResult) -> bool {
     )
 }
 
+async fn wait_for_final(
+    call: impl Future<Output = Result<PaymentResult, ClientError>>,
+) -> Option<PaymentResult> {
+    let result = tokio::time::timeout(OPTIONAL_STATUS_TIMEOUT, call).await;
+    (result.ok()?.ok()).filter(|result| result.status().is_final())
+}
+
+/// Returns the first answer that another server cannot improve on.
+///
+/// A collator that has lost its disk has a shorter outcome window than its peers, and one indexer
+/// may lag or have a gap where another does not.
 async fn ask_status(
     servers: &[Arc<Server>],
     locator: &PaymentLocator,
     from_indexer: bool,
 ) -> Result<PaymentResult, ClientError> {
-    call_any(servers, |mut stub| async move {
+    let (unknown, pruned) = (&OnceLock::new(), &OnceLock::new());
+    let outcome = call_any(servers, |mut stub| async move {
         let locator = Some(locator.clone());
-        stub.get_status(GetStatusRequest {
+        let request = GetStatusRequest {
             locator,
             from_indexer,
-        })
-        .await
+        };
+        let response = stub.get_status(request).await?;
+        let fallback = match response.get_ref().status() {
+            PaymentStatus::Pruned => pruned,
+            PaymentStatus::Unknown if from_indexer => unknown,
+            _ => return Ok(response),
+        };
+        fallback.get_or_init(|| response.into_inner());
+        Err(Status::not_found("this server cannot decide the payment"))
     })
-    .await
+    .await;
+    outcome.or_else(|error| unknown.get().or(pruned.get()).cloned().ok_or(error))
 }
 
 /// Asks `servers` in order, hedging, and repeats retryable failures until [`READ_TIMEOUT`].

@@ -18,16 +18,15 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status};
 
 use crate::{
-    Client, ClientError, READ_TIMEOUT,
+    Client, ClientError,
     proto::{PaymentResult, PaymentStatus, SubmitRequest, WaitLevel},
+    reviewer::{Review, start_reviewer},
     server::{Backoff, Stub},
 };
 
 const MAX_REQUEST_PAYLOAD_BYTES: usize = 256 << 10;
 /// What an unanswered payment or an unread result occupies besides the payment's encoding.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
-/// The concurrent requests to indexers for the `PRUNED` results of one response.
-const MAX_CONCURRENT_LOOKUPS: usize = 32;
 
 /// A payment and the caller's name for it.
 #[derive(Clone, Debug)]
@@ -65,6 +64,10 @@ pub struct StreamOptions {
     /// suits a caller that batches by itself. 20 ms saves CPU when batches are small; see
     /// `journal/gateway-forwarding.md`.
     pub min_request_interval: Duration,
+    /// Whether a direct client passes `FAILED`, `EXPIRED` and `SUPERSEDED` results through
+    /// [`Client::review_result`]; a gateway always does. Turn it off only to call that yourself,
+    /// or to audit the collators' own answers.
+    pub confirms_unpaid: bool,
 }
 
 impl Default for StreamOptions {
@@ -72,6 +75,7 @@ impl Default for StreamOptions {
         Self {
             max_unanswered_bytes: 1 << 30,
             min_request_interval: Duration::ZERO,
+            confirms_unpaid: true,
         }
     }
 }
@@ -96,7 +100,7 @@ pub struct ResultReceiver {
 }
 
 type Batch = (Vec<Submission>, OwnedSemaphorePermit);
-type ResultBatch = (Vec<PaymentResult>, Option<OwnedSemaphorePermit>);
+pub(crate) type ResultBatch = (Vec<PaymentResult>, Option<OwnedSemaphorePermit>);
 
 impl Client {
     /// Opens an ordered submission stream for any shards, with its own connections. It connects on
@@ -174,10 +178,11 @@ impl PaymentSender {
                 shard,
                 batches: Some(batches),
                 results: self.results.clone(),
+                reviews: start_reviewer(self.client.clone(), self.results.clone()),
                 window: Window::default(),
                 permit: None,
                 backoff: Backoff::default(),
-                min_request_interval: self.options.min_request_interval,
+                options: self.options,
             };
             tokio::spawn(lane.run());
             sender
@@ -261,11 +266,12 @@ struct Lane {
     /// `None` once the sender was dropped and the queue drained.
     batches: Option<mpsc::UnboundedReceiver<Batch>>,
     results: mpsc::UnboundedSender<ResultBatch>,
+    reviews: mpsc::UnboundedSender<Review>,
     window: Window,
     /// The capacity that the window's payments hold.
     permit: Option<OwnedSemaphorePermit>,
     backoff: Backoff,
-    min_request_interval: Duration,
+    options: StreamOptions,
 }
 
 impl Lane {
@@ -326,7 +332,7 @@ impl Lane {
                 Ok(slot) = reserve_slot, if self.window.has_unsent() => {
                     slot.send(self.window.take_request());
                     if !self.window.has_unsent() {
-                        next_request_time = Instant::now() + self.min_request_interval;
+                        next_request_time = Instant::now() + self.options.min_request_interval;
                     }
                 }
                 Some(batch) = async { Some(self.batches.as_mut()?.recv().await) } => match batch {
@@ -350,47 +356,45 @@ impl Lane {
 
     fn deliver_results(&mut self, mut results: Vec<PaymentResult>) {
         let (mut byte_count, mut master_height) = (0, 0);
-        let mut pruned = Vec::new();
+        let mut reviews = Vec::new();
         results.retain_mut(|result| {
             let Some(submission) = self.window.take_answered(result.index) else {
                 return false;
             };
             result.index = submission.tag;
-            if result.status() == PaymentStatus::Pruned {
-                pruned.push((submission, std::mem::take(result)));
+            master_height = master_height.max(result.get_latest_master_height());
+            if self.needs_review(result.status()) {
+                let permit = self.split_permit(submission.count_bytes());
+                reviews.push(Review {
+                    permit,
+                    payment: submission.payment,
+                    reported: std::mem::take(result),
+                    reported_at: Instant::now(),
+                });
                 return false;
             }
             byte_count += submission.count_bytes();
-            master_height = master_height.max(result.get_latest_master_height());
             true
         });
-        if !pruned.is_empty() {
-            self.deliver_pruned(pruned);
-        }
-        if results.is_empty() {
+        if results.is_empty() && reviews.is_empty() {
             return;
         }
         self.backoff = Backoff::default();
         self.client.observe_master_height(self.shard, master_height);
-        let permit = self.split_permit(byte_count);
-        // A dropped receiver ends the lane in `run`.
-        let _ = self.results.send((results, permit));
+        // A dropped receiver ends the reviewer, and the lane in `run`.
+        for review in reviews {
+            let _ = self.reviews.send(review);
+        }
+        if !results.is_empty() {
+            let permit = self.split_permit(byte_count);
+            let _ = self.results.send((results, permit));
+        }
     }
 
-    /// Delivers results that the collator no longer knows after asking an indexer, which does not
-    /// delay the lane's other results.
-    fn deliver_pruned(&mut self, mut pruned: Vec<(Submission, PaymentResult)>) {
-        let permit = self.split_permit(pruned.iter().map(|entry| entry.0.count_bytes()).sum());
-        let (client, sender) = (self.client.clone(), self.results.clone());
-        tokio::spawn(async move {
-            let lookups = futures::stream::iter(&mut pruned)
-                .for_each_concurrent(MAX_CONCURRENT_LOOKUPS, |(submission, result)| {
-                    client.resolve_pruned(&submission.payment, result)
-                });
-            let _ = tokio::time::timeout(READ_TIMEOUT, lookups).await;
-            let results = pruned.into_iter().map(|(_, result)| result).collect();
-            let _ = sender.send((results, permit));
-        });
+    fn needs_review(&self, status: PaymentStatus) -> bool {
+        let is_doubtful =
+            status == PaymentStatus::Pruned || (status.is_unpaid() && self.options.confirms_unpaid);
+        is_doubtful && self.client.is_direct()
     }
 
     fn split_permit(&mut self, byte_count: usize) -> Option<OwnedSemaphorePermit> {

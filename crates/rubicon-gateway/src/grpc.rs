@@ -49,6 +49,7 @@ impl Rubicon for Gateway {
         let (sender, results) = self.0.client.open_stream(StreamOptions {
             max_unanswered_bytes: self.0.config.max_unanswered_bytes.get(),
             min_request_interval: Duration::from_millis(self.0.config.forward_interval_ms.into()),
+            confirms_unpaid: true,
         });
         let (local_sender, mut local_responses) = mpsc::channel(1);
         let chain_id = *self.0.client.chain_id();

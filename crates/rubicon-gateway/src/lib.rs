@@ -19,7 +19,7 @@ use rubicon_client::{
 };
 use rubicon_listener::{Acceptor, TlsError};
 use rubicon_types::SignedPayment;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::Instant};
 
 use crate::{activity::Activity, limits::Limits, multiplexer::Multiplexer};
 pub use config::GatewayConfig;
@@ -94,8 +94,19 @@ impl Gateway {
         let client = &self.0.client;
         metrics::counter!("rubicon_gateway_payments_total").increment(1);
         let timeout = Duration::from_millis(self.0.config.submit_timeout_ms);
-        let submission = self.0.multiplexer.submit_payment(payment, wait_level);
         let locator = PaymentLocator::from_payment(payment);
+        let submission = async {
+            let reported = self
+                .0
+                .multiplexer
+                .submit_payment(payment, wait_level)
+                .await?;
+            Ok::<_, ClientError>(
+                client
+                    .review_result(&locator, reported, Instant::now())
+                    .await,
+            )
+        };
         let result = match tokio::time::timeout(timeout, submission).await {
             Ok(result) => result?,
             Err(_) => {

@@ -49,7 +49,7 @@ impl Multiplexer {
         }
     }
 
-    /// Returns the payment's first result. It waits without limit for an owner.
+    /// Returns the payment's first result, as its collator reports it. It waits without limit for an owner.
     pub async fn submit_payment(
         &self,
         payment: &SignedPayment,
@@ -85,6 +85,8 @@ impl Multiplexer {
     fn open_stream(&self) -> PaymentSender {
         let (sender, receiver) = self.client.open_stream(StreamOptions {
             max_unanswered_bytes: MAX_UNANSWERED_BYTES,
+            // Results that wait for an indexer must not hold the capacity that all callers share.
+            confirms_unpaid: false,
             ..StreamOptions::default()
         });
         tokio::spawn(dispatch_results(receiver, self.waiters.clone()));

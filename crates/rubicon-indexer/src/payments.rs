@@ -4,11 +4,8 @@ use std::{collections::BTreeSet, ops::RangeInclusive, rc::Rc};
 
 use bytes::Bytes;
 use rubicon_client::{
-    ClientError, Code, parse_field,
-    proto::{
-        self, PaymentLocator, PaymentResult, PaymentStatus, PaymentTrace, Reason,
-        payment_locator::Hint,
-    },
+    ClientError, Code,
+    proto::{self, PaymentLocator, PaymentResult, PaymentStatus, PaymentTrace, Reason},
 };
 use rubicon_types::{
     Address, DecodeError, Hash, Outcome, QueueKey, ShardId, SignedPayment, encode, merkle,
@@ -83,27 +80,8 @@ impl Reader<'_> {
             .ok_or_else(|| ClientError::new(code, message))?)
     }
 
-    /// The id that `locator` names, and the payment if it carries one.
-    fn parse_locator(
-        &self,
-        locator: Option<PaymentLocator>,
-    ) -> Result<(Hash, Option<SignedPayment>), ClientError> {
-        let locator = locator.unwrap_or_default();
-        let Some(Hint::Payment(bytes)) = locator.hint else {
-            return Ok((Hash(parse_field("id", &locator.id)?), None));
-        };
-        let payment = SignedPayment::decode(self.client.chain_id(), bytes)?;
-        if !locator.id.is_empty() && locator.id != payment.id().0[..] {
-            return Err(ClientError::new(
-                Code::InvalidArgument,
-                format!("id differs from the payment's id {}", payment.id()),
-            ));
-        }
-        Ok((*payment.id(), Some(payment)))
-    }
-
     pub fn get_status(&mut self, locator: Option<PaymentLocator>) -> Result<PaymentResult> {
-        let (id, payment) = self.parse_locator(locator)?;
+        let (id, payment) = locator.unwrap_or_default().parse(self.client.chain_id())?;
         if let Some(debit) = self.find_debit(&id)? {
             return self.describe_debit(&debit);
         }
@@ -237,7 +215,8 @@ impl Reader<'_> {
     }
 
     pub fn build_receipt(&mut self, locator: Option<PaymentLocator>) -> Result<proto::Receipt> {
-        let debit = self.require_debit(&self.parse_locator(locator)?.0)?;
+        let (id, _) = locator.unwrap_or_default().parse(self.client.chain_id())?;
+        let debit = self.require_debit(&id)?;
         let result = self.describe_debit(&debit)?;
         let mut destinations = Vec::new();
         if result.status() == PaymentStatus::Settled {

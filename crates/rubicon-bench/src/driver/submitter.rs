@@ -62,6 +62,7 @@ impl Submitter {
         let shard = generator.shard;
         let options = StreamOptions {
             max_unanswered_bytes: MAX_UNANSWERED_BYTES / local_shard_count as u32,
+            confirms_unpaid: false,
             ..StreamOptions::default()
         };
         let class_connections: Vec<usize> = (classes.iter())

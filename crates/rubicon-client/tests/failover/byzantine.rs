@@ -5,17 +5,17 @@ use std::time::Duration;
 use rubicon_client::{
     Client, Code, PayOptions, StreamOptions,
     proto::{
-        GetAccountResponse, MasterSummary, PaymentResult, PaymentStatus, Receipt, ShardSummary,
-        SubmitResponse,
+        GetAccountResponse, MasterSummary, PaymentLocator, PaymentResult, PaymentStatus, Receipt,
+        ShardSummary, SubmitResponse,
     },
 };
-use rubicon_types::{Action, PaymentContent, SecretKey};
+use rubicon_types::{Action, Hash, SecretKey};
 
 use crate::{
     create_submissions,
     mock::{
-        Calls, Collator, create_state, create_summary, finalize_state, get_validator_key,
-        read_payments, start_collators, wait_for,
+        Collator, answer_call, create_payment, create_result, create_state, create_summary,
+        finalize_state, get_validator_key, read_payments, start_collators, wait_for,
     },
 };
 
@@ -27,17 +27,6 @@ async fn wait_for_height(client: &Client, master_height: u64) -> MasterSummary {
         (summary.as_ref()).is_some_and(|summary| summary.master_height >= master_height)
     });
     MasterSummary::clone(wait_for(summary).await.unwrap().as_ref().unwrap())
-}
-
-async fn answer_call<Q, T: Send + 'static>(calls: &Calls<Q, T>, response: T) {
-    assert!(calls.accept_call().await.1.send(Ok(response)).is_ok());
-}
-
-fn create_result(status: PaymentStatus) -> PaymentResult {
-    PaymentResult {
-        status: status.into(),
-        ..PaymentResult::default()
-    }
 }
 
 /// Summaries that name collator 1 as the owner, none of them final.
@@ -142,8 +131,9 @@ async fn answer_payment(owner: &Collator, status: PaymentStatus) {
 #[tokio::test]
 async fn replacement_is_signed_only_after_the_indexer_confirms() {
     use PaymentStatus::*;
-    let cases: [(_, &[_], _); 4] = [
-        (Superseded, &[Unknown, Debited, Settled], 1),
+    let cases: [(_, &[_], _); 5] = [
+        (Superseded, &[Unknown, Settled], 1),
+        (Failed, &[Settled], 1),
         (Expired, &[Settled], 1),
         (Superseded, &[Unknown, Superseded], 2),
         // An indexer with a gap cannot decide.
@@ -174,19 +164,27 @@ async fn replacement_is_signed_only_after_the_indexer_confirms() {
 }
 
 #[tokio::test]
+async fn second_indexer_decides_what_the_first_cannot() {
+    for undecided in [PaymentStatus::Pruned, PaymentStatus::Unknown] {
+        let ((mut chain_info, _), (indexer_info, indexers)) =
+            (start_collators(), start_collators());
+        chain_info.indexer_urls = indexer_info.collator_urls;
+        let client = Client::from_chain_info(chain_info).unwrap();
+        let locator = PaymentLocator::from_id(&Hash::ZERO, None);
+        let (result, (), ()) = tokio::join!(
+            client.get_indexed_status(&locator),
+            answer_call(&indexers[0].statuses, create_result(undecided)),
+            answer_call(&indexers[1].statuses, create_result(PaymentStatus::Settled)),
+        );
+        assert_eq!(result.unwrap().status(), PaymentStatus::Settled);
+    }
+}
+
+#[tokio::test]
 async fn result_without_a_valid_receipt_is_not_proved() {
     let (chain_info, [byzantine, _]) = start_collators();
     let client = Client::from_chain_info(chain_info).unwrap();
-    let key = SecretKey::from_seed(&[1; 32]);
-    let content = PaymentContent {
-        sender: key.address(),
-        sequence: 0,
-        allow_gaps: false,
-        expires_at_ms: 1,
-        reference: Vec::new(),
-        action: Action::Close,
-    };
-    let payment = content.sign(client.chain_id(), &key).unwrap();
+    let payment = create_payment(0);
     let reported = create_result(PaymentStatus::Settled);
     let receipt = Receipt {
         result: Some(reported.clone()),

@@ -6,13 +6,13 @@ mod mock;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use mock::{read_payments, send_results, start_collators, wait_for};
+use mock::{
+    answer_call, create_payment, create_result, read_payments, send_results, start_collators,
+    wait_for,
+};
 use rubicon_client::{
     Client, Code, ResultReceiver, StreamOptions, Submission,
-    proto::{
-        ExportBlocksRequest, ExportedBlock, GetAccountResponse, PaymentResult, PaymentStatus,
-        WaitLevel,
-    },
+    proto::{ExportBlocksRequest, ExportedBlock, GetAccountResponse, PaymentStatus, WaitLevel},
 };
 use rubicon_types::Address;
 use tonic::Status;
@@ -211,16 +211,31 @@ async fn pruned_result_is_replaced_by_the_indexers_final_one() {
     ];
     for (index, indexed, expected) in cases {
         send_results(&responder, &[index], PaymentStatus::Pruned);
-        let (_, status_responder) = indexer.statuses.accept_call().await;
-        let result = PaymentResult {
-            status: indexed.into(),
-            ..PaymentResult::default()
-        };
-        status_responder.send(Ok(result)).unwrap();
+        answer_call(&indexer.statuses, create_result(PaymentStatus::Unknown)).await;
+        answer_call(&indexer.statuses, create_result(indexed)).await;
         let results = wait_for(receiver.recv()).await.unwrap();
         assert_eq!(
             (results[0].index, results[0].status()),
             (10 + index, expected)
         );
     }
+}
+
+#[tokio::test]
+async fn standby_decides_a_payment_that_is_older_than_the_owners_window() {
+    let (chain_info, [owner, standby]) = start_collators();
+    let client = Client::from_chain_info(chain_info).unwrap();
+    let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
+    let submission = Submission::new(10, &create_payment(0));
+    sender.send(vec![submission]).await.unwrap();
+    let (mut requests, responder) = owner.submissions.accept_call().await;
+    read_payments(&mut requests, 1).await;
+    send_results(&responder, &[0], PaymentStatus::Pruned);
+    answer_call(&owner.statuses, create_result(PaymentStatus::Pruned)).await;
+    answer_call(&standby.statuses, create_result(PaymentStatus::Settled)).await;
+    let result = wait_for(receiver.recv()).await.unwrap().remove(0);
+    assert_eq!(
+        (result.index, result.status()),
+        (10, PaymentStatus::Settled)
+    );
 }

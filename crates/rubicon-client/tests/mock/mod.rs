@@ -12,8 +12,8 @@ use rubicon_client::proto::{
 };
 use rubicon_master::{FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState, StateProof};
 use rubicon_types::{
-    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Limits, PublicKey, SecretKey,
-    ValidatorKeys, VoteScheme,
+    Action, GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Limits, PaymentContent, PublicKey,
+    SecretKey, SignedPayment, ValidatorKeys, VoteScheme,
 };
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio_stream::wrappers::{UnboundedReceiverStream, WatchStream};
@@ -61,6 +61,33 @@ impl<Q, T: Send + 'static> Calls<Q, T> {
     pub async fn accept_call(&self) -> (Q, Responder<T>) {
         wait_for(self.1.lock().await.recv()).await.unwrap()
     }
+}
+
+/// Answers the next call of a method.
+pub async fn answer_call<Q, T: Send + 'static>(calls: &Calls<Q, T>, response: T) {
+    assert!(calls.accept_call().await.1.send(Ok(response)).is_ok());
+}
+
+pub fn create_result(status: PaymentStatus) -> PaymentResult {
+    PaymentResult {
+        status: status.into(),
+        ..PaymentResult::default()
+    }
+}
+
+pub fn create_payment(sequence: u64) -> SignedPayment {
+    let key = SecretKey::from_seed(&[1; 32]);
+    let content = PaymentContent {
+        sender: key.address(),
+        sequence,
+        allow_gaps: false,
+        expires_at_ms: 1,
+        reference: Vec::new(),
+        action: Action::Close,
+    };
+    content
+        .sign(&create_genesis().compute_chain_id(), &key)
+        .unwrap()
 }
 
 pub struct Collator {
@@ -176,8 +203,7 @@ pub async fn read_payments(requests: &mut Streaming<SubmitRequest>, count: usize
 pub fn send_results(responder: &Responder<SubmitResponse>, indexes: &[u64], status: PaymentStatus) {
     let results = indexes.iter().map(|&index| PaymentResult {
         index,
-        status: status.into(),
-        ..PaymentResult::default()
+        ..create_result(status)
     });
     responder
         .send(Ok(SubmitResponse {

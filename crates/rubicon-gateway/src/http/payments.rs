@@ -57,7 +57,7 @@ pub(super) struct SenderQuery {
     (status = 413, description = "Refused; the body exceeds 128 KiB", body = ResultJson),
     (status = 422, description = "Final, and not paid: failed, expired or superseded", body = ResultJson),
     (status = 429, description = "Refused for load; resend after `retry_after_ms`", body = ResultJson),
-    (status = 504, description = "The wait level was not reached in time; resend", body = ResultJson),
+    (status = 504, description = "No confirmed result reached the wait level in time; resend", body = ResultJson),
     (status = "default", body = ApiError),
 ))]
 pub(super) async fn submit_payment(

@@ -7,8 +7,9 @@ mod unreachable;
 use rubicon_client::{
     Client, Code,
     proto::{
-        EntryKind, ExportBlocksRequest, GetStatementRequest, GetTraceRequest, LedgerEntry,
-        PaymentLocator, PaymentStatus, PaymentTrace, WatchAccountRequest,
+        ChainInfo, EntryKind, ExportBlocksRequest, GetStatementRequest, GetTraceRequest,
+        LedgerEntry, PaymentLocator, PaymentResult, PaymentStatus, PaymentTrace,
+        WatchAccountRequest,
     },
 };
 use rubicon_indexer::Indexer;
@@ -168,7 +169,7 @@ async fn status_distinguishes_failed_superseded_expired_and_undecided() {
     let running = RunningIndexer::start(&chain, directory.path()).await;
     let client = &running.client;
     assert_eq!(get_status(client, &failed).await, PaymentStatus::Failed);
-    let mut false_result = rubicon_client::proto::PaymentResult::default();
+    let mut false_result = PaymentResult::default();
     false_result.set_status(PaymentStatus::Settled);
     let proved = client.prove_result(&failed, &false_result, rubicon_client::READ_TIMEOUT);
     assert_eq!(proved.await.unwrap().status(), PaymentStatus::Failed);
@@ -199,6 +200,36 @@ async fn status_distinguishes_failed_superseded_expired_and_undecided() {
         .await
         .unwrap_err();
     assert_eq!(error.code, Code::NotFound);
+}
+
+#[tokio::test]
+async fn receipt_decides_a_failed_result_while_the_indexer_lags() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    let payments = [
+        (u64::MAX, PaymentStatus::Failed),
+        (1, PaymentStatus::Settled),
+    ]
+    .map(|(amount, status)| (chain.submit(0, create_transfers(&[(1, amount)])), status));
+    chain.run_ticks(2);
+    let running = RunningIndexer::start(&chain, directory.path()).await;
+    // An indexer of a chain without blocks knows no payment.
+    let (empty_chain, empty_directory) = (MockChain::start().await, tempdir().unwrap());
+    let lagging = RunningIndexer::start(&empty_chain, empty_directory.path()).await;
+    let client = Client::from_chain_info(ChainInfo {
+        indexer_urls: lagging.client.chain_info().indexer_urls.clone(),
+        ..chain.chain_info.clone()
+    })
+    .unwrap();
+    let mut reported = PaymentResult::default();
+    reported.set_status(PaymentStatus::Failed);
+    for (payment, expected) in payments {
+        let locator = PaymentLocator::from_payment(&payment);
+        let mut receipt = running.client.get_receipt(&locator).await.unwrap();
+        receipt.result = Some(reported.clone());
+        chain.history.lock().unwrap().receipt = Some(receipt);
+        let result = client.review_result(&locator, reported.clone(), tokio::time::Instant::now());
+        assert_eq!(result.await.status(), expected);
+    }
 }
 
 #[tokio::test]

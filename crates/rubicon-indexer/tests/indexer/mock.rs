@@ -66,6 +66,8 @@ pub struct History {
     pub pruned_answer_delay: Duration,
     /// The export of this shard fails with `UNAVAILABLE`.
     pub unreachable_shard: Option<u32>,
+    /// The answer to every request for a receipt.
+    pub receipt: Option<proto::Receipt>,
     /// Changes each trace that the standby serves.
     pub damage_trace: Option<fn(&mut [u8])>,
 }
@@ -101,9 +103,10 @@ impl Rubicon for MockCollator {
         &self,
         _: Request<proto::GetReceiptRequest>,
     ) -> Result<Response<proto::Receipt>, Status> {
-        Err(Status::out_of_range(
-            "the payment is older than the outcome window",
-        ))
+        let receipt = self.history.lock().unwrap().receipt.clone();
+        receipt
+            .map(Response::new)
+            .ok_or_else(|| Status::out_of_range("the payment is older than the outcome window"))
     }
 
     async fn watch_routing(

@@ -1,6 +1,7 @@
 //! The gateway's own behaviour, in front of mock collators.
 
-#[path = "../../rubicon-client/tests/mock/mod.rs"]
+mod byzantine;
+#[path = "../../../rubicon-client/tests/mock/mod.rs"]
 mod mock;
 
 use std::{net::SocketAddr, num::NonZeroU32};
@@ -95,7 +96,7 @@ async fn stream_keeps_its_indexes_across_a_failover() {
 async fn invalid_requests_get_typed_json_errors() {
     let (chain_info, _collators) = start_collators();
     let address = start_gateway(&chain_info, GatewayConfig::default()).await;
-    let vectors: Value = include_str!("../../../docs/signing-vectors.json")
+    let vectors: Value = include_str!("../../../../docs/signing-vectors.json")
         .parse()
         .unwrap();
     let alter_payment = |field: &str, value: Value| {
