@@ -11,6 +11,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
 };
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -89,6 +90,12 @@ where
     F: Future<Output = Result<Response, Infallible>> + Send + 'static,
 {
     stream.set_nodelay(true)?;
+    // hyper has no timeout for an HTTP/1 body, so a peer that lost power while sending one would hold
+    // its connection forever. Some sandboxed kernels lack the option.
+    let keepalive = TcpKeepalive::new()
+        .with_time(KEEP_ALIVE_INTERVAL)
+        .with_interval(KEEP_ALIVE_INTERVAL);
+    let _ = SockRef::from(&stream).set_tcp_keepalive(&keepalive);
     match tls {
         Some(acceptor) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
