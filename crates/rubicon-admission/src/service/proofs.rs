@@ -30,9 +30,16 @@ impl CollatorService {
         &self,
         height: u64,
     ) -> Result<Arc<FinalMasterBlock>, Status> {
+        let start_height = self.master.get_state().height;
         let block = self.master.fetch_block(height, MASTER_BLOCK_TIMEOUT).await;
         block.ok_or_else(|| {
-            Status::out_of_range(format!("no reachable node has master block {height}"))
+            let message = format!("no reachable node has master block {height}");
+            // An indexer makes a permanent gap of a pruned block. Only new final blocks show that
+            // the validators, which may have it, were reachable.
+            match self.master.get_state().height > start_height {
+                true => Status::out_of_range(message),
+                false => Status::unavailable(message),
+            }
         })
     }
 
