@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, TryStreamExt};
-use rubicon_types::ShardId;
+use rubicon_types::{ShardId, TICK_MS};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Code;
@@ -19,6 +19,8 @@ use crate::{
 /// each stall and shrinks again with each block, so that large blocks cannot cause a livelock.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
+/// How far a collator that never stalls, but is slower than the chain, may fall behind in all.
+const MAX_ACCUMULATED_DELAY: Duration = Duration::from_secs(5);
 /// After this many blocks from a shard's owner, the follower tries a standby again.
 const MAX_BLOCKS_FROM_OWNER: u64 = 100;
 
@@ -212,6 +214,7 @@ impl BlockFollower {
             response.map(tonic::Response::into_inner)
         };
         let mut blocks = std::pin::pin!(futures::stream::once(call).try_flatten());
+        let mut accumulated_delay = Duration::ZERO;
         for _ in 0..max_block_count {
             if self.is_complete() {
                 break;
@@ -221,6 +224,12 @@ impl BlockFollower {
                 let message = format!("block {height} of shard {} {problem}", request.shard);
                 ClientError::new(Code::Unavailable, message)
             };
+            if accumulated_delay > MAX_ACCUMULATED_DELAY {
+                return Err(describe(
+                    "follows blocks that arrived slower than the chain grows",
+                ));
+            }
+            let wait_start = self.is_known_final(height).then(tokio::time::Instant::now);
             let block = tokio::select! {
                 biased;
                 block = blocks.try_next() => block?.filter(|block| block.height == height),
@@ -231,10 +240,20 @@ impl BlockFollower {
             };
             let block = block.ok_or_else(|| describe("is missing from the stream"))?;
             self.stall_timeout = (self.stall_timeout * 7 / 8).max(MIN_STALL_TIMEOUT);
+            let delay = wait_start.map_or(Duration::ZERO, |start| start.elapsed());
+            accumulated_delay =
+                (accumulated_delay + delay).saturating_sub(Duration::from_millis(TICK_MS));
             self.output.send(block).await;
             self.request.from_height += 1;
         }
         Ok(())
+    }
+
+    /// Always false behind a gateway, which fails over by itself.
+    fn is_known_final(&self, height: u64) -> bool {
+        self.client.is_direct()
+            && (self.client.watch_routing().borrow().as_ref())
+                .is_some_and(|summary| summary.shards[self.shard.index()].height >= height)
     }
 
     /// Completes once the block at `height` has been final for the stall timeout.

@@ -66,6 +66,8 @@ pub struct History {
     pub pruned_answer_delay: Duration,
     /// The export of this shard fails with `UNAVAILABLE`.
     pub unreachable_shard: Option<u32>,
+    /// How long each block takes to export, given its shard and whether the standby serves it.
+    pub get_export_delay: Option<fn(u32, bool) -> Duration>,
     /// The answer to every request for a receipt.
     pub receipt: Option<proto::Receipt>,
     /// Changes each trace that the standby serves.
@@ -158,7 +160,10 @@ impl Rubicon for MockCollator {
                 let history = Arc::clone(&collator.history);
                 let delay = {
                     let history = history.lock().unwrap();
+                    let export_delay = (history.get_export_delay)
+                        .map(|get_delay| get_delay(shard, collator.is_standby));
                     history.pruned_answer_delay * u32::from(height <= history.pruned_height)
+                        + export_delay.unwrap_or_default()
                 };
                 tokio::time::sleep(delay).await;
                 let history = history.lock().unwrap();
@@ -382,6 +387,7 @@ impl MockChain {
         }
         let block = MasterBlock {
             height,
+            time_ms: height * TICK_MS,
             state_hash: state.hash(),
             headers: blocks.into_iter().map(certify).collect(),
             ..MasterBlock::default()

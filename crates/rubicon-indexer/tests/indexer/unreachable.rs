@@ -1,4 +1,4 @@
-//! One shard's collators stop serving blocks while the chain goes on.
+//! One shard's collators stop serving blocks, or serve them slowly, while the chain goes on.
 
 use std::{path::Path, time::Duration};
 
@@ -18,7 +18,7 @@ use tonic::Request;
 use crate::{
     check_export, create_statement_request, get_status,
     mock::{MockChain, RunningIndexer, SHARD_COUNT, create_transfers, get_address, wait_until},
-    read_statement,
+    read_statement, submit_traffic,
 };
 
 /// The `position`-th funded account of `shard`.
@@ -193,4 +193,36 @@ async fn gap_starts_although_confirming_it_exceeds_the_shard_timeout() {
     }
     let running = RunningIndexer::start(&chain, directory.path()).await;
     check_export(&chain, &running.client, 2).await;
+}
+
+/// Twice the block interval, and below every timeout for a single block.
+const SLOW_EXPORT_DELAY: Duration = Duration::from_millis(1200);
+
+#[tokio::test]
+async fn slow_shard_does_not_set_the_pace_of_the_others() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    submit_traffic(&mut chain);
+    chain.run_ticks(100);
+    chain.history.lock().unwrap().get_export_delay = Some(|shard, _| SLOW_EXPORT_DELAY * shard);
+    let running = RunningIndexer::start_unsynced(&chain, directory.path()).await;
+    wait_for_shard_0(&running, &chain).await;
+    assert!(running.indexer.get_master_height() < chain.get_height());
+    chain.history.lock().unwrap().get_export_delay = None;
+    running.wait_until_synced(&chain).await;
+    chain.run_ticks(2);
+    running.wait_until_synced(&chain).await;
+    check_export(&chain, &running.client, 1).await;
+    drop(running);
+    // The row counts show that no block was committed twice.
+    wait_until(|| Indexer::open(directory.path(), chain.chain_info.clone()).ok()).await;
+}
+
+#[tokio::test]
+async fn slow_standby_is_left_for_the_owner() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    chain.run_ticks(100);
+    chain.history.lock().unwrap().get_export_delay =
+        Some(|_, is_standby| SLOW_EXPORT_DELAY * is_standby.into());
+    let running = RunningIndexer::start(&chain, directory.path()).await;
+    check_export(&chain, &running.client, 1).await;
 }
