@@ -28,17 +28,39 @@ With one watermark, a shard whose collators were both down stopped the history o
 | Store the other shards' blocks, and fail the reads that need the missing source | Chosen. Ingesting never needed the source; only reading a credit does |
 
 The format is unchanged. The tip already had a height per shard; its master height now stays below the missing block.
-Recovery is the restart path: read on from that height, skipping stored blocks. The other shards pause during that pass.
-The missing block is fetched without a timeout and committed, so a block that always takes over 5 s cannot cause a livelock.
-The first version had another: if confirming "pruned" took over 5 s, each pass timed out before it could start a gap. That fetch now starts it.
+Recovery used to be the restart path: read on from that height, skipping stored blocks, while the other shards paused.
+
+That bounded one wait, but not their sum. A shard that took 1.2 s per block never timed out and set the pace of all, and so did a slow
+standby beside a healthy owner: neither 100-block test reached its end within 60 s. Now:
+
+- Waits draw on one budget of 5 s, which grows with chain time. A late shard's read is never cancelled, and it goes on from the stored
+  master blocks beside the others until it has caught up. A shorter timeout alone would not help, because recovery paused the others.
+- The SDK leaves a collator whose blocks have fallen 5 s behind the chain's pace in all.
+
+A gap still covers every shard, and after a restart the other shards wait while a reachable shard fills in.
 
 ## A damaged database
 
 `tests/indexer/damage.rs` deletes, empties, halves, inverts and changes each file of a small database. No case panicked. About half
 failed with a bare `FjallError`, which now comes with the way to rebuild. One kind was worse: fjall discards a keyspace
 without its `current` file, and the indexer created an empty one under the old tip. An executed payment could then be reported as expired.
-It now refuses to open. A lost journal looks like an older database, which is harmless unless some keyspaces were flushed past the
-others; that is not detected.
+It now refuses to open. 
+### A lost journal
+
+**A wrong guess:** that it looks like an older database. fjall replays whichever journal files exist, and cuts each at its first
+unreadable entry, without an error. It also flushes each keyspace on its own. Of 18 combinations of a lost part and flushed keyspaces, 11 gave
+a false answer: an executed payment was `expired` (2) or `superseded` (3), or a statement lacked an entry and listed no gap (6).
+Losing a journal that is not the last needs no flush at all.
+
+| Option | Verdict |
+|---|---|
+| A copy of the tip in each keyspace | Misses a hole below it |
+| A marker per commit and keyspace, which the next commit deletes | Finds holes, but leaves tombstones to scan, and makes the tables of `content` overlap |
+| Roll the tip back and index again | Not built: the first lost commit is not known without a scan |
+| Commit each keyspace's row count with the tip, and compare it with `approximate_len` when opening | Chosen. It reads only table metadata, and fjall documents it as reliable without updates or deletes |
+
+`content` is not counted: a master block can be written twice, and a missing page fails the read. The first open of a 0.2.0
+database adopts its counts, so earlier damage stays undetected.
 
 ## Measured
 

@@ -47,6 +47,16 @@ A nullify or finalize vote in that view, or a vote in the next, is then known on
 | tonic 0.14.11 | Message sizes | Sending is unlimited; clients accept 256 MiB. By calculation, a trace has at most about 115 MB with the default limits, and 200 MB with any that genesis accepts |
 | hyper 1.13.1, h2 0.4.21 | Keep-alive, flood limits | The server does not limit pings, so the SDK's 2 s interval is safe. h2 closes a connection after over 20 resets of unaccepted streams, which cancelled reads can cause; the SDK retries. Its budget for small frames, 8 MiB here, exceeds a full stream window of single payments |
 
+## The client-facing services
+
+| Finding | Action |
+|---|---|
+| fjall recovers from a lost journal without an error | [indexer.md](indexer.md#a-lost-journal) |
+| `approximate_len` reads memtables and tables under two locks, so a flush between them is counted twice | The minimum of three reads |
+| hyper times out HTTP/1 headers and pings HTTP/2 peers, but waits forever for an HTTP/1 body. A client that lost power there kept a connection and a request permit | TCP keepalive on API ports. No test |
+| A collator answered `OUT_OF_RANGE` for a master block that it lacked while no validator was reachable. Five such answers start a permanent gap in the indexer | `UNAVAILABLE`, unless the master chain advanced during the fetch. No test |
+| tonic reports an oversized message as `OUT_OF_RANGE`, which this API uses for "pruned" | Left: no response reaches the 256 MiB limit |
+
 ## The AVX2 arithmetic
 
 A second reading re-derived the bounds, and found no fault. It is a model's reading, not an expert's audit.

@@ -231,7 +231,7 @@ impl Client {
     }
 
     /// Returns an indexer's answer if it is final.
-    async fn ask_indexer(&self, locator: &PaymentLocator) -> Option<PaymentResult> {
+    pub(crate) async fn ask_indexer(&self, locator: &PaymentLocator) -> Option<PaymentResult> {
         wait_for_final(self.get_indexed_status(locator)).await
     }
 

@@ -66,7 +66,7 @@ pub struct StreamOptions {
     pub min_request_interval: Duration,
     /// Whether a direct client passes `FAILED`, `EXPIRED` and `SUPERSEDED` results through
     /// [`Client::review_result`]; a gateway always does. Turn it off only to call that yourself,
-    /// or to audit the collators' own answers.
+    /// or to audit the collators' own answers. An unconfirmed result is a refusal with `UNAVAILABLE`.
     pub confirms_unpaid: bool,
 }
 
@@ -367,7 +367,7 @@ impl Lane {
                 let permit = self.split_permit(submission.count_bytes());
                 reviews.push(Review {
                     permit,
-                    payment: submission.payment,
+                    submission,
                     reported: std::mem::take(result),
                     reported_at: Instant::now(),
                 });

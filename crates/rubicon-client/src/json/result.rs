@@ -92,7 +92,7 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::SequencePending => "another payment with this or a higher sequence is pending",
         Reason::DestinationCongested => "a recipient has a backlog of credits",
         Reason::Overloaded => "the sender's shard is at capacity",
-        Reason::Unavailable => "the owner of the sender's shard is not reachable",
+        Reason::Unavailable => "no indexer confirmed the payment's result in time",
         Reason::InsufficientFunds => "the balance is below the amounts plus the fee",
         Reason::SenderClosed => "the sender's account is closed",
         Reason::InvalidOperation => "the action is not allowed on this account",

@@ -85,6 +85,7 @@ impl Interface {
                     .unwrap();
                 let result = receiver.recv().await.unwrap().remove(0);
                 assert_eq!(result.index, 7);
+                assert!(result.status().is_final() || result.is_retryable_refusal());
                 result
             }
             Self::SubmitPayment => {
@@ -117,9 +118,13 @@ async fn check_interfaces(indexed: Option<&[PaymentStatus]>, expected: Option<Pa
         tasks.spawn(answer_statuses(owner.clone(), vec![reported]));
         tasks.spawn(answer_submission(owner, reported));
         let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+        let expected = match (interface, expected.unwrap_or(reported)) {
+            (Interface::Submit, Unknown) => Refused,
+            (_, expected) => expected,
+        };
         assert_eq!(
             wait_for(interface.fetch_status(address)).await,
-            expected.unwrap_or(reported).to_name(),
+            expected.to_name(),
             "{interface:?} after {reported:?}"
         );
     };
@@ -140,7 +145,7 @@ async fn confirmed_result_is_returned() {
 }
 
 #[tokio::test]
-async fn unconfirmed_result_is_unknown() {
+async fn unconfirmed_result_is_not_final() {
     tokio::join!(
         check_interfaces(Some(&[Unknown]), Some(Unknown)),
         check_interfaces(Some(&[]), Some(Unknown)),
@@ -172,8 +177,10 @@ async fn confirmation_delays_no_other_result_of_its_stream() {
         Some((result.index, result.status()))
     };
     assert_eq!(receive_result().await, Some((1, Settled)));
-    answer_call(&indexer.statuses, create_result(Expired)).await;
-    assert_eq!(receive_result().await, Some((0, Expired)));
+    for indexed in [Debited, Settled] {
+        answer_call(&indexer.statuses, create_result(indexed)).await;
+    }
+    assert_eq!(receive_result().await, Some((0, Settled)));
     assert_eq!(receive_result().await, None);
 }
 
