@@ -39,6 +39,11 @@ standby beside a healthy owner: neither 100-block test reached its end within 60
 
 A gap still covers every shard, and after a restart the other shards wait while a reachable shard fills in.
 
+## Cursors
+
+A newest-first cursor above the tip was lowered to the tip. After a switch to an indexer that lagged, the entries in between were
+silently missing. That page now fails, and the SDK asks the next indexer.
+
 ## A damaged database
 
 `tests/indexer/damage.rs` deletes, empties, halves, inverts and changes each file of a small database. No case panicked. About half

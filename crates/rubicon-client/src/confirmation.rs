@@ -167,6 +167,11 @@ impl Client {
         &self,
         locator: &PaymentLocator,
     ) -> Result<PaymentResult, ClientError> {
-        Ok(self.get_receipt(locator).await?.result.unwrap_or_default())
+        let result = self.get_receipt(locator).await?.result.unwrap_or_default();
+        self.observe_master_height(
+            self.parse_shard(result.shard)?,
+            result.get_latest_master_height(),
+        );
+        Ok(result)
     }
 }

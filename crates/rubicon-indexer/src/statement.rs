@@ -100,6 +100,17 @@ impl Reader<'_> {
             gaps: self.tip.gaps.iter().map(describe_gap).collect(),
             ..StatementPage::default()
         };
+        // A cursor from another indexer, or from before a rebuild, would skip what lies in between.
+        if let Some(cursor) =
+            cursor.filter(|cursor| request.newest_first && cursor.height() > page.height)
+        {
+            let message = format!(
+                "cursor is at height {}; shard {shard} is indexed up to {}",
+                cursor.height(),
+                page.height
+            );
+            return Err(ClientError::new(Code::Unavailable, message).into());
+        }
         let mut scanned_count = 0;
         for slot in self.list_page_slots(&account, cursor, request.newest_first) {
             let (start, slot) = slot?;

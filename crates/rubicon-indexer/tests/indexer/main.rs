@@ -9,12 +9,13 @@ use rubicon_client::{
     proto::{
         ChainInfo, EntryKind, ExportBlocksRequest, GetStatementRequest, GetTraceRequest,
         LedgerEntry, PaymentLocator, PaymentResult, PaymentStatus, PaymentTrace,
-        WatchAccountRequest,
+        WatchAccountRequest, rubicon_server::Rubicon,
     },
 };
 use rubicon_indexer::Indexer;
 use rubicon_types::{Action, Genesis, Hash, SignedPayment};
 use tempfile::tempdir;
+use tonic::{Request, Response};
 
 use crate::mock::{
     MockChain, RunningIndexer, SHARD_COUNT, create_transfers, get_address, wait_until,
@@ -268,15 +269,22 @@ async fn statement_pages_cover_every_entry_once_in_both_directions() {
                 newest_first,
                 ..create_statement_request(3)
             };
-            running.client.get_statement(&request).await
+            let page = running.indexer.get_statement(Request::new(request)).await;
+            page.map(Response::into_inner)
+                .map_err(|status| status.code())
         };
         assert_eq!(
-            read_page(vec![1; 3]).await.unwrap_err().code,
+            read_page(vec![1; 3]).await.unwrap_err(),
             Code::InvalidArgument
         );
+        // Going backwards from above the tip would skip the entries in between.
         assert_eq!(
-            read_page(vec![255; 8]).await.unwrap().entries.is_empty(),
-            !newest_first
+            read_page(vec![255; 8]).await.map(|page| page.entries.len()),
+            if newest_first {
+                Err(Code::Unavailable)
+            } else {
+                Ok(0)
+            }
         );
         assert_eq!(
             read_page(vec![0; 8]).await.unwrap().entries.is_empty(),
