@@ -89,6 +89,7 @@ pub(crate) async fn run(process: Arc<Process>) {
             meter.finish_interval(runtime.monotonic_us() / 1000);
             metrics::gauge!("rubicon_execution_capacity_work").set(meter.capacity() as f64);
         }
+        process.capacity.shares.lock().finish_tick();
         update_limit(&process, |old, new| old.or(new).is_some());
     }
 }
@@ -120,7 +121,7 @@ impl Shard {
         if self.is_standby() {
             return;
         }
-        let work = self.sum_work(&batch.payments).total;
+        let work = self.sum_work(&batch.payments);
         (self.process.capacity.shares.lock()).record_batch(self.id, work);
         update_limit(&self.process, |old, new| {
             new.is_some_and(|new| old.is_none_or(|old| new * 100 < old * RESEND_PERCENT))
@@ -134,17 +135,12 @@ impl Shard {
             return None;
         }
         let work = self.sum_work(batches.iter().flat_map(|batch| &batch.payments));
-        (self.process.capacity.shares.lock()).record_proposal(self.id, work.total);
+        (self.process.capacity.shares.lock()).record_proposal(self.id, work);
         Some(MeteredBuild {
             job: MeteredJob::start(&self.process, Job::Build),
             external_work: work.declared,
             credit_work: self.engine.executor().credit_work(),
         })
-    }
-
-    /// Returns this shard's share of the process to the others, when its term here has ended.
-    pub fn release_share(&self) {
-        (self.process.capacity.shares.lock()).record_proposal(self.id, 0);
     }
 
     pub fn handle_work_limit(&self, validator: u16, message: &WorkLimitMessage) {
@@ -176,6 +172,8 @@ pub(crate) struct MeteredBuild {
 
 impl MeteredBuild {
     pub fn finish(mut self, header: &Header) {
-        self.job.work = self.external_work + u64::from(header.internal_count) * self.credit_work;
+        let inbound_work = u64::from(header.internal_count) * self.credit_work;
+        (self.job.process.capacity.shares.lock()).record_block(header.shard, inbound_work);
+        self.job.work = self.external_work + inbound_work;
     }
 }

@@ -71,7 +71,6 @@ pub(crate) async fn run(shard: &Arc<Shard>, index: u16, key: &SecretKey, mut mai
         shard.status.send_modify(|status| {
             (status.owner_term, status.pool_work, status.certification_ms) = (None, 0, 0)
         });
-        shard.release_share();
         tracing::info!(shard = shard.id.0, term, "term ended");
     }
 }
