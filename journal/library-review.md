@@ -129,6 +129,10 @@ Read: `rubicon-collator`, `rubicon-payments`, `rubicon-node`, the log, pruning a
 | Tracing a block whose inbound slices were pruned reported them as missing, which sets the alert's gauge and makes an owner log `aborted` | Only the inbound task reports missing slices |
 | `fetch_hedged` spent a hedge delay on each unreachable provider. With 6 of 19 validators paused, a search for a pruned block took 1,719 ms in simulation | It asks three of them, together: 380 ms. The cost: for up to 2 s after a partition, a block that only a skipped peer has still reads as pruned |
 
+The swap of the diff and the state update costs nothing that `build_benchmark -- plain_threads` can see. On a shared machine, in
+two alternating pairs, 60,000 + 60,000 on 4 threads took 0.66 and 0.69 of one thread's time before, and 0.66 and 0.65 after. On 2 threads,
+900 x 255 went from 0.91 and 1.00 to 0.67 and 0.70. An earlier pair on saturated cores was too noisy to use.
+
 **A wrong guess.** The first `fetch_hedged` fix only limited the count, and its test assumed that paused peers stay marked
 as unreachable. The mark expires after 2 s, and a request to an unmarked silent peer takes about 3 s, with or without the fix.
 Giving up on a request once its peer is marked would shorten that, but would answer `pruned` whenever the only holder stalls for 0.7 s.
