@@ -84,7 +84,8 @@ A burst of expired payments on one stream of a devnet, on 14 cores with a load a
 | 50,000 | 16,768 | 33,232 | 6.5 s |
 | 200,000 | 30,360 | 169,640 | 6.7 s |
 
-A call for many statuses would raise that rate. It was not built, because such results are rare.
+A call for many statuses would raise that rate. It was not built, because such results are rare. The independent check on one
+machine (seed 9511, with indexer restarts, damage and a gap) found no violation after these changes.
 
 ## `pruned` after a failover
 

@@ -67,6 +67,9 @@ Losing a journal that is not the last needs no flush at all.
 `content` is not counted: a master block can be written twice, and a missing page fails the read. The first open of a 0.2.0
 database adopts its counts, so earlier damage stays undetected.
 
+At real size, 22,000 payments/s for 100 s with eight journal rotations, five kills of every process caused no false refusal. Deleting the
+sealed journal afterwards removed 263,892 of 2,200,879 payment rows under an unchanged tip, and the indexer refused to open.
+
 ## Measured
 
 `rubicon bench workloads/standard.toml --indexer` at ae41998, one run of 50 s on a 32-core machine
