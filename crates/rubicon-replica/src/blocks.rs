@@ -1,13 +1,20 @@
 //! Reading final blocks from memory, the log or peers, and re-planning them.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rubicon_collator::{
     Block, BlockError, InboundQueue, InboundSlice, MissingInput, PlanError, Segment,
 };
-use rubicon_master::CertifiedHeader;
+use rubicon_master::{CertifiedHeader, compute_quorum};
 use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, Header, NodeId, ProcessingPosition};
@@ -83,8 +90,8 @@ pub enum ReadError {
     /// Neither this replica nor a reachable peer has the block, or the slices that it read.
     #[error("no reachable replica has the block or its inbound slices; it has been pruned")]
     Pruned,
-    /// The block's inbound slices did not arrive in time.
-    #[error("the block's inbound slices are unavailable")]
+    /// The block's inbound slices did not arrive in time, or too few of its holders are reachable.
+    #[error("the block or its inbound slices are unavailable")]
     Unavailable,
     /// Re-planning the block gave other groups than its header commits to.
     #[error("re-planning the block failed: {0}")]
@@ -261,12 +268,22 @@ pub(crate) async fn read_final_block(
     if let Some(block) = shard.read_local_block(height).await {
         return Ok(block);
     }
-    let fetched = shard
-        .fetch_from_providers(|peer| shard.fetch_block_from(peer, height, None))
-        .await;
-    fetched
-        .map(|(prepared, finality)| FinalBlock::new(&prepared, finality))
-        .ok_or(ReadError::Pruned)
+    let lacking_count = AtomicUsize::new(0);
+    let fetch = async |peer| {
+        let fetched = shard.fetch_block_from(peer, height, None).await;
+        if shard.peers.verifiers.contains_key(&peer) && shard.process.network.is_reachable(peer) {
+            lacking_count.fetch_add(1, Ordering::Relaxed);
+        }
+        fetched
+    };
+    if let Some((prepared, finality)) = shard.fetch_from_providers(&fetch).await {
+        return Ok(FinalBlock::new(&prepared, finality));
+    }
+    // An indexer makes a permanent gap of a pruned block, so an outage must not look like one.
+    match lacking_count.into_inner() >= compute_quorum(shard.peers.verifiers.len()) {
+        true => Err(ReadError::Pruned),
+        false => Err(ReadError::Unavailable),
+    }
 }
 
 /// A function of the parent's header and position, a block and its inbound queue.

@@ -130,7 +130,7 @@ impl Replicas {
                 .collect(),
             suspects: Suspects::default(),
             checks: CheckQueue::default(),
-            capacity: Capacity::new(config.runtime.build_thread_count()),
+            capacity: Capacity::new(&config),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             slice_faults: watch::Sender::new(Vec::new()),
             ignores_back_pressure: AtomicBool::new(false),

@@ -10,6 +10,7 @@ use rubicon_runtime::Priority;
 use rubicon_types::{SignedPayment, TICK_MS};
 
 use crate::{
+    ReplicaConfig,
     batch::{FLUSH_OFFSETS_MS, concatenate_payments},
     capacity::{Job, MeteredJob},
     shard::Shard,
@@ -23,11 +24,13 @@ const FIRST_OFFSET_MS: u64 = 120;
 /// The others start this long after a flush, once its batches have arrived.
 const FLUSH_ARRIVAL_MS: u64 = 28;
 
-impl Shard {
-    pub fn has_costly_messages(&self) -> bool {
-        self.process.genesis.execution_rounds >= MIN_EXECUTION_ROUNDS
+impl ReplicaConfig {
+    pub(crate) fn has_costly_messages(&self) -> bool {
+        self.genesis.execution_rounds >= MIN_EXECUTION_ROUNDS
     }
+}
 
+impl Shard {
     /// Plans `inputs`, keeping the results so far. Borrowing `state` from the locked chain keeps
     /// builds out meanwhile.
     fn replace_speculation(
@@ -55,7 +58,7 @@ impl Shard {
     ) -> Option<Arc<Speculation<Payments>>> {
         let current = self.speculation.lock().clone();
         current.iter().for_each(|speculation| speculation.cancel());
-        if !self.has_costly_messages()
+        if !self.process.has_costly_messages()
             || inputs.chain_time_ms <= state.tip_header().chain_time_ms + TICK_MS
         {
             return current;
@@ -68,7 +71,7 @@ impl Shard {
 
 pub(crate) async fn run(shard: Arc<Shard>) {
     let runtime = &shard.process.runtime;
-    if !shard.has_costly_messages() {
+    if !shard.process.has_costly_messages() {
         return;
     }
     loop {
@@ -80,6 +83,8 @@ pub(crate) async fn run(shard: Arc<Shard>) {
         let start_ms = now_ms / TICK_MS * TICK_MS + next_offset_ms;
         runtime.sleep_until_ms(start_ms).await;
         if shard.is_standby() {
+            // Frees the last guess of an ended term.
+            shard.speculation.lock().take();
             continue;
         }
         let Some(speculation) = start_speculation(&shard, start_ms).await else {

@@ -80,7 +80,7 @@ async fn verify_proposal(
     let process = &shard.process;
     // A standby applies a costly block from its commit record, once it is final. Executing it at a
     // low priority could take seconds on busy cores, and a takeover would have to wait for that.
-    if matches!(process.duty, Duty::Collator { .. }) && shard.has_costly_messages() {
+    if matches!(process.duty, Duty::Collator { .. }) && process.has_costly_messages() {
         return Ok(None);
     }
     shard.wait_for_status(|status| status.is_synced).await;

@@ -168,9 +168,11 @@ fn overlapping_diff_faults_on_one_collator_both_withhold_their_slices() {
             { at_s = 0, duration_s = 8, role = "collator", action = "drop_diffs", shard = 1, from_shard = 0 },
         ]"#,
     );
-    let phase = &report["phases"][1];
-    assert_eq!(phase["settled_per_s"], 0.0);
-    assert!(phase["total"]["settled"].as_u64().unwrap() > 0);
+    for fault in report["faults"].as_array().unwrap() {
+        let resume_ms = fault["resume_after_start_ms"].as_f64().unwrap();
+        assert!(resume_ms >= 8_000.0, "{fault}");
+    }
+    assert!(report["phases"][1]["total"]["settled"].as_u64().unwrap() > 0);
 }
 
 #[test]

@@ -1,11 +1,7 @@
 //! Estimates how much work a process can execute per tick.
 
-use rubicon_types::TICK_MS;
-
-/// The first estimate for each thread: the execution rounds of one fast, unshared core in a tick.
-const INITIAL_THREAD_WORK: u64 = 10_000 * TICK_MS;
 /// The estimate is at least this part of the first one.
-const MIN_CAPACITY_DIVISOR: u64 = 64;
+const MIN_CAPACITY_DIVISOR: u64 = 32;
 /// Above the first one, it is at most this much of the work of the last tick.
 const MAX_STEP_PERCENT: u64 = 150;
 /// The part of a tick that execution may take. The rest drains what a late shard has accumulated.
@@ -59,8 +55,7 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub fn new(thread_count: usize) -> Self {
-        let initial_capacity = INITIAL_THREAD_WORK * thread_count as u64;
+    pub fn new(initial_capacity: u64) -> Self {
         Self {
             initial_capacity,
             capacity: initial_capacity,
@@ -115,7 +110,11 @@ impl Meter {
 
 #[cfg(test)]
 mod tests {
+    use rubicon_types::TICK_MS;
+
     use super::*;
+
+    const INITIAL_CAPACITY: u64 = 6_400_000;
 
     /// Runs one job at the start of `tick`, and ends that tick's interval.
     fn run_tick(meter: &mut Meter, tick: u64, job: Job, work: u64, duration_ms: u64) {
@@ -126,7 +125,7 @@ mod tests {
 
     #[test]
     fn late_builds_set_the_capacity_to_their_throughput() {
-        let mut meter = Meter::new(2);
+        let mut meter = Meter::new(INITIAL_CAPACITY);
         meter.start_job(Job::Build, 0);
         meter.start_job(Job::Build, 0);
         meter.finish_job(Job::Build, 1_200_000, 500);
@@ -139,29 +138,29 @@ mod tests {
 
     #[test]
     fn small_builds_and_long_speculation_keep_the_capacity() {
-        let mut meter = Meter::new(2);
+        let mut meter = Meter::new(INITIAL_CAPACITY);
         run_tick(&mut meter, 0, Job::Build, 1_000, 400);
         run_tick(&mut meter, 1, Job::Speculation, 0, 599);
-        assert_eq!(meter.capacity(), 2 * INITIAL_THREAD_WORK);
+        assert_eq!(meter.capacity(), INITIAL_CAPACITY);
     }
 
     #[test]
     fn capacity_exceeds_the_first_estimate_only_while_it_is_used() {
-        let mut meter = Meter::new(1);
-        run_tick(&mut meter, 0, Job::Build, INITIAL_THREAD_WORK, 100);
-        assert_eq!(meter.capacity(), INITIAL_THREAD_WORK * 3 / 2);
+        let mut meter = Meter::new(INITIAL_CAPACITY);
+        run_tick(&mut meter, 0, Job::Build, INITIAL_CAPACITY, 100);
+        assert_eq!(meter.capacity(), INITIAL_CAPACITY * 3 / 2);
         run_tick(&mut meter, 1, Job::Build, 1_000, 1);
-        assert_eq!(meter.capacity(), INITIAL_THREAD_WORK);
+        assert_eq!(meter.capacity(), INITIAL_CAPACITY);
     }
 
     #[test]
-    fn one_fast_block_restores_the_capacity_after_a_pause() {
-        let mut meter = Meter::new(2);
+    fn fast_blocks_restore_the_capacity_after_a_pause() {
+        let mut meter = Meter::new(INITIAL_CAPACITY);
         run_tick(&mut meter, 0, Job::Build, 1_000, 599);
         let min_capacity = meter.capacity();
-        assert_eq!(min_capacity, 2 * INITIAL_THREAD_WORK / MIN_CAPACITY_DIVISOR);
-        run_tick(&mut meter, 1, Job::Build, min_capacity, 10);
-        run_tick(&mut meter, 2, Job::Build, min_capacity, 10);
-        assert_eq!(meter.capacity(), 45 * min_capacity);
+        assert_eq!(min_capacity, INITIAL_CAPACITY / MIN_CAPACITY_DIVISOR);
+        run_tick(&mut meter, 1, Job::Build, min_capacity, 15);
+        run_tick(&mut meter, 2, Job::Build, min_capacity, 15);
+        assert_eq!(meter.capacity(), 30 * min_capacity);
     }
 }

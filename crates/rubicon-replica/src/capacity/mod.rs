@@ -17,8 +17,13 @@ use rubicon_types::{Header, ShardId, TICK_MS};
 
 pub(crate) use self::meter::Job;
 use self::{meter::Meter, shares::Shares};
-use crate::{Duty, batch::Batch, process::Process, protocol::WORK_LIMIT_CHANNEL, shard::Shard};
+use crate::{
+    Duty, ReplicaConfig, batch::Batch, process::Process, protocol::WORK_LIMIT_CHANNEL, shard::Shard,
+};
 
+/// The first estimates of what one thread executes, with costly messages and without.
+const COSTLY_WORK_PER_MS: u64 = 5_000;
+const PLAIN_WORK_PER_MS: u64 = 10_000;
 /// When in the tick the capacity is updated: late, but in time for the next proposal.
 const UPDATE_OFFSET_MS: u64 = 550;
 /// A limit ends by itself after this long, in case its sender has stopped.
@@ -40,9 +45,18 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
-    pub fn new(thread_count: usize) -> Self {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        // A host's verifiers are all busy at once, but usually only some of its collators.
+        let thread_count = match config.duty {
+            Duty::Verifier { .. } => config.runtime.thread_count(),
+            Duty::Collator { .. } => config.runtime.build_thread_count(),
+        };
+        let work_per_ms = match config.has_costly_messages() {
+            true => COSTLY_WORK_PER_MS,
+            false => PLAIN_WORK_PER_MS,
+        };
         Self {
-            meter: Mutex::new(Meter::new(thread_count)),
+            meter: Mutex::new(Meter::new(thread_count as u64 * work_per_ms * TICK_MS)),
             shares: Mutex::default(),
         }
     }

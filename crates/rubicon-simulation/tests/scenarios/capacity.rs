@@ -14,7 +14,7 @@ const CAPACITY_PAYOUTS: u32 = 12;
 /// Their credits count as work. They are unaffordable, so that the test need not execute those.
 fn measure_largest_block(shards: &[ShardId]) -> u32 {
     let parameters = ChainParameters {
-        execution_rounds: 2_000,
+        execution_rounds: 1_000,
         ..ChainParameters::default()
     };
     let mut largest_count = 0;

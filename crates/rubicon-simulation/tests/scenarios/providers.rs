@@ -72,6 +72,32 @@ fn replica_catches_up_although_its_first_three_providers_never_answer() {
 }
 
 #[test]
+fn block_of_unreachable_providers_is_not_reported_as_pruned() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let owner = cluster.chain.list_collators(SOURCE)[0];
+        cluster.inject_fault(&[owner], Fault::WipeDisk, 1).await;
+        cluster.set_filter(|delivery| match decode_request(&delivery) {
+            Some(Request::Block { height: 1, .. }) => Some(Bytes::new()),
+            _ => Some(delivery.payload),
+        });
+        wait_until_ready(cluster, owner, 20_000).await;
+        let replica = cluster.get_replica(owner, SOURCE).unwrap();
+        let mut others = cluster.chain.list_nodes();
+        others.retain(|id| *id != owner);
+        cluster.clear_filter();
+        cluster.start_fault(&others, Fault::Pause, 20_000);
+        cluster.sleep_ms(100).await;
+        assert_eq!(
+            replica.read_final_block(1).await.err(),
+            Some(ReadError::Unavailable)
+        );
+        cluster.wait_for_blocks(5, 40_000).await;
+        assert!(replica.read_final_block(1).await.is_ok());
+    });
+}
+
+#[test]
 fn search_for_a_pruned_block_asks_few_unreachable_providers() {
     let parameters = ChainParameters {
         validator_count: 19,
