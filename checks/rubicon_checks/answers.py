@@ -13,6 +13,7 @@ REFUSAL_CODES = {
     "bad_signature": 400,
     **dict.fromkeys(["unknown_sender", "sequence_gap", "sequence_pending", "expiring"], 409),
     **dict.fromkeys(["destination_congested", "overloaded"], 429),
+    "unavailable": 503,
 }
 
 
