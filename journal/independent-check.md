@@ -204,3 +204,18 @@ Three results of the first rehearsals were the checker's mistakes:
 2. **A subscription had entries inside a reported gap** (seed 9402). It had received them before the indexer lost its disk. Such entries may
    now be present, and must still be true, unique and in order. Statements, and runs without a gap, are checked as before.
 3. **A failed debit of 2^64 in total had the amount 2^64 - 1 in its trace.** The field has 64 bits, so the replay now saturates it too.
+
+## After the capacity limit
+
+On the same 11 machines, with 4 cores for the recorder. Each schedule ran once per commit, with real power loss. A round's marks are written
+about 0.5 s after its last step, and that time was subtracted. Gaps are outside fault rounds.
+
+| Commit | Seed | Execution rounds | Recorded payments | Stream results | Messages | Settled/s in the burst | Longest block, settlement gap | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 006c0a8, before the fix | 9331 | 400 | | | 550,461 | 4,066 | 4,563, 2,307 ms | Timing only: 0 |
+| abfe386 | 9331 | 400 | 10,730 | | 618,051 | 5,361 | 1,549, 1,209 ms | 0 |
+| abfe386 | 9321 | 400 | 10,700 | | 630,326 | 5,875 | 1,215, 1,739 ms | 0 |
+| abfe386 | 9341 | 500 | 24,529 | 12,815 | 740,608 | 6,206 | 2,055, 1,207 ms | 0 |
+
+The first row is a control for the reconstruction and the hardware. It stayed under the limit, but had the old symptom: three shards with
+gaps of 3.2 to 4.6 s as the burst ended. In abfe386's run of 9331 the marks delayed the steps, by 0.9 s in the burst and 2.4 s at the end.
