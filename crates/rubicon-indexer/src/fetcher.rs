@@ -9,7 +9,7 @@ use rubicon_client::{
 };
 use rubicon_master::{CertifiedHeader, FinalMasterBlock, FinalityVerifier};
 use rubicon_types::{Header, decode};
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::Instant};
 
 use crate::ingest::{BlockRows, IngestContext};
 
@@ -18,9 +18,9 @@ const MAX_CONCURRENT_BLOCKS: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The longest wait for a block from one chosen collator.
 const FALLBACK_TIMEOUT: Duration = Duration::from_secs(10);
-/// Consecutive answers of "pruned" after which a gap starts. A gap is permanent, and a collator
+/// How long every answer must be "pruned" before a gap starts. A gap is permanent, and a collator
 /// that has just lost its disk can give that answer for a block that its peers still have.
-const PRUNED_ANSWER_COUNT: u32 = 5;
+const PRUNED_CONFIRMATION_TIME: Duration = Duration::from_millis(800);
 
 /// Every server has pruned a block that is needed.
 pub(crate) struct Pruned(pub ClientError);
@@ -28,8 +28,9 @@ pub(crate) struct Pruned(pub ClientError);
 /// Counts the failures of one fetch, and decides when the data is lost.
 struct Attempts {
     count: usize,
-    pruned_count: u32,
-    max_pruned_count: u32,
+    /// When the current run of "pruned" answers began.
+    first_pruned_time: Option<Instant>,
+    is_in_gap: bool,
 }
 
 impl Attempts {
@@ -37,19 +38,18 @@ impl Attempts {
     fn new(is_in_gap: bool) -> Self {
         Self {
             count: 0,
-            pruned_count: 0,
-            max_pruned_count: if is_in_gap { 1 } else { PRUNED_ANSWER_COUNT },
+            first_pruned_time: None,
+            is_in_gap,
         }
     }
 
     async fn wait_for_retry(&mut self, error: ClientError) -> Result<(), Pruned> {
         self.count += 1;
-        self.pruned_count = if error.code == Code::OutOfRange {
-            self.pruned_count + 1
-        } else {
-            0
-        };
-        if self.pruned_count >= self.max_pruned_count {
+        self.first_pruned_time = (error.code == Code::OutOfRange)
+            .then(|| self.first_pruned_time.unwrap_or_else(Instant::now));
+        if (self.first_pruned_time)
+            .is_some_and(|time| self.is_in_gap || time.elapsed() >= PRUNED_CONFIRMATION_TIME)
+        {
             return Err(Pruned(error));
         }
         tracing::warn!(%error, "cannot fetch a final block; retrying");
@@ -226,4 +226,24 @@ fn open_export(client: &Client, first: &Header) -> Subscription<ExportedBlock> {
         follow: true,
         ..ExportBlocksRequest::default()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn two_slow_pruned_answers_start_a_gap_unless_another_error_separates_them() {
+        let mut attempts = Attempts::new(false);
+        for (code, expected_pruned) in [
+            (Code::OutOfRange, false),
+            (Code::Unavailable, false),
+            (Code::OutOfRange, false),
+            (Code::OutOfRange, true),
+        ] {
+            tokio::time::sleep(PRUNED_CONFIRMATION_TIME).await;
+            let result = attempts.wait_for_retry(ClientError::new(code, "")).await;
+            assert_eq!(result.is_err(), expected_pruned);
+        }
+    }
 }

@@ -110,9 +110,9 @@ impl Reads<'_> {
         let is_due =
             |shard: &ShardId, _: &mut _| cursors[shard.index()].next_master_height < end_height;
         for (shard, stream) in self.idle.extract_if(.., is_due) {
-            let read =
-                self.loader
-                    .read_shard(shard, cursors[shard.index()], master.cloned(), stream);
+            let read = self
+                .loader
+                .read_shard(shard, cursors.to_vec(), master.cloned(), stream);
             self.in_flight.push(Box::pin(read));
         }
         self.in_flight.len() - previous_count
@@ -339,10 +339,11 @@ impl Loader<'_> {
     async fn read_shard(
         &self,
         shard: ShardId,
-        cursor: ShardCursor,
+        cursors: Vec<ShardCursor>,
         master: Option<Arc<FinalMasterBlock>>,
         mut stream: Option<Subscription<ExportedBlock>>,
     ) -> Result<ShardRead, Interruption> {
+        let cursor = cursors[shard.index()];
         let master_height = cursor.next_master_height;
         let master = match master {
             Some(master) => master,
@@ -356,6 +357,7 @@ impl Loader<'_> {
             shard_count: self.fetcher.client.shard_count(),
             master_height,
             gaps: self.gaps.clone(),
+            committed_heights: cursors.iter().map(|cursor| cursor.height).collect(),
         });
         let follows_gap = self.follows_gap(master_height);
         let read = self.fetcher.read_shard_blocks(

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rubicon_types::{
-    BlockTrace, DecodeError, Hash, Header, Message, Outcome, ShardId, TracedSource,
+    BlockTrace, DecodeError, Hash, Header, Message, Outcome, QueueKey, ShardId, TracedSource,
 };
 
 use crate::{
@@ -30,9 +30,19 @@ pub(crate) struct IngestContext {
     pub shard_count: u8,
     pub master_height: u64,
     pub gaps: Vec<(u64, u64)>,
+    /// The newest height of each shard that is committed before these blocks.
+    pub committed_heights: Vec<u64>,
 }
 
 impl IngestContext {
+    /// Whether the block that emitted the message at `key` is certain to be stored. A block that is
+    /// not committed yet can still fall into a gap.
+    fn is_source_stored(&self, key: &QueueKey) -> bool {
+        let committed_height = self.committed_heights.get(key.source_shard.index());
+        committed_height.is_some_and(|&height| key.source_height <= height)
+            && !is_in_gap(&self.gaps, key.master_height)
+    }
+
     /// Fails unless `trace` is the trace of the block with `header`.
     pub fn create_rows(&self, header: &Header, trace: Bytes) -> Result<BlockRows, DecodeError> {
         let trace = BlockTrace::decode(trace)?;
@@ -117,7 +127,7 @@ impl IngestContext {
                 payload,
             } => StoredSource::Internal {
                 key,
-                inbound: is_in_gap(&self.gaps, key.master_height).then_some(Message {
+                inbound: (!self.is_source_stored(&key)).then_some(Message {
                     destination: account,
                     lt: emitted_lt,
                     payload,

@@ -248,9 +248,12 @@ impl<'a> Reader<'a> {
             ),
             (StoredSource::External { .. }, None) => unreachable!("an external has a payment"),
             (StoredSource::Internal { key, inbound, .. }, _) => {
-                let (payment, inbound) = match inbound {
-                    Some(message) => (None, message.try_into()?),
-                    None => self.read_inbound(shard, &key)?,
+                let (payment, inbound) = match (self.read_inbound(shard, &key), inbound) {
+                    // The copy is unverified, so it replaces only a source that is lost.
+                    (Err(error), Some(copy)) if error.has_code(Code::OutOfRange) => {
+                        (None, copy.try_into()?)
+                    }
+                    (result, _) => result?,
                 };
                 (
                     inbound.destination,
@@ -304,7 +307,7 @@ impl<'a> Reader<'a> {
     /// The message at `key` of the queue of `shard`, and the payment that emitted it, if one did.
     ///
     /// Fails with `UNAVAILABLE` if its source block is not stored yet, and with `OUT_OF_RANGE` if
-    /// that block was pruned while its shard was unreachable.
+    /// that block is lost in a gap.
     fn read_inbound(
         &mut self,
         shard: ShardId,

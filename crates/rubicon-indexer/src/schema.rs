@@ -236,7 +236,7 @@ pub(crate) enum StoredSource<'a> {
     },
     Internal {
         key: QueueKey,
-        /// The message itself, only if its source block is in a gap.
+        /// The collator's unverified copy of the message, unless its source block was stored first.
         inbound: Option<Message<'a>>,
         /// Its bounce or forward.
         emitted: Option<Message<'a>>,

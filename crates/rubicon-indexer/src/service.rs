@@ -125,13 +125,13 @@ fn acquire_permit(
 struct AccountWatch {
     indexer: Indexer,
     request: proto::GetStatementRequest,
-    /// The shard height and gap count of the last page that was read, once there was nothing more.
-    seen: Option<(u64, usize)>,
+    /// The shard height and gaps of the last page that was read, once there was nothing more.
+    seen: Option<(u64, Vec<proto::HistoryGap>)>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl AccountWatch {
-    /// Returns the first page at once, and later ones when they have entries or a new gap.
+    /// Returns the first page at once, and later ones when they have entries or other gaps.
     async fn read_next_page(mut self) -> Result<Option<(proto::StatementPage, Self)>, Status> {
         let account = rubicon_types::Address(parse_field("address", &self.request.address)?);
         let shard = account.shard(self.indexer.client.shard_count());
@@ -157,9 +157,10 @@ impl AccountWatch {
             let is_unchanged = page.entries.is_empty()
                 && self
                     .seen
-                    .is_some_and(|(_, gap_count)| gap_count == page.gaps.len());
+                    .as_ref()
+                    .is_some_and(|(_, gaps)| *gaps == page.gaps);
             self.request.cursor = page.next_cursor.clone();
-            self.seen = (!page.has_more).then_some((page.height, page.gaps.len()));
+            self.seen = (!page.has_more).then(|| (page.height, page.gaps.clone()));
             if !is_unchanged {
                 return Ok(Some((page, self)));
             }

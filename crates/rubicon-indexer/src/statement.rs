@@ -131,8 +131,11 @@ impl Reader<'_> {
                 }
                 match self.read_entry(&account, Location(location)) {
                     Ok(entry) => page.entries.extend(entry),
-                    // The entry's source is in a gap, which the page lists.
-                    Err(error) if error.has_code(Code::OutOfRange) => {}
+                    // Version 0.2.0 kept no copy of a credit whose source fell into a gap later.
+                    Err(error) if error.has_code(Code::OutOfRange) => {
+                        let block = self.get_block(shard, Location(location).height())?;
+                        add_gap(&mut page.gaps, block.master_height);
+                    }
                     Err(error) if error.has_code(Code::Unavailable) && !page.entries.is_empty() => {
                         page.has_more = true;
                         return Ok(page);
@@ -227,6 +230,18 @@ impl Reader<'_> {
                 .compute_fee(payment)
                 .unwrap_or_default();
         }
+    }
+}
+
+/// Makes the ascending `gaps` cover `master_height`.
+fn add_gap(gaps: &mut Vec<HistoryGap>, master_height: u64) {
+    let index = gaps.partition_point(|gap| gap.last_master_height < master_height);
+    if (gaps.get(index)).is_none_or(|gap| gap.first_master_height > master_height) {
+        let gap = HistoryGap {
+            first_master_height: master_height,
+            last_master_height: master_height,
+        };
+        gaps.insert(index, gap);
     }
 }
 

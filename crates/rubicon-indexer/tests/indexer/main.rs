@@ -1,6 +1,7 @@
 //! Runs an indexer against mock collators, and queries it through the SDK.
 
 mod damage;
+mod gaps;
 mod mock;
 mod unreachable;
 
@@ -350,13 +351,7 @@ async fn pruned_history_is_reported_as_a_gap() {
         .get_statement(&create_statement_request(50))
         .await
         .unwrap();
-    assert_eq!(
-        page.gaps
-            .iter()
-            .map(|gap| (gap.first_master_height, gap.last_master_height))
-            .collect::<Vec<_>>(),
-        [(1, 2)]
-    );
+    assert_eq!(gaps::list_gaps(&page), [(1, 2)]);
     assert_eq!(
         (
             page.entries[0].amount,

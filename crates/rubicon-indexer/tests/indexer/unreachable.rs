@@ -16,13 +16,15 @@ use tempfile::tempdir;
 use tonic::Request;
 
 use crate::{
-    check_export, create_statement_request, get_status,
+    check_export, create_statement_request,
+    gaps::list_gaps,
+    get_status,
     mock::{MockChain, RunningIndexer, SHARD_COUNT, create_transfers, get_address, wait_until},
     read_statement, submit_traffic,
 };
 
 /// The `position`-th funded account of `shard`.
-fn find_account(shard: u8, position: usize) -> u64 {
+pub fn find_account(shard: u8, position: usize) -> u64 {
     let mut accounts = (0..).filter(|&index| get_address(index).shard(SHARD_COUNT).0 == shard);
     accounts.nth(position).unwrap()
 }
@@ -51,7 +53,7 @@ async fn start_outage(directory: &Path) -> Outage {
         payment
     });
     chain.run_ticks(2);
-    wait_for_shard_0(&running, &chain).await;
+    wait_for_shard(&running, &chain, 0).await;
     Outage {
         chain,
         running,
@@ -60,8 +62,9 @@ async fn start_outage(directory: &Path) -> Outage {
     }
 }
 
-async fn wait_for_shard_0(running: &RunningIndexer, chain: &MockChain) {
+pub async fn wait_for_shard(running: &RunningIndexer, chain: &MockChain, shard: u32) {
     let request = ExportBlocksRequest {
+        shard,
         from_height: chain.get_height(),
         follow: true,
         headers_only: true,
@@ -76,7 +79,7 @@ async fn wait_for_shard_0(running: &RunningIndexer, chain: &MockChain) {
     let block = tokio::time::timeout(Duration::from_secs(60), blocks.next());
     block
         .await
-        .expect("shard 0 is not indexed")
+        .expect("the shard is not indexed")
         .unwrap()
         .unwrap();
 }
@@ -145,7 +148,7 @@ async fn restart_during_an_outage_completes_the_history() {
     wait_until(|| Indexer::open(directory.path(), chain.chain_info.clone()).ok()).await;
     chain.run_ticks(1);
     let running = RunningIndexer::start_unsynced(&chain, directory.path()).await;
-    wait_for_shard_0(&running, &chain).await;
+    wait_for_shard(&running, &chain, 0).await;
     chain.history.lock().unwrap().unreachable_shard = None;
     running.wait_until_synced(&chain).await;
     assert_eq!(read_amounts(&running, recipient).await, [1, 2, 3]);
@@ -171,12 +174,8 @@ async fn blocks_pruned_during_an_outage_become_a_gap() {
         .get_statement(&create_statement_request(recipient))
         .await
         .unwrap();
-    let gaps = page
-        .gaps
-        .iter()
-        .map(|gap| (gap.first_master_height, gap.last_master_height));
-    assert_eq!(gaps.collect::<Vec<_>>(), [(2, 4)]);
-    assert_eq!(read_amounts(&running, recipient).await, [1, 3]);
+    assert_eq!(list_gaps(&page), [(2, 4)]);
+    assert_eq!(read_amounts(&running, recipient).await, [1, 2, 3]);
     assert_eq!(
         get_status(&running.client, &last_payment).await,
         PaymentStatus::Settled
@@ -189,14 +188,14 @@ async fn gap_starts_although_confirming_it_exceeds_the_shard_timeout() {
     chain.run_ticks(3);
     {
         let mut history = chain.history.lock().unwrap();
-        (history.pruned_height, history.pruned_answer_delay) = (1, Duration::from_millis(600));
+        (history.pruned_height, history.pruned_answer_delay) = (1, Duration::from_millis(1300));
     }
     let running = RunningIndexer::start(&chain, directory.path()).await;
     check_export(&chain, &running.client, 2).await;
 }
 
 /// Twice the block interval, and below every timeout for a single block.
-const SLOW_EXPORT_DELAY: Duration = Duration::from_millis(1200);
+pub const SLOW_EXPORT_DELAY: Duration = Duration::from_millis(1200);
 
 #[tokio::test]
 async fn slow_shard_does_not_set_the_pace_of_the_others() {
@@ -205,7 +204,7 @@ async fn slow_shard_does_not_set_the_pace_of_the_others() {
     chain.run_ticks(100);
     chain.history.lock().unwrap().get_export_delay = Some(|shard, _| SLOW_EXPORT_DELAY * shard);
     let running = RunningIndexer::start_unsynced(&chain, directory.path()).await;
-    wait_for_shard_0(&running, &chain).await;
+    wait_for_shard(&running, &chain, 0).await;
     assert!(running.indexer.get_master_height() < chain.get_height());
     chain.history.lock().unwrap().get_export_delay = None;
     running.wait_until_synced(&chain).await;
