@@ -24,7 +24,7 @@ With one watermark, a shard whose collators were both down stopped the history o
 | Option | Result |
 |---|---|
 | A watermark per shard, each block waiting for its sources | Rejected without building it. Under load one block sends a slice to every shard, so all stop one block later |
-| Store the collator's copy of each credit from the missing block, as in a gap | Rejected: a statement would show an unverified amount that can change later |
+| Show the collator's copy of each credit from the missing block, as in a gap | Rejected: a statement would show an unverified amount that can change later |
 | Store the other shards' blocks, and fail the reads that need the missing source | Chosen. Ingesting never needed the source; only reading a credit does |
 
 The format is unchanged. The tip already had a height per shard; its master height now stays below the missing block.
@@ -38,6 +38,22 @@ standby beside a healthy owner: neither 100-block test reached its end within 60
 - The SDK leaves a collator whose blocks have fallen 5 s behind the chain's pace in all.
 
 A gap still covers every shard, and after a restart the other shards wait while a reachable shard fills in.
+
+### Credits lost outside a gap
+
+Check seed 9405 found statements without 55 credits at master height 229, while the gaps ended at 223. A credit kept the collator's copy
+only if its source was in a gap when it was ingested. If the source's shard was late and its block fell into a gap afterwards, the credit
+had neither, and the statement skipped it. The first guess was the new follower, but the randomized test in `gaps.rs` fails on
+0.2.0 too. There it took an unreachable shard; the new follower made late shards more common.
+
+| Option | Result |
+|---|---|
+| Revert the follower | Rejected: it keeps the fault |
+| Extend the gap over each such credit | Only for rows that have no copy. With a backlog, a gap would have no bound |
+| Keep the copy unless the source is committed, and read it only once the source is lost | Chosen. The format is unchanged, no answer changes later, and nothing more is stored while no shard is late |
+
+In the same run, each answer of "pruned" took 1.6 s, so the five that a gap required took 7.3 s, while pruning went on. The rule
+is now the 800 ms that five fast answers spanned, which two slow ones meet.
 
 ## Cursors
 
