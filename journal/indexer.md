@@ -53,7 +53,8 @@ had neither, and the statement skipped it. The first guess was the new follower,
 | Keep the copy unless the source is committed, and read it only once the source is lost | Chosen. The format is unchanged, no answer changes later, and nothing more is stored while no shard is late |
 
 In the same run, each answer of "pruned" took 1.6 s, so the five that a gap required took 7.3 s, while pruning went on. The rule
-is now the 800 ms that five fast answers spanned, which two slow ones meet.
+is now the 800 ms that five fast answers spanned, which two slow ones meet. Afterwards, seeds 9405 and 9406 ran once each for 150 s
+with gaps and without a violation. A seed does not fix the timing, so the randomized test is the stronger evidence.
 
 ## Cursors
 
