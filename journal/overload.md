@@ -81,9 +81,7 @@ would throttle all of its users, and an attacker gets the same effect with valid
 The 10% bar for other payments is in [isolation](isolation.md), the range limit in [many ranges](many-ranges.md),
 and forwarders in [hot forwarder](hot-forwarder.md).
 
-## Open: execution has no signal within the tick
+## Execution
 
-Verifiers pause an owner when signature checks queue, but execution shows only in slow certificates, two blocks
-later. The [independent check](independent-check.md) offered 20,000/s at 400 rounds to 2-core servers, and shards went
-up to 5.6 s without a block. The queueing delay of speculative tasks could drive the same pause. It needs care: a
-pause during a hot account's onset would delay everyone else by a tick.
+The pause covers only signatures, and the budget only one shard's own latency. I planned to drive the pause from the queueing delay of
+speculative tasks too. [Execution capacity](execution-capacity.md) says why that lost.

@@ -1,4 +1,4 @@
-//! Building an owner's proposals. A standby stops there; a verifier also checks the client
+//! Building an owner's proposals. A standby does at most that; a verifier also checks the client
 //! signatures, makes the block durable and votes.
 
 use std::{sync::Arc, time::Duration};
