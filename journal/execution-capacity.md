@@ -43,7 +43,8 @@ At 20,000/s the goodput stayed at 11,600 to 13,200/s, against 12,400.
 - **Forwarding.** A source cannot know its recipients' rules, so one payment can cause nine credits and be charged for one. The
   excess is subtracted afterwards, down to an eighth of the capacity. It comes ticks late, which leaves the 2.5 s.
 - **Expiry.** With a lifetime of 6 s and a queue of 7 s, the head of the queue is always about to expire. Those payments took the
-  capacity and expired in their block, and goodput fell to nothing for 12 ticks. Admission now refuses what cannot reach the next tick.
+  capacity and expired in their block, and goodput fell to nothing for 12 ticks. Admission now refuses what cannot reach the next tick,
+  but only behind a backlog: at first it always did, which turned 28,000 final `expired` answers of `faults.toml` into refusals.
 
 ## Wrong guesses
 

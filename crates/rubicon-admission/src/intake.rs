@@ -176,16 +176,27 @@ impl Intake {
     /// Marks the candidates that would be refused, which spares their signatures, and checks them.
     fn screen_and_check(&mut self, mut candidates: Vec<Candidate>) {
         let now_ms = self.shared.runtime.now_ms();
+        // Behind a backlog, a payment must not take capacity in the next block only to expire there.
+        let min_expiry_ms = match self.has_backlog() {
+            true => (now_ms + 1).next_multiple_of(TICK_MS),
+            false => now_ms,
+        };
         for candidate in &mut candidates {
             // A copy of a pooled payment adds no load, and waits for that payment's result.
             let refusal = self
-                .find_refusal(&candidate.payment, now_ms)
+                .find_refusal(&candidate.payment, min_expiry_ms, now_ms)
                 .filter(|_| !self.pool.contains_payment(candidate.payment.id()));
             candidate.refusal = candidate.refusal.or(refusal);
         }
         if !candidates.is_empty() {
             self.spawn_check(candidates);
         }
+    }
+
+    fn has_backlog(&self) -> bool {
+        let now_us = self.shared.runtime.monotonic_us();
+        (self.queue.get_oldest_arrival_us())
+            .is_some_and(|arrived_us| arrived_us + TICK_MS * 1000 <= now_us)
     }
 
     fn has_due_payments(&self) -> bool {
@@ -196,9 +207,13 @@ impl Intake {
                 .is_some_and(|arrived_us| arrived_us <= self.flush_to_us)
     }
 
-    fn find_refusal(&self, payment: &SignedPayment, now_ms: u64) -> Option<Refusal> {
-        // It would take capacity in the next block, only to expire there.
-        if payment.expires_at_ms() < now_ms.next_multiple_of(TICK_MS) {
+    fn find_refusal(
+        &self,
+        payment: &SignedPayment,
+        min_expiry_ms: u64,
+        now_ms: u64,
+    ) -> Option<Refusal> {
+        if payment.expires_at_ms() < min_expiry_ms {
             return Some(Refusal::new(Reason::Expiring, 2 * TICK_MS));
         }
         let verdict = self.throttle.check_payment(

@@ -182,7 +182,7 @@ fn unusable_payments_get_typed_answers() {
                 create(1, &|content| {
                     content.expires_at_ms = now_ms.next_multiple_of(TICK_MS) - 1
                 }),
-                refuse(Reason::Expiring),
+                (PaymentStatus::Expired, Reason::None),
             ),
             (
                 create(1, &|content| content.expires_at_ms = 0),
@@ -282,6 +282,28 @@ fn flood_at_twenty_times_capacity_is_answered_and_spares_other_connections() {
                 .iter()
                 .all(|result| result.reason() == Reason::Overloaded && result.retry_after_ms > 0)
         );
+    });
+}
+
+#[test]
+fn queued_payments_that_cannot_reach_a_block_take_no_capacity() {
+    run_scenario(1, create_small_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let mut session = Session::open(cluster, 100).await;
+        let expires_at_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS) + 3 * TICK_MS - 1;
+        let create = |sequence: u64| {
+            let mut content = create_content(cluster, 1, sequence, 1);
+            content.expires_at_ms = expires_at_ms;
+            sign_content(cluster, 1, &content).as_bytes().clone()
+        };
+        (session.submit_payments((0..8 * BLOCK_PAYMENTS).map(create))).await;
+        let results = session.wait_for_results(cluster).await;
+        let (settled, refused): (Vec<_>, Vec<_>) =
+            (results.iter()).partition(|result| result.status() == PaymentStatus::Settled);
+        assert!(!settled.is_empty() && !refused.is_empty());
+        let blocks = cluster.history.list_blocks(SOURCE);
+        let external_counts = (blocks.iter()).map(|block| block.block.header.external_count);
+        assert_eq!(external_counts.sum::<u32>() as usize, settled.len());
     });
 }
 
