@@ -176,12 +176,13 @@ impl Intake {
     /// Marks the candidates that would be refused, which spares their signatures, and checks them.
     fn screen_and_check(&mut self, mut candidates: Vec<Candidate>) {
         let now_ms = self.shared.runtime.now_ms();
-        // Behind a backlog, a payment must not take capacity in the next block only to expire there.
-        let min_expiry_ms = match self.has_backlog() {
-            true => (now_ms + 1).next_multiple_of(TICK_MS),
-            false => now_ms,
-        };
+        let now_us = self.shared.runtime.monotonic_us();
         for candidate in &mut candidates {
+            // Behind a backlog, a payment must not take capacity in the next block only to expire there.
+            let min_expiry_ms = match candidate.arrived_us + TICK_MS * 1000 <= now_us {
+                true => (now_ms + 1).next_multiple_of(TICK_MS),
+                false => now_ms,
+            };
             // A copy of a pooled payment adds no load, and waits for that payment's result.
             let refusal = self
                 .find_refusal(&candidate.payment, min_expiry_ms, now_ms)
@@ -191,12 +192,6 @@ impl Intake {
         if !candidates.is_empty() {
             self.spawn_check(candidates);
         }
-    }
-
-    fn has_backlog(&self) -> bool {
-        let now_us = self.shared.runtime.monotonic_us();
-        (self.queue.get_oldest_arrival_us())
-            .is_some_and(|arrived_us| arrived_us + TICK_MS * 1000 <= now_us)
     }
 
     fn has_due_payments(&self) -> bool {
