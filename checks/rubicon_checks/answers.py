@@ -170,8 +170,8 @@ class AnswerChecker:
     def check_statement(self, event: Json) -> None:
         answer, entries = event["answer"], self.ledger.by_account[event["address"]]
         actual = list_entries(answer)
-        # A subscriber keeps the entries that it received before the indexer lost them.
-        received = set(actual) if event["kind"] == "subscription" else set()
+        # An entry in a gap may be absent. If it is present, it must be true and in order.
+        received = set(actual)
         expected = [
             entry.get_fields()
             for entry in entries
