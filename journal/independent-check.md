@@ -197,17 +197,18 @@ and that its packet loss applied to every server. Their traffic is unchanged, be
 Still not checked: that an aborted attempt is logged (P4), what a validator does before it votes (P6), several gateways, committees
 smaller than the whole set, clock skew, and a full disk.
 
+The checker detected all 35 alterations that it then had, 6 of them new. The one for `conflicting_votes` came later, and was not run.
 Three results of the first rehearsals were the checker's mistakes:
 
 1. **Payments on an ordered stream were superseded.** Other simulated clients resent them over HTTP before the stream did. They now learn
    of them only afterwards.
 2. **A subscription had entries inside a reported gap** (seed 9402). It had received them before the indexer lost its disk. Such entries may
-   now be present, and must still be true, unique and in order. Statements, and runs without a gap, are checked as before.
+   now be present, and must still be true, unique and in order. Runs without a gap are checked as before.
 3. **A failed debit of 2^64 in total had the amount 2^64 - 1 in its trace.** The field has 64 bits, so the replay now saturates it too.
 
 ## After the capacity limit
 
-On the same 11 machines, with 4 cores for the recorder. Each schedule ran once per commit, with real power loss. A round's marks are written
+On the same 11 machines, with 4 or 6 cores for the recorder. Each schedule ran once per commit, with real power loss. A round's marks are written
 about 0.5 s after its last step, and that time was subtracted. Gaps are outside fault rounds.
 
 | Commit | Seed | Execution rounds | Recorded payments | Stream results | Messages | Settled/s in the burst | Longest block, settlement gap | Violations |
@@ -215,7 +216,30 @@ about 0.5 s after its last step, and that time was subtracted. Gaps are outside 
 | 006c0a8, before the fix | 9331 | 400 | | | 550,461 | 4,066 | 4,563, 2,307 ms | Timing only: 0 |
 | abfe386 | 9331 | 400 | 10,730 | | 618,051 | 5,361 | 1,549, 1,209 ms | 0 |
 | abfe386 | 9321 | 400 | 10,700 | | 630,326 | 5,875 | 1,215, 1,739 ms | 0 |
-| abfe386 | 9341 | 500 | 24,529 | 12,815 | 740,608 | 6,206 | 2,055, 1,207 ms | 0 |
+| abfe386 | 9341 | 500 | 24,529 | 12,815 | 740,608 | 6,206 in its first half | 2,055, 1,207 ms | 0 |
+| 0ad7b8a | 9331 | 400 | 10,574 | | 594,371 | 4,634 | 1,590, 1,341 ms | 0 |
+| 0ad7b8a | 9351 | 0 | 19,710 | 10,136 | 506,916 | 2,868, 382 | 1,834, 1,796 ms | 0 |
+| 0ad7b8a | 9352 | 100 | 15,955 | 8,048 | 1,395,145 | 17,700, 20,364 | 1,109, 3,636 ms | 0 |
+| 0ad7b8a | 9353 | 400 | 21,507 | 11,107 | 798,323 | 8,247, 9,512 | 935, 1,185 ms | 0 |
 
 The first row is a control for the reconstruction and the hardware. It stayed under the limit, but had the old symptom: three shards with
 gaps of 3.2 to 4.6 s as the burst ended. In abfe386's run of 9331 the marks delayed the steps, by 0.9 s in the burst and 2.4 s at the end.
+
+Two rates are the burst's halves, faults included. No process panicked or exited by itself, and each was ready within 4.5 s of a round.
+The only logged errors were the injected damage. Three results break no promise:
+
+- **9351 settled little in its burst.** Its `max_external_work` is low, and blocks stopped for up to 8.9 s during its faults.
+- **2,165 good background payments of 9352's burst failed,** against at most 275 in the other three runs. Those that were looked up were
+  `superseded`. That fits refusals lost with a collator host, or overtaking copies; the cause was not established.
+- **9352's settlement gap of 3.6 s** is probably the recorder's. It made few requests then, with a median of under 1 s, while the background
+  load settled at its usual rate.
+
+## A statement omitted credits outside its gaps
+
+Local seeds 9401 to 9408 had extended traffic. On 3db8f5a, seed 9405 damaged the indexer's disk four times. Afterwards one account's statement
+and subscription lacked 55 credits at master height 229, although the last reported gap ended at 223; another lacked one. The indexer dropped
+a credit if its source block fell into a gap later, and no page said so. It now lists that credit, unverified.
+
+The same runs showed true entries inside gaps, which the API had ruled out. It now permits them, and the checker follows: they must be true,
+unique and in order. With that change, the old record of 9405 still fails on the four incomplete answers. After the fix, the new
+seeds 9407 and 9408 had gaps and no violation.
