@@ -77,3 +77,22 @@ Alternated three times on an idle 32-core machine without AVX-512. Every audit w
 | | Server µs per payment | 206; 210; 213 | 99; 100; 96 |
 | `overload.toml`, 0.7, 500,000/s on 8 cores | Settled/s | 40,609; 23,783; 41,343 | 97,524; 99,474; 99,596 |
 | | Longest interval, onset included, ms | 3,918; 4,104; 2,959 | 760; 793; 776 |
+
+## Against 0ad7b8a
+
+The same method. Every audit was clean.
+
+| Workload, `--duration-scale` | | b7aedc4 | 0ad7b8a |
+|---|---|---|---|
+| `standard.toml`, 0.3 | Settled/s | 77,049; 90,499; 65,509 | All |
+| | p99, ms | Infinite | 1,347; 1,349; 1,341 |
+| | Server µs per payment | 370; 302; 431 | 119; 122; 118 |
+| `hot_account.toml`, 0.25 | Hot p99, ms | 1,380; 1,374; 1,372 | 1,277; 1,280; 1,278 |
+| | Server µs per payment | 287; 277; 275 | 141; 142; 140 |
+| `single_shard.toml`, 0.3 | p99, ms | 1,353; 1,345; 1,335 | 1,322; 1,319; 1,314 |
+| | Server µs per payment | 199; 196; 189 | 91; 91; 87 |
+| `single_shard_costly.toml`, 0.3 | p99, ms | 1,418; 1,419; 1,417 | 1,272; 1,277; 1,266 |
+| | Server µs per payment | 659; 645; 621 | 509; 508; 505 |
+
+The shared workloads ran twice on the slower Zen 5, at a31d59e and 45 minutes later at 0ad7b8a. The code between them does not touch
+their path, yet the second runs took 4 to 25% more CPU, and `single_shard.toml` went from 1,304 to 1,496 ms. I take that for the host's variation.

@@ -57,6 +57,16 @@ At 20,000/s the goodput stayed at 11,600 to 13,200/s, against 12,400.
 - Two runs of plain payouts made the limits look far worse than 0.2.0. The machine was spending up to 64% of its time on first touches of memory;
   with `min_resident_mib` set, and the builds alternated, the order reversed.
 
+## Against 0.2.0 on shared cores
+
+`costly_overload.toml --server-cores 8`, three runs each. The new ones were later, not alternated; its predecessor with the higher first estimate was.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| Transfers settled/s | 4,511; 5,938; 3,863 | 9,767; 9,271; 9,118 |
+| Payouts settled/s | 30; 31; 30 | 143; 140; 127 |
+| Longest block interval, s | 25.7; 30.0; 30.4 | 2.8; 2.9; 2.8 |
+
 ## Left
 
 - One block that takes over 500 ms on a single thread lowers the estimate of a process with idle cores. A Byzantine owner can use that to

@@ -62,3 +62,18 @@ that misses a tick costs 600 ms. Each step up in rate also costs several seconds
 
 Not tried: choosing slice providers and relays by measured latency; starting a late slice's hedge before the tick
 instead of after 150 ms; keeping consensus processes off machines with three shards.
+
+## The same placement at a31d59e
+
+I expected the later changes, which had cut a rated validator's CPU by a sixth, to bring 2 million under 1.5 s. They did not. Two runs of
+`scale.toml` on new machines, with 32 generators and clean audits:
+
+| Offered | p99 | Tick to final, p99 | Verifier cores |
+|---|---|---|---|
+| 2.0 million | 2,133 ms | 501 ms | 457 |
+| 1.75 million | 1,482 ms | 257 ms | 404 |
+
+At 2 million, single seconds had up to 3.3 s for the first 12 s after the warm-up, about 1.5 s for most of the run, and 2.4 s once more
+near its end. Of 41 sampled verifier machines, 40 had asked for a signature pause and 15 had sent an [execution limit](execution-capacity.md).
+I did not record whether a limit ever reached a blocking third, and the budget left no room for a control run with 17a0018. So the
+difference from 1,576 ms may be the machines, the limits, or another change. It was the machines' first load, and the lower rate ran second.
