@@ -96,3 +96,15 @@ The same method. Every audit was clean.
 
 The shared workloads ran twice on the slower Zen 5, at a31d59e and 45 minutes later at 0ad7b8a. The code between them does not touch
 their path, yet the second runs took 4 to 25% more CPU, and `single_shard.toml` went from 1,304 to 1,496 ms. I take that for the host's variation.
+
+### A suspected regression at a sudden 300,000/s
+
+`soak.toml --rate 300000 --duration-scale 0.17` had a p99 of 3,755 ms, against 1,338 earlier on the faster host. All of it came from the first
+16 s, and I suspected the new execution limits. Short runs of the same start, in mixed order, p99 in ms:
+
+| 006c0a8 | 0ad7b8a |
+|---|---|
+| 1,368; 1,381; 1,438; 1,377; 1,369; 6,567; 1,397; 3,159 | 5,131; 1,376; 1,627; 1,404; 1,390; 1,401; 1,397; 1,642 |
+
+Both builds fail at times, and those runs used 2 to 5 more cores. That points to the host's slow page supply, though I did not profile it.
+A bad run of `hostile_traffic.toml` (1,918 ms beside 2% forged) did not recur either: 1,424 and 1,402 for 006c0a8, alternated with 1,419 and 1,386.
