@@ -231,7 +231,7 @@ The only logged errors were the injected damage. Three results break no promise:
 - **9351 settled little in its burst.** Its `max_external_work` is low, and blocks stopped for up to 8.9 s during its faults.
 - **2,165 good background payments of 9352's burst failed,** against at most 275 in the other three runs. Those that were looked up were
   `superseded`. That fits refusals lost with a collator host, or overtaking copies; the cause was not established.
-  That host had 400 ms of added delay, and about 7,000 refusals were sent per second, so the count is about what was in flight. Four
+  That host had 400 ms of added delay, and 4,000 to 6,000 refusals were sent per second, so the count is about what was in flight. Four
   runs on one machine with killed collators, with and without overload and copies, had none.
 - **9352's settlement gap of 3.6 s** is probably the recorder's. It made few requests then, with a median of under 1 s, while the background
   load settled at its usual rate.

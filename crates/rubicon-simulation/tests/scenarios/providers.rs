@@ -71,17 +71,23 @@ fn replica_catches_up_although_its_first_three_providers_never_answer() {
     });
 }
 
+/// Wipes the first collator of `SOURCE`, and has every peer deny block 1 until the filter is cleared.
+async fn restart_without_first_block(cluster: &Cluster) -> NodeId {
+    warm_up(cluster, Traffic::default()).await;
+    let owner = cluster.chain.list_collators(SOURCE)[0];
+    cluster.inject_fault(&[owner], Fault::WipeDisk, 1).await;
+    cluster.set_filter(|delivery| match decode_request(&delivery) {
+        Some(Request::Block { height: 1, .. }) => Some(Bytes::new()),
+        _ => Some(delivery.payload),
+    });
+    wait_until_ready(cluster, owner, 20_000).await;
+    owner
+}
+
 #[test]
 fn block_of_unreachable_providers_is_not_reported_as_pruned() {
     run_scenario(1, ChainParameters::default(), async |cluster| {
-        warm_up(cluster, Traffic::default()).await;
-        let owner = cluster.chain.list_collators(SOURCE)[0];
-        cluster.inject_fault(&[owner], Fault::WipeDisk, 1).await;
-        cluster.set_filter(|delivery| match decode_request(&delivery) {
-            Some(Request::Block { height: 1, .. }) => Some(Bytes::new()),
-            _ => Some(delivery.payload),
-        });
-        wait_until_ready(cluster, owner, 20_000).await;
+        let owner = restart_without_first_block(cluster).await;
         let replica = cluster.get_replica(owner, SOURCE).unwrap();
         let mut others = cluster.chain.list_nodes();
         others.retain(|id| *id != owner);
@@ -105,14 +111,7 @@ fn search_for_a_pruned_block_asks_few_unreachable_providers() {
         ..ChainParameters::default()
     };
     run_scenario(1, parameters, async |cluster| {
-        warm_up(cluster, Traffic::default()).await;
-        let owner = cluster.chain.list_collators(SOURCE)[0];
-        cluster.inject_fault(&[owner], Fault::WipeDisk, 1).await;
-        cluster.set_filter(|delivery| match decode_request(&delivery) {
-            Some(Request::Block { height: 1, .. }) => Some(Bytes::new()),
-            _ => Some(delivery.payload),
-        });
-        wait_until_ready(cluster, owner, 20_000).await;
+        let owner = restart_without_first_block(cluster).await;
         let paused = &cluster.chain.list_verifiers(SOURCE)[..6];
         cluster.start_fault(paused, Fault::Pause, 15_000);
         let network = cluster.get_node(owner).unwrap().network;
