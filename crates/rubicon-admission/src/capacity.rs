@@ -58,8 +58,8 @@ impl WorkBudget {
         self.budget.min(self.block_limit)
     }
 
-    pub fn set_block_limit(&mut self, max_block_work: Option<u64>) {
-        self.block_limit = max_block_work.unwrap_or(self.max_work);
+    pub fn set_block_limit(&mut self, max_pool_work: Option<u64>) {
+        self.block_limit = max_pool_work.unwrap_or(self.max_work);
     }
 
     /// What is left of this tick's budget. `pool_work` exceeds the admitted work when blocks are late.

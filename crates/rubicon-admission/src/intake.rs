@@ -157,7 +157,7 @@ impl Intake {
 
     /// Starts checks while payments are due, and the tick's budget and the CPU pool have room.
     pub fn dispatch_checks(&mut self, status: &ShardStatus, answers: &Answers) {
-        self.budget.set_block_limit(status.max_block_work);
+        self.budget.set_block_limit(status.max_pool_work);
         while self.checks.len() <= self.shared.runtime.thread_count()
             && status.paused_until_ms <= self.shared.runtime.now_ms()
             && has_room(answers)

@@ -43,7 +43,7 @@ pub struct ShardStatus {
     /// The declared work of the batches that wait for a block.
     pub pool_work: u64,
     /// The declared work that the next block can take, while execution capacity limits it.
-    pub max_block_work: Option<u64>,
+    pub max_pool_work: Option<u64>,
     /// The time from tick to certificate of the owner's last block, or so far if it has none yet.
     pub certification_ms: u64,
     /// Until this time no payments should be submitted, because the verifiers are behind with signatures.

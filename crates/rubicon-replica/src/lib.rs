@@ -13,8 +13,9 @@
 //!
 //! `router` feeds them from the network, and `server` answers peers' requests. `flow_control` and
 //! `capacity` slow an owner to what its verifiers can check and execute.
-//! All I/O and time go
-//! through `Runtime`, `Network` and `Store`, so the same code runs in the seeded simulator.
+//!
+//! All I/O and time go through `Runtime`, `Network` and `Store`, so the same code runs in the seeded
+//! simulator.
 
 mod archive;
 mod batch;

@@ -399,12 +399,12 @@ impl Term<'_> {
                 .saturating_sub(self.last_tick_ms)
         });
         let pool_work = self.pool.get_work().declared;
-        let max_block_work =
+        let max_pool_work =
             (self.shard.get_work_limit()).map(|work| self.pool.estimate_declared_work(work));
         self.shard.status.send_if_modified(|status| {
             let published = ShardStatus {
                 pool_work,
-                max_block_work,
+                max_pool_work,
                 certification_ms: status.certification_ms.max(waited_ms),
                 ..*status
             };

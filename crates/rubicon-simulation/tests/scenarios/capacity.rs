@@ -51,7 +51,7 @@ fn busy_shards_share_the_capacity_of_their_verifiers() {
 fn is_limited(cluster: &Cluster) -> bool {
     let replica = cluster.get_replica(cluster.get_owner(SOURCE), SOURCE);
     let statuses = replica.unwrap().watch_status();
-    statuses.borrow().max_block_work.is_some()
+    statuses.borrow().max_pool_work.is_some()
 }
 
 #[test]
