@@ -112,7 +112,20 @@ impl Client {
         })))
     }
 
-    /// The genesis that the server reported. Compare [`chain_id`](Self::chain_id) with a trusted value.
+    /// Fails unless the chain has the id `expected`. The id is the hash of the genesis, against
+    /// which every result is verified, so no server has to be trusted afterwards.
+    pub fn pin_chain(self, expected: &Hash) -> Result<Self, ClientError> {
+        if self.chain_id() != expected {
+            let message = format!(
+                "the server's chain_id is {}; expected {expected}",
+                self.chain_id()
+            );
+            return Err(ClientError::new(Code::InvalidArgument, message));
+        }
+        Ok(self)
+    }
+
+    /// The genesis that the server reported; see [`pin_chain`](Self::pin_chain).
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.0.genesis
     }

@@ -43,10 +43,12 @@ impl PaymentLocator {
 impl PaymentStatus {
     /// Whether final blocks decide this status.
     pub fn is_final(self) -> bool {
-        matches!(
-            self,
-            Self::Debited | Self::Settled | Self::Failed | Self::Expired | Self::Superseded
-        )
+        self.is_debited() || self.is_unpaid()
+    }
+
+    /// Whether this status says that the amounts left the sender.
+    pub fn is_debited(self) -> bool {
+        matches!(self, Self::Debited | Self::Settled | Self::Bounced)
     }
 
     /// Whether this status says that the amounts will never move, so a replacement is safe.

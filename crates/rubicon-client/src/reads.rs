@@ -296,6 +296,7 @@ async fn ask_status(
         let request = GetStatusRequest {
             locator,
             from_indexer,
+            include_evidence: false,
         };
         let response = stub.get_status(request).await?;
         let fallback = match response.get_ref().status() {

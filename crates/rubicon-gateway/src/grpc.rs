@@ -197,7 +197,13 @@ async fn receive_results(
     mut receiver: ResultReceiver,
 ) -> Option<(Result<SubmitResponse, Status>, ResultReceiver)> {
     let results = receiver.recv().await?;
-    Some((Ok(SubmitResponse { results }), receiver))
+    Some((
+        Ok(SubmitResponse {
+            results,
+            ..SubmitResponse::default()
+        }),
+        receiver,
+    ))
 }
 
 /// Tags each payment with its stream index and forwards it. Only `WRONG_CHAIN` is answered here.
@@ -233,7 +239,12 @@ async fn forward_requests(
                     ..PaymentResult::from_refusal(Reason::WrongChain)
                 });
                 let results = results.collect();
-                let _ = local_responses.send(Ok(SubmitResponse { results })).await;
+                let _ = local_responses
+                    .send(Ok(SubmitResponse {
+                        results,
+                        ..SubmitResponse::default()
+                    }))
+                    .await;
             }
             Some(true) => {
                 let submissions = indexes

@@ -5,6 +5,7 @@
 
 mod address;
 mod encoding;
+pub mod exact_u64;
 mod genesis;
 mod hash;
 mod header;

@@ -52,7 +52,15 @@ impl CollatorService {
                 Ok(status) = &mut state.1, if !state.1.is_terminated() => return Err(status),
                 results = state.0.receive_results() => results?,
             };
-            Ok(results.map(|results| (proto::SubmitResponse { results }, state)))
+            Ok(results.map(|results| {
+                (
+                    proto::SubmitResponse {
+                        results,
+                        ..Default::default()
+                    },
+                    state,
+                )
+            }))
         });
         Ok(responses.boxed())
     }

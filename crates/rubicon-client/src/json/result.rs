@@ -12,14 +12,22 @@ pub struct ResultJson {
     #[serde(skip_serializing_if = "String::is_empty")]
     #[schema(required = false)]
     pub id: String,
-    /// Final: `settled`, `debited` (becomes `settled`), `failed`, `expired`, `superseded`.
+    /// Final: `settled`, `bounced`, `debited` (becomes one of those), `failed`, `expired`, `superseded`.
     /// Not final: `pending`, `refused`, `unknown`, `pruned`.
     pub status: String,
     /// Whether the amounts left the sender. `false` means that they never will, so a replacement
     /// is safe. `null` means not decided: resend the same payment, never a replacement.
     #[schema(required)]
     pub is_debited: Option<bool>,
-    /// Why the payment was refused or failed.
+    /// With `bounced`: the indexes of the transfers that were returned, from 0. The others are settled.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    pub bounced_transfers: Vec<u32>,
+    /// With `settled`, for a debit under protocol version 1: a credit may have bounced.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub is_credit_unproved: bool,
+    /// Why the payment is refused, failed or unknown.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// The status and reason in words.
@@ -29,7 +37,7 @@ pub struct ResultJson {
     pub retry_after_ms: Option<u32>,
     /// The sender's shard.
     pub shard: u32,
-    /// The block of `shard` that executed the payment, or else the final height that was read.
+    /// The block of `shard` that executed the payment or rules it out; 0 unless the status is final.
     pub height: u64,
     /// The master block that made `height` final.
     pub master_height: u64,
@@ -41,14 +49,15 @@ pub struct ResultJson {
 impl From<&PaymentResult> for ResultJson {
     fn from(result: &PaymentResult) -> Self {
         let (status, reason) = (result.status(), result.reason());
-        let is_successful = matches!(status, PaymentStatus::Debited | PaymentStatus::Settled);
         Self {
             id: hex::encode(&result.id),
             status: status.to_name(),
-            is_debited: status.is_final().then_some(is_successful),
+            is_debited: status.is_final().then_some(status.is_debited()),
+            bounced_transfers: result.bounced_transfers.clone(),
+            is_credit_unproved: result.is_credit_unproved,
             reason: (reason != Reason::None).then(|| reason.to_name()),
             message: describe_reason(reason)
-                .unwrap_or(describe_status(status))
+                .unwrap_or(describe_status(result))
                 .to_owned(),
             retry_after_ms: result
                 .is_retryable_refusal()
@@ -56,23 +65,34 @@ impl From<&PaymentResult> for ResultJson {
             shard: result.shard,
             height: result.height,
             master_height: result.master_height,
-            settled_master_height: (status == PaymentStatus::Settled)
-                .then_some(result.settled_master_height),
+            settled_master_height: matches!(
+                status,
+                PaymentStatus::Settled | PaymentStatus::Bounced
+            )
+            .then_some(result.settled_master_height),
         }
     }
 }
 
-fn describe_status(status: PaymentStatus) -> &'static str {
-    match status {
+fn describe_status(result: &PaymentResult) -> &'static str {
+    match result.status() {
         PaymentStatus::Unknown => "no result is known; the payment may still execute",
         PaymentStatus::Pending => "accepted, and not yet in a final block",
         PaymentStatus::Debited => "the debit is final, and the credits will follow",
-        PaymentStatus::Settled => "the debit and every credit are final",
+        PaymentStatus::Settled if result.is_credit_unproved => {
+            "every credit was executed, but protocol version 1 cannot prove that none bounced"
+        }
+        PaymentStatus::Settled => "the debit is final, and every recipient took its amount",
+        PaymentStatus::Bounced => {
+            "a recipient's account is closed, and its amount returns to the sender"
+        }
         PaymentStatus::Failed => "executed without moving the amounts",
         PaymentStatus::Expired => "expires_at_ms passed before the payment was executed",
         PaymentStatus::Superseded => "the sequence number went to another payment or was skipped",
         PaymentStatus::Refused => "this copy was not accepted",
-        PaymentStatus::Pruned => "the outcome is older than the servers remember; ask an indexer",
+        PaymentStatus::Pruned => {
+            "history unavailable: the result is older than the blocks that the servers keep"
+        }
     }
 }
 
@@ -92,7 +112,10 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::SequencePending => "another payment with this or a higher sequence is pending",
         Reason::DestinationCongested => "a recipient has a backlog of credits",
         Reason::Overloaded => "the sender's shard is at capacity",
-        Reason::Unavailable => "no indexer confirmed the payment's result in time",
+        Reason::Unavailable => "no evidence of the payment's result arrived in time",
+        Reason::HistoryUnavailable => {
+            "history unavailable: no recent block has the payment, and no indexer answered"
+        }
         Reason::InsufficientFunds => "the balance is below the amounts plus the fee",
         Reason::SenderClosed => "the sender's account is closed",
         Reason::InvalidOperation => "the action is not allowed on this account",

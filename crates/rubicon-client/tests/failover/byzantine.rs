@@ -95,7 +95,12 @@ async fn false_height_in_a_result_delays_reads_until_it_is_refuted_once() {
             master_height: FALSE_HEIGHT + index,
             ..create_result(PaymentStatus::Settled)
         }];
-        responder.send(Ok(SubmitResponse { results })).unwrap();
+        responder
+            .send(Ok(SubmitResponse {
+                results,
+                ..SubmitResponse::default()
+            }))
+            .unwrap();
         wait_for(receiver.recv()).await.unwrap();
     };
     report_height(0).await;

@@ -208,6 +208,7 @@ pub fn send_results(responder: &Responder<SubmitResponse>, indexes: &[u64], stat
     responder
         .send(Ok(SubmitResponse {
             results: results.collect(),
+            ..SubmitResponse::default()
         }))
         .unwrap();
 }

@@ -55,9 +55,9 @@ pub(super) struct SenderQuery {
     (status = 409, description = "Refused; resend after `retry_after_ms`", body = ResultJson),
     (status = 410, description = "The outcome is older than the servers remember", body = ResultJson),
     (status = 413, description = "Refused; the body exceeds 128 KiB", body = ResultJson),
-    (status = 422, description = "Final, and not paid: failed, expired or superseded", body = ResultJson),
+    (status = 422, description = "Final, and not paid in full: bounced, failed, expired or superseded", body = ResultJson),
     (status = 429, description = "Refused for load; resend after `retry_after_ms`", body = ResultJson),
-    (status = 504, description = "No confirmed result reached the wait level in time; resend", body = ResultJson),
+    (status = 504, description = "No proved result reached the wait level in time; resend", body = ResultJson),
     (status = "default", body = ApiError),
 ))]
 pub(super) async fn submit_payment(
@@ -126,9 +126,10 @@ fn select_status_code(result: &PaymentResult, wait_level: WaitLevel) -> StatusCo
         PaymentStatus::Debited | PaymentStatus::Pending | PaymentStatus::Unknown => {
             StatusCode::GATEWAY_TIMEOUT
         }
-        PaymentStatus::Failed | PaymentStatus::Expired | PaymentStatus::Superseded => {
-            StatusCode::UNPROCESSABLE_ENTITY
-        }
+        PaymentStatus::Bounced
+        | PaymentStatus::Failed
+        | PaymentStatus::Expired
+        | PaymentStatus::Superseded => StatusCode::UNPROCESSABLE_ENTITY,
         PaymentStatus::Pruned => StatusCode::GONE,
         PaymentStatus::Refused => match result.reason() {
             Reason::DestinationCongested | Reason::Overloaded => StatusCode::TOO_MANY_REQUESTS,

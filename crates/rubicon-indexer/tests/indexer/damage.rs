@@ -121,6 +121,7 @@ async fn find_false_answer(indexer: &Indexer, payment: &SignedPayment) -> Option
     let request = GetStatusRequest {
         locator: Some(PaymentLocator::from_payment(payment)),
         from_indexer: true,
+        include_evidence: false,
     };
     if let Ok(result) = indexer.get_status(Request::new(request)).await
         && let status @ (PaymentStatus::Expired | PaymentStatus::Superseded) =
