@@ -1,0 +1,291 @@
+#!/usr/bin/env python3
+"""Create the killed 0.3.0 chain that the migration tests start from.
+
+Usage: scripts/create_v1_fixture.py RUBICON_0_3_0 crates/rubicon/tests/fixtures/chain-0.3.0.tar.gz
+
+It needs `pip install ./clients/python`. The archive holds:
+
+    chain/           A devnet directory: 2 shards, 4 validators, a gateway and an indexer.
+                     Ranges are open, and messages are in flight. `verifier-3-0` and the indexer
+                     were killed early. `verifier-1-0` and `verifier-2-0` lost their unsynced
+                     writes, so they hold the last final master block only as notarized.
+    proofs/          Receipts and a balance proof, as 0.3.0 issued them.
+    blocks/N.jsonl   The export of the blocks of shard N that were final at the kill.
+    expected.json    What 0.3.0 reports after it has resumed a copy of `chain/` and drained it.
+"""
+
+import json
+import os
+import shutil
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from rubicon_pay import Client, Payment, read_key_file
+
+FIRST_PORT = 13700
+API_URL = f"http://127.0.0.1:{FIRST_PORT}"
+SHARD_COUNT = 2
+OPENING_BALANCE = 1_000_000
+# The name and shard of the owner of each key file, in the order of `chain/accounts/N.key`.
+ACCOUNT_SHARDS = {"payer": 0, "payee": 1, "closed": 1, "forwarder": 1, "target": 0, "hot": 1}
+# One account takes 15 credits, or sends 3 payments, per block.
+LIMITS = "account_quota_work = 8\nmax_account_work = 60\n"
+HOT_CREDIT_COUNT = 100
+LIFETIME_MS = 600_000
+TIMEOUT_S = 30
+
+RECORD_HEADER = struct.Struct("<2sBBQ32sIQQ")
+FINAL_BLOCK_KIND = 0
+NOTARIZED_BLOCK_KIND = 2
+SYNC_MARKER_KIND = 255
+
+
+def send_request(path: str, body: str | None = None) -> Any:
+    """Return the gateway's JSON response, whatever its HTTP status."""
+    data = None if body is None else body.encode()
+    try:
+        with urllib.request.urlopen(API_URL + path, data, timeout=TIMEOUT_S) as response:
+            return json.load(response)
+    except urllib.error.HTTPError as error:
+        return json.load(error)
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while time.monotonic() < deadline:
+        try:
+            if condition():
+                return
+        except (OSError, KeyError):
+            pass  # The gateway is still starting.
+        time.sleep(0.05)
+    raise TimeoutError(f"a condition was still false after {TIMEOUT_S} s")
+
+
+def sum_shard_field(field: str) -> int:
+    return sum(shard[field] for shard in send_request("/v1/status")["shards"])
+
+
+class Chain:
+    """The processes of one deployment directory."""
+
+    def __init__(self, executable: Path, directory: Path) -> None:
+        self.executable = executable
+        self.directory = directory
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def run_command(self, *arguments: object) -> str:
+        command = [str(argument) for argument in (self.executable, *arguments)]
+        return subprocess.check_output(command, text=True)
+
+    def run_client(self, *arguments: object) -> str:
+        return self.run_command(*arguments, "--api", API_URL)
+
+    def get_key_path(self, account: str) -> Path:
+        return self.directory / f"accounts/{list(ACCOUNT_SHARDS).index(account)}.key"
+
+    def start_processes(self) -> None:
+        for node in (self.directory / "nodes").iterdir():
+            role = node.name.split("-")[0]
+            command = [str(self.executable), role, "--config", str(node / "config.toml")]
+            self.processes[node.name] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        started_at_ms = time.time() * 1000
+        wait_until(lambda: send_request("/v1/status")["time_ms"] > started_at_ms + 2000)
+
+    def kill_processes(self, names: list[str]) -> None:
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes.pop(name).wait()
+
+
+def compute_shard(address: str) -> int:
+    """Return the shard of a Bech32m address, from the first 4 bytes of its key."""
+    bits = "".join(f"{'qpzry9x8gf2tvdw0s3jn54khce6mua7l'.index(c):05b}" for c in address[4:11])
+    return int.from_bytes(int(bits[:32], 2).to_bytes(4), "little") % SHARD_COUNT
+
+
+def create_account(chain: Chain, key_path: Path, shard: int) -> str:
+    while True:
+        address = chain.run_command("keygen", "--output", key_path).strip()
+        if compute_shard(address) == shard:
+            return address
+        key_path.unlink()
+
+
+def create_deployment(chain: Chain, input_directory: Path) -> dict[str, str]:
+    """Write the chain's files, and return the address of each account."""
+    key_directory = input_directory / "accounts"
+    key_directory.mkdir()
+    addresses = {
+        name: create_account(chain, key_directory / chain.get_key_path(name).name, shard)
+        for name, shard in ACCOUNT_SHARDS.items()
+    }
+    inputs = {
+        "hosts": f'[[host]]\nname = "local"\naddress = "127.0.0.1"\nfirst_port = {FIRST_PORT}\n'
+        "cores = 2\n",
+        "limits": LIMITS,
+        "balances": "".join(f"{address},{OPENING_BALANCE}\n" for address in addresses.values()),
+    }
+    flags: list[object] = ["--shards", SHARD_COUNT, "--validators", 4, "--test-chain"]
+    for name, text in inputs.items():
+        (input_directory / name).write_text(text)
+        flags += [f"--{name}", input_directory / name]
+    chain.run_command("genesis", "--name", "devnet", "--output", chain.directory, *flags)
+    key_directory.rename(chain.directory / "accounts")
+    return addresses
+
+
+def sign_payment(chain: Chain, sequence: int, recipient: str, amount: int) -> str:
+    expires_at_ms = int(time.time() * 1000) + LIFETIME_MS
+    flags = ["--sequence", sequence, "--amount", amount, "--expires-at-ms", expires_at_ms]
+    key_path = chain.get_key_path("payer")
+    return chain.run_client("sign", "--from", key_path, "--to", recipient, *flags)
+
+
+def make_history(chain: Chain, addresses: dict[str, str], proof_directory: Path) -> dict[str, str]:
+    """Settle a payment of each kind, save the receipts, and return the signed payments."""
+    chain.run_client("close", "--from", chain.get_key_path("closed"), "--yes")
+    rule = ["--to", addresses["target"], "--share-basis-points", 2500]
+    chain.run_client("forward", "--from", chain.get_key_path("forwarder"), *rule)
+    payments = {
+        "settled": sign_payment(chain, 0, addresses["payee"], 1000),
+        "bounced": sign_payment(chain, 1, addresses["closed"], 200),
+        "forwarded": sign_payment(chain, 2, addresses["forwarder"], 400),
+        "failed": sign_payment(chain, 3, addresses["payee"], 2 * OPENING_BALANCE),
+    }
+    proof_directory.mkdir()
+    for name, body in payments.items():
+        receipt = chain.run_client("receipt", send_request("/v1/payments", body)["id"])
+        (proof_directory / f"{name}.json").write_text(receipt)
+    proof = chain.run_client("balance", addresses["payee"], "--proof")
+    (proof_directory / "balance.json").write_text(proof)
+    return payments
+
+
+def submit_pipelined(bodies: list[str]) -> None:
+    """Submit payments of consecutive sequence numbers, and wait until all are debited."""
+    with ThreadPoolExecutor(len(bodies)) as executor:
+        futures = []
+        for body in bodies:
+            futures.append(executor.submit(send_request, "/v1/payments?wait=debited", body))
+            time.sleep(0.005)
+        for future in futures:
+            assert future.result()["is_debited"], future.result()
+
+
+def kill_under_load(chain: Chain, addresses: dict[str, str], sequence: int) -> dict[str, str]:
+    """Kill the chain with a range open, and return the payments whose credits are in flight."""
+    transfers = [(addresses["hot"], 1 + index) for index in range(HOT_CREDIT_COUNT)]
+    content = Payment(transfers, sequence, expires_at_ms=int(time.time() * 1000) + LIFETIME_MS)
+    key = read_key_file(chain.get_key_path("payer"))
+    hot_payment = json.dumps(content.sign(Client(API_URL).chain_id, key))
+    sequence += 1
+    payments = {
+        "in_flight": sign_payment(chain, sequence, addresses["payee"], 5000),
+        "in_flight_bounce": sign_payment(chain, sequence + 1, addresses["closed"], 600),
+        "in_flight_forward": sign_payment(chain, sequence + 2, addresses["forwarder"], 800),
+    }
+    chain.kill_processes(["verifier-3-0"])
+    time.sleep(2)
+    submit_pipelined([hot_payment])
+    wait_until(lambda: sum_shard_field("open_range_count") > 0)
+    time.sleep(0.7)
+    chain.kill_processes(["indexer-0"])
+    submit_pipelined(list(payments.values()))
+    chain.kill_processes(list(chain.processes))
+    return payments | {"in_open_range": hot_payment}
+
+
+def get_log_path(chain: Chain, node: str) -> Path:
+    (path,) = (chain.directory / "nodes" / node / "data").glob("log.v1.*")
+    return path
+
+
+def list_record_heights(log_path: Path, expected_kind: int) -> Iterator[int]:
+    log, offset = log_path.read_bytes(), 0
+    while offset + RECORD_HEADER.size <= len(log):
+        _, kind, _, height, _, length, _, _ = RECORD_HEADER.unpack_from(log, offset)
+        if kind == expected_kind:
+            yield height
+        offset += RECORD_HEADER.size + length
+
+
+def drop_unsynced_writes(chain: Chain) -> dict[str, int]:
+    """Truncate two validators' logs as a power loss would. Return each final master height."""
+    logs = {f"verifier-{i}-0": get_log_path(chain, f"verifier-{i}-0") for i in range(4)}
+    final_height = max(list_record_heights(logs["verifier-0-0"], FINAL_BLOCK_KIND))
+    for path in (logs["verifier-1-0"], logs["verifier-2-0"]):
+        os.truncate(path, max(list_record_heights(path, SYNC_MARKER_KIND)))
+        assert max(list_record_heights(path, FINAL_BLOCK_KIND)) < final_height, "run again"
+        assert max(list_record_heights(path, NOTARIZED_BLOCK_KIND)) == final_height, "run again"
+    return {name: max(list_record_heights(path, FINAL_BLOCK_KIND)) for name, path in logs.items()}
+
+
+def export_blocks(chain: Chain, master_height: int, output_directory: Path) -> None:
+    output_directory.mkdir()
+    open_range_count = 0
+    for shard in range(SHARD_COUNT):
+        lines = chain.run_client("export", "--shard", shard, "--from", 1).splitlines(keepends=True)
+        lines = [line for line in lines if json.loads(line)["master_height"] <= master_height]
+        open_range_count += len(json.loads(lines[-1])["position"]["open_ranges"])
+        (output_directory / f"{shard}.jsonl").write_text("".join(lines))
+    assert open_range_count > 0, "no range was open at the kill; run again"
+
+
+def read_account(address: str) -> dict[str, Any]:
+    account = send_request(f"/v1/accounts/{address}")
+    statement = send_request(f"/v1/accounts/{address}/statement?limit=1000")
+    return {
+        "address": address,
+        "balance": account["balance"],
+        "next_sequence": account["next_sequence"],
+        "statement": statement["entries"],
+    }
+
+
+def create_fixture(executable: Path, directory: Path) -> None:
+    chain, copy = Chain(executable, directory / "chain"), Chain(executable, directory / "copy")
+    try:
+        addresses = create_deployment(chain, directory)
+        chain.start_processes()
+        payments = make_history(chain, addresses, directory / "proofs")
+        payments |= kill_under_load(chain, addresses, len(payments))
+        master_heights = drop_unsynced_writes(chain)
+
+        shutil.copytree(chain.directory, copy.directory)
+        copy.start_processes()
+        wait_until(lambda: sum_shard_field("backlog_count") == 0)
+        time.sleep(5)  # For the bounce, the forwarded share and the indexer.
+        export_blocks(copy, max(master_heights.values()), directory / "blocks")
+        expected = {
+            "master_heights": master_heights,
+            "accounts": {name: read_account(address) for name, address in addresses.items()},
+            "payments": {name: json.loads(body) for name, body in payments.items()},
+        }
+        (directory / "expected.json").write_text(json.dumps(expected, indent=1))
+    finally:
+        for running in (chain, copy):
+            running.kill_processes(list(running.processes))
+
+
+def main() -> None:
+    executable, output_path = (Path(argument).resolve() for argument in sys.argv[1:])
+    with tempfile.TemporaryDirectory() as directory:
+        create_fixture(executable, Path(directory))
+        command = ["tar", "--sparse", "--owner=0", "--group=0", "-czf", str(output_path)]
+        members = ["chain", "proofs", "blocks", "expected.json"]
+        subprocess.check_call(command + members, cwd=directory)
+
+
+if __name__ == "__main__":
+    main()
