@@ -15,6 +15,7 @@
 mod client;
 mod confirmation;
 mod error;
+mod history;
 pub mod json;
 mod key_file;
 mod locator;

@@ -16,8 +16,8 @@ use crate::{
     locator::parse_field,
     proto::{
         GetAccountRequest, GetAccountResponse, GetMasterBlockRequest, GetMasterBlockResponse,
-        GetReceiptRequest, GetStatementRequest, GetStatusRequest, GetTraceRequest, PaymentLocator,
-        PaymentResult, PaymentStatus, PaymentTrace, Receipt, StatementPage, payment_locator::Hint,
+        GetReceiptRequest, GetStatusRequest, PaymentLocator, PaymentResult, PaymentStatus, Receipt,
+        payment_locator::Hint,
     },
     server::{Backoff, Server, Stub},
 };
@@ -152,25 +152,6 @@ impl Client {
         self.call_with_history(self.list_master_sources(), |mut stub| async move {
             stub.get_master_block(GetMasterBlockRequest { height })
                 .await
-        })
-        .await
-    }
-
-    /// Follows a payment through every credit, forward and bounce. Needs an indexer.
-    pub async fn get_trace(&self, request: &GetTraceRequest) -> Result<PaymentTrace, ClientError> {
-        call_any(self.list_history_servers()?, |mut stub| async move {
-            stub.get_trace(request.clone()).await
-        })
-        .await
-    }
-
-    /// Reads one page of an account's statement. Needs an indexer.
-    pub async fn get_statement(
-        &self,
-        request: &GetStatementRequest,
-    ) -> Result<StatementPage, ClientError> {
-        call_any(self.list_history_servers()?, |mut stub| async move {
-            stub.get_statement(request.clone()).await
         })
         .await
     }
@@ -312,7 +293,7 @@ async fn ask_status(
 }
 
 /// Asks `servers` in order, hedging, and repeats retryable failures until [`READ_TIMEOUT`].
-async fn call_any<T, F: Future<Output = Result<Response<T>, Status>>>(
+pub(crate) async fn call_any<T, F: Future<Output = Result<Response<T>, Status>>>(
     servers: &[Arc<Server>],
     call: impl Fn(Stub) -> F,
 ) -> Result<T, ClientError> {

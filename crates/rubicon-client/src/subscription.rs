@@ -10,7 +10,7 @@ use tonic::Code;
 
 use crate::{
     Client, ClientError, READ_TIMEOUT,
-    proto::{ExportBlocksRequest, ExportedBlock, StatementPage, WatchAccountRequest},
+    proto::{ExportBlocksRequest, ExportedBlock},
     routing::wait_for_summary,
     server::{Backoff, Server},
 };
@@ -29,7 +29,7 @@ const MAX_BLOCKS_FROM_OWNER: u64 = 100;
 pub struct Subscription<T>(mpsc::Receiver<Result<T, ClientError>>);
 
 impl<T: Send + 'static> Subscription<T> {
-    fn start<F: Future<Output = Result<(), ClientError>> + Send + 'static>(
+    pub(crate) fn start<F: Future<Output = Result<(), ClientError>> + Send + 'static>(
         produce: impl FnOnce(Output<T>) -> F,
     ) -> Self {
         let (sender, receiver) = mpsc::channel(1);
@@ -56,10 +56,10 @@ impl<T: Send + 'static> Subscription<T> {
     }
 }
 
-struct Output<T>(mpsc::Sender<Result<T, ClientError>>);
+pub(crate) struct Output<T>(mpsc::Sender<Result<T, ClientError>>);
 
 impl<T> Output<T> {
-    async fn send(&self, item: T) {
+    pub async fn send(&self, item: T) {
         // A dropped subscription cancels the producer.
         let _ = self.0.send(Ok(item)).await;
     }
@@ -83,40 +83,6 @@ impl Client {
             follower.run().await
         })
     }
-
-    /// Streams an account's statement entries after `request.cursor`. Needs an indexer.
-    pub fn watch_account(&self, mut request: WatchAccountRequest) -> Subscription<StatementPage> {
-        let client = self.clone();
-        Subscription::start(|output| async move {
-            let mut backoff = Backoff::default();
-            for server in client.list_history_servers()?.iter().cycle() {
-                match forward_pages(server, &mut request, &output).await {
-                    Err(error) if !error.is_retryable() => return Err(error),
-                    _ => backoff.wait().await,
-                }
-            }
-            Ok(())
-        })
-    }
-}
-
-async fn forward_pages(
-    server: &Server,
-    request: &mut WatchAccountRequest,
-    output: &Output<StatementPage>,
-) -> Result<(), ClientError> {
-    let response = server
-        .get_stream_stub()
-        .watch_account(request.clone())
-        .await;
-    let mut pages = response?.into_inner();
-    while let Some(page) = pages.message().await? {
-        if !page.next_cursor.is_empty() {
-            request.cursor = page.next_cursor.clone();
-        }
-        output.send(page).await;
-    }
-    Ok(())
 }
 
 struct BlockFollower {
@@ -188,12 +154,7 @@ impl BlockFollower {
                 .is_err_and(|error| error.code == Code::OutOfRange)
         {
             let start_height = self.request.from_height;
-            for server in self
-                .client
-                .list_history_servers()
-                .unwrap_or_default()
-                .to_vec()
-            {
+            for server in self.client.list_indexers(self.shard).unwrap_or_default() {
                 let _ = self.read_from_server(&server, u64::MAX).await;
             }
             if self.request.from_height > start_height {

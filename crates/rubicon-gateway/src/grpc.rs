@@ -179,6 +179,14 @@ impl Rubicon for Gateway {
         ))
     }
 
+    async fn get_indexer_status(
+        &self,
+        _: Request<proto::GetIndexerStatusRequest>,
+    ) -> Reply<proto::GetIndexerStatusResponse> {
+        let indexers = self.0.client.get_indexer_statuses().await?;
+        Ok(Response::new(proto::GetIndexerStatusResponse { indexers }))
+    }
+
     async fn watch_account(
         &self,
         request: Request<WatchAccountRequest>,

@@ -277,6 +277,7 @@ impl Reader<'_> {
             result: Some(self.describe_debit(&debit)?),
             entries: Vec::new(),
             is_complete: true,
+            pending: Vec::new(),
         };
         let mut pending = vec![(debit.block, debit.ordinal)];
         while let Some((block, ordinal)) = pending.pop() {

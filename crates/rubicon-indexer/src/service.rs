@@ -217,18 +217,37 @@ impl Rubicon for Indexer {
         .await
     }
 
+    async fn get_indexer_status(
+        &self,
+        _: Request<proto::GetIndexerStatusRequest>,
+    ) -> Result<Response<proto::GetIndexerStatusResponse>, Status> {
+        let mut status = proto::IndexerStatus {
+            master_height: self.get_master_height(),
+            ..Default::default()
+        };
+        status.set_state(match self.is_ready() {
+            true => proto::IndexerState::Ok,
+            false => proto::IndexerState::Lagging,
+        });
+        Ok(Response::new(proto::GetIndexerStatusResponse {
+            indexers: vec![status],
+        }))
+    }
+
     async fn watch_account(
         &self,
         request: Request<proto::WatchAccountRequest>,
     ) -> Result<Response<BoxStream<proto::StatementPage>>, Status> {
-        let proto::WatchAccountRequest { address, cursor } = request.into_inner();
+        let proto::WatchAccountRequest {
+            address, cursor, ..
+        } = request.into_inner();
         let watch = AccountWatch {
             indexer: self.clone(),
             request: proto::GetStatementRequest {
                 address,
                 cursor,
                 limit: MAX_PAGE_LENGTH,
-                newest_first: false,
+                ..Default::default()
             },
             seen: None,
             _permit: acquire_permit(&self.streams, "streams", MAX_STREAMS)?,

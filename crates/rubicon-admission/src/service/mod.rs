@@ -100,7 +100,7 @@ pub fn describe_chain(genesis: &Genesis, topology: &Topology) -> proto::ChainInf
             true => serde_json::to_string(topology).expect("a topology has only string keys"),
             false => String::new(),
         },
-        test_accounts_json: String::new(),
+        ..proto::ChainInfo::default()
     }
 }
 

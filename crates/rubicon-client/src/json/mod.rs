@@ -6,10 +6,12 @@ mod account;
 mod block;
 mod payment;
 mod result;
+mod statement;
 mod status;
 
-pub use account::{AccountJson, EntryJson, StatementJson, TraceJson};
+pub use account::AccountJson;
 pub use block::BlockJson;
 pub use payment::{Amount, ForwardingJson, PaymentJson, TransferJson};
 pub use result::ResultJson;
-pub use status::{ChainStatusJson, ShardStatusJson};
+pub use statement::{EntryJson, StatementJson, TraceJson};
+pub use status::{ChainStatusJson, IndexerStatusJson, ShardStatusJson};

@@ -1,10 +1,13 @@
 //! The state of the chain in JSON.
 
-use rubicon_types::Hash;
+use rubicon_types::{Hash, ShardSet};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::{Client, proto::MasterSummary};
+use crate::{
+    Client,
+    proto::{IndexerStatus, MasterSummary},
+};
 
 /// A shard whose newest final block is older than this is stalled.
 const MAX_HEALTHY_AGE_MS: u64 = 5000;
@@ -27,6 +30,37 @@ pub struct ChainStatusJson {
     pub is_healthy: bool,
     /// Every shard, in order.
     pub shards: Vec<ShardStatusJson>,
+    /// Every indexer of the deployment.
+    pub indexers: Vec<IndexerStatusJson>,
+}
+
+/// How far one indexer has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct IndexerStatusJson {
+    /// Its API URL.
+    pub url: String,
+    /// The shards that it indexes.
+    #[schema(value_type = Vec<u32>)]
+    pub shards: ShardSet,
+    /// `ok`, `lagging` (over 5 s behind the chain), `halted` or `unreachable`.
+    pub state: String,
+    /// Every block of its shards up to this master height is indexed.
+    pub master_height: u64,
+    /// How far its slowest shard is behind the chain, in chain time.
+    pub lag_ms: u64,
+}
+
+impl From<&IndexerStatus> for IndexerStatusJson {
+    fn from(status: &IndexerStatus) -> Self {
+        let state = status.state().as_str_name();
+        Self {
+            url: status.url.clone(),
+            shards: ShardSet(status.shards),
+            state: state.trim_start_matches("INDEXER_STATE_").to_lowercase(),
+            master_height: status.master_height,
+            lag_ms: status.lag_ms,
+        }
+    }
 }
 
 /// One shard's newest final block.
@@ -56,7 +90,12 @@ pub struct ShardStatusJson {
 
 impl ChainStatusJson {
     /// Describes `summary` as seen at `now_ms`.
-    pub fn new(client: &Client, summary: &MasterSummary, now_ms: u64) -> Self {
+    pub fn new(
+        client: &Client,
+        summary: &MasterSummary,
+        indexers: &[IndexerStatus],
+        now_ms: u64,
+    ) -> Self {
         let genesis = client.genesis();
         let shards = summary
             .shards
@@ -93,6 +132,7 @@ impl ChainStatusJson {
                 .iter()
                 .all(|shard| shard.age_ms <= MAX_HEALTHY_AGE_MS),
             shards,
+            indexers: indexers.iter().map(IndexerStatusJson::from).collect(),
         }
     }
 }

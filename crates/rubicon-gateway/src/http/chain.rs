@@ -77,10 +77,12 @@ pub(super) async fn get_chain_status(
     State(gateway): State<Gateway>,
 ) -> Result<Json<ChainStatusJson>, ApiError> {
     let client = &gateway.0.client;
+    let indexers = client.get_indexer_statuses().await?;
     let summary = client.get_summary().await?;
     Ok(Json(ChainStatusJson::new(
         client,
         &summary,
+        &indexers,
         get_unix_time_ms(),
     )))
 }

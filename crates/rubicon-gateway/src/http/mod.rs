@@ -4,6 +4,7 @@ mod accounts;
 mod chain;
 mod error;
 mod payments;
+mod statements;
 
 use axum::{
     Json, Router,
@@ -33,8 +34,8 @@ const MAX_BODY_BYTES: usize = 128 << 10;
         payments::get_receipt,
         accounts::get_balance_proof,
         accounts::get_account,
-        accounts::get_statement,
-        accounts::watch_account,
+        statements::get_statement,
+        statements::watch_account,
         chain::get_chain,
         chain::get_genesis,
         chain::get_chain_status,
@@ -94,11 +95,11 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
         .route("/v1/accounts/{address}", get(accounts::get_account))
         .route(
             "/v1/accounts/{address}/statement",
-            get(accounts::get_statement),
+            get(statements::get_statement),
         )
         .route(
             "/v1/accounts/{address}/events",
-            get(accounts::watch_account),
+            get(statements::watch_account),
         )
         .route("/v1/chain", get(chain::get_chain))
         .route("/v1/genesis", get(chain::get_genesis))

@@ -165,6 +165,7 @@ pub(super) async fn get_trace(
 ) -> Result<Json<TraceJson>, ApiError> {
     let request = GetTraceRequest {
         id: Bytes::copy_from_slice(&id.0),
+        ..Default::default()
     };
     Ok(Json((&gateway.0.client.get_trace(&request).await?).into()))
 }

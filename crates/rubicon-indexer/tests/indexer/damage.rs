@@ -92,6 +92,7 @@ async fn damaged_database_answers_correctly_or_says_how_to_rebuild_it() {
             Ok(indexer) => {
                 let request = GetTraceRequest {
                     id: payment.id().0.to_vec().into(),
+                    ..Default::default()
                 };
                 let trace = indexer.get_trace(Request::new(request)).await;
                 assert_eq!(trace.expect(&case).into_inner().entries.len(), 6, "{case}");

@@ -50,6 +50,7 @@ async fn get_trace(client: &Client, payment: &SignedPayment) -> PaymentTrace {
     client
         .get_trace(&GetTraceRequest {
             id: payment.id().0.to_vec().into(),
+            ..Default::default()
         })
         .await
         .unwrap()
@@ -198,6 +199,7 @@ async fn status_distinguishes_failed_superseded_expired_and_undecided() {
     let error = client
         .get_trace(&GetTraceRequest {
             id: other_id.0.to_vec().into(),
+            ..Default::default()
         })
         .await
         .unwrap_err();
@@ -364,6 +366,7 @@ async fn pruned_history_is_reported_as_a_gap() {
     let error = client
         .get_trace(&GetTraceRequest {
             id: payment.id().0.to_vec().into(),
+            ..Default::default()
         })
         .await
         .unwrap_err();

@@ -124,6 +124,7 @@ async fn other_shards_are_indexed_and_no_entry_is_skipped() {
     assert_eq!(error.code(), Code::Unavailable);
 
     let mut pages = client.watch_account(WatchAccountRequest {
+        send_heartbeats: false,
         address: request.address,
         cursor: request.cursor,
     });

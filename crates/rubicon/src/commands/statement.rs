@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use rubicon_client::{
     Client, ClientError,
-    json::StatementJson,
+    json::{EntryJson, StatementJson},
     proto::{GetStatementRequest, StatementPage, WatchAccountRequest},
 };
 use rubicon_types::Address;
@@ -30,8 +32,20 @@ pub struct Arguments {
     /// Start at the newest entry
     #[arg(long)]
     newest_first: bool,
+    /// Only entries at or after this time: a date in UTC, or an RFC 3339 time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<u64>,
+    /// Only entries before this time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    before: Option<u64>,
+    /// Only entries with exactly this reference
+    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    reference: Option<String>,
+    /// Print every page as CSV. The exit code is 1 if entries may be missing
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
     /// Print every page, and then new entries as they become final
-    #[arg(long, conflicts_with_all = ["limit", "newest_first"])]
+    #[arg(long, conflicts_with_all = ["limit", "newest_first", "since", "before", "reference", "csv"])]
     follow: bool,
     #[command(flatten)]
     api: ApiArguments,
@@ -47,7 +61,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .into();
     arguments.api.run_command(async |client| {
         if arguments.follow {
-            let mut pages = client.watch_account(WatchAccountRequest { address, cursor });
+            let mut pages = client.watch_account(WatchAccountRequest {
+                address,
+                cursor,
+                send_heartbeats: false,
+            });
             while let Some(page) = pages.recv().await? {
                 arguments.output.print_value(&(&page).into(), format_page)?;
             }
@@ -58,7 +76,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             cursor,
             limit: arguments.limit,
             newest_first: arguments.newest_first,
+            from_time_ms: arguments.since,
+            to_time_ms: arguments.before,
+            reference: arguments.reference.clone().unwrap_or_default().into(),
         };
+        if arguments.csv {
+            return write_csv(&client, &arguments.address, request).await;
+        }
         let page = get_current_page(&client, &arguments.address, &request).await?;
         arguments.output.print_value(&(&page).into(), format_page)
     })
@@ -86,37 +110,206 @@ async fn get_current_page(
 
 fn format_page(page: &StatementJson) -> String {
     let header = [
+        "TIME",
         "HEIGHT",
         "KIND",
+        "OUTCOME",
         "AMOUNT",
         "FEE",
-        "OUTCOME",
+        "SENT_ON",
+        "CHANGE",
+        "BALANCE",
         "REFERENCE",
         "COUNTERPARTY",
         "PAYMENT",
     ];
     let rows = page.entries.iter().map(|entry| {
+        let counterparty = match entry.transfers.len() {
+            0 => format_optional(entry.counterparty),
+            count => format!("{count} transfers"),
+        };
         [
+            format_time(entry.chain_time_ms),
             entry.height.to_string(),
             entry.kind.clone(),
+            entry.outcome.clone(),
             entry.amount.to_string(),
             entry.fee.to_string(),
-            entry.outcome.clone(),
-            (entry.reference.clone().or(entry.reference_hex.clone())).unwrap_or_default(),
-            entry
-                .counterparty
-                .map(|address| address.to_string())
-                .unwrap_or_default(),
+            entry.emitted_amount.to_string(),
+            entry.change.clone(),
+            format_optional(entry.balance),
+            format_optional(entry.reference.as_ref().or(entry.reference_hex.as_ref())),
+            counterparty,
             entry.payment_id.clone(),
         ]
     });
-    let footer = match page.has_more {
+    let mut lines = vec![format_table(header, rows)];
+    if let (Some(opening), Some(closing)) = (page.opening_balance, page.closing_balance) {
+        lines.push(format!(
+            "Opening balance {opening}, closing balance {closing}."
+        ));
+    }
+    lines.extend(list_warnings(page));
+    lines.push(match page.has_more {
         true => format!("More entries: --cursor {}", page.next_cursor),
         false if page.gaps.is_empty() => format!("Complete up to height {}.", page.height),
-        false => format!(
-            "Up to height {}, without the master heights that the indexer lacks: {:?}.",
-            page.height, page.gaps
-        ),
+        false => format!("Up to height {}.", page.height),
+    });
+    lines.join("\n")
+}
+
+/// Why entries may be missing from `page`.
+fn list_warnings(page: &StatementJson) -> impl Iterator<Item = String> + use<> {
+    let gaps = (!page.gaps.is_empty())
+        .then(|| format!("History is unavailable at master heights {:?}.", page.gaps));
+    let lag = page.is_lagging.then(|| {
+        let time = format_time(page.chain_time_ms);
+        format!("The indexer is behind the chain: entries after {time} are not listed yet.")
+    });
+    gaps.into_iter().chain(lag)
+}
+
+/// Writes every page as CSV. Fails afterwards if entries may be missing.
+async fn write_csv(
+    client: &Client,
+    address: &Address,
+    mut request: GetStatementRequest,
+) -> anyhow::Result<()> {
+    let mut writer = csv::Writer::from_writer(std::io::stdout());
+    writer.write_record([
+        "id",
+        "time",
+        "kind",
+        "outcome",
+        "amount",
+        "fee",
+        "emitted_amount",
+        "change",
+        "balance",
+        "reference",
+        "reference_hex",
+        "counterparty",
+        "transfers",
+        "payment_id",
+    ])?;
+    let mut page = get_current_page(client, address, &request).await?;
+    loop {
+        let json = StatementJson::from(&page);
+        for entry in &json.entries {
+            writer.write_record(format_csv_record(entry))?;
+        }
+        writer.flush()?;
+        if !page.has_more {
+            let warnings = Vec::from_iter(list_warnings(&json));
+            ensure!(warnings.is_empty(), "{}", warnings.join(" "));
+            return Ok(());
+        }
+        request.cursor = page.next_cursor;
+        page = client.get_statement(&request).await?;
+    }
+}
+
+fn format_csv_record(entry: &EntryJson) -> [String; 14] {
+    // The payer chooses the reference, and a spreadsheet would run one that starts like a formula.
+    let (reference, reference_hex) = match &entry.reference {
+        Some(text) if text.trim_start().starts_with(['=', '+', '-', '@']) => {
+            (None, Some(hex::encode(text)))
+        }
+        text => (text.clone(), entry.reference_hex.clone()),
     };
-    format!("{}\n{footer}", format_table(header, rows))
+    let transfers = entry
+        .transfers
+        .iter()
+        .map(|transfer| format!("{}:{}", transfer.to, transfer.amount));
+    [
+        entry.id.clone(),
+        format_time(entry.chain_time_ms),
+        entry.kind.clone(),
+        entry.outcome.clone(),
+        entry.amount.to_string(),
+        entry.fee.to_string(),
+        entry.emitted_amount.to_string(),
+        entry.change.clone(),
+        format_optional(entry.balance),
+        format_optional(reference),
+        format_optional(reference_hex),
+        format_optional(entry.counterparty),
+        Vec::from_iter(transfers).join(" "),
+        entry.payment_id.clone(),
+    ]
+}
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
+
+fn format_time(time_ms: u64) -> String {
+    let time = i64::try_from(time_ms)
+        .ok()
+        .and_then(|time_ms| Timestamp::from_millisecond(time_ms).ok());
+    time.map_or_else(|| time_ms.to_string(), |time| format!("{time:.3}"))
+}
+
+/// Parses an RFC 3339 time, or a date as its first instant in UTC, to Unix milliseconds.
+fn parse_time(text: &str) -> anyhow::Result<u64> {
+    let time = match Date::strptime("%Y-%m-%d", text) {
+        Ok(date) => date.to_zoned(TimeZone::UTC)?.timestamp(),
+        Err(_) => text.parse().context(
+            "expected a date such as 2027-01-31, or a time such as 2027-01-31T09:00:00+01:00",
+        )?,
+    };
+    u64::try_from(time.as_millisecond()).context("expected a time from 1970 on")
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_client::proto::{EntryKind, LedgerEntry};
+
+    use super::*;
+
+    fn create_forwarded_credit(reference: &'static str) -> LedgerEntry {
+        LedgerEntry {
+            kind: EntryKind::Credit.into(),
+            outcome: "forwarded".to_owned(),
+            amount: 1000,
+            emitted_amount: 250,
+            balance: Some(760),
+            reference: reference.into(),
+            ..LedgerEntry::default()
+        }
+    }
+
+    #[test]
+    fn text_shows_the_forwarded_share_the_change_and_the_balance() {
+        let page = StatementPage {
+            entries: vec![create_forwarded_credit("")],
+            opening_balance: Some(10),
+            closing_balance: Some(760),
+            ..StatementPage::default()
+        };
+        let text = format_page(&(&page).into());
+        let cells = Vec::from_iter(text.lines().nth(1).unwrap().split_whitespace());
+        assert_eq!(
+            cells[2..],
+            ["credit", "forwarded", "1000", "0", "250", "750", "760"]
+        );
+        assert!(text.contains("Opening balance 10, closing balance 760."));
+    }
+
+    #[test]
+    fn csv_writes_a_reference_that_starts_like_a_formula_in_hexadecimal() {
+        for (reference, expected) in [("inv-7", ["inv-7", ""]), ("=A1", ["", "3d4131"])] {
+            let record = format_csv_record(&(&create_forwarded_credit(reference)).into());
+            assert_eq!(record[9..11], expected);
+        }
+    }
+
+    #[test]
+    fn time_needs_an_offset_unless_it_is_a_date() {
+        assert_eq!(parse_time("1970-01-02").unwrap(), 86_400_000);
+        assert_eq!(parse_time("1970-01-01T02:00:00+01:00").unwrap(), 3_600_000);
+        for text in ["1970-01-02T09:00:00", "01/02/2027", "1969-12-31", ""] {
+            assert!(parse_time(text).is_err(), "{text}");
+        }
+    }
 }

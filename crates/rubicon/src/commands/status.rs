@@ -14,7 +14,8 @@ use crate::output::{OutputArguments, format_table};
 /// The arguments of `rubicon status`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A payment. Without it, every shard is shown, and the exit code is 1 if one is stalled
+    /// A payment. Without it, every shard and indexer is shown, and the exit code is 1 if one is
+    /// stalled or behind
     payment_id: Option<Hash>,
     #[command(flatten)]
     api: ApiArguments,
@@ -33,10 +34,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 .output
                 .print_value(&(&result).into(), format_result);
         }
+        let indexers = client.get_indexer_statuses().await?;
         let summary = client.get_summary().await?;
-        let status = ChainStatusJson::new(&client, &summary, get_unix_time_ms());
+        let status = ChainStatusJson::new(&client, &summary, &indexers, get_unix_time_ms());
         let printed = arguments.output.print_value(&status, format_chain);
         ensure!(status.is_healthy, "a shard is stalled");
+        for indexer in &status.indexers {
+            ensure!(
+                indexer.state == "ok",
+                "the indexer at {} is {}",
+                indexer.url,
+                indexer.state
+            );
+        }
         printed
     })
 }
@@ -82,12 +92,25 @@ fn format_chain(status: &ChainStatusJson) -> String {
             shard.open_range_count.to_string(),
         ]
     });
+    let indexers = status.indexers.iter().map(|indexer| {
+        [
+            indexer.url.clone(),
+            indexer.state.clone(),
+            indexer.shards.len().to_string(),
+            indexer.master_height.to_string(),
+            indexer.lag_ms.to_string(),
+        ]
+    });
     format!(
-        "chain {} ({})\nmaster height {}, {} validators\n\n{}",
+        "chain {} ({})\nmaster height {}, {} validators\n\n{}\n\n{}",
         status.name,
         status.chain_id,
         status.master_height,
         status.validator_count,
-        format_table(header, rows)
+        format_table(header, rows),
+        format_table(
+            ["INDEXER", "STATE", "SHARDS", "MASTER_HEIGHT", "LAG_MS"],
+            indexers
+        )
     )
 }

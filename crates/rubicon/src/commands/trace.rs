@@ -22,18 +22,26 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.api.run_command(async |client| {
         let id = arguments.payment_id.0.to_vec().into();
-        let trace = client.get_trace(&GetTraceRequest { id }).await?;
+        let trace = client
+            .get_trace(&GetTraceRequest {
+                id,
+                ..Default::default()
+            })
+            .await?;
         arguments.output.print_value(&(&trace).into(), format_trace)
     })
 }
 
 fn format_trace(trace: &TraceJson) -> String {
-    let header = ["KIND", "ACCOUNT", "AMOUNT", "OUTCOME", "SHARD", "HEIGHT"];
+    let header = [
+        "KIND", "ACCOUNT", "AMOUNT", "CHANGE", "OUTCOME", "SHARD", "HEIGHT",
+    ];
     let rows = trace.entries.iter().map(|entry| {
         [
             entry.kind.clone(),
             entry.account.unwrap_or_default().to_string(),
             entry.amount.to_string(),
+            entry.change.clone(),
             entry.outcome.clone(),
             entry.shard.to_string(),
             entry.height.to_string(),

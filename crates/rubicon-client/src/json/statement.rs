@@ -1,0 +1,156 @@
+//! Statements and traces in JSON.
+
+use rubicon_types::Address;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::{Amount, ResultJson, TransferJson, payment::format_reference};
+use crate::proto::{LedgerEntry, PaymentTrace, StatementPage};
+
+/// One message executed on one account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct EntryJson {
+    /// Unique in the chain, and the same on every indexer.
+    pub id: String,
+    /// `debit`, `credit`, `forward` or `bounce`.
+    pub kind: String,
+    /// The payment that caused the message.
+    pub payment_id: String,
+    /// The account.
+    #[schema(value_type = String)]
+    pub account: Option<Address>,
+    /// The source of a credit, or the only recipient of a debit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub counterparty: Option<Address>,
+    /// The amount sent or received.
+    pub amount: Amount,
+    /// The fee of a debit.
+    pub fee: Amount,
+    /// The part of `amount` that the message forwarded or bounced.
+    pub emitted_amount: Amount,
+    /// The signed change of the account's balance, as a decimal string.
+    pub change: String,
+    /// In a statement: the balance after this entry, if the indexer can derive it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub balance: Option<Amount>,
+    /// The transfers of a debit that has more than one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub transfers: Vec<TransferJson>,
+    /// The payment's reference, if it is text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
+    /// The payment's reference, if it is not text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reference_hex: Option<String>,
+    /// `executed`, `insufficient_funds`, `credited`, `forwarded` or `bounced`.
+    pub outcome: String,
+    /// The account's shard.
+    pub shard: u32,
+    /// The block of `shard` that executed the message.
+    pub height: u64,
+    /// The master block that made `height` final.
+    pub master_height: u64,
+    /// The message's logical time.
+    pub logical_time: u64,
+    /// The block's time, in Unix milliseconds.
+    pub chain_time_ms: u64,
+}
+
+impl From<&LedgerEntry> for EntryJson {
+    fn from(entry: &LedgerEntry) -> Self {
+        let parse_address = |bytes: &[u8]| bytes.try_into().ok().map(Address);
+        let (reference, reference_hex) = format_reference(&entry.reference);
+        let kind = entry.kind().as_str_name().trim_start_matches("ENTRY_KIND_");
+        let transfers = entry.transfers.iter().map(|transfer| TransferJson {
+            to: parse_address(&transfer.recipient).unwrap_or_default(),
+            amount: Amount(transfer.amount),
+        });
+        Self {
+            id: hex::encode(&entry.id),
+            kind: kind.to_lowercase(),
+            payment_id: hex::encode(&entry.payment_id),
+            account: parse_address(&entry.account),
+            counterparty: parse_address(&entry.counterparty),
+            amount: Amount(entry.amount),
+            fee: Amount(entry.fee),
+            emitted_amount: Amount(entry.emitted_amount),
+            change: entry.compute_change().to_string(),
+            balance: entry.balance.map(Amount),
+            transfers: transfers.collect(),
+            reference,
+            reference_hex,
+            outcome: entry.outcome.clone(),
+            shard: entry.shard,
+            height: entry.height,
+            master_height: entry.master_height,
+            logical_time: entry.logical_time,
+            chain_time_ms: entry.chain_time_ms,
+        }
+    }
+}
+
+/// One page of an account's statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct StatementJson {
+    /// The entries, in the requested order.
+    pub entries: Vec<EntryJson>,
+    /// Resumes after the last entry.
+    pub next_cursor: String,
+    /// Whether more entries follow.
+    pub has_more: bool,
+    /// The height of the account's shard that the indexer has reached.
+    pub height: u64,
+    /// The chain time of `height`, in Unix milliseconds.
+    pub chain_time_ms: u64,
+    /// Whether the indexer is over 5 s behind the chain, is cut off from it, or has stopped answering.
+    pub is_lagging: bool,
+    /// The balance before the page's oldest entry; `null` if the indexer cannot derive it.
+    pub opening_balance: Option<Amount>,
+    /// The balance after the page's newest entry; `null` if the indexer cannot derive it.
+    pub closing_balance: Option<Amount>,
+    /// The first and last master height of each part of the chain that is outside the indexer's
+    /// retention window, or that version 0.3.0 lost. Entries in them may be missing.
+    pub gaps: Vec<[u64; 2]>,
+}
+
+impl From<&StatementPage> for StatementJson {
+    fn from(page: &StatementPage) -> Self {
+        Self {
+            entries: page.entries.iter().map(EntryJson::from).collect(),
+            next_cursor: hex::encode(&page.next_cursor),
+            has_more: page.has_more,
+            height: page.height,
+            chain_time_ms: page.chain_time_ms,
+            is_lagging: page.is_lagging,
+            opening_balance: page.opening_balance.map(Amount),
+            closing_balance: page.closing_balance.map(Amount),
+            gaps: page
+                .gaps
+                .iter()
+                .map(|gap| [gap.first_master_height, gap.last_master_height])
+                .collect(),
+        }
+    }
+}
+
+/// A payment and every message that it caused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct TraceJson {
+    /// The payment's result.
+    pub result: ResultJson,
+    /// The messages, in logical-time order.
+    pub entries: Vec<EntryJson>,
+    /// Whether no message of the payment is still in flight.
+    pub is_complete: bool,
+}
+
+impl From<&PaymentTrace> for TraceJson {
+    fn from(trace: &PaymentTrace) -> Self {
+        Self {
+            result: (&trace.result.clone().unwrap_or_default()).into(),
+            entries: trace.entries.iter().map(EntryJson::from).collect(),
+            is_complete: trace.is_complete,
+        }
+    }
+}

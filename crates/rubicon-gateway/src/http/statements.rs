@@ -1,0 +1,124 @@
+//! An account's statement, as pages and as a stream of events.
+
+use axum::{
+    Json,
+    extract::State,
+    http::HeaderMap,
+    response::{
+        IntoResponse, Sse,
+        sse::{Event, KeepAlive},
+    },
+};
+use bytes::Bytes;
+use futures::StreamExt;
+use rubicon_client::{
+    json::StatementJson,
+    proto::{GetStatementRequest, WatchAccountRequest},
+};
+use rubicon_types::Address;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{ApiError, Path, Query};
+use crate::Gateway;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct StatementQuery {
+    /// The `next_cursor` of the previous page.
+    cursor: String,
+    /// The page size: 100 by default, at most 1,000.
+    limit: u32,
+    /// Whether to start at the newest entry.
+    newest_first: bool,
+    /// Only entries at or after this chain time, in Unix milliseconds.
+    from_time_ms: Option<u64>,
+    /// Only entries before this chain time, in Unix milliseconds.
+    to_time_ms: Option<u64>,
+    /// Only entries with exactly this reference.
+    reference: Option<String>,
+    /// The same, for a reference that is not text.
+    reference_hex: Option<String>,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct CursorQuery {
+    /// The `next_cursor` of the last page received. A `Last-Event-ID` header overrides it.
+    cursor: String,
+}
+
+/// Returns one page of an account's statement
+#[utoipa::path(get, path = "/v1/accounts/{address}/statement", tag = "accounts", params(("address" = String, Path), StatementQuery), responses(
+    (status = 200, description = "The page", body = StatementJson),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn get_statement(
+    State(gateway): State<Gateway>,
+    Path(address): Path<Address>,
+    Query(query): Query<StatementQuery>,
+) -> Result<Json<StatementJson>, ApiError> {
+    let reference = match (query.reference, query.reference_hex) {
+        (None, None) => Bytes::new(),
+        (Some(text), None) if !text.is_empty() => text.into(),
+        (None, Some(digits)) if !digits.is_empty() => {
+            parse_hex("reference_hex", digits.as_bytes())?
+        }
+        _ => {
+            let message =
+                "expected at most one of reference and reference_hex, and not an empty one";
+            return Err(ApiError::from_invalid_request(message.to_owned()));
+        }
+    };
+    let request = GetStatementRequest {
+        address: Bytes::copy_from_slice(&address.0),
+        cursor: parse_hex("cursor", query.cursor.as_bytes())?,
+        limit: query.limit,
+        newest_first: query.newest_first,
+        from_time_ms: query.from_time_ms,
+        to_time_ms: query.to_time_ms,
+        reference,
+    };
+    Ok(Json(
+        (&gateway.0.client.get_statement(&request).await?).into(),
+    ))
+}
+
+/// Streams an account's statement from a cursor, without gaps
+#[utoipa::path(get, path = "/v1/accounts/{address}/events", tag = "accounts", params(("address" = String, Path), CursorQuery), responses(
+    (status = 200, description = "Server-sent events, each a page whose cursor is the event id", content_type = "text/event-stream", body = StatementJson),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn watch_account(
+    State(gateway): State<Gateway>,
+    Path(address): Path<Address>,
+    Query(query): Query<CursorQuery>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, ApiError> {
+    let last_event_id = headers.get("last-event-id").map(|value| value.as_bytes());
+    let request = WatchAccountRequest {
+        address: Bytes::copy_from_slice(&address.0),
+        cursor: parse_hex("cursor", last_event_id.unwrap_or(query.cursor.as_bytes()))?,
+        send_heartbeats: false,
+    };
+    let permit = gateway.0.limits.subscriptions.acquire_permit()?;
+    let pages = gateway.0.client.watch_account(request).into_stream();
+    let events = pages.map(|page| match page {
+        Ok(page) => {
+            let page = StatementJson::from(&page);
+            Event::default().id(&page.next_cursor).json_data(&page)
+        }
+        Err(error) => Event::default()
+            .event("error")
+            .json_data(ApiError::from(error)),
+    });
+    Ok(Sse::new(permit.attach(events)).keep_alive(KeepAlive::default()))
+}
+
+fn parse_hex(name: &str, digits: &[u8]) -> Result<Bytes, ApiError> {
+    hex::decode(digits)
+        .map(Bytes::from)
+        .map_err(|error| ApiError::from_invalid_request(format!("invalid {name}: {error}")))
+}
