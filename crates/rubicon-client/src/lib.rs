@@ -14,6 +14,7 @@
 
 mod client;
 mod confirmation;
+pub mod credential;
 mod error;
 mod history;
 pub mod json;

@@ -4,11 +4,13 @@ use std::{sync::OnceLock, time::Duration};
 
 use tonic::{
     Code,
+    service::interceptor::InterceptedService,
     transport::{Channel, ClientTlsConfig, Endpoint},
 };
 
 use crate::{
     ClientError,
+    credential::CredentialInterceptor,
     proto::{MAX_RESPONSE_BYTES, rubicon_client::RubiconClient},
 };
 
@@ -20,13 +22,14 @@ const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 
-pub(crate) type Stub = RubiconClient<Channel>;
+pub(crate) type Stub = RubiconClient<InterceptedService<Channel, CredentialInterceptor>>;
 
 /// An API server. Connections are opened on first use and reopened after a failure.
 #[derive(Debug)]
 pub(crate) struct Server {
     pub url: String,
     endpoint: Endpoint,
+    credential: CredentialInterceptor,
     call_stub: OnceLock<Stub>,
     stream_stub: OnceLock<Stub>,
 }
@@ -66,6 +69,7 @@ impl Server {
                 .initial_stream_window_size(STREAM_WINDOW_BYTES)
                 .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
                 .max_frame_size(MAX_FRAME_BYTES),
+            credential: CredentialInterceptor::new(url),
             call_stub: OnceLock::new(),
             stream_stub: OnceLock::new(),
         })
@@ -83,7 +87,7 @@ impl Server {
 
     /// A new connection.
     pub fn open_stub(&self) -> Stub {
-        RubiconClient::new(self.endpoint.connect_lazy())
+        RubiconClient::with_interceptor(self.endpoint.connect_lazy(), self.credential.clone())
             .max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 }
