@@ -40,7 +40,13 @@ pub(crate) fn encode_trace<E: Executor>(
                             bytes: external.as_ref(),
                         };
                         let messages = iterate_messages(&outbox.bytes).map(|(_, message)| message);
-                        writer.write_message(source, step.lt, outcome, messages);
+                        writer.write_message(
+                            source,
+                            step.lt,
+                            outcome,
+                            Default::default(),
+                            messages,
+                        );
                     }
                     Source::Internal {
                         segment,
@@ -62,7 +68,13 @@ pub(crate) fn encode_trace<E: Executor>(
                         let last_lt = step.lt.saturating_add(step.max_emitted.into());
                         let messages =
                             std::iter::from_fn(|| emitted.next_if(|message| message.lt <= last_lt));
-                        writer.write_message(source, step.lt, outcome, messages);
+                        writer.write_message(
+                            source,
+                            step.lt,
+                            outcome,
+                            Default::default(),
+                            messages,
+                        );
                     }
                 }
             }

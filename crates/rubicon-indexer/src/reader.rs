@@ -430,7 +430,13 @@ impl<'a> Reader<'a> {
                     lt: emission.lt,
                     payload,
                 });
-                writer.write_message(source, message.lt, message.outcome, emitted);
+                writer.write_message(
+                    source,
+                    message.lt,
+                    message.outcome,
+                    Default::default(),
+                    emitted,
+                );
                 Ok(())
             },
         )?;

@@ -1,16 +1,18 @@
 //! Shard block headers.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, ProcessingPosition, Progress, ShardId, ShardSet};
+use crate::{ByteReader, DecodeError, Hash, ProcessingPosition, Progress, ShardId, ShardSet, v1};
 
 /// Commits to a shard block's inputs and results. It holds no builder identity or batch boundary.
-#[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+///
+/// In epoch 0, the fields after `progress` are zeros and are not encoded.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
-    /// Selects the validator set and limits. Always 0.
+    /// Selects the validator set, the limits, and the protocol version of the block.
     pub epoch: u32,
     /// The shard.
     pub shard: ShardId,
@@ -37,7 +39,7 @@ pub struct Header {
     pub account_count: u64,
     /// The BLAKE3 hash of the concatenated externals, signatures included.
     pub externals_hash: Hash,
-    /// The Merkle root of each external's id and outcome, in input order.
+    /// The Merkle root of each external's [`OutcomeLeaf`](crate::OutcomeLeaf), in input order.
     pub outcomes_root: Hash,
     /// The hash of the plan: the groups, their slots and their messages.
     pub groups_hash: Hash,
@@ -53,6 +55,48 @@ pub struct Header {
     pub destinations: ShardSet,
     /// The published summary of the position after this block.
     pub progress: Progress,
+    /// The number of credits that this block bounced.
+    pub bounce_count: u32,
+    /// The root of their [`BounceList`](crate::BounceList).
+    pub bounces_root: Hash,
+    /// No block up to this one bounced a credit whose queue key has a higher master height.
+    pub last_bounce_master_height: u64,
+    /// The root of the [address buckets](crate::absence) after this block. Zeros at height 0.
+    pub addresses_root: Hash,
+}
+
+/// Implements Borsh for the fields of every version, followed by those that version 2 added.
+macro_rules! implement_encoding {
+    ($($field:ident)*; $($added_field:ident)*) => {
+        impl BorshSerialize for Header {
+            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                let Self { $($field,)* $($added_field,)* } = self;
+                $(BorshSerialize::serialize($field, writer)?;)*
+                if self.epoch != v1::EPOCH {
+                    $(BorshSerialize::serialize($added_field, writer)?;)*
+                }
+                Ok(())
+            }
+        }
+
+        impl BorshDeserialize for Header {
+            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+                let mut header = Self::default();
+                $(header.$field = BorshDeserialize::deserialize_reader(reader)?;)*
+                if header.epoch != v1::EPOCH {
+                    $(header.$added_field = BorshDeserialize::deserialize_reader(reader)?;)*
+                }
+                Ok(header)
+            }
+        }
+    };
+}
+
+implement_encoding! {
+    epoch shard height parent_hash chain_time_ms master_ref retain_from_master_height end_lt
+    external_count internal_count fees account_count externals_hash outcomes_root groups_hash
+    state_root position_hash record_hash diff_root destinations progress;
+    bounce_count bounces_root last_bounce_master_height addresses_root
 }
 
 impl Header {
@@ -70,6 +114,50 @@ impl Header {
                 ..Progress::default()
             },
             ..Self::default()
+        }
+    }
+
+    /// A master height above which no block up to this one bounced a credit. Version 1 does not
+    /// record bounces, so any credit that it could read counts.
+    #[inline]
+    pub fn get_bounce_bound(&self) -> u64 {
+        match self.epoch {
+            v1::EPOCH => self.master_ref,
+            _ => self.last_bounce_master_height,
+        }
+    }
+
+    /// The format version of the block's record, trace and snapshot.
+    pub fn get_format_version(&self) -> u8 {
+        match self.epoch {
+            v1::EPOCH => 1,
+            _ => 2,
+        }
+    }
+
+    /// Encodes the format version, header and `position` that start a record, trace or snapshot.
+    pub fn encode_prefix(&self, position: &ProcessingPosition) -> Vec<u8> {
+        crate::encode(&(self.get_format_version(), self, position))
+    }
+
+    /// Reads what [`encode_prefix`](Self::encode_prefix) wrote. Errors name `format_name`.
+    pub fn read_prefix(
+        reader: &mut ByteReader<'_>,
+        format_name: &str,
+    ) -> Result<(Self, ProcessingPosition), DecodeError> {
+        let version = reader.read_u8()?;
+        let describe_mismatch = |expected: &dyn std::fmt::Display| {
+            DecodeError(format!(
+                "{format_name} version is {version}; expected {expected}"
+            ))
+        };
+        if !matches!(version, 1 | 2) {
+            return Err(describe_mismatch(&"1 or 2"));
+        }
+        let (header, position): (Self, _) = reader.read_borsh()?;
+        match header.get_format_version() {
+            expected if expected == version => Ok((header, position)),
+            expected => Err(describe_mismatch(&expected)),
         }
     }
 

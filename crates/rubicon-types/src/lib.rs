@@ -3,7 +3,9 @@
 //! Payments and slices have a hand-written, zero-copy layout. Everything else is encoded with
 //! [Borsh](https://borsh.io). This crate has no I/O, clock or async code.
 
+pub mod absence;
 mod address;
+mod bounce;
 mod encoding;
 pub mod exact_u64;
 mod genesis;
@@ -13,8 +15,11 @@ mod keys;
 mod limits;
 pub mod merkle;
 mod outcome;
+mod outcome_leaf;
 mod payment;
 mod position;
+mod rules;
+mod settlement;
 mod shard;
 mod slice;
 pub mod state_tree;
@@ -22,8 +27,11 @@ mod test_accounts;
 mod topology;
 mod trace;
 mod transfer;
+pub mod v1;
 
+pub use absence::AbsenceProof;
 pub use address::{Address, AddressError};
+pub use bounce::{Bounce, BounceList, BounceProof};
 pub use encoding::{ByteReader, DecodeError, decode, encode};
 pub use genesis::{
     GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard, ValidatorKeys, VoteScheme,
@@ -35,12 +43,21 @@ pub use keys::{
 };
 pub use limits::Limits;
 pub use outcome::Outcome;
+pub use outcome_leaf::{
+    Charge, OutcomeLeaf, Verdict, build_outcome_tree, decide_displaced, is_expired_unused,
+    verify_outcomes,
+};
 pub use payment::{
     Action, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
     PaymentContent, Recipient, SignedPayment, decode_payments, encode_payments, verify_payments,
 };
 pub use position::{
     CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey,
+};
+pub use rules::{MAX_GAP_SEQUENCE, RuleError};
+pub use settlement::{
+    CreditSet, SearchStep, SettlementBlock, SettlementError, SettlementProof, SettlementSearch,
+    SourceBlock,
 };
 pub use shard::{MAX_SHARDS, ShardId, ShardSet};
 pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};

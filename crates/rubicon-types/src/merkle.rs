@@ -5,7 +5,7 @@
 
 use blake3::{IncrementCounter, platform::Platform};
 
-use crate::{Hash, Header};
+use crate::Hash;
 
 const BLAKE3_IV: [u32; 8] = [
     0x6A09_E667,
@@ -49,6 +49,21 @@ pub fn hash_blocks<const N: usize>(blocks: &[[u8; N]]) -> Vec<Hash> {
     hashes
 }
 
+/// Like [`hash_blocks`], for blocks that are encoded on demand. It buffers only a few at a time.
+pub(crate) fn hash_encodings<const N: usize>(
+    mut blocks: impl Iterator<Item = [u8; N]>,
+) -> Vec<Hash> {
+    const BUFFERED_BLOCKS: usize = 256;
+    let mut hashes = Vec::with_capacity(blocks.size_hint().0);
+    loop {
+        let buffer: Vec<_> = blocks.by_ref().take(BUFFERED_BLOCKS).collect();
+        hashes.extend(hash_blocks(&buffer));
+        if buffer.len() < BUFFERED_BLOCKS {
+            return hashes;
+        }
+    }
+}
+
 /// Concatenates two hashes into the input of their parent.
 #[inline]
 pub fn join_pair(left: &Hash, right: &Hash) -> [u8; 64] {
@@ -58,40 +73,13 @@ pub fn join_pair(left: &Hash, right: &Hash) -> [u8; 64] {
     block
 }
 
-/// The block whose hash is an external's leaf under
-/// [`Header::outcomes_root`](crate::Header::outcomes_root): `id:32 outcome:u8`, padded with zeros.
-#[inline]
-fn encode_outcome_leaf(id: &Hash, outcome: u8) -> [u8; 64] {
-    let mut block = join_pair(id, &Hash::ZERO);
-    block[32] = outcome;
-    block
-}
-
-/// Builds the tree of [`Header::outcomes_root`](crate::Header::outcomes_root) from each external's
-/// id and outcome, in input order.
+/// Superseded by [`crate::build_outcome_tree`]; builds only the tree of protocol version 1.
 pub fn build_outcome_tree(outcomes: impl Iterator<Item = (Hash, u8)>) -> Tree {
-    let encode_leaf = |(id, outcome)| encode_outcome_leaf(&id, outcome);
-    Tree::new(hash_blocks(&outcomes.map(encode_leaf).collect::<Vec<_>>()))
+    let leaves = outcomes.map(|(id, outcome)| crate::v1::create_outcome_leaf(id, outcome));
+    crate::build_outcome_tree(crate::v1::EPOCH, leaves)
 }
 
-/// Whether `siblings` prove that the external `id` at `index` of the block with `header` had `outcome`.
-#[must_use]
-pub fn verify_outcome(
-    header: &Header,
-    index: u32,
-    id: &Hash,
-    outcome: u8,
-    siblings: &[Hash],
-) -> bool {
-    let leaf = Hash::of(&encode_outcome_leaf(id, outcome));
-    verify_proof(
-        &header.outcomes_root,
-        header.external_count.into(),
-        index.into(),
-        leaf,
-        siblings,
-    )
-}
+pub use crate::v1::verify_outcome;
 
 /// A tree with all of its levels, for making proofs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -113,6 +101,11 @@ impl Tree {
         Self { levels }
     }
 
+    /// The leaves.
+    pub fn leaves(&self) -> &[Hash] {
+        self.levels.first().map_or(&[], Vec::as_slice)
+    }
+
     /// The root.
     pub fn root(&self) -> Hash {
         self.levels
@@ -130,6 +123,65 @@ impl Tree {
         };
         below_root.iter().enumerate().map(get_sibling).collect()
     }
+
+    /// The multiproof of the leaves at `indexes`, which must be strictly ascending: level by level
+    /// from the leaves, and from left to right, each sibling that exists and cannot be computed.
+    pub fn prove_leaves(&self, indexes: &[u32]) -> Vec<Hash> {
+        let (mut indexes, mut nodes) = (indexes.to_vec(), Vec::new());
+        for level in &self.levels {
+            for children in indexes.chunk_by(have_same_parent) {
+                if let [index] = children {
+                    nodes.extend(level.get(*index as usize ^ 1));
+                }
+            }
+            move_to_parents(&mut indexes);
+        }
+        nodes
+    }
+}
+
+fn have_same_parent(left_index: &u32, right_index: &u32) -> bool {
+    left_index / 2 == right_index / 2
+}
+
+fn move_to_parents(indexes: &mut Vec<u32>) {
+    indexes.iter_mut().for_each(|index| *index /= 2);
+    indexes.dedup();
+}
+
+/// The root of a tree of `leaf_count` leaves with `hashes` at `indexes`, given their multiproof
+/// `nodes`. `None` unless the indexes are strictly ascending and in range, and `nodes` has exactly
+/// the length that they need.
+pub fn compute_multiproof_root(
+    leaf_count: u32,
+    mut indexes: Vec<u32>,
+    mut hashes: Vec<Hash>,
+    nodes: &[Hash],
+) -> Option<Hash> {
+    if *indexes.last()? >= leaf_count
+        || indexes.len() != hashes.len()
+        || !indexes.is_sorted_by(|left, right| left < right)
+    {
+        return None;
+    }
+    let (mut nodes, mut level_length) = (nodes.iter(), leaf_count);
+    let mut pairs = Vec::with_capacity(indexes.len());
+    while level_length > 1 {
+        let mut known = hashes.iter();
+        pairs.clear();
+        for children in indexes.chunk_by(have_same_parent) {
+            pairs.push(match *children {
+                [index] if index % 2 == 1 => join_pair(nodes.next()?, known.next()?),
+                [index] if index + 1 == level_length => join_pair(known.next()?, &Hash::ZERO),
+                [_] => join_pair(known.next()?, nodes.next()?),
+                _ => join_pair(known.next()?, known.next()?),
+            });
+        }
+        hashes = hash_blocks(&pairs);
+        move_to_parents(&mut indexes);
+        level_length = level_length.div_ceil(2);
+    }
+    nodes.next().is_none().then_some(hashes[0])
 }
 
 /// Whether `siblings` prove that `leaf` is at `index` of the `leaf_count` leaves under `root`.

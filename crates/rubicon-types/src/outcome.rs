@@ -7,7 +7,7 @@ use crate::DecodeError;
 
 /// The outcome of one message in one block.
 ///
-/// A payment is checked in this order: [`Expired`](Self::Expired),
+/// A payment is checked in this order: [`Invalid`](Self::Invalid), [`Expired`](Self::Expired),
 /// [`LifetimeTooLong`](Self::LifetimeTooLong), [`UnknownSender`](Self::UnknownSender),
 /// [`StaleSequence`](Self::StaleSequence), [`SequenceGap`](Self::SequenceGap). These change no
 /// state. Otherwise the sender's next sequence becomes `sequence + 1`, and the outcome is
@@ -30,7 +30,8 @@ use crate::DecodeError;
 pub enum Outcome {
     /// The amounts and the fee were debited, and the action applied.
     Executed = 0,
-    /// The balance is below the amounts plus the fee. Only the sequence number is consumed.
+    /// The balance is below the amounts plus the fee. The sequence number is consumed, and the fee
+    /// is charged up to the balance.
     InsufficientFunds = 1,
     /// `expires_at_ms < chain_time_ms`.
     Expired = 2,
@@ -46,8 +47,10 @@ pub enum Outcome {
     Credited = 7,
     /// A share of a credit was sent on under the account's forwarding rule, and the rest was added.
     Forwarded = 8,
-    /// The account is closed, and the whole amount was sent back as a bounce.
+    /// The account is closed or cannot be opened, and the whole amount was sent back as a bounce.
     Bounced = 9,
+    /// The payment fails [`check_rules`](crate::SignedPayment::check_rules).
+    Invalid = 10,
 }
 
 impl Outcome {

@@ -1,19 +1,22 @@
 //! Block traces: everything that a block did, message by message, for export and audit.
 //!
 //! ```text
-//! trace    = version:u8(1) borsh(header) borsh(position) event*
+//! trace    = version:u8(2) borsh(header) borsh(position) event*
 //! event    = 0                                                       group
 //!          | 1 account:32                                            slot
-//!          | 2 input_index:u32 length:u16 payment result             external
+//!          | 2 input_index:u32 length:u16 payment charge result      external
 //!          | 3 borsh(queue_key) emitted_lt:u64 length:u8 payload result   internal
+//! charge   = sequence_count:u64 fee:u64                              absent in version 1
 //! result   = lt:u64 outcome:u8 emitted_length:u32 message*
 //! ```
 
 use bytes::Bytes;
 
-use crate::{Address, ByteReader, DecodeError, Header, Message, ProcessingPosition, QueueKey};
+use crate::{
+    Address, Bounce, BounceList, ByteReader, Charge, DecodeError, Header, Message, Outcome,
+    OutcomeLeaf, ProcessingPosition, QueueKey, SignedPayment, v1,
+};
 
-const VERSION: u8 = 1;
 const GROUP_TAG: u8 = 0;
 const SLOT_TAG: u8 = 1;
 const EXTERNAL_TAG: u8 = 2;
@@ -49,10 +52,27 @@ pub struct TracedMessage<'a> {
     pub lt: u64,
     /// The outcome code; an [`Outcome`](crate::Outcome) on a payments chain.
     pub outcome: u8,
+    /// What an external took from its sender. Zeros for an internal message, and in epoch 0.
+    pub charge: Charge,
     emitted: &'a [u8],
 }
 
 impl<'a> TracedMessage<'a> {
+    /// The leaf of this external, which is `payment`, in a block of `epoch`.
+    #[inline]
+    pub fn to_outcome_leaf(&self, epoch: u32, payment: &SignedPayment) -> OutcomeLeaf {
+        let (id, sender, sequence) = (*payment.id(), payment.sender(), payment.sequence());
+        OutcomeLeaf::new(
+            epoch,
+            id,
+            sender,
+            sequence,
+            self.lt,
+            self.outcome,
+            self.charge,
+        )
+    }
+
     /// The emitted messages in logical-time order.
     pub fn emitted(&self) -> impl Iterator<Item = Message<'a>> + use<'a> {
         let mut reader = ByteReader::new(self.emitted);
@@ -90,13 +110,7 @@ impl BlockTrace {
     /// Decodes the header and position of a trace.
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
         let mut reader = ByteReader::new(&bytes);
-        let version = reader.read_u8()?;
-        if version != VERSION {
-            return Err(DecodeError(format!(
-                "trace version is {version}; expected {VERSION}"
-            )));
-        }
-        let (header, position) = reader.read_borsh()?;
+        let (header, position) = Header::read_prefix(&mut reader, "trace")?;
         let events_offset = bytes.len() - reader.remaining().len();
         Ok(Self {
             header,
@@ -108,18 +122,43 @@ impl BlockTrace {
 
     /// The events. The iterator ends after the first error.
     pub fn events(&self) -> TraceReader<'_> {
-        TraceReader(ByteReader::new(&self.bytes[self.events_offset..]))
+        TraceReader {
+            reader: ByteReader::new(&self.bytes[self.events_offset..]),
+            has_charges: self.header.epoch != v1::EPOCH,
+        }
+    }
+
+    /// The bounces of a payments block. Empty in epoch 0, whose headers commit to none.
+    pub fn list_bounces(&self) -> Result<BounceList, DecodeError> {
+        let mut bounces = Vec::new();
+        for event in self.events().take_while(|_| self.header.epoch != v1::EPOCH) {
+            if let TraceEvent::Message(message) = event?
+                && let TracedSource::Internal {
+                    key, emitted_lt, ..
+                } = message.source
+                && message.outcome == u8::from(Outcome::Bounced)
+            {
+                bounces.push(Bounce {
+                    source_shard: key.source_shard,
+                    lt: emitted_lt,
+                });
+            }
+        }
+        Ok(BounceList::new(bounces))
     }
 }
 
 /// The iterator of [`BlockTrace::events`].
 #[derive(Clone, Debug)]
-pub struct TraceReader<'a>(ByteReader<'a>);
+pub struct TraceReader<'a> {
+    reader: ByteReader<'a>,
+    has_charges: bool,
+}
 
 impl<'a> TraceReader<'a> {
     #[inline]
     fn read_event(&mut self) -> Result<TraceEvent<'a>, DecodeError> {
-        let reader = &mut self.0;
+        let reader = &mut self.reader;
         let source = match reader.read_u8()? {
             GROUP_TAG => return Ok(TraceEvent::Group),
             SLOT_TAG => return Ok(TraceEvent::Slot(Address(*reader.read_array()?))),
@@ -141,6 +180,10 @@ impl<'a> TraceReader<'a> {
             }
             tag => return Err(DecodeError(format!("unknown trace event tag {tag}"))),
         };
+        let mut charge = Charge::default();
+        if self.has_charges && matches!(source, TracedSource::External { .. }) {
+            (charge.sequence_count, charge.fee) = (reader.read_u64()?, reader.read_u64()?);
+        }
         let (lt, outcome, emitted_length) =
             (reader.read_u64()?, reader.read_u8()?, reader.read_u32()?);
         let emitted = reader.read_bytes(emitted_length as usize)?;
@@ -152,6 +195,7 @@ impl<'a> TraceReader<'a> {
             source,
             lt,
             outcome,
+            charge,
             emitted,
         }))
     }
@@ -162,49 +206,56 @@ impl<'a> Iterator for TraceReader<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
-        if self.0.remaining().is_empty() {
+        if self.reader.remaining().is_empty() {
             return None;
         }
         Some(
             self.read_event()
-                .inspect_err(|_| self.0 = ByteReader::new(&[])),
+                .inspect_err(|_| self.reader = ByteReader::new(&[])),
         )
     }
 }
 
 /// Encodes a trace. Call the methods in execution order.
 #[derive(Debug)]
-pub struct TraceWriter(Vec<u8>);
+pub struct TraceWriter {
+    bytes: Vec<u8>,
+    has_charges: bool,
+}
 
 impl TraceWriter {
     /// Starts the trace of the block with `header`, which ends at `position`.
     pub fn new(header: &Header, position: &ProcessingPosition) -> Self {
-        let mut bytes = crate::encode(&(VERSION, header, position));
-        bytes.reserve(header.external_count as usize * 324 + header.internal_count as usize * 152);
-        Self(bytes)
+        let mut bytes = header.encode_prefix(position);
+        bytes.reserve(header.external_count as usize * 340 + header.internal_count as usize * 152);
+        Self {
+            bytes,
+            has_charges: header.epoch != v1::EPOCH,
+        }
     }
 
     /// Starts a group.
     pub fn start_group(&mut self) {
-        self.0.push(GROUP_TAG);
+        self.bytes.push(GROUP_TAG);
     }
 
     /// Starts the slot of `account`.
     pub fn start_slot(&mut self, account: &Address) {
-        self.0.push(SLOT_TAG);
-        self.0.extend_from_slice(&account.0);
+        self.bytes.push(SLOT_TAG);
+        self.bytes.extend_from_slice(&account.0);
     }
 
-    /// Appends a message to the current slot.
+    /// Appends a message to the current slot. Only an external has a `charge`.
     #[inline]
     pub fn write_message<'a>(
         &mut self,
         source: TracedSource<'_>,
         lt: u64,
         outcome: u8,
+        charge: Charge,
         emitted: impl IntoIterator<Item = Message<'a>>,
     ) {
-        let output = &mut self.0;
+        let output = &mut self.bytes;
         match source {
             TracedSource::External { input_index, bytes } => {
                 output.push(EXTERNAL_TAG);
@@ -215,6 +266,10 @@ impl TraceWriter {
                         .to_le_bytes(),
                 );
                 output.extend_from_slice(bytes);
+                if self.has_charges {
+                    output.extend(charge.sequence_count.to_le_bytes());
+                    output.extend(charge.fee.to_le_bytes());
+                }
             }
             TracedSource::Internal {
                 key,
@@ -240,6 +295,6 @@ impl TraceWriter {
 
     /// Returns the encoding.
     pub fn finish(self) -> Bytes {
-        self.0.into()
+        self.bytes.into()
     }
 }

@@ -50,6 +50,7 @@ fn create_trace() -> Bytes {
         },
         4,
         0,
+        Charge::default(),
         create_slice(&[3]).iter(),
     );
     writer.write_message(
@@ -60,6 +61,7 @@ fn create_trace() -> Bytes {
         },
         9,
         7,
+        Charge::default(),
         [],
     );
     writer.finish()

@@ -112,7 +112,13 @@ impl Execution {
                 payload: &transfer.encode(),
             },
         };
-        writer.write_message(source, self.lt, self.outcome.into(), emitted);
+        writer.write_message(
+            source,
+            self.lt,
+            self.outcome.into(),
+            Default::default(),
+            emitted,
+        );
     }
 
     pub fn is_internal(&self) -> bool {

@@ -1,0 +1,169 @@
+//! What a header commits to for each external, and what that proves about a payment.
+//!
+//! ```text
+//! leaf = BLAKE3(id:32 sender:32 first_sequence:u64 next_sequence:u64 fee:u64 lt:u64 outcome:u8 zeros:31)
+//! ```
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Address, Hash, Header, Outcome, SignedPayment, merkle, v1};
+
+/// What an external took from its sender's account, apart from the amounts that it sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Charge {
+    /// The sequence numbers used: the external's own and those that it skipped, or 0.
+    pub sequence_count: u64,
+    /// The fee collected.
+    pub fee: u64,
+}
+
+/// One external's entry under [`Header::outcomes_root`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutcomeLeaf {
+    /// The external's id.
+    pub id: Hash,
+    /// The account on which it ran.
+    pub sender: Address,
+    /// The first sequence number that it took or skipped; 0 if it used none.
+    pub first_sequence: u64,
+    /// Its own sequence number plus one; 0 if it used none.
+    pub next_sequence: u64,
+    /// The fee collected.
+    pub fee: u64,
+    /// The logical time of its execution. Its transfer `i` is emitted at `lt + 1 + i`.
+    pub lt: u64,
+    /// The outcome code; an [`Outcome`] on a payments chain.
+    pub outcome: u8,
+}
+
+/// What the sender's shard has decided about a payment. It never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The sender was debited.
+    Executed,
+    /// The payment used its sequence number and paid a fee, but sent no amount.
+    Failed,
+    /// Another payment used the sequence number, at a chain time up to the expiry.
+    Superseded,
+    /// Chain time passed the expiry while the sequence number was unused.
+    Expired,
+}
+
+impl OutcomeLeaf {
+    /// The leaf, in a block of `epoch`, of the external with `id`, `sender` and `sequence`.
+    #[inline]
+    pub fn new(
+        epoch: u32,
+        id: Hash,
+        sender: Address,
+        sequence: u64,
+        lt: u64,
+        outcome: u8,
+        charge: Charge,
+    ) -> Self {
+        if epoch == v1::EPOCH {
+            return v1::create_outcome_leaf(id, outcome);
+        }
+        let next_sequence = match charge.sequence_count {
+            0 => 0,
+            _ => sequence.saturating_add(1),
+        };
+        Self {
+            id,
+            sender,
+            first_sequence: next_sequence.saturating_sub(charge.sequence_count),
+            next_sequence,
+            fee: charge.fee,
+            lt,
+            outcome,
+        }
+    }
+
+    /// The charge from which [`new`](Self::new) creates this leaf.
+    #[inline]
+    pub fn to_charge(&self) -> Charge {
+        Charge {
+            sequence_count: self.next_sequence.saturating_sub(self.first_sequence),
+            fee: self.fee,
+        }
+    }
+
+    /// The logical times of the credits of an executed payment with `transfer_count` transfers.
+    pub fn get_credit_lts(&self, transfer_count: usize) -> Range<u64> {
+        let first_lt = self.lt.saturating_add(1);
+        first_lt..first_lt.saturating_add(transfer_count as u64)
+    }
+
+    /// What this leaf, of a final block at `chain_time_ms`, proves about `payment`.
+    ///
+    /// Exactly one leaf ever uses a given sequence number of a sender, and only that leaf decides.
+    /// Others with the payment's id do not, since an owner can include a payment twice.
+    #[inline]
+    pub fn decide_payment(&self, payment: &SignedPayment, chain_time_ms: u64) -> Option<Verdict> {
+        let has_used_number = self.sender == payment.sender()
+            && (self.first_sequence..self.next_sequence).contains(&payment.sequence());
+        match Outcome::try_from(self.outcome).ok()? {
+            Outcome::Executed if self.id == *payment.id() => Some(Verdict::Executed),
+            Outcome::InsufficientFunds if self.id == *payment.id() => Some(Verdict::Failed),
+            _ => has_used_number.then(|| decide_displaced(payment, chain_time_ms)),
+        }
+    }
+
+    #[inline]
+    fn encode(self) -> [u8; 128] {
+        let mut block = [0; 128];
+        block[..32].copy_from_slice(&self.id.0);
+        block[32..64].copy_from_slice(&self.sender.0);
+        let integers = [self.first_sequence, self.next_sequence, self.fee, self.lt];
+        block[64..96].copy_from_slice(integers.map(u64::to_le_bytes).as_flattened());
+        block[96] = self.outcome;
+        block
+    }
+}
+
+/// The verdict on `payment` if another payment used its sequence number at `chain_time_ms`.
+#[inline]
+pub fn decide_displaced(payment: &SignedPayment, chain_time_ms: u64) -> Verdict {
+    match payment.expires_at_ms() < chain_time_ms {
+        true => Verdict::Expired,
+        false => Verdict::Superseded,
+    }
+}
+
+/// Whether `payment` is expired, given its sender's `next_sequence` after a final block at
+/// `chain_time_ms`.
+#[inline]
+pub fn is_expired_unused(payment: &SignedPayment, chain_time_ms: u64, next_sequence: u64) -> bool {
+    payment.expires_at_ms() < chain_time_ms && next_sequence <= payment.sequence()
+}
+
+fn hash_leaves(epoch: u32, leaves: impl Iterator<Item = OutcomeLeaf>) -> Vec<Hash> {
+    match epoch {
+        v1::EPOCH => merkle::hash_encodings(leaves.map(v1::encode_outcome_leaf)),
+        _ => merkle::hash_encodings(leaves.map(OutcomeLeaf::encode)),
+    }
+}
+
+/// Builds the tree of [`Header::outcomes_root`] of a block of `epoch` from `leaves`, in input order.
+pub fn build_outcome_tree(
+    epoch: u32,
+    leaves: impl IntoIterator<Item = OutcomeLeaf>,
+) -> merkle::Tree {
+    merkle::Tree::new(hash_leaves(epoch, leaves.into_iter()))
+}
+
+/// Whether the multiproof `nodes` shows that the block with `header` has each of `leaves` at its
+/// input index. The indexes must be strictly ascending, and there must be at least one.
+#[must_use]
+pub fn verify_outcomes(header: &Header, leaves: &[(u32, OutcomeLeaf)], nodes: &[Hash]) -> bool {
+    let is_committed = |(_, leaf): &(u32, OutcomeLeaf)| {
+        header.epoch != v1::EPOCH || *leaf == v1::create_outcome_leaf(leaf.id, leaf.outcome)
+    };
+    let indexes = leaves.iter().map(|(index, _)| *index).collect();
+    let hashes = hash_leaves(header.epoch, leaves.iter().map(|(_, leaf)| *leaf));
+    leaves.iter().all(is_committed)
+        && merkle::compute_multiproof_root(header.external_count, indexes, hashes, nodes)
+            == Some(header.outcomes_root)
+}
