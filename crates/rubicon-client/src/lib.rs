@@ -16,6 +16,7 @@ mod client;
 mod confirmation;
 pub mod credential;
 mod error;
+pub mod evidence;
 mod history;
 pub mod json;
 mod key_file;
