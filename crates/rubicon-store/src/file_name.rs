@@ -2,9 +2,39 @@
 
 use std::fmt;
 
-use crate::{Result, StoreError, record::SegmentId};
+use crate::{Disk, Result, StoreError, error::IoContext, record::SegmentId};
 
 const FORMAT_VERSION: &str = "v1";
+
+/// An empty file that states a fact about a segment by its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Marker {
+    pub kind: MarkerKind,
+    pub segment: u64,
+    pub fingerprint: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum MarkerKind {
+    /// The fingerprint identifies the segment's inode.
+    Origin,
+    /// The fingerprint identifies damage that an earlier run has seen.
+    Damage,
+}
+
+impl MarkerKind {
+    /// Version 0.3.0 reads this as an unknown format version, and so refuses the directory.
+    fn get_label(self) -> &'static str {
+        match self {
+            Self::Origin => "v2-origin",
+            Self::Damage => "v2-damage",
+        }
+    }
+
+    fn parse(label: &str) -> Option<Self> {
+        ([Self::Origin, Self::Damage].into_iter()).find(|kind| kind.get_label() == label)
+    }
+}
 
 /// The parsed name of a file that belongs to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,14 +46,25 @@ pub(crate) enum FileName {
     },
     /// A snapshot that is being written. Recovery deletes it.
     PartialSnapshot,
+    Marker(Marker),
 }
 
 impl FileName {
+    /// Lists the files on `disk` that belong to the store.
+    pub fn list(disk: &dyn Disk) -> Result<Vec<Self>> {
+        let names = (disk.list_files()).with_context("list", "the store directory")?;
+        (names
+            .iter()
+            .filter_map(|name| Self::parse(name).transpose()))
+        .collect()
+    }
+
     /// Returns `None` for a file that does not belong to the store.
-    pub fn parse(name: &str) -> Result<Option<Self>> {
+    fn parse(name: &str) -> Result<Option<Self>> {
         let parts: Vec<&str> = name.split('.').collect();
         if let ["log" | "snapshot", version, _, _] = parts[..]
             && version != FORMAT_VERSION
+            && MarkerKind::parse(version).is_none()
         {
             return Err(StoreError::UnsupportedVersion {
                 file_name: name.to_owned(),
@@ -34,9 +75,14 @@ impl FileName {
 
     fn parse_parts(parts: &[&str]) -> Option<Self> {
         match *parts {
-            ["log", _, number, salt] => Some(Self::Segment(SegmentId {
+            ["log", FORMAT_VERSION, number, salt] => Some(Self::Segment(SegmentId {
                 number: number.parse().ok()?,
                 salt: u64::from_str_radix(salt, 16).ok()?,
+            })),
+            ["log", label, segment, fingerprint] => Some(Self::Marker(Marker {
+                kind: MarkerKind::parse(label)?,
+                segment: segment.parse().ok()?,
+                fingerprint: u64::from_str_radix(fingerprint, 16).ok()?,
             })),
             ["snapshot", _, shard, height] => Some(Self::Snapshot {
                 shard: shard.parse().ok()?,
@@ -61,6 +107,14 @@ impl fmt::Display for FileName {
                 )
             }
             Self::PartialSnapshot => write!(formatter, "snapshot.partial"),
+            Self::Marker(Marker {
+                kind,
+                segment,
+                fingerprint,
+            }) => {
+                let label = kind.get_label();
+                write!(formatter, "log.{label}.{segment:012}.{fingerprint:016x}")
+            }
         }
     }
 }

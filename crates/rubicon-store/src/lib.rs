@@ -7,10 +7,12 @@
 //! - After a crash, the recovered records are a prefix of the appended ones that includes every
 //!   durable record.
 //! - Damage never prevents opening. A damaged record is absent or fails at [`Store::read`].
+//! - An empty, restored or newly damaged directory is [incomplete](Store::is_incomplete).
 //! - After an I/O error, every later sync fails.
 //!
 //! `docs/storage.md` describes the file formats.
 
+mod completeness;
 mod disk;
 mod error;
 mod file_name;
@@ -22,7 +24,8 @@ mod snapshot;
 mod store;
 mod writer;
 
-pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk};
+pub use completeness::{CONFIRMATION_FILE, confirm_start};
+pub use disk::{Disk, DiskFile, FileDisk, FileMetadata, MemoryDisk};
 pub use error::{Result, StoreError};
 pub use pruning::Pruner;
 pub use record::{Location, MAX_RECORD_BYTES, RecordKey};

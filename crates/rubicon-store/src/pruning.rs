@@ -6,7 +6,9 @@ use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
-use crate::{Result, error::IoContext, recovery::Segment, store::Shared};
+use crate::{
+    Result, completeness::remove_markers, error::IoContext, recovery::Segment, store::Shared,
+};
 
 /// A request is made at a random share of the budget from this range, in percent, so that
 /// processes with the same write rate do not take their snapshots at the same time.
@@ -193,6 +195,7 @@ pub(crate) async fn run_deleter(shared: Arc<Shared>, runtime: Runtime) {
 fn delete_segment(shared: &Shared, segment: Segment) -> Result<()> {
     let name = segment.id.to_file_name();
     shared.remove_file(&name)?;
+    remove_markers(shared, segment.id.number)?;
     shared
         .disk
         .sync_directory()

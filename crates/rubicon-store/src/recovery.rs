@@ -13,12 +13,12 @@ use rubicon_types::Hash;
 use crate::{
     Disk, DiskFile, Location, RecordKey, Result, StoreError,
     error::IoContext,
-    file_name::FileName,
+    file_name::{FileName, Marker},
     record::{HEADER_BYTES, INDEX_KIND, SYNC_MARKER_KIND, SegmentId, SegmentIndex},
 };
 
 /// Durable log data that was found to be damaged or missing when the store was opened.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize)]
 pub enum Damage {
     /// The files of these segments are missing.
     MissingSegments(Range<u64>),
@@ -51,24 +51,38 @@ pub(crate) struct Recovery {
     pub records: Vec<(RecordKey, Location)>,
     pub snapshots: BTreeSet<(u8, u64)>,
     pub has_partial_snapshot: bool,
+    pub markers: BTreeSet<Marker>,
     pub damage: Vec<Damage>,
+}
+
+/// Makes the next read of the last segment return what the device holds. After a failed sync, Linux
+/// keeps the unwritten pages cached and marks them clean, so that no later sync writes them.
+pub(crate) fn evict_last_segment(disk: &dyn Disk) -> Result<()> {
+    let names = FileName::list(disk)?.into_iter();
+    if let Some(name) = names
+        .filter(|name| matches!(name, FileName::Segment(_)))
+        .max()
+    {
+        let name = name.to_string();
+        let file = disk.open_file(&name).with_context("open", &name)?;
+        file.sync().with_context("sync", &name)?;
+        file.evict_from_cache();
+    }
+    Ok(())
 }
 
 /// Reads the directory without modifying it.
 pub(crate) fn recover_store(disk: &dyn Disk, chain_id: Hash) -> Result<Recovery> {
     let mut recovery = Recovery::default();
     let mut segment_ids = BTreeMap::new();
-    for name in disk
-        .list_files()
-        .with_context("list", "the store directory")?
-    {
-        match FileName::parse(&name)? {
-            Some(FileName::Segment(id)) => drop(segment_ids.insert(id.number, id)),
-            Some(FileName::Snapshot { shard, height }) => {
+    for name in FileName::list(disk)? {
+        match name {
+            FileName::Segment(id) => drop(segment_ids.insert(id.number, id)),
+            FileName::Snapshot { shard, height } => {
                 recovery.snapshots.insert((shard, height));
             }
-            Some(FileName::PartialSnapshot) => recovery.has_partial_snapshot = true,
-            None => {}
+            FileName::PartialSnapshot => recovery.has_partial_snapshot = true,
+            FileName::Marker(marker) => drop(recovery.markers.insert(marker)),
         }
     }
     while let Some((_, id)) = segment_ids.pop_first() {

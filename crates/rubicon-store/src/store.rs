@@ -11,12 +11,13 @@ use tokio::sync::{Notify, oneshot, watch};
 
 use crate::{
     Damage, Disk, DiskFile, Location, MAX_RECORD_BYTES, Pruner, RecordKey, Result, StoreError,
+    completeness::{Completeness, poll_confirmations, record_loss},
     error::IoContext,
     file_name::FileName,
     pruning::{Pruning, run_deleter},
     queue::WriteQueue,
     record::{HEADER_BYTES, SegmentId},
-    recovery::{Recovery, recover_store},
+    recovery::{Recovery, evict_last_segment, recover_store},
     writer::{SegmentWriter, run_writer},
 };
 
@@ -74,6 +75,7 @@ pub(crate) struct Shared {
     pub pruning: Arc<Pruning>,
     pub snapshots: Mutex<BTreeSet<(u8, u64)>>,
     pub snapshot_lock: Arc<tokio::sync::Mutex<()>>,
+    pub completeness: Completeness,
     failure: watch::Sender<Option<StoreError>>,
     damage: Vec<Damage>,
 }
@@ -93,7 +95,9 @@ impl Store {
         chain_id: Hash,
         config: StoreConfig,
     ) -> Result<(Self, Vec<(RecordKey, Location)>)> {
+        evict_last_segment(&*disk)?;
         let mut recovery = recover_store(&*disk, chain_id)?;
+        record_loss(&*disk, &recovery)?;
         if recovery.has_partial_snapshot {
             let name = FileName::PartialSnapshot.to_string();
             disk.remove_file(&name).with_context("remove", &name)?;
@@ -101,6 +105,10 @@ impl Store {
         let segment = SegmentWriter::resume(&*disk, &mut recovery, chain_id, runtime.random_u64())?;
         let (store, records) = Self::new(Some(runtime.clone()), disk, chain_id, config, recovery);
         let shared = &store.shared;
+        shared.load_completeness()?;
+        shared.consume_confirmation()?;
+        let confirmations = poll_confirmations(Arc::downgrade(shared), runtime.clone());
+        runtime.spawn("store_confirmations", confirmations);
         let writer_guard = shared.writer_lock.clone().try_lock_owned();
         let writer = run_writer(shared.clone(), runtime.clone(), segment);
         let writer = writer.map(|()| drop(writer_guard));
@@ -130,6 +138,7 @@ impl Store {
         let recovery = recover_store(&*disk, chain_id)?;
         let (store, records) = Self::new(None, disk, chain_id, StoreConfig::default(), recovery);
         store.shared.stop();
+        store.shared.load_completeness()?;
         Ok((store, records))
     }
 
@@ -154,6 +163,7 @@ impl Store {
             config,
             snapshots: Mutex::new(recovery.snapshots),
             snapshot_lock: Arc::default(),
+            completeness: Completeness::default(),
             failure: watch::Sender::new(None),
             damage: recovery.damage,
         });

@@ -7,6 +7,7 @@ use rubicon_types::Hash;
 
 use crate::{
     Disk, DiskFile, Location, RecordKey, Result,
+    completeness::mark_segment,
     error::IoContext,
     queue::Batch,
     record::{INDEX_KIND, SYNC_MARKER_KIND, SegmentId, SegmentIndex},
@@ -48,6 +49,7 @@ impl SegmentWriter {
     fn create(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
         let name = id.to_file_name();
         let file = disk.create_file(&name).with_context("create", &name)?;
+        mark_segment(disk, id)?;
         disk.sync_directory()
             .with_context("sync the directory of", &name)?;
         Ok(Self::new(id, file, 0))

@@ -3,12 +3,13 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, FileMetadata};
 use crate::{Result, StoreError, error::IoContext};
 
 /// A directory of the file system.
@@ -130,6 +131,22 @@ impl DiskFile for File {
 
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    fn get_metadata(&self) -> io::Result<FileMetadata> {
+        let metadata = self.metadata()?;
+        let to_ns =
+            |seconds, nanoseconds| i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds);
+        let created_at =
+            (metadata.created().ok()).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(FileMetadata {
+            inode: metadata.ino(),
+            // Some file systems report a birth time of 0 instead of none.
+            created_at_ns: (created_at.map(|time| time.as_nanos() as i128))
+                .filter(|&time_ns| time_ns > 0),
+            modified_at_ns: to_ns(metadata.mtime(), metadata.mtime_nsec()),
+            changed_at_ns: to_ns(metadata.ctime(), metadata.ctime_nsec()),
+        })
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc, time::Durat
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, FileMetadata};
 
 /// A crash keeps or drops each unsynced sector independently.
 const SECTOR_BYTES: usize = 512;
@@ -22,6 +22,8 @@ struct DiskState {
     directory: Directory,
     /// The durable directory, then the directory after each unsynced change.
     directory_versions: Vec<Directory>,
+    /// Stands for the inode numbers and birth times of all files.
+    identity: u64,
     rng: StdRng,
     /// Incremented at each restart, which invalidates the open handles.
     generation: u64,
@@ -35,7 +37,7 @@ struct DiskState {
 struct Inode {
     content: Vec<u8>,
     durable_content: Vec<u8>,
-    /// `content` and `durable_content` are equal below this offset.
+    /// A sync writes nothing below this offset, where the contents are equal unless a sync failed.
     clean_length: usize,
 }
 
@@ -45,6 +47,7 @@ impl MemoryDisk {
         let state = DiskState {
             directory: Directory::new(),
             directory_versions: vec![Directory::new()],
+            identity: seed,
             rng: StdRng::seed_from_u64(seed),
             generation: 0,
             operation_count: 0,
@@ -77,8 +80,16 @@ impl MemoryDisk {
         }
     }
 
-    /// Returns an independent copy of the current files, all durable, without injected faults.
+    /// Like [`MemoryDisk::create_backup`], but the copy is an image of the device, which a store
+    /// cannot tell from the original.
     pub fn fork(&self) -> Self {
+        let image = self.create_backup();
+        image.state.lock().identity = self.state.lock().identity;
+        image
+    }
+
+    /// Returns an independent copy of the current files, all durable, without injected faults.
+    pub fn create_backup(&self) -> Self {
         let mut state = self.state.lock();
         let fork = Self::copy_files(state.rng.random(), &state.directory, |inode| &inode.content);
         fork.set_sync_delay(state.sync_delay.clone());
@@ -194,6 +205,13 @@ impl Inode {
         self.clean_length = self.content.len();
     }
 
+    /// Like Linux, a failed sync extends the file and marks its unwritten pages clean.
+    fn fail_sync(&mut self) {
+        self.durable_content.truncate(self.clean_length);
+        self.durable_content.resize(self.content.len(), 0);
+        self.clean_length = self.content.len();
+    }
+
     fn tear_unsynced_sectors(&mut self, rng: &mut StdRng) {
         let keep_probability = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
         let (old_length, new_length) = (self.durable_content.len(), self.content.len());
@@ -246,6 +264,7 @@ impl Disk for MemoryDisk {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.open_file(name)?;
         self.change_directory(|directory| directory.remove(name).map(drop))
     }
 
@@ -293,6 +312,19 @@ impl DiskFile for MemoryFile {
         Ok(self.inode.lock().content.len() as u64)
     }
 
+    fn get_metadata(&self) -> io::Result<FileMetadata> {
+        Ok(FileMetadata {
+            inode: self.disk.state.lock().identity,
+            ..FileMetadata::default()
+        })
+    }
+
+    fn evict_from_cache(&self) {
+        let inode = &mut *self.inode.lock();
+        let clean_range = ..inode.clean_length;
+        inode.content[clean_range].copy_from_slice(&inode.durable_content[clean_range]);
+    }
+
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let inode = self.inode.lock();
         let remainder = inode.content.get(offset as usize..).unwrap_or_default();
@@ -327,8 +359,13 @@ impl DiskFile for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let _state = self.begin_operation()?;
-        self.inode.lock().sync();
-        Ok(())
+        let is_current = self.disk.state.lock().generation == self.generation;
+        let result = self
+            .begin_operation()
+            .map(|_state| self.inode.lock().sync());
+        if result.is_err() && is_current {
+            self.inode.lock().fail_sync();
+        }
+        result
     }
 }

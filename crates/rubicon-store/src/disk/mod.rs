@@ -37,10 +37,26 @@ pub trait Disk: Send + Sync + 'static {
     }
 }
 
+/// What tells a file from a copy of it. Times are since the Unix epoch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FileMetadata {
+    /// The inode number.
+    pub inode: u64,
+    /// The birth time, if the file system keeps one.
+    pub created_at_ns: Option<i128>,
+    /// The modification time, which a program can set.
+    pub modified_at_ns: i128,
+    /// The time of the last change to the content or the inode, which a program cannot set.
+    pub changed_at_ns: i128,
+}
+
 /// An open file. Changes are durable only after [`DiskFile::sync`].
 pub trait DiskFile: Send + Sync {
     /// Returns the file's length in bytes.
     fn get_length(&self) -> io::Result<u64>;
+
+    /// Returns the file's identity and timestamps.
+    fn get_metadata(&self) -> io::Result<FileMetadata>;
 
     /// Reads `length` bytes at `offset`, or fewer if the file ends first.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;

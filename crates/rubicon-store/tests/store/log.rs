@@ -129,7 +129,11 @@ fn another_chain_or_version_is_refused_without_changing_any_file() {
         for record_count in [0, 30] {
             let (disk, _) = create_log(&runtime, record_count).await;
             disk.crash();
-            let operation_count = disk.get_operation_count();
+            let read_files = || {
+                let names = disk.list_files().unwrap().into_iter();
+                Vec::from_iter(names.map(|name| (read_file(&disk, &name), name)))
+            };
+            let (files, operation_count) = (read_files(), disk.get_operation_count());
             let result = Store::open(
                 runtime.clone(),
                 Arc::new(disk.clone()),
@@ -143,7 +147,9 @@ fn another_chain_or_version_is_refused_without_changing_any_file() {
                     ..
                 })
             ));
-            assert_eq!(disk.get_operation_count(), operation_count);
+            // The only operation is the sync that precedes the scan.
+            assert_eq!(disk.get_operation_count(), operation_count + 1);
+            assert_eq!(read_files(), files);
 
             disk.create_file("log.v2.000000000099.0000000000000000")
                 .unwrap();

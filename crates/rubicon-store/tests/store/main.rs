@@ -1,5 +1,6 @@
 //! Tests of the store through its public API.
 
+mod completeness;
 mod crash;
 mod damage;
 mod file_disk;

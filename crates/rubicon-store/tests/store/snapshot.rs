@@ -79,6 +79,7 @@ fn only_a_disk_error_in_a_snapshot_fails_the_store() {
                 .list_snapshots(3)
                 .is_empty()
         );
-        assert_eq!(disk.list_files().unwrap(), list_segment_files(&disk));
+        let names = disk.list_files().unwrap();
+        assert!(!names.iter().any(|name| name.starts_with("snapshot")));
     });
 }

@@ -1,0 +1,222 @@
+//! Whether a directory holds everything that its process has ever synced.
+//!
+//! An empty directory, a restored copy and new damage each make the store *incomplete*. An empty
+//! file records that until the process has made up for the loss, or an operator confirms the start.
+//!
+//! A copy is recognized by markers: empty files whose names hold a fingerprint of a segment's inode
+//! number and birth time. Other markers name the damage that an earlier run has already seen.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use rubicon_runtime::Runtime;
+use rubicon_types::encode;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Damage, Disk, FileMetadata, Result, Store,
+    error::IoContext,
+    file_name::{FileName, Marker, MarkerKind},
+    record::SegmentId,
+    recovery::Recovery,
+    store::Shared,
+};
+
+/// The file by which an operator confirms a start. The store deletes it when it reads it.
+pub const CONFIRMATION_FILE: &str = "confirm_start";
+const INCOMPLETE_FILE: &str = "incomplete";
+const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The timestamps that one system call sets differ by less than this.
+const TIMESTAMP_TOLERANCE_NS: i128 = 100_000_000;
+
+/// Confirms the current or next start of the process that uses `disk`.
+pub fn confirm_start(disk: &dyn Disk) -> Result<()> {
+    create_empty_file(disk, CONFIRMATION_FILE)?;
+    sync_directory(disk)
+}
+
+#[derive(Default)]
+pub(crate) struct Completeness {
+    is_incomplete: AtomicBool,
+    is_start_confirmed: AtomicBool,
+}
+
+impl Store {
+    /// Whether records that this process once synced may be missing: the directory was empty, a
+    /// restored copy or newly damaged, at this start or at one since [`Store::mark_complete`].
+    pub fn is_incomplete(&self) -> bool {
+        (self.shared.completeness.is_incomplete).load(Ordering::Acquire)
+    }
+
+    /// Whether an operator has confirmed this run. That also makes the store complete.
+    pub fn is_start_confirmed(&self) -> bool {
+        (self.shared.completeness.is_start_confirmed).load(Ordering::Acquire)
+    }
+
+    /// Syncs, and then records that the log accounts for everything that was lost.
+    pub async fn mark_complete(&self) -> Result<()> {
+        self.sync().await?;
+        self.set_incomplete(false).await
+    }
+
+    /// Records a loss that opening did not find, such as an unreadable record in a sealed segment.
+    pub async fn mark_incomplete(&self) -> Result<()> {
+        self.set_incomplete(!self.is_start_confirmed()).await
+    }
+
+    async fn set_incomplete(&self, is_incomplete: bool) -> Result<()> {
+        let update = move |shared: &Shared| shared.set_incomplete(is_incomplete);
+        (self.shared.run_io(update).await).map_err(|error| self.shared.fail(error))
+    }
+}
+
+impl Shared {
+    pub(crate) fn load_completeness(&self) -> Result<()> {
+        let is_incomplete = self.open_file(INCOMPLETE_FILE)?.is_some();
+        (self.completeness.is_incomplete).store(is_incomplete, Ordering::Release);
+        Ok(())
+    }
+
+    fn set_incomplete(&self, is_incomplete: bool) -> Result<()> {
+        match is_incomplete {
+            true => create_empty_file(&*self.disk, INCOMPLETE_FILE)?,
+            false => self.remove_file(INCOMPLETE_FILE)?,
+        }
+        sync_directory(&*self.disk)?;
+        (self.completeness.is_incomplete).store(is_incomplete, Ordering::Release);
+        Ok(())
+    }
+
+    pub(crate) fn consume_confirmation(&self) -> Result<()> {
+        match self.disk.remove_file(CONFIRMATION_FILE) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+            result => result.with_context("remove", CONFIRMATION_FILE)?,
+        }
+        self.set_incomplete(false)?;
+        (self.completeness.is_start_confirmed).store(true, Ordering::Release);
+        tracing::info!("start confirmed");
+        Ok(())
+    }
+}
+
+/// Applies confirmations until the store stops, so that none is left for a later start.
+pub(crate) async fn poll_confirmations(shared: Weak<Shared>, runtime: Runtime) {
+    loop {
+        runtime.sleep(CONFIRMATION_POLL_INTERVAL).await;
+        let is_writable = |shared: &Arc<Shared>| shared.queue.lock().check_writable().is_ok();
+        let Some(shared) = shared.upgrade().filter(is_writable) else {
+            return;
+        };
+        if let Err(error) = shared.run_io(Shared::consume_confirmation).await {
+            shared.fail(error);
+        }
+    }
+}
+
+/// Durably records any loss that `recovery` shows, and then renews the markers.
+pub(crate) fn record_loss(disk: &dyn Disk, recovery: &Recovery) -> Result<()> {
+    let mut expected: BTreeSet<_> = recovery.damage.iter().map(create_damage_marker).collect();
+    let has_new_damage = !expected.is_subset(&recovery.markers);
+    for segment in recovery.segments.values() {
+        expected.insert(compute_origin_marker(disk, segment.id)?);
+    }
+    let mut valid = BTreeSet::new();
+    for &marker in recovery.markers.intersection(&expected) {
+        if !was_rewritten(&read_metadata(disk, FileName::Marker(marker))?) {
+            valid.insert(marker);
+        }
+    }
+    let first_segment = recovery.segments.keys().next().copied().unwrap_or(0);
+    let has_foreign_marker = (recovery.markers.difference(&valid))
+        .any(|marker| marker.kind == MarkerKind::Origin && marker.segment >= first_segment);
+    let cause = match recovery.segments.values().next_back() {
+        None => Some("it is empty"),
+        Some(last) if has_foreign_marker || was_backdated(disk, recovery, last.id)? => {
+            Some("its files are a copy, or were changed by another program")
+        }
+        Some(_) => has_new_damage.then_some("it is damaged"),
+    };
+    if let Some(cause) = cause {
+        tracing::info!(cause, "data directory is incomplete");
+        create_empty_file(disk, INCOMPLETE_FILE)?;
+        sync_directory(disk)?;
+    }
+    for &marker in recovery.markers.difference(&valid) {
+        let name = FileName::Marker(marker).to_string();
+        disk.remove_file(&name).with_context("remove", &name)?;
+    }
+    (expected.difference(&valid)).try_for_each(|&marker| create_marker(disk, marker))
+}
+
+/// Marks a new segment. The caller syncs the directory.
+pub(crate) fn mark_segment(disk: &dyn Disk, id: SegmentId) -> Result<()> {
+    create_marker(disk, compute_origin_marker(disk, id)?)
+}
+
+/// Removes the markers of the segments up to `last_segment`.
+pub(crate) fn remove_markers(shared: &Shared, last_segment: u64) -> Result<()> {
+    for name in FileName::list(&*shared.disk)? {
+        if matches!(name, FileName::Marker(marker) if marker.segment <= last_segment) {
+            shared.remove_file(&name.to_string())?;
+        }
+    }
+    Ok(())
+}
+
+/// The store never touches a marker, so a later change shows that `cp` has overwritten it in place.
+fn was_rewritten(marker: &FileMetadata) -> bool {
+    let created_at_ns = marker.created_at_ns.unwrap_or(marker.modified_at_ns);
+    marker.changed_at_ns - created_at_ns > TIMESTAMP_TOLERANCE_NS
+}
+
+/// A write sets both timestamps, while `rsync --archive --inplace` restores an older modification
+/// time. A directory without markers was written by version 0.3.0, and counts as original.
+fn was_backdated(disk: &dyn Disk, recovery: &Recovery, id: SegmentId) -> Result<bool> {
+    let segment = read_metadata(disk, FileName::Segment(id))?;
+    Ok(!recovery.markers.is_empty()
+        && segment.changed_at_ns - segment.modified_at_ns > TIMESTAMP_TOLERANCE_NS)
+}
+
+fn compute_origin_marker(disk: &dyn Disk, id: SegmentId) -> Result<Marker> {
+    let metadata = read_metadata(disk, FileName::Segment(id))?;
+    Ok(Marker {
+        kind: MarkerKind::Origin,
+        segment: id.number,
+        fingerprint: xxh3_64(&encode(&(metadata.inode, metadata.created_at_ns))),
+    })
+}
+
+fn create_damage_marker(damage: &Damage) -> Marker {
+    let segment = match damage {
+        Damage::MissingSegments(segments) => segments.end,
+        Damage::InvalidBytes { segment, .. } | Damage::MissingIndex { segment } => *segment,
+    };
+    Marker {
+        kind: MarkerKind::Damage,
+        segment,
+        fingerprint: xxh3_64(&encode(damage)),
+    }
+}
+
+fn read_metadata(disk: &dyn Disk, name: FileName) -> Result<FileMetadata> {
+    let name = name.to_string();
+    (disk.open_file(&name).and_then(|file| file.get_metadata())).with_context("stat", &name)
+}
+
+fn create_marker(disk: &dyn Disk, marker: Marker) -> Result<()> {
+    create_empty_file(disk, &FileName::Marker(marker).to_string())
+}
+
+fn create_empty_file(disk: &dyn Disk, name: &str) -> Result<()> {
+    (disk.create_file(name).map(drop)).with_context("create", name)
+}
+
+fn sync_directory(disk: &dyn Disk) -> Result<()> {
+    (disk.sync_directory()).with_context("sync", "the store directory")
+}
