@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::endpoint::Endpoint;
+use crate::endpoint::{Endpoint, count_dropped_message};
 use crate::frame::{FrameDecoder, FrameEncoder};
 use crate::link::Link;
 use crate::transport::{RecordReader, RecordStream, RecordWriter};
@@ -24,6 +24,10 @@ pub(crate) const REPLY_TIMEOUT_US: u64 = 700_000;
 /// After this long without a reply, or with a blocked write, the connection is closed. Redialing
 /// recovers from a partition sooner than TCP's exponential retransmission back-off.
 const CLOSE_TIMEOUT_US: u64 = 3_500_000;
+
+/// An unfinished frame has this long, plus [`FRAME_US_PER_BYTE`] for each byte that has arrived.
+const FRAME_TIMEOUT_US: u64 = 10_000_000;
+const FRAME_US_PER_BYTE: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -88,7 +92,7 @@ impl Connection {
     ) -> io::Error {
         tokio::select! {
             biased;
-            () = self.close_signal.notified() => io::Error::other("replaced by a newer connection"),
+            () = self.close_signal.notified() => io::Error::other("replaced, or over the reassembly budget"),
             Err(error) = self.run_reader(endpoint, link, stream.reader) => error,
             Err(error) = self.run_writer(endpoint, link, stream.writer) => error,
             error = self.run_watchdog(endpoint, link) => error,
@@ -96,15 +100,23 @@ impl Connection {
     }
 
     async fn run_reader(
-        &self,
+        self: &Arc<Self>,
         endpoint: &Arc<Endpoint>,
         link: &Link,
         mut reader: Box<dyn RecordReader>,
     ) -> io::Result<Infallible> {
         let mut decoder = FrameDecoder::new(link.lane);
         let received_bytes = metrics::counter!("rubicon_network_received_bytes_total");
+        let mut frame_started_at_us: Option<u64> = None;
         loop {
-            let record = reader.read_record().await?;
+            let record = match frame_started_at_us.zip(decoder.get_unfinished_bytes()) {
+                Some((started_at_us, byte_count)) => {
+                    let allowed_us = FRAME_TIMEOUT_US + byte_count as u64 * FRAME_US_PER_BYTE;
+                    read_record_before(endpoint, &mut *reader, started_at_us + allowed_us).await?
+                }
+                None => reader.read_record().await?,
+            };
+            let was_unfinished = frame_started_at_us.is_some();
             received_bytes.increment(record.len() as u64);
             let mut input = &record[..];
             let header = RecordHeader::deserialize(&mut input)?;
@@ -113,9 +125,16 @@ impl Connection {
                 self.handle_header(endpoint, link, &header);
             }
             while let Some(frame) = decoder.decode_frame(&mut input)? {
+                frame_started_at_us = None;
                 if !is_partitioned {
                     endpoint.handle_frame(link.peer_id, frame);
                 }
+            }
+            if let Some(byte_count) = decoder.get_unfinished_bytes() {
+                frame_started_at_us.get_or_insert_with(|| endpoint.runtime.monotonic_us());
+                endpoint.reassembly.set_usage(self, byte_count);
+            } else if was_unfinished {
+                endpoint.reassembly.set_usage(self, 0);
             }
         }
     }
@@ -211,6 +230,20 @@ impl Connection {
                 .await;
         }
     }
+}
+
+async fn read_record_before(
+    endpoint: &Endpoint,
+    reader: &mut dyn RecordReader,
+    deadline_us: u64,
+) -> io::Result<Vec<u8>> {
+    let runtime = &endpoint.runtime;
+    let timeout = Duration::from_micros(deadline_us.saturating_sub(runtime.monotonic_us()));
+    let record = runtime.timeout(timeout, reader.read_record()).await;
+    record.unwrap_or_else(|| {
+        count_dropped_message("frame_timeout");
+        Err(io::ErrorKind::TimedOut.into())
+    })
 }
 
 fn create_timeout_error(operation: &str) -> io::Error {

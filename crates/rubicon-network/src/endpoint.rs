@@ -13,6 +13,7 @@ use crate::frame::{Frame, FrameKind};
 use crate::inbox::{Responder, Router};
 use crate::link::Peer;
 use crate::multicast::{self, MulticastState};
+use crate::reassembly::ReassemblyBudget;
 use crate::simulated::{Delivery, DeliveryKind};
 use crate::transport::Dialer;
 use crate::{Channel, Identity, Lane, RequestError};
@@ -29,6 +30,7 @@ pub(crate) struct Endpoint {
     pub(crate) messages: Router<(NodeId, Bytes)>,
     pub(crate) requests: Router<(NodeId, Bytes, Responder)>,
     pub(crate) multicast: MulticastState,
+    pub(crate) reassembly: ReassemblyBudget,
     peers: Vec<Peer>,
     next_request_id: AtomicU64,
     is_partitioned: AtomicBool,
@@ -43,6 +45,8 @@ impl Endpoint {
         dialer: Arc<dyn Dialer>,
         filter: Option<DeliveryFilter>,
     ) -> Arc<Self> {
+        // An alert on an increase needs a sample from before it.
+        metrics::counter!("rubicon_network_duplicate_identities_total").increment(0);
         let peers = (0..=u16::MAX).zip(public_keys);
         Arc::new(Self {
             runtime: runtime.clone(),
@@ -52,6 +56,7 @@ impl Endpoint {
             messages: Router::new(),
             requests: Router::new(),
             multicast: MulticastState::default(),
+            reassembly: ReassemblyBudget::default(),
             peers: peers.map(|(id, key)| Peer::new(NodeId(id), *key)).collect(),
             // Random, so that a response to an earlier incarnation matches no request.
             next_request_id: AtomicU64::new(runtime.random_u64()),

@@ -14,6 +14,9 @@ const HEADER_BYTES: usize = 14;
 /// The maximum length of a multicast envelope, which is not counted as payload.
 const MAX_PREFIX_BYTES: usize = 256 << 10;
 
+/// The most that is allocated for a body on its header's word alone.
+const MAX_INITIAL_BODY_BYTES: usize = 1 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum FrameKind {
     Message,
@@ -113,17 +116,23 @@ impl FrameDecoder {
         }
     }
 
+    /// The bytes received of the unfinished frame, if there is one.
+    pub(crate) fn get_unfinished_bytes(&self) -> Option<usize> {
+        self.partial_frame.as_ref().map(|(_, body)| body.len())
+    }
+
     /// Consumes `input` up to the end of the next frame. Returns `None` once it is exhausted.
     pub(crate) fn decode_frame(&mut self, input: &mut &[u8]) -> io::Result<Option<Frame>> {
         let (header, mut body) = match self.partial_frame.take() {
             Some(partial_frame) => partial_frame,
             None if input.is_empty() => return Ok(None),
-            None => {
-                let header = self.decode_header(input)?;
-                (header, Vec::with_capacity(header.body_bytes as usize))
-            }
+            None => (self.decode_header(input)?, Vec::new()),
         };
-        let byte_count = input.len().min(header.body_bytes as usize - body.len());
+        let missing_bytes = header.body_bytes as usize - body.len();
+        let byte_count = input.len().min(missing_bytes);
+        if body.len() + byte_count > body.capacity() {
+            body.reserve_exact(missing_bytes.min(MAX_INITIAL_BODY_BYTES.max(3 * body.len())));
+        }
         body.extend_from_slice(&input[..byte_count]);
         input.advance(byte_count);
         if body.len() < header.body_bytes as usize {

@@ -20,8 +20,8 @@ use tokio::net::TcpStream;
 use crate::transport::create_invalid_data_error;
 use crate::{Identity, Lane};
 
-/// Covers the handshake, record and frame formats.
-const PROTOCOL_VERSION: u16 = 1;
+/// Covers the handshake, record and frame formats, and every channel's messages.
+const PROTOCOL_VERSION: u16 = 2;
 const HELLO_BYTES: usize = 5;
 /// The final confirmation proves freshness, so connecting does not depend on clocks.
 const ACCEPTED_TIMESTAMPS: Range<u64> = 0..1;

@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use crate::connection::{Connection, Direction, REPLY_TIMEOUT_US};
 use crate::endpoint::{Endpoint, count_dropped_message};
 use crate::frame::Frame;
+use crate::incarnations::Incarnations;
 use crate::transport::RecordStream;
 use crate::{Lane, RequestError};
 
@@ -36,6 +37,7 @@ pub(crate) struct Peer {
     pub(crate) public_key: PublicKey,
     links: [Arc<Link>; 2],
     unreachable_until_us: AtomicU64,
+    incarnations: Mutex<Incarnations>,
 }
 
 impl Peer {
@@ -51,6 +53,7 @@ impl Peer {
             public_key,
             links: [Lane::Control, Lane::Bulk].map(create_link),
             unreachable_until_us: AtomicU64::new(0),
+            incarnations: Mutex::default(),
         }
     }
 
@@ -73,6 +76,11 @@ impl Peer {
 
     /// Closes the connections to any incarnation of this peer other than `incarnation`.
     pub(crate) fn close_other_incarnations(&self, incarnation: u64) {
+        if self.incarnations.lock().detect_duplicate(incarnation) {
+            let (peer, public_key) = (self.links[0].peer_id, self.public_key);
+            tracing::error!(%peer, ?public_key, "two processes use the key of one peer");
+            metrics::counter!("rubicon_network_duplicate_identities_total").increment(1);
+        }
         for link in &self.links {
             let mut state = link.state.lock();
             state.close_connections(|connection| connection.has_other_incarnation(incarnation));
@@ -283,6 +291,7 @@ impl Link {
         endpoint.runtime.spawn("network_connection", async move {
             let error = connection.run(&task_endpoint, &link, stream).await;
             tracing::debug!(peer = %link.peer_id, lane = ?link.lane, %error, "connection closed");
+            task_endpoint.reassembly.set_usage(&connection, 0);
             link.remove_connection(&task_endpoint, &connection);
         });
     }

@@ -1,9 +1,9 @@
 //! The TCP transport. On the wire a record is `length: u32 || AES-256-GCM ciphertext || tag`,
 //! with a counter per direction as the nonce.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +30,9 @@ use crate::{Identity, Lane};
 /// Shorter than the kernel's first SYN retransmission, so a healed partition is noticed sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Beyond this count the oldest inbound handshake is cancelled.
+/// From a record's length to its last byte.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
+/// Beyond this count, the client with the most inbound handshakes loses its oldest.
 const MAX_PENDING_HANDSHAKES: usize = 512;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const LISTEN_BACKLOG: u32 = 2048;
@@ -109,12 +111,38 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)
 }
 
+/// The unfinished inbound handshakes of each client, oldest first. A client is an IPv4 address or
+/// an IPv6 /64 prefix.
+#[derive(Default)]
+struct PendingHandshakes(BTreeMap<IpAddr, VecDeque<JoinHandle<()>>>);
+
+impl PendingHandshakes {
+    fn insert(&mut self, address: IpAddr, handshake: JoinHandle<()>) {
+        let client = match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        };
+        self.0.entry(client).or_default().push_back(handshake);
+        self.0.retain(|_, handshakes| {
+            handshakes.retain(|handshake| !handshake.is_finished());
+            !handshakes.is_empty()
+        });
+        if self.0.values().map(VecDeque::len).sum::<usize>() > MAX_PENDING_HANDSHAKES
+            && let Some(largest) = self.0.values_mut().max_by_key(|queue| queue.len())
+            && let Some(oldest) = largest.pop_front()
+        {
+            metrics::counter!("rubicon_network_failed_handshakes_total").increment(1);
+            oldest.abort();
+        }
+    }
+}
+
 async fn run_listener(
     endpoint: Arc<Endpoint>,
     transport: Arc<TcpTransport>,
     listener: TcpListener,
 ) {
-    let mut handshakes = VecDeque::<JoinHandle<()>>::new();
+    let mut handshakes = PendingHandshakes::default();
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(_) if endpoint.is_partitioned() => continue,
@@ -125,19 +153,16 @@ async fn run_listener(
                 continue;
             }
         };
-        handshakes.retain(|handshake| !handshake.is_finished());
-        if handshakes.len() >= MAX_PENDING_HANDSHAKES
-            && let Some(oldest) = handshakes.pop_front()
-        {
-            oldest.abort();
-        }
         let (endpoint, transport) = (Arc::clone(&endpoint), Arc::clone(&transport));
-        handshakes.push_back(tokio::spawn(async move {
-            if let Err(error) = accept_connection(&endpoint, &transport, socket).await {
-                metrics::counter!("rubicon_network_failed_handshakes_total").increment(1);
-                tracing::debug!(%address, %error, "inbound handshake failed");
-            }
-        }));
+        handshakes.insert(
+            address.ip(),
+            tokio::spawn(async move {
+                if let Err(error) = accept_connection(&endpoint, &transport, socket).await {
+                    metrics::counter!("rubicon_network_failed_handshakes_total").increment(1);
+                    tracing::debug!(%address, %error, "inbound handshake failed");
+                }
+            }),
+        );
     }
 }
 
@@ -199,7 +224,7 @@ impl RecordReader for EncryptedHalf<BufReader<OwnedReadHalf>> {
                 )));
             }
             let mut record = vec![0; length];
-            self.socket.read_exact(&mut record).await?;
+            tokio::time::timeout(RECORD_TIMEOUT, self.socket.read_exact(&mut record)).await??;
             let nonce = self.take_nonce();
             let plaintext = self.key.open_in_place(nonce, Aad::empty(), &mut record);
             let plaintext =
@@ -226,5 +251,23 @@ impl RecordWriter for EncryptedHalf<OwnedWriteHalf> {
                 .await
         }
         .boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn flood_of_handshakes_displaces_only_those_of_its_own_client() {
+        let mut handshakes = PendingHandshakes::default();
+        let peer = IpAddr::from([127, 0, 0, 1]);
+        handshakes.insert(peer, tokio::spawn(std::future::pending()));
+        for suffix in 0..2 * MAX_PENDING_HANDSHAKES as u128 {
+            let address = Ipv6Addr::from_bits(suffix).into();
+            handshakes.insert(address, tokio::spawn(std::future::pending()));
+        }
+        let counts: Vec<_> = handshakes.0.values().map(VecDeque::len).collect();
+        assert_eq!(counts, [1, MAX_PENDING_HANDSHAKES - 1]);
     }
 }

@@ -94,9 +94,10 @@ async fn malformed_handshakes_are_closed_and_do_not_block_peers() {
     let _idle_socket = TcpStream::connect(address).await.unwrap();
     for hello in [
         b"GET /",
-        b"\x01\0\xff\xff\0",
-        b"\x01\0\0\0\x07",
         b"\x01\0\0\0\0",
+        b"\x02\0\xff\xff\0",
+        b"\x02\0\0\0\x07",
+        b"\x02\0\0\0\0",
     ] {
         let mut socket = TcpStream::connect(address).await.unwrap();
         socket
