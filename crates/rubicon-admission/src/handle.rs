@@ -8,7 +8,7 @@ use rubicon_consensus::MasterChain;
 use rubicon_payments::Payments;
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Runtime;
-use rubicon_types::{Genesis, Hash, QueueKey, SignedPayment};
+use rubicon_types::{EpochConfig, Genesis, Hash, QueueKey, SignedPayment};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -54,6 +54,8 @@ pub(crate) struct Lookup {
 pub(crate) struct Shared {
     pub runtime: Runtime,
     pub genesis: Arc<Genesis>,
+    /// The configuration of the epoch in which the process runs.
+    pub config: Arc<EpochConfig>,
     pub chain_id: Hash,
     pub shard: ShardHandle,
     pub master: MasterChain,
@@ -82,7 +84,8 @@ impl Admission {
         let (commands, mailbox) = mpsc::channel(MAILBOX_CAPACITY);
         let shared = Arc::new(Shared {
             chain_id: genesis.compute_chain_id(),
-            executor: Payments::new(&genesis),
+            executor: Payments::new(&master.epoch().config),
+            config: master.epoch().config.clone(),
             runtime,
             genesis,
             shard,

@@ -63,8 +63,8 @@ impl Intake {
             max_external_work,
             max_account_work,
             ..
-        } = shared.genesis.limits;
-        let transfer_work = DEBIT_WORK + u64::from(shared.genesis.execution_rounds);
+        } = shared.config.limits;
+        let transfer_work = DEBIT_WORK + u64::from(shared.config.execution_rounds);
         let shard_count = shared.genesis.shard_count();
         Self {
             started_us: shared.runtime.monotonic_us(),
@@ -89,7 +89,7 @@ impl Intake {
         self.internal_count = state.shards[self.shared.shard.shard().index()]
             .header
             .internal_count;
-        let congestion = Congestion::new(&self.shared.genesis, state);
+        let congestion = Congestion::new(state);
         let is_enforced = !congestion.is_empty() && !self.shared.shard.ignores_back_pressure();
         self.congestion = is_enforced.then_some(congestion);
     }

@@ -195,7 +195,7 @@ impl SessionSender {
             return Err(Refusal::new(Reason::WrongShard, 0));
         }
         let lifetime_ms = payment.expires_at_ms().saturating_sub(now_ms);
-        let excess_ms = lifetime_ms.saturating_sub(shared.genesis.max_payment_lifetime_ms);
+        let excess_ms = lifetime_ms.saturating_sub(shared.config.max_payment_lifetime_ms);
         let work = shared.declare_work(&payment);
         let refusal = (excess_ms > 0).then(|| {
             Refusal::new(

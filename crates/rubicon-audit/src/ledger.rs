@@ -46,8 +46,8 @@ impl Ledger {
         Self {
             accounts: HashMap::default(),
             rules: HashMap::default(),
-            fee: genesis.fee,
-            max_payment_lifetime_ms: genesis.max_payment_lifetime_ms,
+            fee: genesis.config.fee,
+            max_payment_lifetime_ms: genesis.config.max_payment_lifetime_ms,
             fees: 0,
             emitted: Vec::new(),
         }

@@ -233,12 +233,13 @@ impl Workload {
         self.accounts = account_count
             .try_into()
             .context("the chain has too many test accounts")?;
-        self.validators = genesis.validators.len() as u16;
+        self.validators = genesis.config.validators.len() as u16;
         self.committee_size = genesis
+            .config
             .shards
             .first()
             .map(|shard| shard.committee.len() as u16);
-        self.execution_rounds = genesis.execution_rounds;
+        self.execution_rounds = genesis.config.execution_rounds;
         if describe(self) != expected {
             eprintln!(
                 "warning: the chain has {}; the workload names {expected}",

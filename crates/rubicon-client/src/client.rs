@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rubicon_types::{Genesis, Hash, ShardId};
+use rubicon_types::{EpochConfig, Genesis, Hash, ShardId};
 use tonic::Code;
 
 use crate::{
@@ -85,11 +85,11 @@ impl Client {
             .map_err(ClientError::from_response)?;
         let (collators, indexers) = match &gateway {
             Some(gateway) => (Vec::new(), vec![gateway.clone()]),
-            None if chain_info.collator_urls.len() != genesis.collators.len() => {
+            None if chain_info.collator_urls.len() != genesis.config.collators.len() => {
                 return Err(ClientError::from_response(format!(
                     "collator_urls has {} entries; the genesis has {} collators",
                     chain_info.collator_urls.len(),
-                    genesis.collators.len()
+                    genesis.config.collators.len()
                 )));
             }
             None => (
@@ -128,6 +128,11 @@ impl Client {
     /// The genesis that the server reported; see [`pin_chain`](Self::pin_chain).
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.0.genesis
+    }
+
+    /// The configuration of the newest epoch that this client has verified.
+    pub fn get_config(&self) -> &Arc<EpochConfig> {
+        &self.0.verifier.finality().latest_epoch().config
     }
 
     /// The hash of the genesis.
@@ -226,7 +231,7 @@ impl Client {
         }
         let summary = self.watch_routing().borrow().clone();
         let owner = summary.map(|summary| summary.shards[shard.index()].owner);
-        let mut collators = self.0.genesis.shards[shard.index()].collators.clone();
+        let mut collators = self.get_config().shards[shard.index()].collators.clone();
         collators.sort_by_key(|&index| Some(u32::from(index)) != owner);
         collators
             .into_iter()

@@ -98,7 +98,7 @@ impl Client {
             // The random expiry also separates equal payments that carry the same reference.
             let lifetime = timeout.mul_f64(rand::random_range(0.5..0.75));
             let lifetime_ms =
-                (lifetime.as_millis() as u64).min(self.genesis().max_payment_lifetime_ms / 2);
+                (lifetime.as_millis() as u64).min(self.get_config().max_payment_lifetime_ms / 2);
             content.expires_at_ms = get_unix_time_ms() + lifetime_ms;
             let payment = content.sign(self.chain_id(), key)?;
             on_signed(&payment);

@@ -167,6 +167,11 @@ impl Verifier {
         }
     }
 
+    /// Holds the known epochs, which every clone of this verifier shares.
+    pub fn finality(&self) -> &FinalityVerifier {
+        &self.finality
+    }
+
     /// Succeeds only if the evidence of `proof` shows every one of its other fields.
     pub fn verify_proof(&self, proof: &Proof) -> Result<(), ProofError> {
         check(proof.format_version == FORMAT_VERSION, || {
@@ -344,7 +349,7 @@ impl Verifier {
             )
         })?;
         self.finality
-            .verify_proof(inclusion.summary.hash(), finality)
+            .verify_proof(&inclusion.summary, finality)
             .map_err(|error| ProofError(error.to_string()))?;
         Ok(describe_block(header, master_height))
     }

@@ -114,8 +114,10 @@ impl Publisher {
 
     /// Checks the values that are used as indexes.
     fn check_bounds(&self, summary: &MasterSummary) -> Result<(), String> {
-        let (shard_count, collator_count) =
-            (self.genesis.shards.len(), self.genesis.collators.len());
+        let (shard_count, collator_count) = (
+            self.genesis.shards.len(),
+            self.genesis.config.collators.len(),
+        );
         let mut owners = summary.shards.iter().map(|shard| shard.owner as usize);
         if owners.len() != shard_count || owners.any(|owner| owner >= collator_count) {
             return Err(format!(

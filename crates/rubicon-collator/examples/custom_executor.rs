@@ -8,7 +8,9 @@ use rubicon_collator::{
     AccountState, BlockInputs, Cost, Engine, Executor, InboundQueue, InboundSlice, Outbox, Segment,
     ShardState, SlotContext,
 };
-use rubicon_types::{Address, ByteReader, DecodeError, Hash, Limits, ShardId, TICK_MS, encode};
+use rubicon_types::{
+    Address, ByteReader, DecodeError, EpochConfig, Hash, ShardId, TICK_MS, encode,
+};
 
 const SHARD_COUNT: u8 = 2;
 const ACCEPTED: u8 = 0;
@@ -99,7 +101,7 @@ impl Executor for Poll {
 fn main() -> Result<(), Box<dyn Error>> {
     // An address's first bytes select its shard: the voters are on shard 0, the candidate on shard 1.
     let (voters, candidate) = ([0, 2, 4].map(|byte| Address([byte; 32])), Address([1; 32]));
-    let create_engine = |shard| Engine::new(Poll, ShardId(shard), SHARD_COUNT, Limits::default());
+    let create_engine = |shard| Engine::new(Poll, ShardId(shard), &EpochConfig::new(SHARD_COUNT));
 
     let members = voters.map(|voter| {
         (

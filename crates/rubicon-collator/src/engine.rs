@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use rubicon_types::{Hash, Header, Limits, MAX_SHARDS, ProcessingPosition, ShardId};
+use rubicon_types::{EpochConfig, Hash, Header, Limits, MAX_SHARDS, ProcessingPosition, ShardId};
 
 use crate::{
     Block, BlockError, BlockInputs, BlockPlan, BuildError, Executor, InboundQueue, ShardState,
@@ -28,23 +28,26 @@ const MIN_PARALLEL_ITEMS: usize = 24_000;
 #[derive(Clone, Debug)]
 pub struct Engine<E> {
     executor: E,
+    epoch: u32,
     shard: ShardId,
     shard_count: u8,
     limits: Limits,
 }
 
 impl<E: Executor> Engine<E> {
-    /// Creates the engine of `shard`, which must be below `shard_count`.
-    pub fn new(executor: E, shard: ShardId, shard_count: u8, limits: Limits) -> Self {
+    /// Creates the engine of `shard`, for the epoch with `config`.
+    pub fn new(executor: E, shard: ShardId, config: &EpochConfig) -> Self {
+        let shard_count = config.shard_count();
         assert!(
             shard.0 < shard_count && shard_count <= MAX_SHARDS,
             "shard {shard} of {shard_count} is out of range"
         );
         Self {
             executor,
+            epoch: config.epoch,
             shard,
             shard_count,
-            limits,
+            limits: config.limits.clone(),
         }
     }
 
@@ -115,7 +118,7 @@ impl<E: Executor> Engine<E> {
             );
         let mut plan = plan?;
         let mut header = Header {
-            epoch: parent.epoch,
+            epoch: self.epoch,
             shard: self.shard,
             height: parent.height + 1,
             parent_hash: parent.hash(),

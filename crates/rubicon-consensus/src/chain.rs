@@ -112,7 +112,7 @@ impl Blocks {
         }
         while let Some(&location) = self.locations.get(&(self.head.state.height + 1))
             && let Some(block) = read_record::<Arc<FinalMasterBlock>>(store, location).await
-            && let Ok(state) = self.head.state.apply(&node.genesis, &block.block)
+            && let Ok(state) = node.apply_block(&self.head.state, &block.block)
         {
             self.cache_block(Arc::clone(&block));
             let state = Arc::new(state);

@@ -154,7 +154,7 @@ async fn append_block(chain: &Chain, block: Arc<FinalMasterBlock>) -> bool {
     if !verify_finality(node, &block, Priority::Consensus).await {
         return false;
     }
-    let state = parent.apply(&node.genesis, &block.block).map(Arc::new);
+    let state = node.apply_block(&parent, &block.block).map(Arc::new);
     state
         .map(|state| chain.commit(Checkpoint { block, state }))
         .inspect_err(|error| tracing::warn!(%error, "final master block does not extend the head"))
@@ -167,7 +167,7 @@ pub(crate) async fn verify_finality(
     block: &Arc<FinalMasterBlock>,
     priority: Priority,
 ) -> bool {
-    let (verifier, height, block) = (node.verifier.clone(), block.block.height, Arc::clone(block));
+    let (verifier, height, block) = (node.finality.clone(), block.block.height, Arc::clone(block));
     let verify = move || verifier.verify_block(&block);
     let result = node.runtime.compute(priority, verify).await;
     result

@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_master::{CertifiedHeader, FinalMasterBlock, MasterState, Readiness, StateProof};
+use rubicon_master::{
+    CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterState, Readiness, StateProof,
+};
+use rubicon_types::Epoch;
 use tokio::sync::watch;
 
 use crate::{chain::Chain, history, submission::Submitter, validator::Validator};
@@ -22,6 +25,16 @@ impl MasterChain {
             chain,
             validator,
         }
+    }
+
+    /// The epoch in which this process runs.
+    pub fn epoch(&self) -> &Epoch {
+        &self.chain.node.epoch
+    }
+
+    /// Knows every epoch up to [`epoch`](Self::epoch).
+    pub fn finality(&self) -> &FinalityVerifier {
+        &self.chain.node.finality
     }
 
     /// Watches the latest final state. It may skip heights, and also signals a change when

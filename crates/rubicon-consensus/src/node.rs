@@ -3,10 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_master::FinalityVerifier;
+use rubicon_master::{
+    ConsensusVerifier, FinalityVerifier, MasterBlock, MasterState, TransitionError,
+};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
-use rubicon_types::{Genesis, NodeId, Topology, decode, encode};
+use rubicon_types::{Epoch, Genesis, NodeId, Topology, decode, encode};
 use tokio::sync::oneshot;
 
 use crate::schedule::Schedule;
@@ -18,7 +20,12 @@ pub(crate) struct Node {
     pub runtime: Runtime,
     pub network: Network,
     pub genesis: Arc<Genesis>,
-    pub verifier: FinalityVerifier,
+    /// The epoch in which this process runs.
+    pub epoch: Epoch,
+    /// Verifies the votes of `epoch`.
+    pub verifier: ConsensusVerifier,
+    /// Verifies the final blocks of `epoch` and of those before it.
+    pub finality: FinalityVerifier,
     pub schedule: Schedule,
     /// The consensus process of each validator, by validator index.
     pub validator_nodes: Vec<NodeId>,
@@ -36,15 +43,29 @@ impl Node {
                 .find_consensus_node(index)
                 .unwrap_or_else(|| panic!("validator {index} has no consensus process"))
         };
-        let validator_count = genesis.validators.len();
+        let finality = FinalityVerifier::new(&genesis);
+        let epoch = finality.latest_epoch().clone();
+        let validator_count = epoch.config.validators.len();
         Self {
             runtime,
             network,
-            verifier: FinalityVerifier::new(&genesis),
-            schedule: Schedule::new(genesis.compute_chain_id(), validator_count),
+            verifier: ConsensusVerifier::new(&epoch),
+            schedule: Schedule::new(epoch.id, validator_count),
             validator_nodes: (0..).take(validator_count).map(find_node).collect(),
             genesis,
+            epoch,
+            finality,
         }
+    }
+
+    /// Returns the state after `block`, which may belong to an earlier epoch.
+    pub fn apply_block(
+        &self,
+        parent: &MasterState,
+        block: &MasterBlock,
+    ) -> Result<MasterState, TransitionError> {
+        let epoch = self.finality.get_epoch(block.epoch).unwrap_or(&self.epoch);
+        parent.apply(&epoch.config, block)
     }
 
     /// A monotonic clock for timeouts.

@@ -23,9 +23,9 @@ pub(crate) fn compute_next_term_start(view: u64) -> u64 {
 pub(crate) struct Schedule(Arc<[u16]>);
 
 impl Schedule {
-    pub fn new(chain_id: Hash, validator_count: usize) -> Self {
+    pub fn new(epoch_id: Hash, validator_count: usize) -> Self {
         let mut order: Vec<u16> = (0..).take(validator_count).collect();
-        order.sort_by_cached_key(|index| Hash::of_value("rubicon/leaders", &(chain_id, index)));
+        order.sort_by_cached_key(|index| Hash::of_value("rubicon/leaders", &(epoch_id, index)));
         Self(order.into())
     }
 

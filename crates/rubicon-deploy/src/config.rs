@@ -237,7 +237,7 @@ impl NodeSetup {
                     .validator_key_file
                     .as_ref()
                     .unwrap_or(&config.key_file);
-                let public_key = &genesis.validators[usize::from(validator)].signing_key;
+                let public_key = &genesis.config.validators[usize::from(validator)].signing_key;
                 Some(keys::read_node_key(path, public_key).context("validator_key_file")?)
             }
             _ => None,

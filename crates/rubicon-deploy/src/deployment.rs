@@ -152,7 +152,7 @@ pub(crate) fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<(
         "nodes has over 65,534 entries"
     );
     let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
-    let mut consensus_counts = vec![0; genesis.validators.len()];
+    let mut consensus_counts = vec![0; genesis.config.validators.len()];
     for entry in &topology.nodes {
         let name = &entry.name;
         ensure!(names.insert(name), "two processes are named {name}");
@@ -162,7 +162,7 @@ pub(crate) fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<(
         );
         match entry.role {
             Role::Collator { index } => ensure!(
-                genesis.collators.get(usize::from(index)) == Some(&entry.public_key),
+                genesis.config.collators.get(usize::from(index)) == Some(&entry.public_key),
                 "{name} does not have the key of collator {index} in the genesis"
             ),
             Role::Verifier {
@@ -187,7 +187,7 @@ pub(crate) fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<(
             "validator {validator} has {count} processes with runs_consensus; expected 1"
         );
     }
-    for index in 0..genesis.collators.len() {
+    for index in 0..genesis.config.collators.len() {
         ensure!(
             topology.find_collator(index as u16).is_some(),
             "collator {index} has no process"
@@ -200,7 +200,7 @@ pub(crate) fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<(
             .map(|(_, index)| index)
             .collect();
         validators.sort_unstable();
-        let committee = &genesis.shards[shard.index()].committee;
+        let committee = &genesis.config.shards[shard.index()].committee;
         ensure!(
             validators == *committee,
             "shard {shard} has verifiers of validators {validators:?}; its committee is {committee:?}"

@@ -11,7 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use rubicon_master::Committees;
 use rubicon_types::{
-    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, NodeEntry, NodeId, Role, ShardSet, Topology,
+    EpochConfig, Genesis, GenesisShard, NodeEntry, NodeId, Role, ShardAssignment, ShardSet,
+    Topology,
 };
 
 use crate::{
@@ -94,7 +95,7 @@ pub fn create_deployment(
         topology: create_topology(hosts, &nodes),
     };
     deployment::check_topology(&deployment.topology, &deployment.genesis)?;
-    Committees::verify_possession(&deployment.genesis)?;
+    Committees::verify_possession(&deployment.genesis.config)?;
     let selected: Vec<NodeId> = (deployment.topology.iter().map(|(id, _)| id))
         .filter(|id| options.includes_host(&hosts.hosts[nodes[id.index()].host_index]))
         .collect();
@@ -221,32 +222,32 @@ fn create_genesis(spec: &ChainSpec, nodes: &[PlannedNode], committees: Vec<Vec<u
             }
         )
     });
-    let create_shard = |(index, committee): (usize, Vec<u16>)| GenesisShard {
+    let create_shard = |(index, committee): (usize, Vec<u16>)| ShardAssignment {
         collators: vec![index as u16, standbys[index]],
         committee,
-        state_root: Default::default(),
-        account_count: 0,
-        supply: 0,
     };
+    let shards = vec![GenesisShard::default(); committees.len()];
     Genesis {
-        format_version: GENESIS_FORMAT_VERSION,
         name: spec.name.clone(),
         is_test_chain: spec.keys == KeySource::Seed,
-        fee: spec.fee,
-        max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
-        execution_rounds: spec.execution_rounds,
-        limits: spec.limits.clone(),
-        vote_scheme: spec.get_vote_scheme(),
-        validators: validators.map(|node| node.key.public.clone()).collect(),
-        collators: collators
-            .iter()
-            .map(|node| node.key.public.signing_key)
-            .collect(),
-        shards: committees
-            .into_iter()
-            .enumerate()
-            .map(create_shard)
-            .collect(),
+        config: EpochConfig {
+            fee: spec.fee,
+            execution_rounds: spec.execution_rounds,
+            limits: spec.limits.clone(),
+            vote_scheme: spec.get_vote_scheme(),
+            validators: validators.map(|node| node.key.public.clone()).collect(),
+            collators: collators
+                .iter()
+                .map(|node| node.key.public.signing_key)
+                .collect(),
+            shards: committees
+                .into_iter()
+                .enumerate()
+                .map(create_shard)
+                .collect(),
+            ..EpochConfig::new(0)
+        },
+        shards,
     }
 }
 
@@ -289,7 +290,7 @@ fn add_opening_states(
         .transpose()?;
     let written_shards: ShardSet = selected
         .iter()
-        .flat_map(|&id| topology.list_shards(genesis, id).iter())
+        .flat_map(|&id| topology.list_shards(&genesis.config, id).iter())
         .collect();
     let built_shards = if expected.is_some() {
         written_shards

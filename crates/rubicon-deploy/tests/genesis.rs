@@ -163,14 +163,14 @@ fn owner_and_standby_never_share_a_host() {
     for (shard_count, host_count) in [(1, 2), (2, 2), (3, 2), (7, 3), (16, 2), (16, 5), (4, 9)] {
         let (_directory, deployment) =
             generate_all(&ChainSpec::for_test_chain(1, shard_count, 1), host_count);
-        for shard in &deployment.genesis.shards {
+        for shard in &deployment.genesis.config.shards {
             assert_ne!(
                 get_host(&deployment, shard.collators[0]),
                 get_host(&deployment, shard.collators[1])
             );
         }
         let is_balanced = (0..shard_count.into())
-            .all(|index| deployment.genesis.list_collator_shards(index).len() <= 2);
+            .all(|index| deployment.genesis.config.list_collator_shards(index).len() <= 2);
         assert_eq!(
             is_balanced,
             (shard_count, host_count) != (3, 2),
@@ -231,6 +231,7 @@ fn committees_are_balanced_and_a_heavy_shard_gets_its_own_process() {
     for validator in 0..20 {
         let shard_count = deployment
             .genesis
+            .config
             .shards
             .iter()
             .filter(|shard| shard.committee.contains(&validator))

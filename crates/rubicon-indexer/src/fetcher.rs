@@ -186,7 +186,7 @@ impl Fetcher {
         header: &Header,
         context: &Arc<IngestContext>,
     ) -> Option<BlockRows> {
-        let collators = &self.client.genesis().shards[header.shard.index()].collators;
+        let collators = &self.client.get_config().shards[header.shard.index()].collators;
         let read = async {
             let collator = self
                 .connect_collator(collators[attempt_count % collators.len()].into())

@@ -226,7 +226,7 @@ impl Reader<'_> {
             entry.counterparty = Bytes::copy_from_slice(&only.address.0);
         }
         if outcome == Outcome::Executed {
-            entry.fee = Payments::new(self.client.genesis())
+            entry.fee = Payments::new(&self.client.genesis().config)
                 .compute_fee(payment)
                 .unwrap_or_default();
         }

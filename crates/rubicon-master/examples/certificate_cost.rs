@@ -41,9 +41,14 @@ fn collect_votes(
 
 fn print_costs(scheme: VoteScheme, validator_count: u16) {
     let genesis = fixture::create_genesis(SHARD_COUNT.into(), validator_count, scheme);
-    let committees = Committees::new(&genesis);
+    let committees = Committees::new(&genesis.first_epoch());
     let signers: Vec<_> = (0..validator_count)
-        .map(|index| VoteSigner::new(&genesis, &fixture::create_validator_key(index)))
+        .map(|index| {
+            VoteSigner::new(
+                &genesis.first_epoch(),
+                &fixture::create_validator_key(index),
+            )
+        })
         .collect();
     let sign_votes = |header: &Header| -> Vec<_> {
         let validators =

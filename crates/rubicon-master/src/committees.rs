@@ -3,19 +3,14 @@
 use std::sync::{Arc, OnceLock};
 
 use rubicon_types::{
-    Genesis, GenesisError, Hash, Header, ShardId, Signature, SignatureCheck, VoteScheme,
-    verify_signatures,
+    ConfigError, Epoch, EpochConfig, Header, ShardId, Signature, SignatureCheck, VoteScheme,
+    compute_quorum, verify_signatures,
 };
 
 use crate::{
     Certificate, CertifiedHeader, Readiness, SignerSet, bls,
     vote::{VOTE_NAMESPACE, VoteMessage, encode_vote_message},
 };
-
-/// The smallest number of votes that is more than two thirds of `member_count`.
-pub const fn compute_quorum(member_count: usize) -> usize {
-    member_count * 2 / 3 + 1
-}
 
 /// A certificate or a readiness statement is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,51 +41,49 @@ pub enum CertificateError {
     },
 }
 
-/// Verifies certificates and readiness statements against a genesis. Cheap to clone.
+/// Verifies certificates and readiness statements of one epoch. Cheap to clone.
 #[derive(Clone)]
 pub struct Committees(Arc<Inner>);
 
 struct Inner {
-    genesis: Genesis,
-    chain_id: Hash,
+    epoch: Epoch,
     /// Decompressed at first use, because most processes never need most keys.
     bls_keys: OnceLock<Option<Vec<bls::PublicKey>>>,
     committee_sums: Vec<OnceLock<bls::PublicKey>>,
 }
 
 impl Committees {
-    /// Indexes the committees of a validated `genesis`.
-    pub fn new(genesis: &Genesis) -> Self {
+    /// Indexes the committees of `epoch`.
+    pub fn new(epoch: &Epoch) -> Self {
         Self(Arc::new(Inner {
-            genesis: genesis.clone(),
-            chain_id: genesis.compute_chain_id(),
+            epoch: epoch.clone(),
             bls_keys: OnceLock::new(),
-            committee_sums: genesis.shards.iter().map(|_| OnceLock::new()).collect(),
+            committee_sums: epoch
+                .config
+                .shards
+                .iter()
+                .map(|_| OnceLock::new())
+                .collect(),
         }))
     }
 
     /// Checks every validator's proof of possession, without which one validator could forge a
-    /// BLS certificate. Call it once on a genesis from another party; it takes 0.5 ms per validator.
-    pub fn verify_possession(genesis: &Genesis) -> Result<(), GenesisError> {
-        if bls::verify_possession(&genesis.validators) {
+    /// BLS certificate. Call it once on a configuration from another party; it takes 0.5 ms per validator.
+    pub fn verify_possession(config: &EpochConfig) -> Result<(), ConfigError> {
+        if bls::verify_possession(&config.validators) {
             return Ok(());
         }
-        let mut validators = genesis.validators.chunks(1);
+        let mut validators = config.validators.chunks(1);
         let index = validators.position(|keys| !bls::verify_possession(keys));
-        Err(GenesisError(format!(
+        Err(ConfigError(format!(
             "validators[{}].bls_proof does not prove possession of bls_key",
             index.unwrap_or_default()
         )))
     }
 
-    /// The chain id.
-    pub fn chain_id(&self) -> Hash {
-        self.0.chain_id
-    }
-
     /// The validator indexes of `shard`'s committee, ascending. Empty for an unknown shard.
     pub fn get_members(&self, shard: ShardId) -> &[u16] {
-        let entry = self.0.genesis.shards.get(shard.index());
+        let entry = self.0.epoch.config.shards.get(shard.index());
         entry.map_or(&[], |entry| &entry.committee)
     }
 
@@ -112,6 +105,9 @@ impl Committees {
                 height,
                 reason,
             };
+            if certified.header.epoch != self.0.epoch.number() {
+                return Err(malformed("the header belongs to another epoch"));
+            }
             self.check_shape(shard, &certified.certificate)
                 .map_err(malformed)?;
             match &certified.certificate {
@@ -126,7 +122,7 @@ impl Committees {
                 Certificate::Bls { signers, signature } => bls_checks.push(bls::Check {
                     key: self
                         .sum_signer_keys(shard, signers)
-                        .ok_or(malformed("the genesis has an invalid bls_key"))?,
+                        .ok_or(malformed("the epoch has an invalid bls_key"))?,
                     message,
                     signature: bls::Signature::uncompress(signature)
                         .map_err(|_| malformed("the signature is not a curve point"))?,
@@ -154,18 +150,18 @@ impl Committees {
         let Readiness {
             shard, collator, ..
         } = *readiness;
-        match self.0.genesis.collators.get(usize::from(collator)) {
-            Some(key) if readiness.verify(&self.0.chain_id, key) => Ok(()),
+        match self.0.epoch.config.collators.get(usize::from(collator)) {
+            Some(key) if readiness.verify(&self.0.epoch.id, key) => Ok(()),
             _ => Err(CertificateError::InvalidReadiness { shard, collator }),
         }
     }
 
     pub(crate) fn vote_scheme(&self) -> VoteScheme {
-        self.0.genesis.vote_scheme
+        self.0.epoch.config.vote_scheme
     }
 
     pub(crate) fn encode_message(&self, header: &Header) -> VoteMessage {
-        encode_vote_message(&self.0.chain_id, &header.hash())
+        encode_vote_message(&self.0.epoch.id, &header.hash())
     }
 
     pub(crate) fn create_ed25519_check<'a>(
@@ -177,7 +173,7 @@ impl Committees {
     ) -> SignatureCheck<'a> {
         let validator = usize::from(self.get_members(shard)[member_index]);
         SignatureCheck {
-            public_key: self.0.genesis.validators[validator].signing_key,
+            public_key: self.0.epoch.config.validators[validator].signing_key,
             message,
             signature,
         }
@@ -212,7 +208,7 @@ impl Committees {
 
     fn get_bls_keys(&self) -> Option<&[bls::PublicKey]> {
         let decompress = || {
-            let validators = self.0.genesis.validators.iter();
+            let validators = self.0.epoch.config.validators.iter();
             validators
                 .map(|keys| bls::PublicKey::key_validate(&keys.bls_key).ok())
                 .collect()
@@ -238,7 +234,7 @@ impl Committees {
                 .then_some(())
                 .ok_or("the signature count differs from the signer count"),
             (Certificate::Bls { .. }, VoteScheme::Bls) => Ok(()),
-            _ => Err("the scheme differs from the genesis vote_scheme"),
+            _ => Err("the scheme differs from the epoch's vote_scheme"),
         }
     }
 }

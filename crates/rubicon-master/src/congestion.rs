@@ -9,7 +9,7 @@ use std::{
 };
 
 use rubicon_types::{
-    Address, CongestedAccount, Genesis, Header, MAX_FORWARD_HOPS, Progress, ShardId, TICK_MS,
+    Address, CongestedAccount, Header, MAX_FORWARD_HOPS, Progress, ShardId, TICK_MS,
 };
 
 use crate::{MasterState, ShardEntry, live_time::MAX_AGE_MS};
@@ -84,13 +84,13 @@ pub(crate) struct Restriction {
 
 impl Congestion {
     /// Indexes `state`.
-    pub fn new(genesis: &Genesis, state: &MasterState) -> Self {
+    pub fn new(state: &MasterState) -> Self {
         let backlogs = Self::from_backlogs(state);
         let mut congestion = backlogs.clone();
         for (account, target) in &state.congested_forwarders {
             let path = iter::successors(Some(target), |hop| state.congested_forwarders.get(hop))
                 .take(MAX_FORWARD_HOPS.into());
-            let shard = &mut congestion.shards[account.shard(genesis.shard_count()).index()];
+            let shard = &mut congestion.shards[account.shard(state.config.shard_count()).index()];
             for restriction in path.flat_map(|hop| backlogs.list_restrictions(hop)) {
                 let restrictions = shard.accounts.entry(*account).or_default();
                 // A cycle reaches the same backlog repeatedly.

@@ -1,64 +1,29 @@
-//! Master consensus votes and certificates, and offline verification of a [`FinalityProof`].
+//! Offline verification of a [`FinalityProof`], from the genesis through every known epoch.
 //!
-//! A vote is an Ed25519 signature, under the namespace `rubicon/consensus/v1`, of the Borsh
-//! encoding of `(chain id, VoteSubject)`. A block is final if more than two thirds of the
-//! validators voted to finalize it or one of its descendants.
+//! A block is final if more than two thirds of its epoch's validators voted to finalize it or one
+//! of its descendants, or approved an epoch start that follows it or one of its descendants.
 
-use std::sync::Arc;
+use std::{
+    iter,
+    sync::{Arc, OnceLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{
-    DecodeError, Genesis, Hash, PublicKey, SecretKey, Signature, SignatureCheck, decode, encode,
-    verify_signatures,
+    ApprovedEpochStart, DecodeError, Epoch, EpochError, Genesis, Hash, SecretKey, decode, encode,
 };
 
-use crate::{BlockSummary, FinalMasterBlock, FinalityProof, compute_quorum};
+use crate::{
+    BlockSummary, ConsensusVerifier, FinalMasterBlock, FinalityProof, Proposal, QuorumCertificate,
+    VoteSubject,
+};
 
-const VOTE_NAMESPACE: &[u8] = b"rubicon/consensus/v1";
-const PROOF_FORMAT_VERSION: u8 = 1;
+/// The first byte of a proof that holds a [`Finality`].
+const FINALIZATION_FORMAT: u8 = 1;
+/// The first byte of a proof that holds the descendants up to the parent of an epoch.
+const EPOCH_START_FORMAT: u8 = 2;
 
-/// A master block as proposed in one consensus view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
-    /// The view.
-    pub view: u64,
-    /// The view of the parent block; 0 for the genesis.
-    pub parent_view: u64,
-    /// The block's hash.
-    pub block_hash: Hash,
-}
-
-/// What a consensus vote states.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum VoteSubject {
-    /// The proposal is valid, and the only one that the voter accepts in its view.
-    Notarize(Proposal),
-    /// The voter abandons this view and the rest of its term.
-    Nullify(u64),
-    /// The proposal is notarized and durably stored, and the voter will not abandon its view.
-    Finalize(Proposal),
-}
-
-impl VoteSubject {
-    /// The view of the vote.
-    pub fn view(&self) -> u64 {
-        match self {
-            Self::Notarize(proposal) | Self::Finalize(proposal) => proposal.view,
-            Self::Nullify(view) => *view,
-        }
-    }
-}
-
-/// Votes for one subject from more than two thirds of the validators.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct QuorumCertificate {
-    /// What the votes state.
-    pub subject: VoteSubject,
-    /// Each vote with its validator index, in strictly ascending index order.
-    pub signatures: Vec<(u16, Signature)>,
-}
-
-/// The decoded content of a [`FinalityProof`].
+/// The decoded content of a [`FinalityProof`] by consensus votes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Finality {
     /// The chain from the proven block's child to the block that `finalization` names. Empty if
@@ -71,18 +36,26 @@ pub struct Finality {
 impl Finality {
     /// Encodes the proof, prefixed with its format version.
     pub fn encode(&self) -> FinalityProof {
-        FinalityProof(encode(&(PROOF_FORMAT_VERSION, self)))
+        FinalityProof(encode(&(FINALIZATION_FORMAT, self)))
     }
 
     /// Decodes `proof` without verifying it.
     pub fn decode(proof: &FinalityProof) -> Result<Self, DecodeError> {
         match proof.0.split_first() {
-            Some((&PROOF_FORMAT_VERSION, content)) => decode(content),
+            Some((&FINALIZATION_FORMAT, content)) => decode(content),
             other => Err(DecodeError(format!(
-                "finality proof has format version {:?}; expected {PROOF_FORMAT_VERSION}",
+                "finality proof has format version {:?}; expected {FINALIZATION_FORMAT}",
                 other.map(|(version, _)| version)
             ))),
         }
+    }
+}
+
+impl FinalityProof {
+    /// Proves a block that only an epoch start made final. `descendants` lead from its child to
+    /// that epoch's parent, and are empty for the parent itself.
+    pub fn from_epoch_start(descendants: Vec<BlockSummary>) -> Self {
+        Self(encode(&(EPOCH_START_FORMAT, descendants)))
     }
 }
 
@@ -104,6 +77,20 @@ pub enum FinalityError {
         /// The block's hash.
         block_hash: Hash,
     },
+    /// The verifier lacks the start of an epoch. The proof may verify once it has been added.
+    #[error("the start of epoch {epoch} is unknown")]
+    UnknownEpoch {
+        /// The epoch's number.
+        epoch: u32,
+    },
+    /// The block is outside its epoch, whatever that epoch's validators have signed.
+    #[error("master block {height} of epoch {epoch} was dropped by the start of another epoch")]
+    Dropped {
+        /// The block's epoch.
+        epoch: u32,
+        /// The block's height.
+        height: u64,
+    },
     /// The finalization lacks a quorum of valid signatures.
     #[error("the finalization of view {view} lacks {quorum} valid signatures")]
     InvalidCertificate {
@@ -114,97 +101,157 @@ pub enum FinalityError {
     },
 }
 
-/// Verifies consensus votes, certificates and finality proofs against a genesis. Cheap to clone.
+/// Verifies finality proofs against a genesis and the epoch starts that follow from it.
+///
+/// Clones share their epochs: a start that is added to one is known to all.
 #[derive(Clone, Debug)]
-pub struct FinalityVerifier {
-    chain_id: Hash,
-    keys: Arc<[PublicKey]>,
+pub struct FinalityVerifier(Arc<EpochNode>);
+
+/// An element of an append-only list.
+#[derive(Debug)]
+struct EpochNode {
+    epoch: Epoch,
+    next: OnceLock<(ApprovedEpochStart, Box<EpochNode>)>,
+}
+
+impl EpochNode {
+    fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            next: OnceLock::new(),
+        }
+    }
 }
 
 impl FinalityVerifier {
-    /// Creates the verifier of the chain that `genesis` defines.
+    /// Creates the verifier of the chain that `genesis` defines. It knows only the first epoch.
     pub fn new(genesis: &Genesis) -> Self {
-        let keys = genesis.validators.iter().map(|keys| keys.signing_key);
-        Self {
-            chain_id: genesis.compute_chain_id(),
-            keys: keys.collect(),
-        }
+        Self(Arc::new(EpochNode::new(genesis.first_epoch())))
     }
 
-    /// The number of votes in a certificate.
-    pub fn quorum(&self) -> usize {
-        compute_quorum(self.keys.len())
+    /// The epoch with `number`, if it is known.
+    pub fn get_epoch(&self, number: u32) -> Option<&Epoch> {
+        self.find_node(number).map(|node| &node.epoch)
+    }
+
+    /// The known epochs, oldest first.
+    pub fn iter_epochs(&self) -> impl Iterator<Item = &Epoch> {
+        self.iter_nodes().map(|node| &node.epoch)
+    }
+
+    /// The newest known epoch.
+    pub fn latest_epoch(&self) -> &Epoch {
+        self.iter_epochs().last().unwrap_or(&self.0.epoch)
+    }
+
+    /// The start of every known epoch after the first, oldest first.
+    pub fn list_epoch_starts(&self) -> Vec<ApprovedEpochStart> {
+        self.iter_starts().cloned().collect()
+    }
+
+    /// Verifies and adds `starts`, which are in ascending order. Known ones are skipped.
+    ///
+    /// # Errors
+    ///
+    /// Fails at the first start that is invalid, follows an unknown epoch or differs from the known
+    /// start of its epoch. Those before it stay added.
+    pub fn add_epoch_starts(&self, starts: &[ApprovedEpochStart]) -> Result<(), EpochError> {
+        for approved in starts {
+            let epoch = approved.start.config.epoch;
+            let fail = |reason: String| Err(EpochError { epoch, reason });
+            let Some(previous) = epoch
+                .checked_sub(1)
+                .and_then(|number| self.find_node(number))
+            else {
+                return fail("the epoch before it is unknown".into());
+            };
+            if (previous.next.get()).is_some_and(|(known, _)| known.start == approved.start) {
+                continue;
+            }
+            let node = Box::new(EpochNode::new(approved.verify(&previous.epoch)?));
+            let (known, node) = previous.next.get_or_init(|| (approved.clone(), node));
+            if known.start != approved.start {
+                return fail(format!(
+                    "it conflicts with the approved start {}",
+                    node.epoch.id
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a known epoch start excludes the block from the chain: the block is past the end of
+    /// its epoch, before its beginning, or listed as part of an abandoned fork.
+    pub fn is_dropped(&self, summary: &BlockSummary) -> bool {
+        self.iter_starts().any(|ApprovedEpochStart { start, .. }| {
+            if summary.epoch >= start.config.epoch {
+                return summary.height <= start.parent_height;
+            }
+            summary.height > start.parent_height
+                || (summary.height == start.parent_height && summary.hash() != start.parent_hash)
+                || start.dropped_blocks.binary_search(&summary.hash()).is_ok()
+        })
     }
 
     /// Checks that `final_block.proof` proves `final_block.block`.
     pub fn verify_block(&self, final_block: &FinalMasterBlock) -> Result<(), FinalityError> {
-        self.verify_proof(final_block.block.hash(), &final_block.proof)
+        self.verify_proof(&final_block.block.summarize(), &final_block.proof)
     }
 
-    /// Checks that `proof` proves the master block with hash `block_hash`.
+    /// Checks that `proof` proves the master block with `summary`.
     pub fn verify_proof(
         &self,
-        block_hash: Hash,
+        summary: &BlockSummary,
         proof: &FinalityProof,
     ) -> Result<(), FinalityError> {
+        if self.is_dropped(summary) {
+            return Err(FinalityError::Dropped {
+                epoch: summary.epoch,
+                height: summary.height,
+            });
+        }
+        let unlinked = || FinalityError::Unlinked {
+            block_hash: summary.hash(),
+        };
+        let get_epoch = |epoch| {
+            self.get_epoch(epoch)
+                .ok_or(FinalityError::UnknownEpoch { epoch })
+        };
+        if let Some((&EPOCH_START_FORMAT, content)) = proof.0.split_first() {
+            let descendants: Vec<_> = decode(content)?;
+            let tip = find_tip(summary, &descendants).ok_or_else(unlinked)?;
+            let is_parent = get_epoch(tip.epoch.saturating_add(1))?.parent_hash == tip.hash();
+            return is_parent.then_some(()).ok_or_else(unlinked);
+        }
         let Finality {
             descendants,
             finalization,
         } = Finality::decode(proof)?;
-        let tip_hash = descendants.iter().try_fold(block_hash, |hash, child| {
-            (child.parent_hash == hash).then(|| child.hash())
-        });
-        if !matches!(finalization.subject, VoteSubject::Finalize(proposal) if Some(proposal.block_hash) == tip_hash)
+        let tip = find_tip(summary, &descendants).ok_or_else(unlinked)?;
+        if !matches!(finalization.subject, VoteSubject::Finalize(proposal) if proposal.block_hash == tip.hash())
         {
-            return Err(FinalityError::Unlinked { block_hash });
+            return Err(unlinked());
         }
-        if !self.verify_certificate(&finalization) {
+        let verifier = ConsensusVerifier::new(get_epoch(tip.epoch)?);
+        if !verifier.verify_certificate(&finalization) {
             return Err(FinalityError::InvalidCertificate {
                 view: finalization.subject.view(),
-                quorum: self.quorum(),
+                quorum: verifier.quorum(),
             });
         }
         Ok(())
     }
 
-    /// Whether `certificate` holds valid votes from a quorum of distinct validators.
-    #[must_use]
-    pub fn verify_certificate(&self, certificate: &QuorumCertificate) -> bool {
-        let signatures = &certificate.signatures;
-        signatures.len() >= self.quorum()
-            && signatures.is_sorted_by(|left, right| left.0 < right.0)
-            && self.verify_votes(&certificate.subject, signatures)
-    }
-
-    /// Whether each signature is the vote for `subject` of the validator index paired with it.
-    #[must_use]
-    pub fn verify_votes(&self, subject: &VoteSubject, signatures: &[(u16, Signature)]) -> bool {
-        let message = self.encode_message(subject);
-        let create_check = |&(validator, signature): &(u16, Signature)| {
-            Some(SignatureCheck {
-                public_key: *self.keys.get(usize::from(validator))?,
-                message: &message,
-                signature,
-            })
-        };
-        let checks: Option<Vec<_>> = signatures.iter().map(create_check).collect();
-        checks.is_some_and(|checks| verify_signatures(VOTE_NAMESPACE, checks))
-    }
-
-    /// Signs a vote. The caller must ensure that it conflicts with no earlier vote of `key`.
-    pub fn sign_vote(&self, key: &SecretKey, subject: &VoteSubject) -> Signature {
-        key.sign(VOTE_NAMESPACE, &self.encode_message(subject))
-    }
-
     /// Proves `block_hash` final in `view` with the votes of `keys`, the secrets of the first
-    /// validators in index order. For tests and mock chains, which hold every key.
+    /// validators of the latest epoch. For tests and mock chains, which hold every key.
     pub fn sign_proof(&self, keys: &[SecretKey], view: u64, block_hash: Hash) -> FinalityProof {
         let subject = VoteSubject::Finalize(Proposal {
             view,
             parent_view: view.saturating_sub(1),
             block_hash,
         });
-        let signatures = (0..).zip(keys.iter().map(|key| self.sign_vote(key, &subject)));
+        let verifier = ConsensusVerifier::new(self.latest_epoch());
+        let signatures = (0..).zip(keys.iter().map(|key| verifier.sign_vote(key, &subject)));
         let finalization = QuorumCertificate {
             subject,
             signatures: signatures.collect(),
@@ -216,7 +263,26 @@ impl FinalityVerifier {
         finality.encode()
     }
 
-    fn encode_message(&self, subject: &VoteSubject) -> Vec<u8> {
-        encode(&(self.chain_id, subject))
+    fn iter_nodes(&self) -> impl Iterator<Item = &EpochNode> {
+        iter::successors(Some(&*self.0), |node| Some(&*node.next.get()?.1))
     }
+
+    fn iter_starts(&self) -> impl Iterator<Item = &ApprovedEpochStart> {
+        self.iter_nodes()
+            .filter_map(|node| Some(&node.next.get()?.0))
+    }
+
+    fn find_node(&self, number: u32) -> Option<&EpochNode> {
+        self.iter_nodes().find(|node| node.epoch.number() == number)
+    }
+}
+
+/// The last block of the hash chain from `summary` through `descendants`, unless it is broken.
+fn find_tip<'a>(
+    summary: &'a BlockSummary,
+    descendants: &'a [BlockSummary],
+) -> Option<&'a BlockSummary> {
+    descendants.iter().try_fold(summary, |parent, child| {
+        (child.parent_hash == parent.hash()).then_some(child)
+    })
 }

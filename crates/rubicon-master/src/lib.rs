@@ -14,6 +14,7 @@ mod bls;
 mod collector;
 mod committees;
 mod congestion;
+mod consensus_vote;
 mod finality;
 mod live_time;
 mod mempool;
@@ -26,15 +27,15 @@ mod vote;
 
 pub use block::{BlockSummary, FinalMasterBlock, FinalityProof, HeaderProof, MasterBlock};
 pub use collector::VoteCollector;
-pub use committees::{CertificateError, Committees, compute_quorum};
+pub use committees::{CertificateError, Committees};
 pub use congestion::{Congested, Congestion, CongestionReason};
-pub use finality::{
-    Finality, FinalityError, FinalityVerifier, Proposal, QuorumCertificate, VoteSubject,
-};
+pub use consensus_vote::{ConsensusVerifier, Proposal, QuorumCertificate, VoteSubject};
+pub use finality::{Finality, FinalityError, FinalityVerifier};
 pub use live_time::LiveClock;
 pub use mempool::{Mempool, PROPOSAL_DEADLINE_MS};
 pub use ownership::{Failover, STALE_MASTER_REF_MS};
 pub use readiness::Readiness;
+pub use rubicon_types::compute_quorum;
 pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};
 pub use state_proof::StateProof;
 pub use throttle::Throttle;

@@ -1,8 +1,8 @@
 //! Certificates and readiness statements that wait for a master block.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, TICK_MS};
+use rubicon_types::{EpochConfig, Genesis, Hash, Header, ShardId, ShardSet, TICK_MS};
 
 use crate::{
     CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState, Readiness, ShardEntry,
@@ -183,7 +183,7 @@ impl Mempool {
     /// Builds the child of `parent`, and the state after it.
     pub fn build_block(
         &self,
-        genesis: &Genesis,
+        config: &Arc<EpochConfig>,
         parent: &MasterState,
         now_ms: u64,
     ) -> (MasterBlock, MasterState) {
@@ -202,18 +202,12 @@ impl Mempool {
                 } = **statement;
                 term == entry.term
                     && complete_master_height <= parent.height
-                    && parent.accepts_readiness(
-                        genesis,
-                        collator,
-                        shard,
-                        height,
-                        complete_master_height,
-                    )
+                    && parent.accepts_readiness(collator, shard, height, complete_master_height)
             };
             readiness.extend(shard.readiness.values().find(has_effect).cloned());
         }
         parent
-            .build_block(genesis, now_ms, headers, readiness)
+            .build_block(config, now_ms, headers, readiness)
             .expect("select_chain applies the transition's checks")
     }
 

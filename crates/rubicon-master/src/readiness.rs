@@ -28,7 +28,7 @@ pub struct Readiness {
 impl Readiness {
     /// Signs a statement with `key`, the secret of collator index `collator`.
     pub fn sign(
-        chain_id: &Hash,
+        epoch_id: &Hash,
         key: &SecretKey,
         collator: u16,
         shard: ShardId,
@@ -44,20 +44,20 @@ impl Readiness {
             complete_master_height,
             signature: Signature([0; 64]),
         };
-        readiness.signature = key.sign(READINESS_NAMESPACE, &readiness.encode_message(chain_id));
+        readiness.signature = key.sign(READINESS_NAMESPACE, &readiness.encode_message(epoch_id));
         readiness
     }
 
-    pub(crate) fn verify(&self, chain_id: &Hash, key: &PublicKey) -> bool {
+    pub(crate) fn verify(&self, epoch_id: &Hash, key: &PublicKey) -> bool {
         key.verify(
             READINESS_NAMESPACE,
-            &self.encode_message(chain_id),
+            &self.encode_message(epoch_id),
             &self.signature,
         )
     }
 
-    fn encode_message(&self, chain_id: &Hash) -> Vec<u8> {
+    fn encode_message(&self, epoch_id: &Hash) -> Vec<u8> {
         let heights = (self.height, self.complete_master_height);
-        encode(&(chain_id, self.collator, self.shard, self.term, heights))
+        encode(&(epoch_id, self.collator, self.shard, self.term, heights))
     }
 }

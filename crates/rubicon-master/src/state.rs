@@ -1,9 +1,9 @@
 //! The master state and its transition function.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{Address, Genesis, Hash, Header, ShardId, ShardSet};
+use rubicon_types::{Address, EpochConfig, Genesis, Hash, Header, ShardId, ShardSet};
 
 use crate::{
     CertifiedHeader, Failover, LiveClock, MasterBlock, Readiness, congestion,
@@ -22,7 +22,7 @@ pub struct ShardEntry {
     pub header_hash: Hash,
     /// The master height that finalized `header`.
     pub finalized_at: u64,
-    /// The owner's index into [`Genesis::collators`].
+    /// The owner's index into [`EpochConfig::collators`].
     pub owner: u16,
     /// The number of ownership changes so far.
     pub term: u64,
@@ -45,6 +45,8 @@ pub struct MasterState {
     pub shards: Vec<ShardEntry>,
     /// The accounts that forward into a congested destination, each with its target.
     pub congested_forwarders: BTreeMap<Address, Address>,
+    /// The configuration of the last block's epoch.
+    pub config: Arc<EpochConfig>,
 }
 
 /// A master block does not follow from a state.
@@ -79,7 +81,7 @@ impl MasterState {
                 header_hash: header.hash(),
                 header,
                 finalized_at: 0,
-                owner: genesis.shards[shard.index()].collators[0],
+                owner: genesis.config.shards[shard.index()].collators[0],
                 term: 0,
                 failover: Failover::default(),
             }
@@ -94,6 +96,7 @@ impl MasterState {
                 .map(create_entry)
                 .collect(),
             congested_forwarders: BTreeMap::new(),
+            config: Arc::new(genesis.config.clone()),
         }
     }
 
@@ -107,11 +110,14 @@ impl MasterState {
             clock,
             shards,
             congested_forwarders,
+            config,
         } = self;
-        Hash::of_value(
-            "rubicon/master-state",
-            &(height, time_ms, clock, shards, congested_forwarders),
-        )
+        let fields = (height, time_ms, clock, shards, congested_forwarders);
+        match config.epoch {
+            // Protocol version 1 commits to its configuration only through the chain id.
+            0 => Hash::of_value("rubicon/master-state", &fields),
+            _ => Hash::of_value("rubicon/master-state", &(fields, config)),
+        }
     }
 
     /// Whether this is the state after `block`.
@@ -128,10 +134,15 @@ impl MasterState {
         heights.min().unwrap_or(0)
     }
 
-    /// Returns the state after `block`. It verifies no signature and reads no clock: a voter also
-    /// checks the signatures with [`Committees`](crate::Committees), and `time_ms`.
-    pub fn apply(&self, genesis: &Genesis, block: &MasterBlock) -> Result<Self, TransitionError> {
-        let mut next = self.compute_transition(genesis, block)?;
+    /// Returns the state after `block`, whose epoch has `config`. It verifies no signature and reads
+    /// no clock: a voter also checks the signatures with
+    /// [`Committees`](crate::Committees), and `time_ms`.
+    pub fn apply(
+        &self,
+        config: &Arc<EpochConfig>,
+        block: &MasterBlock,
+    ) -> Result<Self, TransitionError> {
+        let mut next = self.compute_transition(config, block)?;
         let state_hash = next.hash();
         if state_hash != block.state_hash {
             return Err(TransitionError::InvalidBlock {
@@ -146,13 +157,13 @@ impl MasterState {
     /// Builds the next block and the state after it. Its time is `now_ms`, or just above the parent's.
     pub fn build_block(
         &self,
-        genesis: &Genesis,
+        config: &Arc<EpochConfig>,
         now_ms: u64,
         headers: Vec<CertifiedHeader>,
         readiness: Vec<Readiness>,
     ) -> Result<(MasterBlock, Self), TransitionError> {
         let mut block = MasterBlock {
-            epoch: 0,
+            epoch: config.epoch,
             height: self.height + 1,
             parent_hash: self.block_hash,
             time_ms: now_ms.max(self.time_ms.saturating_add(1)),
@@ -160,7 +171,7 @@ impl MasterState {
             readiness,
             state_hash: Hash::ZERO,
         };
-        let mut next = self.compute_transition(genesis, &block)?;
+        let mut next = self.compute_transition(config, &block)?;
         block.state_hash = next.hash();
         next.block_hash = block.hash();
         Ok((block, next))
@@ -169,14 +180,13 @@ impl MasterState {
     /// Whether a [`Readiness`] with these values, for the current term, would have an effect.
     pub fn accepts_readiness(
         &self,
-        genesis: &Genesis,
         collator: u16,
         shard: ShardId,
         height: u64,
         complete_master_height: u64,
     ) -> bool {
         self.shards.get(shard.index()).is_some_and(|entry| {
-            let collators = &genesis.shards[shard.index()].collators;
+            let collators = &self.config.shards[shard.index()].collators;
             entry
                 .evaluate_readiness(
                     collators,
@@ -191,10 +201,10 @@ impl MasterState {
 
     fn compute_transition(
         &self,
-        genesis: &Genesis,
+        config: &Arc<EpochConfig>,
         block: &MasterBlock,
     ) -> Result<Self, TransitionError> {
-        self.check_block(block)
+        self.check_block(config, block)
             .map_err(|reason| TransitionError::InvalidBlock {
                 height: block.height,
                 reason,
@@ -203,6 +213,7 @@ impl MasterState {
         let mut next = Self {
             height: block.height,
             time_ms: block.time_ms,
+            config: Arc::clone(config),
             ..self.clone()
         };
         next.clock.advance(block.height, gap_ms);
@@ -227,7 +238,7 @@ impl MasterState {
                 readiness.shard == shard && readiness.complete_master_height <= self.height
             });
             entry.update_owner(
-                &genesis.shards[shard.index()].collators,
+                &config.shards[shard.index()].collators,
                 &next.clock,
                 readiness,
             );
@@ -236,7 +247,7 @@ impl MasterState {
         Ok(next)
     }
 
-    fn check_block(&self, block: &MasterBlock) -> Result<(), String> {
+    fn check_block(&self, config: &EpochConfig, block: &MasterBlock) -> Result<(), String> {
         let MasterBlock {
             epoch,
             height,
@@ -246,16 +257,24 @@ impl MasterState {
             readiness,
             ..
         } = block;
-        if (*epoch, *height, *parent_hash) != (0, self.height + 1, self.block_hash) {
+        if *epoch < self.config.epoch
+            || (*epoch, *height, *parent_hash) != (config.epoch, self.height + 1, self.block_hash)
+        {
             return Err(format!(
-                "epoch {epoch} and parent {parent_hash} do not follow block {} at height {} in epoch 0",
-                self.block_hash, self.height
+                "epoch {epoch} and parent {parent_hash} do not follow block {} at height {} in epoch {}",
+                self.block_hash, self.height, config.epoch
             ));
         }
         if *time_ms <= self.time_ms {
             return Err(format!(
                 "time_ms {time_ms} is not above the parent's {}",
                 self.time_ms
+            ));
+        }
+        if let Some(entry) = headers.iter().find(|entry| entry.header.epoch != *epoch) {
+            return Err(format!(
+                "a header of shard {} has epoch {}; expected {epoch}",
+                entry.header.shard, entry.header.epoch
             ));
         }
         let header_shards = headers.iter().map(|entry| entry.header.shard);
@@ -295,10 +314,10 @@ pub(crate) fn check_extension(
     header: &Header,
     master_height: u64,
 ) -> Result<(), String> {
-    if (header.epoch, header.height, header.parent_hash) != (0, parent.height + 1, *parent_hash) {
+    if (header.height, header.parent_hash) != (parent.height + 1, *parent_hash) {
         return Err(format!(
-            "epoch {} and parent {} do not follow the tip {parent_hash} at height {} in epoch 0",
-            header.epoch, header.parent_hash, parent.height
+            "height and parent {} do not follow the tip {parent_hash} at height {}",
+            header.parent_hash, parent.height
         ));
     }
     if header.chain_time_ms <= parent.chain_time_ms {

@@ -26,6 +26,11 @@ impl StateProof {
         }
     }
 
+    /// The master block, which is not yet verified.
+    pub fn summary(&self) -> &BlockSummary {
+        &self.summary
+    }
+
     /// Returns the state if the block commits to it and is final.
     pub fn verify_state(
         self,
@@ -35,7 +40,14 @@ impl StateProof {
         if self.state.block_hash != block_hash || self.state.hash() != self.summary.state_hash {
             return Err(FinalityError::WrongState { block_hash });
         }
-        verifier.verify_proof(block_hash, &self.finality)?;
+        verifier.verify_proof(&self.summary, &self.finality)?;
+        // The state hash of epoch 0 does not cover the configuration.
+        if verifier
+            .get_epoch(self.summary.epoch)
+            .is_none_or(|epoch| epoch.config != self.state.config)
+        {
+            return Err(FinalityError::WrongState { block_hash });
+        }
         Ok(self.state)
     }
 }

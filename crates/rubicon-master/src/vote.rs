@@ -1,9 +1,7 @@
-//! Shard votes and certificates. A vote signs `chain id || header hash`.
+//! Shard votes and certificates. A vote signs `epoch id || header hash`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{
-    Genesis, Hash, Header, SecretKey, Signature, ValidatorKeys, VoteScheme, merkle,
-};
+use rubicon_types::{Epoch, Hash, Header, SecretKey, Signature, ValidatorKeys, VoteScheme, merkle};
 
 use crate::bls;
 
@@ -11,8 +9,8 @@ pub(crate) const VOTE_NAMESPACE: &[u8] = b"rubicon/shard-vote";
 
 pub(crate) type VoteMessage = [u8; 64];
 
-pub(crate) fn encode_vote_message(chain_id: &Hash, header_hash: &Hash) -> VoteMessage {
-    merkle::join_pair(chain_id, header_hash)
+pub(crate) fn encode_vote_message(epoch_id: &Hash, header_hash: &Hash) -> VoteMessage {
+    merkle::join_pair(epoch_id, header_hash)
 }
 
 /// A validator's statement that it has re-executed and stored a shard block.
@@ -109,7 +107,7 @@ pub fn derive_validator_keys(key: &SecretKey) -> ValidatorKeys {
 /// Signs one validator's shard votes.
 #[derive(Clone)]
 pub struct VoteSigner {
-    chain_id: Hash,
+    epoch_id: Hash,
     key: VoteKey,
 }
 
@@ -121,10 +119,10 @@ enum VoteKey {
 
 impl VoteSigner {
     /// Creates the signer of the validator whose secret is `key`.
-    pub fn new(genesis: &Genesis, key: &SecretKey) -> Self {
+    pub fn new(epoch: &Epoch, key: &SecretKey) -> Self {
         Self {
-            chain_id: genesis.compute_chain_id(),
-            key: match genesis.vote_scheme {
+            epoch_id: epoch.id,
+            key: match epoch.config.vote_scheme {
                 VoteScheme::Ed25519 => VoteKey::Ed25519(Box::new(key.clone())),
                 VoteScheme::Bls => VoteKey::Bls(bls::derive_secret_key(&key.to_seed())),
             },
@@ -133,7 +131,7 @@ impl VoteSigner {
 
     /// Votes for `header`. The caller must have re-executed the block and stored it durably.
     pub fn sign(&self, header: &Header) -> Vote {
-        let message = encode_vote_message(&self.chain_id, &header.hash());
+        let message = encode_vote_message(&self.epoch_id, &header.hash());
         match &self.key {
             VoteKey::Ed25519(key) => Vote::Ed25519(key.sign(VOTE_NAMESPACE, &message)),
             VoteKey::Bls(key) => Vote::Bls(bls::sign(key, &message).serialize()),

@@ -63,16 +63,6 @@ impl Node {
             ..
         } = parts;
         let role = topology.nodes[network.local_id().index()].role;
-        let duty = match role {
-            Role::Collator { index } => Duty::Collator {
-                index,
-                key: Box::new(signing_key.clone()),
-            },
-            Role::Verifier { .. } => Duty::Verifier {
-                signer: VoteSigner::new(&genesis, &signing_key),
-            },
-            Role::Gateway | Role::Indexer => bail!("the role {role:?} holds no shards"),
-        };
         let (store, records) = Store::open(
             runtime.clone(),
             parts.disk,
@@ -94,7 +84,7 @@ impl Node {
                 &records,
                 genesis.clone(),
                 topology.clone(),
-                signing_key,
+                signing_key.clone(),
             )
             .await
         } else {
@@ -108,7 +98,18 @@ impl Node {
             )
             .await
         };
+        let duty = match role {
+            Role::Collator { index } => Duty::Collator {
+                index,
+                key: Box::new(signing_key.clone()),
+            },
+            Role::Verifier { .. } => Duty::Verifier {
+                signer: VoteSigner::new(master.epoch(), &signing_key),
+            },
+            Role::Gateway | Role::Indexer => bail!("the role {role:?} holds no shards"),
+        };
         let config = ReplicaConfig {
+            epoch: master.epoch().clone(),
             runtime: runtime.clone(),
             network: network.clone(),
             store: store.clone(),

@@ -109,8 +109,8 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         topology,
         ..
     } = setup;
-    if genesis.vote_scheme == VoteScheme::Bls && !genesis.is_test_chain {
-        Committees::verify_possession(genesis)?;
+    if genesis.config.vote_scheme == VoteScheme::Bls && !genesis.is_test_chain {
+        Committees::verify_possession(&genesis.config)?;
     }
     let disk = FileDisk::open(&config.data_directory)?;
     let identity = Identity {

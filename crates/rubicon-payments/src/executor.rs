@@ -2,7 +2,7 @@
 
 use rubicon_collator::{Cost, Executor, Outbox, SlotContext};
 use rubicon_types::{
-    Action, Address, FULL_SHARE_BASIS_POINTS, Genesis, Hash, MAX_FORWARD_HOPS, Outcome,
+    Action, Address, EpochConfig, FULL_SHARE_BASIS_POINTS, Hash, MAX_FORWARD_HOPS, Outcome,
     SignedPayment, Transfer, TransferKind,
 };
 
@@ -51,24 +51,24 @@ fn count_fees(payment: &SignedPayment) -> u64 {
     payment.recipients().len().max(1) as u64
 }
 
-/// The payments executor, with the genesis parameters that it needs.
+/// The payments executor, with the epoch's parameters that it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Payments {
-    /// See [`Genesis::fee`].
+    /// See [`EpochConfig::fee`].
     pub fee: u64,
-    /// See [`Genesis::max_payment_lifetime_ms`].
+    /// See [`EpochConfig::max_payment_lifetime_ms`].
     pub max_payment_lifetime_ms: u64,
-    /// See [`Genesis::execution_rounds`].
+    /// See [`EpochConfig::execution_rounds`].
     pub execution_rounds: u32,
 }
 
 impl Payments {
-    /// The executor of the chain that `genesis` defines.
-    pub fn new(genesis: &Genesis) -> Self {
+    /// The executor of the epoch with `config`.
+    pub fn new(config: &EpochConfig) -> Self {
         Self {
-            fee: genesis.fee,
-            max_payment_lifetime_ms: genesis.max_payment_lifetime_ms,
-            execution_rounds: genesis.execution_rounds,
+            fee: config.fee,
+            max_payment_lifetime_ms: config.max_payment_lifetime_ms,
+            execution_rounds: config.execution_rounds,
         }
     }
 

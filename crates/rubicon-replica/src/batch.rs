@@ -204,7 +204,7 @@ impl Shard {
             return None;
         }
         let mut batches = Vec::with_capacity(hashes.len());
-        let mut remaining_bytes = self.process.genesis.limits.max_external_bytes;
+        let mut remaining_bytes = self.process.epoch.config.limits.max_external_bytes;
         for hash in hashes {
             let (byte_count, batch) = match self.batches.get(hash) {
                 Some(batch) => (batch.bytes.len(), Some(map_live(batch))),

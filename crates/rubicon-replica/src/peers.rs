@@ -37,7 +37,7 @@ impl ShardPeers {
     pub fn new(process: &crate::ReplicaConfig, shard: ShardId) -> Self {
         let (topology, local_id) = (&process.topology, process.network.local_id());
         let find_collator = |&index: &u16| Some((topology.find_collator(index)?, index));
-        let collators: Vec<_> = process.genesis.shards[shard.index()]
+        let collators: Vec<_> = process.epoch.config.shards[shard.index()]
             .collators
             .iter()
             .filter_map(find_collator)

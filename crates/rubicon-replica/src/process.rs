@@ -14,7 +14,7 @@ use rubicon_master::{Committees, VoteSigner};
 use rubicon_network::Network;
 use rubicon_runtime::Runtime;
 use rubicon_store::{Location, Pruner, RecordKey, Store};
-use rubicon_types::{Genesis, Hash, SecretKey, ShardId, ShardSet, Topology};
+use rubicon_types::{Epoch, Genesis, Hash, SecretKey, ShardId, ShardSet, Topology};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
@@ -37,7 +37,7 @@ pub type GenesisStateLoader = Arc<dyn Fn(ShardId) -> Option<Bytes> + Send + Sync
 pub enum Duty {
     /// Owns each shard while the master chain says so, and stands by otherwise.
     Collator {
-        /// The index into the genesis's collators.
+        /// The index into the epoch's collators.
         index: u16,
         /// Signs readiness attestations.
         key: Box<SecretKey>,
@@ -61,6 +61,8 @@ pub struct ReplicaConfig {
     pub master: MasterChain,
     /// The chain's parameters.
     pub genesis: Arc<Genesis>,
+    /// The epoch in which the process runs.
+    pub epoch: Epoch,
     /// The chain's processes.
     pub topology: Arc<Topology>,
     /// Collator or verifier.
@@ -123,7 +125,7 @@ impl Replicas {
     pub fn start(config: ReplicaConfig, records: &[(RecordKey, Location)], pruner: Pruner) -> Self {
         let process = Arc::new(Process {
             chain_id: config.genesis.compute_chain_id(),
-            committees: Committees::new(&config.genesis),
+            committees: Committees::new(&config.epoch),
             peers: ShardSet::all(config.genesis.shard_count())
                 .iter()
                 .map(|shard| Arc::new(ShardPeers::new(&config, shard)))
@@ -140,7 +142,7 @@ impl Replicas {
         });
         let shard_ids = process
             .topology
-            .list_shards(&process.genesis, process.network.local_id());
+            .list_shards(&process.epoch.config, process.network.local_id());
         let (shards, mailboxes): (Vec<_>, Vec<_>) = shard_ids
             .iter()
             .map(|id| Shard::new(process.clone(), id, records))

@@ -174,7 +174,7 @@ impl<'a> Reader<'a> {
 
     fn get_shard(&self, shard: ShardId) -> &StoredShard {
         self.shards[shard.index()].get_or_init(|| StoredShard {
-            engine: create_engine(&self.chain.genesis, shard),
+            engine: create_engine(&self.chain.genesis.config, shard),
             archives: (self.chain.stores.iter())
                 .map(|(store, records)| Archive::new(store.clone(), shard, records))
                 .collect(),

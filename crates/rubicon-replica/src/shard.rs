@@ -9,7 +9,7 @@ use rubicon_master::{MasterState, ShardEntry, compute_quorum};
 use rubicon_network::Channel;
 use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_store::{Location, RecordKey};
-use rubicon_types::{NodeId, ShardId, encode};
+use rubicon_types::{EpochConfig, NodeId, ShardId, encode};
 use tokio::sync::{Notify, RwLock, watch};
 
 use crate::{
@@ -60,7 +60,7 @@ impl Shard {
         let (owner, mailbox) = owner::create_mailbox();
         let shard = Self {
             id,
-            engine: create_engine(&process.genesis, id),
+            engine: create_engine(&process.epoch.config, id),
             peers: process.peers[id.index()].clone(),
             archive: Archive::new(process.store.clone(), id, records),
             chain: Arc::default(),
@@ -172,11 +172,6 @@ impl Shard {
     }
 }
 
-pub(crate) fn create_engine(genesis: &rubicon_types::Genesis, shard: ShardId) -> PaymentsEngine {
-    PaymentsEngine::new(
-        Payments::new(genesis),
-        shard,
-        genesis.shard_count(),
-        genesis.limits.clone(),
-    )
+pub(crate) fn create_engine(config: &EpochConfig, shard: ShardId) -> PaymentsEngine {
+    PaymentsEngine::new(Payments::new(config), shard, config)
 }

@@ -26,7 +26,7 @@ const FLUSH_ARRIVAL_MS: u64 = 28;
 
 impl ReplicaConfig {
     pub(crate) fn has_costly_messages(&self) -> bool {
-        self.genesis.execution_rounds >= MIN_EXECUTION_ROUNDS
+        self.epoch.config.execution_rounds >= MIN_EXECUTION_ROUNDS
     }
 }
 
@@ -113,7 +113,7 @@ async fn start_speculation(
         batches.retain(|batch| !chain.contains_batch(&batch.hash));
         batches.truncate(count_block_batches(
             (batches.iter()).map(|batch| (&**batch, shard.sum_work(&batch.payments))),
-            &shard.process.genesis.limits,
+            &shard.process.epoch.config.limits,
             shard.get_work_limit(),
         ));
         let inputs = BlockInputs {

@@ -7,8 +7,8 @@ use rubicon_master::derive_validator_keys;
 use rubicon_payments::{Account, PaymentsState};
 use rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES;
 use rubicon_types::{
-    Address, GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Limits, NodeEntry, NodeId, Role,
-    SecretKey, ShardId, ShardSet, Topology, VoteScheme,
+    Address, EpochConfig, Genesis, GenesisShard, Hash, Limits, NodeEntry, NodeId, Role, SecretKey,
+    ShardAssignment, ShardId, ShardSet, Topology, VoteScheme,
 };
 
 /// The opening balance of every funded account.
@@ -104,6 +104,7 @@ impl TestChain {
             .map(|shard| derive_accounts(&parameters, shard))
             .collect();
         let (mut shards, mut opening_snapshots) = (Vec::new(), Vec::new());
+        let mut assignments = Vec::new();
         for (shard, keys) in shard_ids.iter().zip(&accounts) {
             let balances = keys
                 .iter()
@@ -120,9 +121,11 @@ impl TestChain {
                 .map(|member| member % parameters.validator_count);
             let mut committee: Vec<_> = members.collect();
             committee.sort_unstable();
-            shards.push(GenesisShard {
+            assignments.push(ShardAssignment {
                 collators: vec![index, (index + 1) % collator_count],
                 committee,
+            });
+            shards.push(GenesisShard {
                 state_root: state.final_header().state_root,
                 account_count: keys.len() as u64,
                 supply: keys.len() as u64 * OPENING_BALANCE,
@@ -131,18 +134,19 @@ impl TestChain {
         let validators =
             (0..parameters.validator_count).map(|index| derive_key("validator", index.into()));
         let genesis = Genesis {
-            format_version: GENESIS_FORMAT_VERSION,
             name: "simulation".into(),
             is_test_chain: true,
-            fee: 1,
-            max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
-            execution_rounds: parameters.execution_rounds,
-            limits: parameters.limits.clone(),
-            vote_scheme: parameters.vote_scheme,
-            validators: validators.map(|key| derive_validator_keys(&key)).collect(),
-            collators: (0..collator_count)
-                .map(|index| derive_key("collator", index.into()).public_key())
-                .collect(),
+            config: EpochConfig {
+                execution_rounds: parameters.execution_rounds,
+                limits: parameters.limits.clone(),
+                vote_scheme: parameters.vote_scheme,
+                validators: validators.map(|key| derive_validator_keys(&key)).collect(),
+                collators: (0..collator_count)
+                    .map(|index| derive_key("collator", index.into()).public_key())
+                    .collect(),
+                shards: assignments,
+                ..EpochConfig::new(0)
+            },
             shards,
         };
         genesis
@@ -173,7 +177,7 @@ impl TestChain {
 
     /// Returns the preferred owner of `shard`, then its standby.
     pub fn list_collators(&self, shard: ShardId) -> Vec<NodeId> {
-        self.genesis.shards[shard.index()]
+        self.genesis.config.shards[shard.index()]
             .collators
             .iter()
             .copied()
@@ -229,12 +233,14 @@ fn derive_accounts(parameters: &ChainParameters, shard: ShardId) -> Vec<SecretKe
 }
 
 fn create_topology(genesis: &Genesis, verifiers_per_validator: u16) -> Topology {
-    let collators = (0..genesis.collators.len() as u16)
+    let collators = (0..genesis.config.collators.len() as u16)
         .map(|index| (format!("collator-{index}"), Role::Collator { index }));
-    let verifiers = (0..genesis.validators.len() as u16).flat_map(|validator| {
+    let verifiers = (0..genesis.config.validators.len() as u16).flat_map(|validator| {
         (0..verifiers_per_validator).map(move |process| {
             let is_assigned = |shard: &ShardId| {
-                genesis.shards[shard.index()].committee.contains(&validator)
+                genesis.config.shards[shard.index()]
+                    .committee
+                    .contains(&validator)
                     && (u16::from(shard.0) + validator) % verifiers_per_validator == process
             };
             let shards = ShardSet::all(genesis.shard_count())

@@ -279,12 +279,7 @@ fn replay_shard(
     last_master_height: u64,
 ) -> Vec<Entry> {
     let genesis = &cluster.chain.genesis;
-    let engine = PaymentsEngine::new(
-        Payments::new(genesis),
-        shard,
-        genesis.shard_count(),
-        genesis.limits.clone(),
-    );
+    let engine = PaymentsEngine::new(Payments::new(&genesis.config), shard, &genesis.config);
     let mut state = PaymentsState::from_snapshot(&cluster.chain.opening_snapshots[shard.index()])
         .expect("the opening snapshot is valid");
     let queue = build_queue(shard, blocks, last_master_height);

@@ -190,6 +190,7 @@ fn compute_forwarding_time_ms(cluster: &Cluster) -> u64 {
     work / cluster
         .chain
         .genesis
+        .config
         .limits
         .max_account_work
         .max(CREDIT_WORK)

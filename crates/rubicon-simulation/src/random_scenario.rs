@@ -43,8 +43,9 @@ pub fn run_seed(seed: u64) -> Report {
 async fn check_progress_without(cluster: &Cluster, faulty_validators: &[u16]) {
     // The documented bounds for a restart, a leader change and a collator failover, added up.
     const TIMEOUT_MS: u64 = 10_000 + 2_000 + 3_000;
-    let collator =
-        NodeId(cluster.draw_number(0..=cluster.chain.genesis.collators.len() as u64 - 1) as u16);
+    let collator = NodeId(
+        cluster.draw_number(0..=cluster.chain.genesis.config.collators.len() as u64 - 1) as u16,
+    );
     let mut nodes = cluster.chain.list_nodes();
     nodes.retain(|id| {
         cluster

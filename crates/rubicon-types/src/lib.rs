@@ -7,6 +7,8 @@ pub mod absence;
 mod address;
 mod bounce;
 mod encoding;
+mod epoch;
+mod epoch_config;
 pub mod exact_u64;
 mod genesis;
 mod hash;
@@ -33,9 +35,14 @@ pub use absence::AbsenceProof;
 pub use address::{Address, AddressError};
 pub use bounce::{Bounce, BounceList, BounceProof};
 pub use encoding::{ByteReader, DecodeError, decode, encode};
-pub use genesis::{
-    GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard, ValidatorKeys, VoteScheme,
+pub use epoch::{
+    Approval, ApprovedEpochStart, Epoch, EpochError, EpochStart, MAX_DROPPED_BLOCKS, StartReason,
+    compute_quorum,
 };
+pub use epoch_config::{
+    ConfigError, EpochConfig, PROTOCOL_VERSION, ShardAssignment, ValidatorKeys, VoteScheme,
+};
+pub use genesis::{GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard};
 pub use hash::Hash;
 pub use header::Header;
 pub use keys::{

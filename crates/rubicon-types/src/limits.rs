@@ -11,29 +11,38 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Limits {
     /// The total work of a block. The inbound queue gets what the externals leave.
+    #[serde(with = "crate::exact_u64")]
     pub max_block_work: u64,
     /// The total declared work of a block's externals.
+    #[serde(with = "crate::exact_u64")]
     pub max_external_work: u64,
     /// The total encoded size of a block's externals.
+    #[serde(with = "crate::exact_u64")]
     pub max_external_bytes: u64,
     /// Charged to the block, but not to the account, for each internal message. It covers
     /// loading, hashing and storing, and bounds the number of messages in a block.
+    #[serde(with = "crate::exact_u64")]
     pub message_overhead_work: u64,
     /// The declared work that one account may take in queue order before it opens a range.
+    #[serde(with = "crate::exact_u64")]
     pub account_quota_work: u64,
     /// The declared work of one account's internal messages. It bounds the longest slot.
+    #[serde(with = "crate::exact_u64")]
     pub max_account_work: u64,
     /// The work that reading the queue leaves to the open ranges, if there are any.
+    #[serde(with = "crate::exact_u64")]
     pub reserved_range_work: u64,
     /// The number of open ranges in the processing position.
     pub max_open_ranges: u32,
     /// The messages in the segments that the reader opens, and again in those that the ranges
     /// open. It bounds the part of the inbound queue that a block needs in memory.
+    #[serde(with = "crate::exact_u64")]
     pub max_scanned_messages: u64,
     /// The number of slots in an execution group. The default gives one group per block, which
     /// is the fastest shape (`journal/planner.md`).
     pub max_group_slots: u32,
     /// The declared work of one slot. The rest of an account's messages go to later groups.
+    #[serde(with = "crate::exact_u64")]
     pub max_slot_work: u64,
 }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Genesis, PublicKey, ShardId, ShardSet};
+use crate::{EpochConfig, PublicKey, ShardId, ShardSet};
 
 /// A process's index in [`Topology::nodes`].
 #[derive(
@@ -43,12 +43,12 @@ impl fmt::Display for NodeId {
 pub enum Role {
     /// Owns or stands by for the shards that the genesis assigns to it.
     Collator {
-        /// The index into [`Genesis::collators`].
+        /// The index into [`EpochConfig::collators`].
         index: u16,
     },
     /// Re-executes and signs blocks for a validator.
     Verifier {
-        /// The index into [`Genesis::validators`].
+        /// The index into [`EpochConfig::validators`].
         validator: u16,
         /// This process's part of the validator's shards.
         shards: ShardSet,
@@ -125,9 +125,9 @@ impl Topology {
     }
 
     /// The shards whose state `node` holds.
-    pub fn list_shards(&self, genesis: &Genesis, node: NodeId) -> ShardSet {
+    pub fn list_shards(&self, config: &EpochConfig, node: NodeId) -> ShardSet {
         match self.nodes[node.index()].role {
-            Role::Collator { index } => genesis.list_collator_shards(index),
+            Role::Collator { index } => config.list_collator_shards(index),
             Role::Verifier { shards, .. } => shards,
             Role::Gateway | Role::Indexer => ShardSet::default(),
         }

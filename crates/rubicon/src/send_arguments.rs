@@ -69,7 +69,7 @@ impl SendArguments {
             let report = Report {
                 result,
                 from: key.address(),
-                fee: Amount(if is_charged { client.genesis().fee } else { 0 }),
+                fee: Amount(if is_charged { client.get_config().fee } else { 0 }),
                 payment: PaymentJson::new(client.chain_id(), &sent.payment),
             };
             // The exit code reports the payment, even if nobody reads the output.

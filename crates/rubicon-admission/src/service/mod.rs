@@ -86,7 +86,7 @@ pub fn describe_chain(genesis: &Genesis, topology: &Topology) -> proto::ChainInf
         chain_id: genesis.compute_chain_id().0.to_vec().into(),
         shard_count: genesis.shard_count().into(),
         genesis_json: serde_json::to_string(genesis).expect("a genesis has only string keys"),
-        collator_urls: (0..genesis.collators.len() as u16)
+        collator_urls: (0..genesis.config.collators.len() as u16)
             .map(|index| {
                 list_urls(Role::Collator { index })
                     .next()

@@ -18,7 +18,8 @@ impl ShardAuditor {
     pub(super) fn check_header_chain(&mut self, master_height: u64, header: &Header) {
         let (parent, violations) = (&self.parent, &mut self.violations);
         violations.check_equal(HeaderChain, "shard", header.shard, self.shard);
-        violations.check_equal(HeaderChain, "epoch", header.epoch, parent.epoch);
+        let expected_epoch = header.epoch.max(parent.epoch);
+        violations.check_equal(HeaderChain, "epoch", header.epoch, expected_epoch);
         violations.check_equal(
             HeaderChain,
             "height",

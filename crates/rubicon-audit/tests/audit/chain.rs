@@ -144,9 +144,8 @@ impl<'a> Chain<'a> {
         }
         let mut slices = vec![Vec::new(); shard_count.into()];
         for (shard, externals) in ShardSet::all(shard_count).iter().zip(externals) {
-            let executor = Payments::new(&self.record.genesis);
-            let engine =
-                PaymentsEngine::new(executor, shard, shard_count, self.scenario.limits.clone());
+            let executor = Payments::new(&self.record.genesis.config);
+            let engine = PaymentsEngine::new(executor, shard, &self.record.genesis.config);
             let (state, queue) = (&mut self.states[shard.index()], &self.queues[shard.index()]);
             let inputs = BlockInputs {
                 chain_time_ms,
@@ -257,27 +256,32 @@ impl<'a> Chain<'a> {
 fn create_genesis(states: &[PaymentsState], limits: Limits) -> Genesis {
     let key = PublicKey([1; 32]);
     let create_shard = |state: &PaymentsState| GenesisShard {
-        collators: vec![0],
-        committee: vec![0],
         state_root: state.tip_header().state_root,
         account_count: state.tip_header().account_count,
         supply: state.tip_header().account_count * OPENING_BALANCE,
     };
     Genesis {
-        format_version: GENESIS_FORMAT_VERSION,
         name: "audit test".to_owned(),
         is_test_chain: true,
-        fee: 3,
-        max_payment_lifetime_ms: MAX_LIFETIME_MS,
-        execution_rounds: 0,
-        limits,
-        vote_scheme: VoteScheme::Ed25519,
-        validators: vec![ValidatorKeys {
-            signing_key: key,
-            bls_key: [0; 96],
-            bls_proof: [0; 48],
-        }],
-        collators: vec![key],
+        config: EpochConfig {
+            fee: 3,
+            max_payment_lifetime_ms: MAX_LIFETIME_MS,
+            limits,
+            validators: vec![ValidatorKeys {
+                signing_key: key,
+                bls_key: [0; 96],
+                bls_proof: [0; 48],
+            }],
+            collators: vec![key],
+            shards: vec![
+                ShardAssignment {
+                    collators: vec![0],
+                    committee: vec![0]
+                };
+                states.len()
+            ],
+            ..EpochConfig::new(0)
+        },
         shards: states.iter().map(create_shard).collect(),
     }
 }

@@ -326,7 +326,7 @@ impl Injector {
 
     /// Asks the first healthy validator that has caught up.
     fn find_leader(&self, faulty_nodes: &[NodeId]) -> Option<u16> {
-        (0..self.cluster.client.genesis().validators.len() as u16)
+        (0..self.cluster.client.get_config().validators.len() as u16)
             .filter_map(|validator| self.cluster.topology.find_consensus_node(validator))
             .filter(|node| !faulty_nodes.contains(node))
             .filter_map(|node| {

@@ -48,7 +48,7 @@ impl Duties<'_> {
         match fault.role {
             Role::Collator | Role::Gateway => self.list_collators(fault),
             Role::MasterLeader => {
-                let validators = 0..self.genesis.validators.len() as u16;
+                let validators = 0..self.genesis.config.validators.len() as u16;
                 sort_nodes(
                     validators.filter_map(|validator| self.topology.find_consensus_node(validator)),
                 )
@@ -61,17 +61,17 @@ impl Duties<'_> {
     fn list_collators(&self, fault: &Fault) -> Vec<NodeId> {
         let shards = list_shards(fault.shard, self.genesis.shard_count());
         let collators = (shards.into_iter())
-            .flat_map(|shard| &self.genesis.shards[usize::from(shard)].collators);
+            .flat_map(|shard| &self.genesis.config.shards[usize::from(shard)].collators);
         sort_nodes(collators.filter_map(|collator| self.topology.find_collator(*collator)))
     }
 
     /// Prefers validators that no other fault is hitting, and then those that do not lead.
     fn choose_validators(&self, fault: &Fault, fault_index: usize) -> Vec<u16> {
         let mut validators: Vec<u16> = match fault.shard {
-            Some(Selection::Number(shard)) => {
-                self.genesis.shards[usize::from(shard)].committee.clone()
-            }
-            _ => (0..self.genesis.validators.len() as u16).collect(),
+            Some(Selection::Number(shard)) => self.genesis.config.shards[usize::from(shard)]
+                .committee
+                .clone(),
+            _ => (0..self.genesis.config.validators.len() as u16).collect(),
         };
         let rotation = fault_index % validators.len();
         validators.rotate_left(rotation);

@@ -12,8 +12,8 @@ use rubicon_client::proto::{
 };
 use rubicon_master::{FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState, StateProof};
 use rubicon_types::{
-    Action, GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Limits, PaymentContent, PublicKey,
-    SecretKey, SignedPayment, ValidatorKeys, VoteScheme,
+    Action, EpochConfig, Genesis, GenesisShard, PaymentContent, PublicKey, SecretKey,
+    ShardAssignment, SignedPayment, ValidatorKeys,
 };
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio_stream::wrappers::{UnboundedReceiverStream, WatchStream};
@@ -125,6 +125,7 @@ pub fn create_state(height: u64, owner: u16, term: u64) -> MasterState {
 /// A block that commits to `state`, with a finalization signed by `key`.
 pub fn finalize_state(state: &MasterState, key: &SecretKey) -> FinalMasterBlock {
     let block = MasterBlock {
+        epoch: state.config.epoch,
         height: state.height,
         time_ms: state.time_ms,
         state_hash: state.hash(),
@@ -246,26 +247,21 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
 
 fn create_genesis() -> Genesis {
     Genesis {
-        format_version: GENESIS_FORMAT_VERSION,
         name: "mock".to_owned(),
         is_test_chain: true,
-        fee: 1,
-        max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
-        execution_rounds: 0,
-        limits: Limits::default(),
-        vote_scheme: VoteScheme::Ed25519,
-        validators: vec![ValidatorKeys {
-            signing_key: get_validator_key().public_key(),
-            bls_key: [0; 96],
-            bls_proof: [0; 48],
-        }],
-        collators: vec![PublicKey([1; 32]), PublicKey([2; 32])],
-        shards: vec![GenesisShard {
-            collators: vec![0, 1],
-            committee: vec![0],
-            state_root: Hash::ZERO,
-            account_count: 0,
-            supply: 0,
-        }],
+        config: EpochConfig {
+            validators: vec![ValidatorKeys {
+                signing_key: get_validator_key().public_key(),
+                bls_key: [0; 96],
+                bls_proof: [0; 48],
+            }],
+            collators: vec![PublicKey([1; 32]), PublicKey([2; 32])],
+            shards: vec![ShardAssignment {
+                collators: vec![0, 1],
+                committee: vec![0],
+            }],
+            ..EpochConfig::new(0)
+        },
+        shards: vec![GenesisShard::default()],
     }
 }

@@ -26,7 +26,7 @@ impl Validator {
         }
         let node = self.node();
         let (block, state) =
-            (self.mempool.lock()).build_block(&node.genesis, &parent, node.runtime.now_ms());
+            (self.mempool.lock()).build_block(&node.epoch.config, &parent, node.runtime.now_ms());
         let hash = state.block_hash;
         (self.proposals.lock()).insert(hash, Arc::new(block), Some(Arc::new(state)));
         hash
@@ -125,7 +125,8 @@ impl Validator {
         if let Some(shard) = self.find_omitted_shard(view, &parent, &block) {
             return Err(format!("it omits an overdue certificate of shard {shard}"));
         }
-        let state = (parent.apply(&node.genesis, &block)).map_err(|error| error.to_string())?;
+        let state =
+            (parent.apply(&node.epoch.config, &block)).map_err(|error| error.to_string())?;
         let result = self.verify_signatures(&block).await.map(|()| state);
         (node.runtime)
             .sleep_until_ms(time_ms.saturating_sub(MAX_TIME_LEAD_MS))

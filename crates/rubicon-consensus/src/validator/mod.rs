@@ -134,7 +134,7 @@ pub(crate) async fn start_validator(
         index: node
             .find_validator(local_id)
             .unwrap_or_else(|| panic!("node {local_id} does not run consensus")),
-        committees: Committees::new(&node.genesis),
+        committees: Committees::new(&node.epoch),
         mempool: Mutex::new(Mempool::new(&node.genesis)),
         proposals: Mutex::default(),
         finalization: Mutex::default(),

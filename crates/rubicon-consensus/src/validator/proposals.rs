@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use rubicon_master::{
     FinalMasterBlock, Finality, MasterBlock, MasterState, QuorumCertificate, VoteSubject,
 };
-use rubicon_types::{Genesis, Hash};
+use rubicon_types::{EpochConfig, Hash};
 
 use super::Validator;
 use crate::{
@@ -50,7 +50,7 @@ impl Proposals {
     /// missing or does not apply.
     fn compute_state(
         &mut self,
-        genesis: &Genesis,
+        config: &Arc<EpochConfig>,
         head: Arc<MasterState>,
         hash: Hash,
     ) -> Result<Arc<MasterState>, Hash> {
@@ -64,7 +64,7 @@ impl Proposals {
             if let Some(state) = entry.state {
                 return Ok(state);
             }
-            let state = parent.apply(genesis, &entry.block);
+            let state = parent.apply(config, &entry.block);
             let state = Arc::new(state.map_err(|_| entry.block.hash())?);
             self.insert(state.block_hash, entry.block, Some(Arc::clone(&state)));
             Ok(state)
@@ -80,7 +80,7 @@ impl Validator {
 
     fn compute_state(&self, hash: Hash) -> Result<Arc<MasterState>, Hash> {
         let mut proposals = self.proposals.lock();
-        proposals.compute_state(&self.node().genesis, self.chain.get_head().state, hash)
+        proposals.compute_state(&self.node().epoch.config, self.chain.get_head().state, hash)
     }
 
     /// Returns the state after the notarized or final block `hash`, fetching what is missing.

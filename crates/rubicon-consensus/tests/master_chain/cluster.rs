@@ -18,8 +18,8 @@ use rubicon_network::simulated::{Delivery, Fabric};
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
 use rubicon_store::{MemoryDisk, Store, StoreConfig};
 use rubicon_types::{
-    Address, GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Header, Limits, NodeEntry,
-    NodeId, OpenRange, QueueKey, Role, SecretKey, ShardSet, TICK_MS, Topology, VoteScheme,
+    Address, EpochConfig, Genesis, GenesisShard, Hash, Header, NodeEntry, NodeId, OpenRange,
+    QueueKey, Role, SecretKey, ShardAssignment, ShardSet, TICK_MS, Topology,
 };
 
 const COLLATOR_COUNT: usize = 2;
@@ -88,29 +88,24 @@ pub fn derive_key(index: usize) -> SecretKey {
 }
 
 fn create_genesis(validator_count: usize) -> Genesis {
-    let create_shard = |owner: u16| GenesisShard {
+    let create_shard = |owner: u16| ShardAssignment {
         collators: vec![owner, 1 - owner],
         committee: (0..validator_count.min(MAX_COMMITTEE_SIZE) as u16).collect(),
-        state_root: Hash::ZERO,
-        account_count: 0,
-        supply: 0,
     };
     Genesis {
-        format_version: GENESIS_FORMAT_VERSION,
         name: "consensus".into(),
         is_test_chain: true,
-        fee: 1,
-        max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
-        execution_rounds: 0,
-        limits: Limits::default(),
-        vote_scheme: VoteScheme::Ed25519,
-        validators: (0..validator_count)
-            .map(|index| derive_validator_keys(&derive_key(index)))
-            .collect(),
-        collators: (0..COLLATOR_COUNT)
-            .map(|index| derive_key(validator_count + index).public_key())
-            .collect(),
-        shards: vec![create_shard(0), create_shard(1)],
+        config: EpochConfig {
+            validators: (0..validator_count)
+                .map(|index| derive_validator_keys(&derive_key(index)))
+                .collect(),
+            collators: (0..COLLATOR_COUNT)
+                .map(|index| derive_key(validator_count + index).public_key())
+                .collect(),
+            shards: vec![create_shard(0), create_shard(1)],
+            ..EpochConfig::new(0)
+        },
+        shards: vec![GenesisShard::default(); 2],
     }
 }
 
@@ -188,7 +183,7 @@ impl Cluster {
     }
 
     pub fn get_collator(&self, index: usize) -> usize {
-        self.genesis.validators.len() + index
+        self.genesis.config.validators.len() + index
     }
 
     pub fn get_gateway(&self) -> usize {
@@ -391,7 +386,9 @@ impl Cluster {
         let mut state = MasterState::genesis(&self.genesis);
         for height in 1..=head.height {
             let block = self.fetch_block(node, height).await;
-            state = state.apply(&self.genesis, &block.block).unwrap();
+            state = state
+                .apply(&self.genesis.first_epoch().config, &block.block)
+                .unwrap();
         }
         assert_eq!(state.block_hash, head.block_hash);
     }
@@ -405,9 +402,9 @@ async fn produce_headers(
     shard: u16,
     observations: Arc<Mutex<Observations>>,
 ) {
-    let committees = Committees::new(&genesis);
-    let signers: Vec<_> = (genesis.shards[usize::from(shard)].committee.iter())
-        .map(|&validator| VoteSigner::new(&genesis, &derive_key(validator.into())))
+    let committees = Committees::new(&genesis.first_epoch());
+    let signers: Vec<_> = (genesis.config.shards[usize::from(shard)].committee.iter())
+        .map(|&validator| VoteSigner::new(&genesis.first_epoch(), &derive_key(validator.into())))
         .collect();
     loop {
         let tick_ms = (runtime.now_ms() / TICK_MS + 1) * TICK_MS;
@@ -415,6 +412,7 @@ async fn produce_headers(
         let state = chain.get_state();
         let parent = &state.shards[usize::from(shard)].header;
         let mut header = Header {
+            epoch: genesis.config.epoch,
             height: parent.height + 1,
             parent_hash: parent.hash(),
             chain_time_ms: tick_ms,

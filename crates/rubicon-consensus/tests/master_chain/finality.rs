@@ -138,7 +138,7 @@ fn block_without_its_own_finalization_is_proved_through_a_descendant() {
         let verify = |change: fn(&mut Finality)| {
             let mut finality = finality.clone();
             change(&mut finality);
-            verifier.verify_proof(block.block.hash(), &finality.encode())
+            verifier.verify_proof(&block.block.summarize(), &finality.encode())
         };
         let unlinking_changes: [fn(&mut Finality); 3] = [
             |finality| finality.descendants.clear(),

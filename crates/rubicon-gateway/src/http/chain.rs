@@ -55,8 +55,8 @@ pub(super) async fn get_chain(State(gateway): State<Gateway>) -> Json<ChainJson>
         chain_id: *client.chain_id(),
         name: client.genesis().name.clone(),
         shard_count: client.shard_count(),
-        fee: Amount(client.genesis().fee),
-        max_payment_lifetime_ms: client.genesis().max_payment_lifetime_ms,
+        fee: Amount(client.get_config().fee),
+        max_payment_lifetime_ms: client.get_config().max_payment_lifetime_ms,
         outcome_window_ms: client.chain_info().outcome_window_ms,
     })
 }

@@ -22,9 +22,9 @@ use rubicon_master::{
 };
 use rubicon_payments::{Account, Payments, PaymentsBlock, PaymentsEngine, PaymentsState};
 use rubicon_types::{
-    Action, Address, GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Limits, PaymentContent,
-    PublicKey, Recipient, SecretKey, ShardId, SignedPayment, TICK_MS, VoteScheme,
-    derive_account_key, encode,
+    Action, Address, EpochConfig, Genesis, GenesisShard, Limits, PaymentContent, PublicKey,
+    Recipient, SecretKey, ShardAssignment, ShardId, SignedPayment, TICK_MS, derive_account_key,
+    encode,
 };
 use tokio::{net::TcpListener, sync::watch, task::JoinSet};
 use tonic::{
@@ -206,28 +206,31 @@ async fn serve(listener: TcpListener, service: impl Rubicon) {
 
 fn create_genesis(states: &[PaymentsState], validator: &SecretKey) -> Genesis {
     let describe_shard = |state: &PaymentsState| GenesisShard {
-        collators: vec![0, 1],
-        committee: vec![0],
         state_root: state.final_header().state_root,
         account_count: state.final_header().account_count,
         supply: 0,
     };
     Genesis {
-        format_version: GENESIS_FORMAT_VERSION,
         name: "mock".to_owned(),
         is_test_chain: true,
-        fee: 1,
-        max_payment_lifetime_ms: Genesis::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
-        execution_rounds: 0,
-        // An account takes 500 credits per block, in several groups.
-        limits: Limits {
-            max_account_work: 2000,
-            max_slot_work: 1200,
-            ..Limits::default()
+        config: EpochConfig {
+            // An account takes 500 credits per block, in several groups.
+            limits: Limits {
+                max_account_work: 2000,
+                max_slot_work: 1200,
+                ..Limits::default()
+            },
+            validators: vec![derive_validator_keys(validator)],
+            collators: vec![PublicKey([1; 32]), PublicKey([2; 32])],
+            shards: vec![
+                ShardAssignment {
+                    collators: vec![0, 1],
+                    committee: vec![0]
+                };
+                states.len()
+            ],
+            ..EpochConfig::new(0)
         },
-        vote_scheme: VoteScheme::Ed25519,
-        validators: vec![derive_validator_keys(validator)],
-        collators: vec![PublicKey([1; 32]), PublicKey([2; 32])],
         shards: states.iter().map(describe_shard).collect(),
     }
 }
@@ -333,10 +336,9 @@ impl MockChain {
         let (mut blocks, mut traces) = (Vec::new(), Vec::new());
         for (shard, (state, queue)) in (0..).map(ShardId).zip(&mut self.shards) {
             let engine = PaymentsEngine::new(
-                Payments::new(&self.genesis),
+                Payments::new(&self.genesis.config),
                 shard,
-                SHARD_COUNT,
-                self.genesis.limits.clone(),
+                &self.genesis.config,
             );
             let externals = self
                 .pool
@@ -386,6 +388,7 @@ impl MockChain {
             entry.header = block.header.clone();
         }
         let block = MasterBlock {
+            epoch: state.config.epoch,
             height,
             time_ms: height * TICK_MS,
             state_hash: state.hash(),

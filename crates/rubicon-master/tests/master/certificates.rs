@@ -10,12 +10,12 @@ use crate::fixture::{Chain, create_child, create_genesis, create_validator_key};
 const SCHEMES: [VoteScheme; 2] = [VoteScheme::Ed25519, VoteScheme::Bls];
 
 fn sign_vote(genesis: &Genesis, validator: u16, header: &Header) -> Vote {
-    VoteSigner::new(genesis, &create_validator_key(validator)).sign(header)
+    VoteSigner::new(&genesis.first_epoch(), &create_validator_key(validator)).sign(header)
 }
 
 fn certify_header(genesis: &Genesis, shard: u8, validators: &[u16]) -> CertifiedHeader {
     let header = create_child(&genesis.get_header(ShardId(shard)), 600, 0);
-    let mut collector = VoteCollector::new(&Committees::new(genesis), &header);
+    let mut collector = VoteCollector::new(&Committees::new(&genesis.first_epoch()), &header);
     let certificate = validators
         .iter()
         .find_map(|&validator| collector.add(validator, sign_vote(genesis, validator, &header)));
@@ -38,7 +38,7 @@ fn quorum_is_more_than_two_thirds() {
 fn batch_fails_if_any_certificate_is_for_another_header() {
     for scheme in SCHEMES {
         let genesis = create_genesis(3, 4, scheme);
-        let committees = Committees::new(&genesis);
+        let committees = Committees::new(&genesis.first_epoch());
         let valid = [(0, [0, 1, 2]), (1, [3, 1, 2]), (2, [0, 3, 2])]
             .map(|(shard, signers)| certify_header(&genesis, shard, &signers));
         assert_eq!(committees.verify_certificates(&valid), Ok(()));
@@ -65,7 +65,7 @@ fn swapped_signatures_do_not_cancel_in_a_batch() {
         let [mut left, mut right] = [0, 1].map(|shard| certify_header(&genesis, shard, &[0, 1, 2]));
         std::mem::swap(&mut left.certificate, &mut right.certificate);
         assert!(
-            Committees::new(&genesis)
+            Committees::new(&genesis.first_epoch())
                 .verify_certificates([&left, &right])
                 .is_err()
         );
@@ -79,21 +79,21 @@ fn certificate_is_bound_to_its_chain_scheme_and_signers() {
         let valid = certify_header(&genesis, 0, &[0, 1, 2]);
         for other in [
             Genesis {
-                fee: 2,
+                name: "other".into(),
                 ..genesis.clone()
             },
             Genesis {
-                vote_scheme: other_scheme,
+                config: create_genesis(1, 4, other_scheme).config,
                 ..genesis.clone()
             },
         ] {
             assert!(
-                Committees::new(&other)
+                Committees::new(&other.first_epoch())
                     .verify_certificates([&valid])
                     .is_err()
             );
         }
-        let committees = Committees::new(&genesis);
+        let committees = Committees::new(&genesis.first_epoch());
         for bitmap in [
             vec![],
             vec![0b0011],
@@ -118,15 +118,15 @@ fn certificate_is_bound_to_its_chain_scheme_and_signers() {
 fn only_committee_members_count_and_each_once() {
     for scheme in SCHEMES {
         let mut genesis = create_genesis(1, 7, scheme);
-        genesis.shards[0].committee = vec![1, 3, 4, 6];
+        genesis.config.shards[0].committee = vec![1, 3, 4, 6];
         let certified = certify_header(&genesis, 0, &[0, 2, 5, 6, 6, 6, 3, 1]);
         let signers = certified.certificate.signers().iter();
         let validators: Vec<_> = signers
-            .map(|index| genesis.shards[0].committee[index])
+            .map(|index| genesis.config.shards[0].committee[index])
             .collect();
         assert_eq!(validators, [1, 3, 6]);
         assert_eq!(
-            Committees::new(&genesis).verify_certificates([&certified]),
+            Committees::new(&genesis.first_epoch()).verify_certificates([&certified]),
             Ok(())
         );
     }
@@ -135,10 +135,10 @@ fn only_committee_members_count_and_each_once() {
 #[test]
 fn key_without_its_own_proof_of_possession_is_refused() {
     let mut genesis = create_genesis(1, 4, VoteScheme::Bls);
-    assert_eq!(Committees::verify_possession(&genesis), Ok(()));
-    genesis.validators[2].bls_proof = genesis.validators[1].bls_proof;
+    assert_eq!(Committees::verify_possession(&genesis.config), Ok(()));
+    genesis.config.validators[2].bls_proof = genesis.config.validators[1].bls_proof;
     assert!(
-        Committees::verify_possession(&genesis)
+        Committees::verify_possession(&genesis.config)
             .unwrap_err()
             .0
             .contains("validators[2]")
@@ -148,7 +148,7 @@ fn key_without_its_own_proof_of_possession_is_refused() {
 #[test]
 fn readiness_signature_covers_every_field() {
     let chain = Chain::new(2);
-    let committees = Committees::new(&chain.genesis);
+    let committees = Committees::new(&chain.genesis.first_epoch());
     let mut statements = vec![chain.sign_readiness(1); 7];
     statements[1].collator = 0;
     statements[2].collator = 999;
@@ -171,7 +171,7 @@ proptest! {
         invalid in prop::collection::btree_set(0..10u16, 0..5),
     ) {
         let genesis = create_genesis(1, 10, scheme);
-        let committees = Committees::new(&genesis);
+        let committees = Committees::new(&genesis.first_epoch());
         let header = create_child(&genesis.get_header(ShardId(0)), 600, 0);
         let mut collector = VoteCollector::new(&committees, &header);
         let mut valid_count = 0;

@@ -12,8 +12,7 @@ fn create_address(index: u8) -> Address {
 }
 
 fn get_reason(chain: &Chain, account: u8) -> Option<CongestionReason> {
-    let result =
-        Congestion::new(&chain.genesis, &chain.state).check_destination(&create_address(account));
+    let result = Congestion::new(&chain.state).check_destination(&create_address(account));
     result.err().map(|congested| congested.reason)
 }
 
@@ -72,7 +71,7 @@ fn shard_admits_nothing_while_an_unlisted_range_is_old() {
             progress.executed_to.master_height = if is_old { 1 } else { header.master_ref };
             true
         });
-        let congestion = Congestion::new(&chain.genesis, &chain.state);
+        let congestion = Congestion::new(&chain.state);
         let verdict = Throttle::default().check_payment(&congestion, [create_address(1)], 0);
         assert_eq!(
             verdict.is_ok(),
@@ -109,7 +108,7 @@ fn master_outage_throttles_nothing() {
     let mut chain = Chain::start(2);
     chain.now_ms += 1000 * TICK_MS;
     chain.run_ticks(2, |_, _| false);
-    assert!(Congestion::new(&chain.genesis, &chain.state).is_empty());
+    assert!(Congestion::new(&chain.state).is_empty());
 }
 
 #[test]
@@ -117,7 +116,7 @@ fn forwarders_with_their_own_backlogs_share_the_allowance_of_their_target() {
     let mut chain = Chain::start(4);
     // Accounts 2 and 3 forward into 1, and 4 forwards into 3.
     publish_progress(&mut chain, &[1, 2, 3], 400, &[(2, 1), (3, 1), (4, 3)]);
-    let congestion = Congestion::new(&chain.genesis, &chain.state);
+    let congestion = Congestion::new(&chain.state);
     let mut throttle = Throttle::default();
     let mut admit = |now_ms: &u64| {
         let account = create_address(1 + (now_ms % 4) as u8);
@@ -132,10 +131,7 @@ fn forwarders_with_their_own_backlogs_share_the_allowance_of_their_target() {
 fn throttle_paces_a_backlog_and_its_forwarders_together() {
     let mut chain = Chain::start(4);
     publish_progress(&mut chain, &[1], 400, &[(2, 1)]);
-    let (congestion, mut throttle) = (
-        Congestion::new(&chain.genesis, &chain.state),
-        Throttle::default(),
-    );
+    let (congestion, mut throttle) = (Congestion::new(&chain.state), Throttle::default());
     let mut admit = |account, now_ms| {
         throttle
             .admit_payment(&congestion, [3, account].map(create_address), now_ms)
@@ -155,7 +151,7 @@ fn throttle_paces_a_backlog_and_its_forwarders_together() {
     );
 
     publish_progress(&mut chain, &[1], 0, &[]);
-    let congestion = Congestion::new(&chain.genesis, &chain.state);
+    let congestion = Congestion::new(&chain.state);
     assert!(
         Throttle::default()
             .admit_payment(&congestion, [create_address(2)], 0)
@@ -184,6 +180,6 @@ proptest! {
             }
         }
         publish_progress(&mut chain, &[], 0, &edges);
-        prop_assert!(Congestion::new(&chain.genesis, &chain.state).is_empty());
+        prop_assert!(Congestion::new( &chain.state).is_empty());
     }
 }

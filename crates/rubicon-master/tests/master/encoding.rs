@@ -1,9 +1,9 @@
 //! Golden bytes. A failure here means that stored blocks or signatures are no longer valid.
 
 use rubicon_master::{Certificate, CertifiedHeader, MasterBlock, Readiness, SignerSet, Vote};
-use rubicon_types::{Hash, Header, ShardId, Signature, encode};
+use rubicon_types::{Hash, Header, ShardId, Signature, VoteScheme, encode};
 
-use crate::fixture::{Chain, create_collator_key, create_validator_key};
+use crate::fixture::{Chain, create_collator_key, create_genesis, create_validator_key};
 
 #[test]
 fn votes_and_certificates_keep_their_layout() {
@@ -59,10 +59,14 @@ fn block_state_and_keys_keep_their_digests() {
         state_hash: Hash([6; 32]),
     };
     let keys = rubicon_master::derive_validator_keys(&create_validator_key(0));
+    let mut genesis = create_genesis(2, 1, VoteScheme::Ed25519);
+    (genesis.config.epoch, genesis.config.protocol_version) = (0, 1);
+    let mut chain = Chain::from_genesis(genesis);
+    chain.run_ticks(10, |_, _| true);
     let digests = [
         Hash::of(&encode(&block)),
         block.hash(),
-        Chain::start(2).state.hash(),
+        chain.state.hash(),
         Hash::of(&encode(&keys)),
     ];
     assert_eq!(

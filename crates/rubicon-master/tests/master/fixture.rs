@@ -5,8 +5,8 @@ use rubicon_master::{
     derive_validator_keys,
 };
 use rubicon_types::{
-    GENESIS_FORMAT_VERSION, Genesis, GenesisShard, Hash, Header, Limits, SecretKey, ShardId,
-    TICK_MS, VoteScheme,
+    EpochConfig, Genesis, GenesisShard, Hash, Header, SecretKey, ShardAssignment, ShardId, TICK_MS,
+    VoteScheme,
 };
 
 pub const START_MS: u64 = 1_000_000 * TICK_MS;
@@ -24,34 +24,32 @@ pub fn create_collator_key(index: u16) -> SecretKey {
 
 /// Shard `n` has the preferred owner `n` and the standby `n + 1`.
 pub fn create_genesis(shard_count: u16, validator_count: u16, vote_scheme: VoteScheme) -> Genesis {
-    let create_shard = |index| GenesisShard {
+    let create_shard = |index| ShardAssignment {
         collators: vec![index, index + 1],
         committee: (0..validator_count).collect(),
-        state_root: Hash::ZERO,
-        account_count: 0,
-        supply: 0,
     };
     Genesis {
-        format_version: GENESIS_FORMAT_VERSION,
         name: "test".into(),
         is_test_chain: true,
-        fee: 1,
-        max_payment_lifetime_ms: 1,
-        execution_rounds: 0,
-        limits: Limits::default(),
-        vote_scheme,
-        validators: (0..validator_count)
-            .map(|index| derive_validator_keys(&create_validator_key(index)))
-            .collect(),
-        collators: (0..=shard_count)
-            .map(|index| create_collator_key(index).public_key())
-            .collect(),
-        shards: (0..shard_count).map(create_shard).collect(),
+        config: EpochConfig {
+            max_payment_lifetime_ms: 1,
+            vote_scheme,
+            validators: (0..validator_count)
+                .map(|index| derive_validator_keys(&create_validator_key(index)))
+                .collect(),
+            collators: (0..=shard_count)
+                .map(|index| create_collator_key(index).public_key())
+                .collect(),
+            shards: (0..shard_count).map(create_shard).collect(),
+            ..EpochConfig::new(0)
+        },
+        shards: vec![GenesisShard::default(); shard_count.into()],
     }
 }
 
 pub fn create_child(parent: &Header, chain_time_ms: u64, master_ref: u64) -> Header {
     Header {
+        epoch: 1,
         shard: parent.shard,
         height: parent.height + 1,
         parent_hash: parent.hash(),
@@ -84,7 +82,10 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(shard_count: u16) -> Self {
-        let genesis = create_genesis(shard_count, 1, VoteScheme::Ed25519);
+        Self::from_genesis(create_genesis(shard_count, 1, VoteScheme::Ed25519))
+    }
+
+    pub fn from_genesis(genesis: Genesis) -> Self {
         Self {
             state: MasterState::genesis(&genesis),
             mempool: Mempool::new(&genesis),
@@ -112,6 +113,7 @@ impl Chain {
             let mut headers = Vec::new();
             for entry in &self.state.shards {
                 let mut header = create_child(&entry.header, tick_ms, self.state.height);
+                header.epoch = self.state.config.epoch;
                 if produce(entry.owner, &mut header) {
                     headers.push(header);
                 }
@@ -128,10 +130,17 @@ impl Chain {
     pub fn run_until(&mut self, end_ms: u64) {
         while self.now_ms < end_ms {
             if self.mempool.get_proposal_time_ms(&self.state, self.now_ms) <= self.now_ms {
-                let (block, state) =
-                    self.mempool
-                        .build_block(&self.genesis, &self.state, self.now_ms);
-                assert_eq!(self.state.apply(&self.genesis, &block).as_ref(), Ok(&state));
+                let (block, state) = self.mempool.build_block(
+                    &self.genesis.first_epoch().config,
+                    &self.state,
+                    self.now_ms,
+                );
+                assert_eq!(
+                    self.state
+                        .apply(&self.genesis.first_epoch().config, &block)
+                        .as_ref(),
+                    Ok(&state)
+                );
                 self.mempool.prune(&state);
                 self.state = state;
                 self.blocks.push(block);

@@ -143,7 +143,11 @@ fn validator_refuses_a_proposal_that_omits_a_shard_for_a_tick() {
     chain.submit_header(header.clone());
     let mut leader = Mempool::new(&chain.genesis);
     let find_omitted = |leader: &Mempool, elapsed_ms| {
-        let (block, _) = leader.build_block(&chain.genesis, &chain.state, chain.now_ms);
+        let (block, _) = leader.build_block(
+            &chain.genesis.first_epoch().config,
+            &chain.state,
+            chain.now_ms,
+        );
         chain
             .mempool
             .find_omitted_shard(&chain.state, &block, chain.now_ms + elapsed_ms)

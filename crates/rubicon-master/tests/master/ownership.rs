@@ -141,7 +141,12 @@ fn readiness_that_is_behind_or_from_another_term_has_no_effect() {
     for (readiness, expected_owner) in cases {
         let (_, state) = chain
             .state
-            .build_block(&chain.genesis, chain.now_ms, Vec::new(), vec![readiness])
+            .build_block(
+                &chain.genesis.first_epoch().config,
+                chain.now_ms,
+                Vec::new(),
+                vec![readiness],
+            )
             .unwrap();
         assert_eq!(state.shards[0].owner, expected_owner);
     }

@@ -20,9 +20,12 @@ fn create_descendants(chain: &Chain, shard: usize, count: usize) -> Vec<Header> 
 
 fn build_block(chain: &Chain, headers: Vec<Header>) -> Result<(MasterBlock, MasterState), String> {
     let headers = headers.into_iter().map(attach_placeholder).collect();
-    let result = chain
-        .state
-        .build_block(&chain.genesis, chain.now_ms, headers, Vec::new());
+    let result = chain.state.build_block(
+        &chain.genesis.first_epoch().config,
+        chain.now_ms,
+        headers,
+        Vec::new(),
+    );
     result.map_err(|error| error.to_string())
 }
 
@@ -67,10 +70,10 @@ fn header_must_extend_the_final_tip() {
         ),
         (
             vec![Header {
-                epoch: 1,
+                epoch: 2,
                 ..valid.clone()
             }],
-            "do not follow",
+            "has epoch 2; expected 1",
         ),
         (
             vec![Header {
@@ -134,12 +137,12 @@ proptest! {
     fn altered_block_has_another_hash_and_cannot_alter_the_shards(offset: prop::sample::Index, mask in 1..=u8::MAX) {
         static CHAIN: std::sync::LazyLock<Chain> = std::sync::LazyLock::new(|| Chain::start(2));
         let headers = create_descendants(&CHAIN, 0, 2).into_iter().map(attach_placeholder).collect();
-        let (block, state) = CHAIN.state.build_block(&CHAIN.genesis, CHAIN.now_ms, headers, vec![CHAIN.sign_readiness(1)]).unwrap();
+        let (block, state) = CHAIN.state.build_block(&CHAIN.genesis.first_epoch().config, CHAIN.now_ms, headers, vec![CHAIN.sign_readiness(1)]).unwrap();
         let mut bytes = encode(&block);
         *offset.get_mut(&mut bytes) ^= mask;
         if let Ok(altered) = decode::<MasterBlock>(&bytes) {
             prop_assert_ne!(altered.hash(), block.hash());
-            if let Ok(altered_state) = CHAIN.state.apply(&CHAIN.genesis, &altered) {
+            if let Ok(altered_state) = CHAIN.state.apply(&CHAIN.genesis.first_epoch().config, &altered) {
                 prop_assert_eq!(altered_state.shards, state.shards);
             }
         }

@@ -11,7 +11,7 @@ use std::{hint::black_box, sync::LazyLock, time::Instant};
 
 use rubicon_collator::{BlockInputs, InboundQueue, SlotPool};
 use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
-use rubicon_types::{Hash, Limits, ShardId, SignedPayment};
+use rubicon_types::{EpochConfig, Hash, Limits, ShardId, SignedPayment};
 
 use crate::traffic::Traffic;
 
@@ -89,7 +89,11 @@ fn create_engine(shard_count: u8, execution_rounds: u32, limits: Limits) -> Paym
         max_payment_lifetime_ms: u64::MAX,
         execution_rounds,
     };
-    PaymentsEngine::new(executor, ShardId(0), shard_count, limits)
+    let config = EpochConfig {
+        limits,
+        ..EpochConfig::new(shard_count)
+    };
+    PaymentsEngine::new(executor, ShardId(0), &config)
 }
 
 fn get_median(mut values: Vec<f64>) -> f64 {

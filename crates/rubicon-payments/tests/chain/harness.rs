@@ -8,8 +8,8 @@ use rubicon_collator::{
 };
 use rubicon_payments::{Account, Payments, PaymentsBlock, PaymentsEngine, PaymentsState};
 use rubicon_types::{
-    Action, Address, BlockTrace, Hash, Limits, PaymentContent, Recipient, ShardId, Signature,
-    SignedPayment, TICK_MS,
+    Action, Address, BlockTrace, EpochConfig, Hash, Limits, PaymentContent, Recipient, ShardId,
+    Signature, SignedPayment, TICK_MS,
 };
 
 use crate::checker::Checker;
@@ -95,13 +95,19 @@ impl Chain {
     /// `shard_count` must divide 12.
     pub fn new(shard_count: u8, account_count: u32, executor: Payments, limits: &Limits) -> Self {
         let addresses: Vec<_> = (0..account_count).map(get_address).collect();
+        let config = EpochConfig {
+            epoch: 0,
+            protocol_version: 1,
+            limits: limits.clone(),
+            ..EpochConfig::new(shard_count)
+        };
         let create_shard = |shard: ShardId| {
             let local = addresses
                 .iter()
                 .filter(|address| address.shard(shard_count) == shard);
             let accounts = local.map(|&address| (address, Account::new(OPENING_BALANCE)));
             Shard {
-                engine: PaymentsEngine::new(executor, shard, shard_count, limits.clone()),
+                engine: PaymentsEngine::new(executor, shard, &config),
                 state: PaymentsState::from_genesis_accounts(shard, accounts),
                 queue: InboundQueue::new(),
                 pool: Vec::new(),

@@ -7,7 +7,7 @@ use rubicon_collator::{
     BlockInputs, Cost, Engine, Executor, InboundQueue, Outbox, ShardState, SlotContext,
 };
 use rubicon_payments::{Account, Payments};
-use rubicon_types::{Address, Hash, Limits, ShardId, SignedPayment, TICK_MS};
+use rubicon_types::{Address, EpochConfig, Hash, Limits, ShardId, SignedPayment, TICK_MS};
 
 use crate::harness::{
     Chain, EXECUTOR, OPENING_BALANCE, POOLS, create_transfers, get_address, seal, write_snapshot,
@@ -146,8 +146,10 @@ fn growing_guesses_and_the_build_run_each_message_once() {
     let engine = Engine::new(
         CountingExecutor::default(),
         ShardId(0),
-        1,
-        Limits::default(),
+        &EpochConfig {
+            epoch: 0,
+            ..EpochConfig::new(1)
+        },
     );
     let accounts = (0..3).map(|index| (get_address(index), Account::new(OPENING_BALANCE)));
     let (mut state, queue) = (
@@ -191,8 +193,10 @@ fn retry_at_a_later_tick_runs_only_the_messages_that_read_the_time() {
     let engine = Engine::new(
         CountingExecutor::default(),
         ShardId(0),
-        1,
-        Limits::default(),
+        &EpochConfig {
+            epoch: 0,
+            ..EpochConfig::new(1)
+        },
     );
     let mut state = ShardState::from_snapshot(&write_snapshot(&chain.shards[0].state)).unwrap();
 

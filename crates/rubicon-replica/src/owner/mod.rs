@@ -113,17 +113,11 @@ async fn attest_readiness(shard: &Shard, index: u16, key: &SecretKey) -> std::co
             state.time_ms <= state.shards[shard.id.index()].header.chain_time_ms + TICK_MS;
         if is_on_time
             && shard.status.borrow().is_synced
-            && state.accepts_readiness(
-                &process.genesis,
-                index,
-                shard.id,
-                height,
-                complete_master_height,
-            )
+            && state.accepts_readiness(index, shard.id, height, complete_master_height)
         {
             let term = state.shards[shard.id.index()].term;
             process.master.submit_readiness(Readiness::sign(
-                &process.chain_id,
+                &process.epoch.id,
                 key,
                 index,
                 shard.id,

@@ -115,7 +115,7 @@ impl Term<'_> {
     fn pool_payments(&mut self, term: u64, mut payments: &[SignedPayment]) {
         let (shard, process) = (self.shard, &self.shard.process);
         while term == self.number && !payments.is_empty() {
-            let (length, work) = measure_batch(payments, &process.genesis.limits, |payment| {
+            let (length, work) = measure_batch(payments, &process.epoch.config.limits, |payment| {
                 shard.sum_work([payment])
             });
             if length == 0 {
@@ -250,7 +250,7 @@ impl Term<'_> {
             // The attempt with the newest master block cannot run. One with the newest complete block follows.
             self.log_abort(tick_ms, height, "missing_slice", &missing);
         }
-        let batches = (self.pool).take_block(&process.genesis.limits, shard.get_work_limit());
+        let batches = (self.pool).take_block(&process.epoch.config.limits, shard.get_work_limit());
         let proposal = Arc::new(Proposal {
             shard: shard.id,
             term: self.number,

@@ -220,10 +220,9 @@ fn well_formed_wrong_snapshot_is_refused_and_fetched_elsewhere() {
         let mut state = replica.lock_state().await.unwrap().clone();
         let genesis = &cluster.chain.genesis;
         let engine = rubicon_payments::PaymentsEngine::new(
-            rubicon_payments::Payments::new(genesis),
+            rubicon_payments::Payments::new(&genesis.config),
             DESTINATION,
-            genesis.shard_count(),
-            genesis.limits.clone(),
+            &genesis.config,
         );
         let mut queue = rubicon_collator::InboundQueue::default();
         let tip = state.tip_header().clone();

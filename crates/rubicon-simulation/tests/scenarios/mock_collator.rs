@@ -150,12 +150,7 @@ impl<'a> MockCollator<'a> {
             master_ref: proposal.master_ref,
             externals: payments.to_vec(),
         };
-        let engine = PaymentsEngine::new(
-            Payments::new(genesis),
-            SOURCE,
-            genesis.shard_count(),
-            genesis.limits.clone(),
-        );
+        let engine = PaymentsEngine::new(Payments::new(&genesis.config), SOURCE, &genesis.config);
         engine
             .build_block(&mut state, &inputs, &queue, None)
             .unwrap()
@@ -168,8 +163,10 @@ impl<'a> MockCollator<'a> {
         header: Header,
         votes: &[(NodeId, VoteMessage)],
     ) -> Option<CertifiedHeader> {
-        let mut collector =
-            VoteCollector::new(&Committees::new(&self.cluster.chain.genesis), &header);
+        let mut collector = VoteCollector::new(
+            &Committees::new(&self.cluster.chain.genesis.first_epoch()),
+            &header,
+        );
         let add_vote = |(origin, message): &(NodeId, VoteMessage)| {
             collector.add(
                 self.cluster.chain.get_validator(*origin)?,

@@ -134,7 +134,7 @@ impl Payer<'_> {
         let (sender, genesis) = (self.key.address(), self.client.genesis());
         let account = self.client.get_account(&sender, false).await?;
         let get_cost =
-            |&index: &usize| u128::from(self.rows[index].amount) + u128::from(genesis.fee);
+            |&index: &usize| u128::from(self.rows[index].amount) + u128::from(genesis.config.fee);
         let cost: u128 = indexes.iter().map(get_cost).sum();
         ensure!(
             cost <= account.balance.into(),
@@ -146,7 +146,8 @@ impl Payer<'_> {
             .filter(|attempt| attempt.status == PaymentStatus::Unknown)
             .map(|attempt| attempt.sequence.saturating_add(1))
             .fold(account.next_sequence, u64::max);
-        let lifetime_ms = rand::random_range(LIFETIME_MS).min(genesis.max_payment_lifetime_ms / 2);
+        let lifetime_ms =
+            rand::random_range(LIFETIME_MS).min(genesis.config.max_payment_lifetime_ms / 2);
         self.journal
             .record_signed(indexes, first_sequence, get_unix_time_ms() + lifetime_ms)
     }

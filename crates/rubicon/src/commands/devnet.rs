@@ -64,7 +64,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     println!(
         "starting {} shards and {} validators as {} processes in {}",
         deployment.genesis.shards.len(),
-        deployment.genesis.validators.len(),
+        deployment.genesis.config.validators.len(),
         deployment.topology.nodes.len(),
         arguments.data_dir.display()
     );
@@ -121,7 +121,7 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
 }
 
 fn check_resumed_chain(arguments: &Arguments, directory: &Path, genesis: &Genesis) -> Result<()> {
-    let (shard_count, validator_count) = (genesis.shard_count(), genesis.validators.len());
+    let (shard_count, validator_count) = (genesis.shard_count(), genesis.config.validators.len());
     ensure!(
         arguments.shards.is_none_or(|count| count == shard_count)
             && arguments

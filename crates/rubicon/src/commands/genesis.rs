@@ -161,7 +161,7 @@ fn print_summary(deployment: &Deployment) {
     let supply: u64 = genesis.shards.iter().map(|shard| shard.supply).sum();
     println!("chain id   {}", genesis.compute_chain_id());
     println!("shards     {}", genesis.shards.len());
-    println!("validators {}", genesis.validators.len());
+    println!("validators {}", genesis.config.validators.len());
     println!("processes  {}", deployment.topology.nodes.len());
     println!("accounts   {account_count}, holding {supply}");
     if let Some(url) = deployment.get_gateway_url() {

@@ -45,7 +45,7 @@ impl Engine {
             Some(simplex_types::Certificate::Finalization(finalization)) => {
                 Floor::Finalized(finalization)
             }
-            _ => Floor::Genesis(Digest(validator.committees.chain_id().0)),
+            _ => Floor::Genesis(Digest(validator.node().epoch.parent_hash.0)),
         };
         let callbacks = Callbacks(Arc::clone(validator));
         let config = simplex::Config {

@@ -37,7 +37,7 @@ pub(super) fn decode_identity(identity: &Identity) -> u16 {
     u16::from_be_bytes([identity[0], identity[1]])
 }
 
-/// Verifies with `FinalityVerifier`, and passes each request to sign on to the driver.
+/// Verifies with `ConsensusVerifier`, and passes each request to sign on to the driver.
 #[derive(Clone)]
 pub(super) struct Scheme {
     validator: Arc<Validator>,

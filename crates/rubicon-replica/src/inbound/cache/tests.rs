@@ -6,8 +6,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rubicon_collator::{BlockInputs, InboundSlice, SliceContent};
 use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
 use rubicon_types::{
-    Address, Hash, Limits, MAX_UNFINALIZED_BLOCKS, Message, ShardId, SliceBuilder, Transfer,
-    TransferKind,
+    Address, EpochConfig, Hash, Limits, MAX_UNFINALIZED_BLOCKS, Message, ShardId, SliceBuilder,
+    Transfer, TransferKind,
 };
 
 use super::*;
@@ -99,7 +99,14 @@ impl Replica {
             ..Limits::default()
         };
         let mut replica = Self {
-            engine: PaymentsEngine::new(EXECUTOR, ShardId(0), 64, limits),
+            engine: PaymentsEngine::new(
+                EXECUTOR,
+                ShardId(0),
+                &EpochConfig {
+                    limits,
+                    ..EpochConfig::new(64)
+                },
+            ),
             state: PaymentsState::from_genesis_accounts(ShardId(0), []),
             backlog: Segment {
                 slices: (0..slice_count).map(create_slice).collect(),
@@ -246,7 +253,14 @@ fn any_cache_size_builds_the_blocks_of_the_whole_queue() {
             max_scanned_messages: random.random_range(1..1_000),
             ..Limits::default()
         };
-        let engine = PaymentsEngine::new(EXECUTOR, ShardId(0), 64, limits);
+        let engine = PaymentsEngine::new(
+            EXECUTOR,
+            ShardId(0),
+            &EpochConfig {
+                limits,
+                ..EpochConfig::new(64)
+            },
+        );
         let limit_bytes = [0, 1 << 10, 16 << 10, 256 << 10][seed as usize % 4];
         let (mut cache, mut demand) = (Cache::new(limit_bytes), Demand::default());
         let mut state = PaymentsState::from_genesis_accounts(ShardId(0), []);

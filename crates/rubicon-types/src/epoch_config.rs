@@ -1,12 +1,12 @@
-//! The parameters that define a chain.
+//! The parameters that hold for one epoch.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Header, Limits, MAX_SHARDS, PublicKey, ShardId, ShardSet};
+use crate::{Limits, MAX_SHARDS, PublicKey, ShardSet};
 
-/// The version of the genesis format.
-pub const GENESIS_FORMAT_VERSION: u32 = 1;
+/// The protocol version of every epoch but epoch 0, which has version 1.
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// The signature scheme of shard votes and certificates.
 #[derive(
@@ -34,36 +34,38 @@ pub struct ValidatorKeys {
     pub bls_proof: [u8; 48],
 }
 
-/// One shard's assignments and opening state.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// Who builds and who verifies the blocks of one shard.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
-pub struct GenesisShard {
-    /// Indexes into [`Genesis::collators`]: the preferred owner, then the standbys.
+pub struct ShardAssignment {
+    /// Indexes into [`EpochConfig::collators`]: the preferred owner, then the standbys.
     pub collators: Vec<u16>,
-    /// Indexes into [`Genesis::validators`], ascending.
+    /// Indexes into [`EpochConfig::validators`], ascending.
     pub committee: Vec<u16>,
-    /// The Merkle root of the opening accounts.
-    pub state_root: Hash,
-    /// The number of opening accounts.
-    pub account_count: u64,
-    /// The sum of the opening balances.
-    pub supply: u64,
 }
 
-/// Everything that cannot change during a chain's life. Stored as JSON; its hash is the chain id.
+/// The members, rules and limits of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Genesis {
-    /// [`GENESIS_FORMAT_VERSION`].
-    pub format_version: u32,
-    /// A label for people.
-    pub name: String,
-    /// Whether keys are derived from a seed. Only such a chain allows fault hooks.
-    pub is_test_chain: bool,
+pub struct EpochConfig {
+    /// The epoch's number.
+    pub epoch: u32,
+    /// Selects the formats and rules of the epoch's blocks.
+    pub protocol_version: u32,
     /// The fee per transfer.
+    #[serde(with = "crate::exact_u64")]
     pub fee: u64,
     /// How far `expires_at_ms` may be ahead of chain time.
+    #[serde(with = "crate::exact_u64")]
     pub max_payment_lifetime_ms: u64,
+    /// The number of accounts in a shard up to which a credit of any amount opens one.
+    #[serde(with = "crate::exact_u64")]
+    pub free_account_count: u64,
+    /// The smallest credit that opens an account beyond `free_account_count`.
+    #[serde(with = "crate::exact_u64")]
+    pub min_opening_amount: u64,
     /// Chained BLAKE3 calls per message, standing in for a contract VM.
     pub execution_rounds: u32,
     /// The limits on a shard block.
@@ -74,41 +76,49 @@ pub struct Genesis {
     pub validators: Vec<ValidatorKeys>,
     /// The collators' keys, which are also their network identities.
     pub collators: Vec<PublicKey>,
-    /// The shards.
-    pub shards: Vec<GenesisShard>,
+    /// The assignments, indexed by shard.
+    pub shards: Vec<ShardAssignment>,
 }
 
-/// A genesis file is unreadable or inconsistent.
+/// An [`EpochConfig`] is unsafe or unusable.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("invalid genesis: {0}")]
-pub struct GenesisError(pub String);
+#[error("{0}")]
+pub struct ConfigError(pub String);
 
-impl Genesis {
+impl EpochConfig {
     /// The default of [`max_payment_lifetime_ms`](Self::max_payment_lifetime_ms): 24 hours.
     pub const DEFAULT_MAX_PAYMENT_LIFETIME_MS: u64 = 86_400_000;
 
-    /// Parses and validates a genesis file.
-    pub fn from_json(json: &[u8]) -> Result<Self, GenesisError> {
-        let genesis: Self =
-            serde_json::from_slice(json).map_err(|error| GenesisError(error.to_string()))?;
-        genesis.validate()?;
-        Ok(genesis)
+    /// Epoch 1 with the default parameters and no members. A block engine needs no more.
+    pub fn new(shard_count: u8) -> Self {
+        Self {
+            epoch: 1,
+            protocol_version: PROTOCOL_VERSION,
+            fee: 1,
+            max_payment_lifetime_ms: Self::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
+            free_account_count: 1_500_000,
+            min_opening_amount: 10_000,
+            execution_rounds: 0,
+            limits: Limits::default(),
+            vote_scheme: VoteScheme::Ed25519,
+            validators: Vec::new(),
+            collators: Vec::new(),
+            shards: vec![ShardAssignment::default(); shard_count.into()],
+        }
     }
 
-    /// Computes the chain id. This hashes the whole genesis, so callers keep the result.
-    pub fn compute_chain_id(&self) -> Hash {
-        Hash::of_value("rubicon/genesis", self)
+    /// The next epoch, with the same members and parameters, under [`PROTOCOL_VERSION`].
+    pub fn create_successor(&self) -> Self {
+        Self {
+            epoch: self.epoch + 1,
+            protocol_version: PROTOCOL_VERSION,
+            ..self.clone()
+        }
     }
 
     /// The number of shards.
     pub fn shard_count(&self) -> u8 {
         self.shards.len() as u8
-    }
-
-    /// The header at height 0 of `shard`.
-    pub fn get_header(&self, shard: ShardId) -> Header {
-        let entry = &self.shards[shard.index()];
-        Header::genesis(shard, entry.state_root, entry.account_count)
     }
 
     /// The shards of which collator `index` is the preferred owner or a standby.
@@ -119,13 +129,14 @@ impl Genesis {
             .collect()
     }
 
-    /// Checks the version, counts, indexes and total supply.
-    pub fn validate(&self) -> Result<(), GenesisError> {
-        let fail = |reason: String| Err(GenesisError(reason));
-        if self.format_version != GENESIS_FORMAT_VERSION {
+    /// Checks the protocol version, counts and indexes.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let fail = |reason: String| Err(ConfigError(reason));
+        let expected_version = if self.epoch == 0 { 1 } else { PROTOCOL_VERSION };
+        if self.protocol_version != expected_version {
             return fail(format!(
-                "format_version is {}; expected {GENESIS_FORMAT_VERSION}",
-                self.format_version
+                "epoch {} has protocol_version {}; this program supports {expected_version}",
+                self.epoch, self.protocol_version
             ));
         }
         if !(1..=usize::from(MAX_SHARDS)).contains(&self.shards.len()) {
@@ -154,13 +165,6 @@ impl Genesis {
                 ));
             }
         }
-        match self
-            .shards
-            .iter()
-            .try_fold(0u64, |sum, shard| sum.checked_add(shard.supply))
-        {
-            Some(_) => Ok(()),
-            None => fail(format!("the total supply exceeds {}", u64::MAX)),
-        }
+        Ok(())
     }
 }

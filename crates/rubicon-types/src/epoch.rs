@@ -1,0 +1,202 @@
+//! Epochs, and the approvals with which the validators of one epoch start the next.
+//!
+//! An [`EpochStart`] names the id of the epoch before it, and the first epoch's id is the chain id.
+//! An approval is therefore valid for one position in the history of one chain.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{EpochConfig, Hash, SecretKey, Signature};
+
+const APPROVAL_NAMESPACE: &[u8] = b"rubicon/epoch-approval";
+
+/// The maximum length of [`EpochStart::dropped_blocks`].
+pub const MAX_DROPPED_BLOCKS: usize = 4096;
+
+/// The smallest number of votes that is more than two thirds of `member_count`.
+pub const fn compute_quorum(member_count: usize) -> usize {
+    member_count * 2 / 3 + 1
+}
+
+/// A run of master blocks under one [`EpochConfig`]. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Epoch {
+    /// What every vote of the epoch signs: the hash of its [`EpochStart`], or the chain id.
+    pub id: Hash,
+    /// The configuration.
+    pub config: Arc<EpochConfig>,
+    /// The height of the master block that the epoch's first block follows.
+    pub parent_height: u64,
+    /// The hash of that block.
+    pub parent_hash: Hash,
+}
+
+impl Epoch {
+    /// The epoch's number.
+    pub fn number(&self) -> u32 {
+        self.config.epoch
+    }
+}
+
+/// Why an epoch starts.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum StartReason {
+    /// The chain leaves protocol version 1. Every final block stays, and nodes keep their data.
+    Migration,
+    /// Operators chose the parent after a disaster. Nodes use no data from before that choice.
+    Recovery,
+}
+
+/// Ends an epoch at a master block, and defines the next epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EpochStart {
+    /// The [`Epoch::id`] of the epoch that ends.
+    pub previous_id: Hash,
+    /// Why it ends.
+    pub reason: StartReason,
+    /// The new epoch's configuration.
+    pub config: Arc<EpochConfig>,
+    /// The height of the last master block of the earlier epochs.
+    pub parent_height: u64,
+    /// The hash of that block, or the chain id at height 0.
+    pub parent_hash: Hash,
+    /// The hashes, ascending, of known finalized master blocks below `parent_height` that are not
+    /// ancestors of the parent. Empty unless the chain had forked.
+    pub dropped_blocks: Vec<Hash>,
+}
+
+/// One validator's signature of an [`EpochStart`].
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Approval {
+    /// The index into the validators of the epoch that ends.
+    pub validator: u16,
+    /// The signature of [`EpochStart::hash`].
+    pub signature: Signature,
+}
+
+/// An [`EpochStart`] with the approvals of a quorum.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApprovedEpochStart {
+    /// What was approved.
+    pub start: EpochStart,
+    /// The approvals, in strictly ascending validator order.
+    pub approvals: Vec<Approval>,
+}
+
+/// An [`EpochStart`] cannot follow the epoch before it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the start of epoch {epoch} is invalid: {reason}")]
+pub struct EpochError {
+    /// The number of the epoch that would start.
+    pub epoch: u32,
+    /// The failed check, with its values.
+    pub reason: String,
+}
+
+impl EpochStart {
+    /// The id of the new epoch. It commits to every field, and so to all earlier epochs.
+    pub fn hash(&self) -> Hash {
+        Hash::of_value("rubicon/epoch-start", self)
+    }
+
+    /// The new epoch.
+    pub fn to_epoch(&self) -> Epoch {
+        Epoch {
+            id: self.hash(),
+            config: Arc::clone(&self.config),
+            parent_height: self.parent_height,
+            parent_hash: self.parent_hash,
+        }
+    }
+
+    /// Signs as `validator`. The caller must approve at most one start per `previous_id`.
+    pub fn approve(&self, validator: u16, key: &SecretKey) -> Approval {
+        Approval {
+            validator,
+            signature: key.sign(APPROVAL_NAMESPACE, &self.hash().0),
+        }
+    }
+
+    /// Whether the validator of `previous` that `approval` names has signed this start.
+    #[must_use]
+    pub fn verify_approval(&self, previous: &Epoch, approval: &Approval) -> bool {
+        let keys = previous
+            .config
+            .validators
+            .get(usize::from(approval.validator));
+        keys.is_some_and(|keys| {
+            (keys.signing_key).verify(APPROVAL_NAMESPACE, &self.hash().0, &approval.signature)
+        })
+    }
+
+    /// Checks that this start may follow `previous`, apart from its approvals.
+    pub fn validate(&self, previous: &Epoch) -> Result<(), EpochError> {
+        let fail = |reason| Err(self.create_error(reason));
+        if self.previous_id != previous.id || self.config.epoch != previous.number() + 1 {
+            return fail(format!(
+                "previous_id is {}; expected the successor of epoch {} with id {}",
+                self.previous_id,
+                previous.number(),
+                previous.id
+            ));
+        }
+        if self.parent_height < previous.parent_height
+            || (self.parent_height == previous.parent_height
+                && self.parent_hash != previous.parent_hash)
+        {
+            return fail(format!(
+                "its parent at height {} does not extend the previous epoch's parent at height {}",
+                self.parent_height, previous.parent_height
+            ));
+        }
+        if self.config.shards.len() != previous.config.shards.len() {
+            return fail(format!(
+                "it has {} shards; expected {}",
+                self.config.shards.len(),
+                previous.config.shards.len()
+            ));
+        }
+        if self.dropped_blocks.len() > MAX_DROPPED_BLOCKS || !self.dropped_blocks.is_sorted() {
+            return fail(format!(
+                "dropped_blocks must have at most {MAX_DROPPED_BLOCKS} hashes, in ascending order"
+            ));
+        }
+        self.config.validate().or_else(|error| fail(error.0))
+    }
+
+    fn create_error(&self, reason: String) -> EpochError {
+        EpochError {
+            epoch: self.config.epoch,
+            reason,
+        }
+    }
+}
+
+impl ApprovedEpochStart {
+    /// Returns the new epoch if it may follow `previous` and a quorum of that epoch approved it.
+    pub fn verify(&self, previous: &Epoch) -> Result<Epoch, EpochError> {
+        let Self { start, approvals } = self;
+        let quorum = compute_quorum(previous.config.validators.len());
+        if approvals.len() < quorum
+            || !approvals.is_sorted_by(|left, right| left.validator < right.validator)
+            || !(approvals.iter()).all(|approval| start.verify_approval(previous, approval))
+        {
+            return Err(start.create_error(format!(
+                "it lacks valid approvals of {quorum} distinct validators of epoch {}",
+                previous.number()
+            )));
+        }
+        start.validate(previous)?;
+        Ok(start.to_epoch())
+    }
+}
