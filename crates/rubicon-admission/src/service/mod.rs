@@ -277,6 +277,14 @@ impl Rubicon for CollatorService {
         Ok(Response::new(self.chain_info.clone()))
     }
 
+    async fn get_epoch_starts(
+        &self,
+        _: Request<proto::GetEpochStartsRequest>,
+    ) -> Reply<proto::GetEpochStartsResponse> {
+        let starts = rubicon_types::encode(&self.master.finality().list_epoch_starts()).into();
+        Ok(Response::new(proto::GetEpochStartsResponse { starts }))
+    }
+
     async fn watch_routing(
         &self,
         request: Request<proto::WatchRoutingRequest>,
