@@ -33,6 +33,6 @@ mod test_payments;
 mod window;
 
 pub use handle::{Admission, PaymentQuery};
-pub use service::{CollatorService, describe_chain, serve_api};
+pub use service::{CollatorService, describe_chain};
 pub use session::{AdmissionError, SessionReceiver, SessionSender};
 pub use window::OUTCOME_WINDOW_MS;

@@ -18,6 +18,8 @@ pub struct NodeStatus {
     pub chain_id: Hash,
     /// Whether the process has caught up, and so `GET /ready` succeeds.
     pub is_ready: bool,
+    /// Why the process is not ready.
+    pub not_ready_reason: Option<String>,
     /// The last final master height.
     pub master_height: u64,
     /// The master leader's validator index, if known.

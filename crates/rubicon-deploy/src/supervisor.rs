@@ -26,8 +26,8 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How long a process has between SIGTERM and SIGKILL.
-const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a process has between SIGTERM and SIGKILL. It exceeds the longest drain of an API port.
+const STOP_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A log above this size is moved to `log.1`.
 const MAX_LOG_BYTES: u64 = 64 << 20;
@@ -227,16 +227,31 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Sends SIGTERM to every process, and SIGKILL to those that still run 3 s later.
+    /// Sends SIGHUP to every process, which makes it reload its certificate.
+    pub fn reload_certificates(&self) -> io::Result<()> {
+        (self.processes.values()).try_for_each(|process| process.lock().send_signal(Signal::HUP))
+    }
+
+    /// Stops the gateways, then the collators, then the rest, so that open payments can still settle.
     pub fn stop_all(&self) -> Result<()> {
-        for process in self.processes.values() {
-            let mut process = process.lock();
+        for role in [RoleKind::Gateway, RoleKind::Collator] {
+            let mut nodes = self.list_nodes();
+            nodes.retain(|&node| RoleKind::from(self.get_entry(node).role) == role);
+            self.stop_nodes(&nodes)?;
+        }
+        self.stop_nodes(&self.list_nodes())
+    }
+
+    /// Sends SIGTERM to `nodes`, and SIGKILL to those that still run 6 s later.
+    pub fn stop_nodes(&self, nodes: &[NodeId]) -> Result<()> {
+        for &node in nodes {
+            let mut process = self.lock_process(node)?;
             process.send_signal(Signal::TERM)?;
             process.send_signal(Signal::CONT)?;
         }
         let deadline = Instant::now() + STOP_TIMEOUT;
-        for process in self.processes.values() {
-            let mut process = process.lock();
+        for &node in nodes {
+            let mut process = self.lock_process(node)?;
             while process.poll_exit()?.is_none()
                 && process.get_pid().is_some()
                 && Instant::now() < deadline
@@ -244,7 +259,7 @@ impl Supervisor {
                 thread::sleep(POLL_INTERVAL / 5);
             }
         }
-        self.kill_nodes(&self.list_nodes())
+        self.kill_nodes(nodes)
     }
 
     /// Sends SIGKILL to all of `nodes` at once, and waits until they have ended.

@@ -1,6 +1,9 @@
-//! Recent rates and latencies of the chain, for the live page.
+//! Recent rates and latencies of the chain, for the live page and for readiness.
 
-use std::collections::VecDeque;
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use rubicon_client::{Client, get_unix_time_ms, proto::MasterSummary};
@@ -11,6 +14,8 @@ use utoipa::ToSchema;
 const SAMPLE_INTERVAL_MS: u64 = 2 * TICK_MS;
 /// Five minutes.
 const MAX_SAMPLES: usize = 250;
+/// A gateway that sees no new block for this long is not ready.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The blocks whose chain time is in one interval of 1.2 s.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, ToSchema)]
@@ -29,7 +34,15 @@ pub(crate) struct Sample {
     block_count: u32,
 }
 
+/// When this gateway last saw a height rise, on the monotonic clock.
+#[derive(Default)]
+struct ProgressTimes {
+    master: Option<Instant>,
+    any_shard: Option<Instant>,
+}
+
 pub(crate) struct Activity {
+    progress_times: Mutex<ProgressTimes>,
     client: Client,
     samples: Mutex<VecDeque<Sample>>,
 }
@@ -39,6 +52,7 @@ impl Activity {
         Self {
             client: client.clone(),
             samples: Mutex::default(),
+            progress_times: Mutex::default(),
         }
     }
 
@@ -49,12 +63,39 @@ impl Activity {
         samples.into()
     }
 
+    /// Fails if the master chain or every shard has stalled. One stalled shard must not make a load
+    /// balancer remove all gateways.
+    pub fn check_progress(&self) -> Result<(), String> {
+        let times = self.progress_times.lock();
+        for (time, block) in [
+            (times.master, "master block"),
+            (times.any_shard, "block of any shard"),
+        ] {
+            if time.is_none_or(|time| time.elapsed() > STALL_TIMEOUT) {
+                return Err(format!(
+                    "no new final {block} was seen within {STALL_TIMEOUT:?}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn record_progress(&self, previous: &MasterSummary, current: &MasterSummary) {
+        let mut times = self.progress_times.lock();
+        times.master = Some(Instant::now());
+        let mut shards = previous.shards.iter().zip(&current.shards);
+        if shards.any(|(before, after)| after.height > before.height) {
+            times.any_shard = times.master;
+        }
+    }
+
     pub async fn record_samples(&self) {
         let mut receiver = self.client.watch_routing();
         let mut previous = receiver.borrow_and_update().clone();
         while receiver.changed().await.is_ok() {
             let current = receiver.borrow_and_update().clone();
             if let (Some(previous), Some(current)) = (&previous, &current) {
+                self.record_progress(previous, current);
                 add_blocks(
                     &mut self.samples.lock(),
                     previous,

@@ -2,15 +2,17 @@
 
 use std::num::NonZeroU32;
 
-use rubicon_listener::TlsConfig;
+use rubicon_listener::{Peers, PortConfig, TlsConfig};
 use serde::{Deserialize, Serialize};
 
 /// TLS and limits. Every key is optional.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct GatewayConfig {
-    /// Open connections. Further ones wait in the listen queue.
+    /// Open connections. A further one replaces the longest idle one.
     pub max_connections: u32,
+    /// The memory of all requests, unanswered payments and unsent responses.
+    pub max_buffered_mib: u32,
     /// Requests per second from one IP address, with a burst of one second. A stream is one request.
     pub max_requests_per_s: NonZeroU32,
     /// Requests that are waiting for their response.
@@ -30,12 +32,16 @@ pub struct GatewayConfig {
     /// Serve HTTPS instead of HTTP.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsConfig>,
+    /// The processes that get reserved capacity.
+    #[serde(skip)]
+    pub peers: Option<Peers>,
 }
 
 impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             max_connections: 10_000,
+            max_buffered_mib: PortConfig::default().max_buffered_mib,
             max_requests_per_s: const { NonZeroU32::new(50_000).unwrap() },
             max_concurrent_requests: 50_000,
             max_submit_streams: 128,
@@ -45,6 +51,7 @@ impl Default for GatewayConfig {
             submit_timeout_ms: 20_000,
             forward_interval_ms: 20,
             tls: None,
+            peers: None,
         }
     }
 }

@@ -125,7 +125,7 @@ impl Rubicon for Gateway {
                 "a gateway does not serve proof_only; ask a collator",
             ));
         }
-        let permit = self.0.limits.subscriptions.acquire_permit()?;
+        let permit = self.0.limits.subscriptions.acquire_subscription()?;
         let state = (self.0.client.watch_routing(), None);
         let summaries = stream::unfold(state, move |(mut receiver, previous)| async move {
             let get_version = |summary: &MasterSummary| match request.owner_changes_only {
@@ -150,7 +150,7 @@ impl Rubicon for Gateway {
         &self,
         request: Request<ExportBlocksRequest>,
     ) -> Reply<BoxStream<ExportedBlock>> {
-        let permit = self.0.limits.exports.acquire_permit()?;
+        let permit = self.0.limits.admit_export(request.get_ref())?;
         let blocks = self
             .0
             .client
@@ -191,7 +191,7 @@ impl Rubicon for Gateway {
         &self,
         request: Request<WatchAccountRequest>,
     ) -> Reply<BoxStream<StatementPage>> {
-        let permit = self.0.limits.subscriptions.acquire_permit()?;
+        let permit = self.0.limits.subscriptions.acquire_subscription()?;
         let pages = self
             .0
             .client

@@ -8,16 +8,16 @@ mod config;
 mod grpc;
 mod http;
 mod limits;
-mod listener;
 mod multiplexer;
+mod router;
 
 use std::{sync::Arc, time::Duration};
 
 use rubicon_client::{
-    Client, ClientError, get_unix_time_ms,
+    Client, ClientError,
     proto::{ChainInfo, PaymentLocator, PaymentResult, PaymentStatus, WaitLevel},
 };
-use rubicon_listener::{Acceptor, TlsError};
+use rubicon_listener::{Acceptor, Caller, PortConfig, TlsError};
 use rubicon_types::SignedPayment;
 use tokio::{net::TcpListener, time::Instant};
 
@@ -25,8 +25,6 @@ use crate::{activity::Activity, limits::Limits, multiplexer::Multiplexer};
 pub use config::GatewayConfig;
 pub use rubicon_listener::TlsConfig;
 
-/// A gateway is ready while its newest master block is at most this old.
-const MAX_READY_AGE_MS: u64 = 10_000;
 const STATUS_AFTER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A gateway cannot start.
@@ -58,7 +56,13 @@ impl Gateway {
     pub fn new(chain_info: ChainInfo, config: GatewayConfig) -> Result<Self, GatewayError> {
         let client = Client::from_chain_info(chain_info)?;
         Ok(Self(Arc::new(Shared {
-            acceptor: Acceptor::new(config.max_connections, config.tls.as_ref())?,
+            acceptor: Acceptor::new(PortConfig {
+                max_connections: config.max_connections,
+                max_buffered_mib: config.max_buffered_mib,
+                tls: config.tls.clone(),
+                peers: config.peers.clone(),
+                ..PortConfig::default()
+            })?,
             limits: Limits::new(&config),
             activity: Activity::new(&client),
             multiplexer: Multiplexer::new(&client),
@@ -69,20 +73,22 @@ impl Gateway {
 
     /// Serves the API on `listener` until the future is dropped. Needs a Tokio runtime.
     pub async fn serve(&self, listener: TcpListener) {
-        let router = http::create_router(self.clone());
+        let router = router::create_router(self.clone());
         tokio::join!(
-            listener::serve_connections(self, listener, router),
+            self.0.acceptor.serve_connections(listener, router),
             self.0.activity.record_samples(),
             self.0.limits.forget_idle_clients(),
         );
     }
 
-    /// Whether the gateway has seen a recent final master block. Needs a Tokio runtime.
-    pub fn is_ready(&self) -> bool {
-        let summary = self.0.client.watch_routing().borrow().clone();
-        summary.is_some_and(|summary| {
-            get_unix_time_ms().saturating_sub(summary.time_ms) <= MAX_READY_AGE_MS
-        })
+    /// The API port, for draining it and reloading its certificate.
+    pub fn acceptor(&self) -> &Acceptor {
+        &self.0.acceptor
+    }
+
+    /// Fails, with the reason, unless the gateway sees the master chain and a shard advance.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        self.0.activity.check_progress()
     }
 
     /// Submits one payment. After the timeout, returns its current status instead of a result.
@@ -107,9 +113,14 @@ impl Gateway {
                     .await,
             )
         };
-        let result = match tokio::time::timeout(timeout, submission).await {
-            Ok(result) => result?,
-            Err(_) => {
+        let caller = Caller::current();
+        let answer = tokio::select! {
+            answer = tokio::time::timeout(timeout, submission) => answer.ok(),
+            () = caller.wait_for_drain_deadline() => None,
+        };
+        let result = match answer {
+            Some(result) => result?,
+            None => {
                 let status =
                     tokio::time::timeout(STATUS_AFTER_TIMEOUT, client.get_status(&locator));
                 status

@@ -1,76 +1,52 @@
 //! Limits on request rate and on concurrent work.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use futures::{Stream, StreamExt, stream::BoxStream};
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
-use rubicon_client::{ClientError, Code};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use rubicon_client::proto::ExportBlocksRequest;
+use rubicon_listener::{Caller, Limit, Permit};
+use tonic::Status;
 
 use crate::GatewayConfig;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct Limits {
-    rate_limiter: DefaultKeyedRateLimiter<IpAddr>,
+    rate_limiter: DefaultKeyedRateLimiter<u32>,
     max_requests_per_s: u32,
-    requests: Pool,
-    pub submit_streams: Pool,
-    pub subscriptions: Pool,
-    pub exports: Pool,
-}
-
-/// A fixed number of permits, named after its configuration key.
-pub(crate) struct Pool {
-    key: &'static str,
-    size: u32,
-    permits: Arc<Semaphore>,
-}
-
-pub(crate) struct Permit {
-    _permit: OwnedSemaphorePermit,
-}
-
-impl Pool {
-    fn new(key: &'static str, size: u32) -> Self {
-        let permits = Arc::new(Semaphore::new(size as usize));
-        Self { key, size, permits }
-    }
-
-    pub fn acquire_permit(&self) -> Result<Permit, ClientError> {
-        let permit = self.permits.clone().try_acquire_owned();
-        permit
-            .map(|_permit| Permit { _permit })
-            .map_err(|_| report_limit(self.key, self.size))
-    }
-}
-
-impl Permit {
-    /// Holds the permit until `stream` is dropped.
-    pub fn attach<S: Stream + Send + 'static>(self, stream: S) -> BoxStream<'static, S::Item> {
-        let hold_permit = move |_: &S::Item| {
-            let _permit = &self;
-        };
-        stream.inspect(hold_permit).boxed()
-    }
+    requests: Limit,
+    exports: Limit,
+    pub submit_streams: Limit,
+    pub subscriptions: Limit,
 }
 
 impl Limits {
     pub fn new(config: &GatewayConfig) -> Self {
+        let create_limit = |name, max_count: u32| Limit::new(name, max_count as usize);
         Self {
             rate_limiter: RateLimiter::keyed(Quota::per_second(config.max_requests_per_s)),
             max_requests_per_s: config.max_requests_per_s.get(),
-            requests: Pool::new("max_concurrent_requests", config.max_concurrent_requests),
-            submit_streams: Pool::new("max_submit_streams", config.max_submit_streams),
-            subscriptions: Pool::new("max_subscriptions", config.max_subscriptions),
-            exports: Pool::new("max_exports", config.max_exports),
+            requests: create_limit("max_concurrent_requests", config.max_concurrent_requests),
+            exports: create_limit("max_exports", config.max_exports),
+            submit_streams: create_limit("max_submit_streams", config.max_submit_streams),
+            subscriptions: create_limit("max_subscriptions", config.max_subscriptions),
         }
     }
 
-    pub fn admit_request(&self, client: IpAddr) -> Result<Permit, ClientError> {
-        match self.rate_limiter.check_key(&client) {
+    pub fn admit_request(&self) -> Result<Permit, Status> {
+        match self.rate_limiter.check_key(&Caller::current().client_id()) {
             Ok(()) => self.requests.acquire_permit(),
-            Err(_) => Err(report_limit("max_requests_per_s", self.max_requests_per_s)),
+            Err(_) => Err(rubicon_listener::report_refusal(
+                "max_requests_per_s",
+                self.max_requests_per_s as usize,
+            )),
+        }
+    }
+
+    pub fn admit_export(&self, request: &ExportBlocksRequest) -> Result<Permit, Status> {
+        match request.follow {
+            true => self.exports.acquire_subscription(),
+            false => self.exports.acquire_permit(),
         }
     }
 
@@ -80,12 +56,4 @@ impl Limits {
             self.rate_limiter.retain_recent();
         }
     }
-}
-
-fn report_limit(key: &'static str, value: u32) -> ClientError {
-    metrics::counter!("rubicon_gateway_limited_requests_total", "limit" => key).increment(1);
-    ClientError::new(
-        Code::ResourceExhausted,
-        format!("the gateway's limit {key} = {value} was reached"),
-    )
 }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use anyhow::Context;
 use axum::{
     Json, Router,
     extract::State,
@@ -10,19 +11,25 @@ use axum::{
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use rubicon_deploy::{
-    FaultSettings, NodeSetup, NodeStatus, ProcessUsage, ReplicaStatus, SliceFault,
+    FaultSettings, NodeSetup, NodeStatus, ProcessUsage, ReplicaStatus, RoleKind, SliceFault,
     measure_directory_bytes,
 };
+use rubicon_listener::{Acceptor, PortConfig, bind_listener};
 use rubicon_runtime::Runtime;
 use rubicon_types::Hash;
-use tokio::net::TcpListener;
 
-use crate::{Node, telemetry};
+use crate::{Node, disk_space::check_disk_space, lifecycle::ReadinessCheck, telemetry};
 
 /// How often recorded samples are folded into their histograms, which bounds their memory.
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
+const MAX_CONNECTIONS: u32 = 128;
+const MAX_BUFFERED_MIB: u32 = 32;
+/// A process whose master chain, or every shard, has had no final block for this long is not ready.
+const STALL_TIMEOUT_MS: u64 = 10_000;
+
 /// What the endpoints report on.
+#[derive(Clone)]
 pub(crate) struct Admin {
     pub runtime: Runtime,
     pub setup: Arc<NodeSetup>,
@@ -30,19 +37,86 @@ pub(crate) struct Admin {
     pub metrics: PrometheusHandle,
     /// `None` on a gateway or indexer.
     pub node: Option<Node>,
-    pub is_ready: Box<dyn Fn() -> bool + Send + Sync>,
+    pub api: Option<Acceptor>,
+    pub check_role: ReadinessCheck,
+}
+
+impl Admin {
+    /// Describes a process whose role has not started yet.
+    pub fn new(runtime: Runtime, setup: Arc<NodeSetup>, metrics: PrometheusHandle) -> Self {
+        Self {
+            runtime,
+            chain_id: setup.genesis.compute_chain_id(),
+            setup,
+            metrics,
+            node: None,
+            api: None,
+            check_role: Arc::new(|| Err("the process is starting".to_owned())),
+        }
+    }
+
+    pub fn check_disk_space(&self) -> Result<(), String> {
+        match self.setup.config.role {
+            RoleKind::Gateway => Ok(()),
+            _ => check_disk_space(&self.setup.config.data_directory),
+        }
+    }
+
+    fn check_readiness(&self) -> Result<(), String> {
+        if self.api.as_ref().is_some_and(Acceptor::is_draining) {
+            return Err("the process is stopping".to_owned());
+        }
+        self.check_disk_space()?;
+        (self.check_role)()?;
+        (self.node.iter()).try_for_each(|node| check_progress(node, self.runtime.now_ms()))
+    }
+}
+
+/// Fails if the master chain has stalled, or every shard of `node`.
+fn check_progress(node: &Node, now_ms: u64) -> Result<(), String> {
+    let state = node.master.get_state();
+    let shard_time_ms = (node.replicas.handles().iter())
+        .map(|handle| state.shards[handle.shard().index()].header.chain_time_ms)
+        .max();
+    for (time_ms, subject) in [
+        (Some(state.time_ms), "the master chain"),
+        (shard_time_ms, "every shard of this process"),
+    ] {
+        let age_ms = time_ms.map_or(0, |time_ms| now_ms.abs_diff(time_ms));
+        if age_ms > STALL_TIMEOUT_MS {
+            return Err(format!(
+                "{subject} is stalled: the newest final block's time is {} s from now",
+                age_ms / 1000
+            ));
+        }
+    }
+    Ok(())
 }
 
 type AdminState = State<Arc<Admin>>;
 
-pub(crate) async fn serve_admin(listener: TcpListener, admin: Admin) -> std::io::Result<()> {
-    let (runtime, metrics) = (admin.runtime.clone(), admin.metrics.clone());
-    admin.runtime.spawn("metrics_upkeep", async move {
+/// Serves the admin port until the future is dropped.
+pub(crate) async fn serve_admin(admin: Admin) -> anyhow::Result<()> {
+    let address = admin.setup.admin_listen_address;
+    let listener = bind_listener(address)
+        .with_context(|| format!("admin_listen_address: cannot listen on {address}"))?;
+    let acceptor = Acceptor::new(PortConfig {
+        limit_names: ["max_admin_connections", "max_admin_buffered_mib"],
+        max_connections: MAX_CONNECTIONS,
+        max_buffered_mib: MAX_BUFFERED_MIB,
+        ..PortConfig::default()
+    })?;
+    let run_upkeep = async {
         loop {
-            runtime.sleep(METRICS_UPKEEP_INTERVAL).await;
-            metrics.run_upkeep();
+            admin.runtime.sleep(METRICS_UPKEEP_INTERVAL).await;
+            admin.metrics.run_upkeep();
         }
-    });
+    };
+    let router = create_router(admin.clone());
+    tokio::join!(acceptor.serve_connections(listener, router), run_upkeep).1
+}
+
+fn create_router(admin: Admin) -> Router {
     let mut router = Router::new()
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(get_readiness))
@@ -54,22 +128,24 @@ pub(crate) async fn serve_admin(listener: TcpListener, admin: Admin) -> std::io:
     if admin.setup.config.enable_fault_hooks {
         router = router.route("/faults", post(set_faults));
     }
-    axum::serve(listener, router.with_state(Arc::new(admin))).await
+    router.with_state(Arc::new(admin))
 }
 
-async fn get_readiness(admin: AdminState) -> (StatusCode, &'static str) {
-    match (admin.is_ready)() {
-        true => (StatusCode::OK, "ready\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n"),
+async fn get_readiness(admin: AdminState) -> (StatusCode, String) {
+    match admin.check_readiness() {
+        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
     }
 }
 
 async fn collect_status(admin: &Admin) -> NodeStatus {
     let data_directory = admin.setup.config.data_directory.clone();
+    let readiness = admin.check_readiness();
     let mut status = NodeStatus {
         name: admin.setup.config.name.clone(),
         chain_id: admin.chain_id,
-        is_ready: (admin.is_ready)(),
+        is_ready: readiness.is_ok(),
+        not_ready_reason: readiness.err(),
         usage: ProcessUsage::read(std::process::id()),
         disk_bytes: admin
             .runtime
@@ -96,7 +172,7 @@ async fn collect_status(admin: &Admin) -> NodeStatus {
 }
 
 async fn render_metrics(admin: AdminState) -> String {
-    telemetry::update_process_gauges(&collect_status(&admin).await);
+    telemetry::update_process_gauges(&admin, &collect_status(&admin).await);
     let Some(node) = &admin.node else {
         return admin.metrics.render();
     };

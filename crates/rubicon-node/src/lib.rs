@@ -4,6 +4,9 @@
 //! too. [`run_process`] runs any role from its configuration file, with real sockets and files.
 
 mod admin;
+mod api;
+mod disk_space;
+mod lifecycle;
 mod memory;
 mod node;
 mod process;

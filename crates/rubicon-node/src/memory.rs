@@ -52,9 +52,16 @@ fn grow_process(target_bytes: u64, chunk_interval: Duration) -> usize {
 
 /// Whether over half of the machine's memory, and of the container's, is unused.
 fn has_spare_memory(system: &mut System) -> bool {
+    measure_memory_usage(system) < 0.5
+}
+
+/// The used fraction of the machine's memory or of the container's, whichever is higher.
+pub(crate) fn measure_memory_usage(system: &mut System) -> f64 {
     system.refresh_memory();
-    system.available_memory() > system.total_memory() / 2
-        && (system.cgroup_limits()).is_none_or(|limits| limits.rss < limits.total_memory / 2)
+    let machine_usage = 1.0 - system.available_memory() as f64 / system.total_memory() as f64;
+    let container_usage = (system.cgroup_limits())
+        .map_or(0.0, |limits| limits.rss as f64 / limits.total_memory as f64);
+    machine_usage.max(container_usage)
 }
 
 #[cfg(test)]

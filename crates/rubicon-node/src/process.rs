@@ -1,13 +1,14 @@
 //! Runs one role from its configuration file until a signal or a failure.
 
-use std::{net::SocketAddr, num::NonZeroUsize, path::Path, sync::Arc};
+use std::{num::NonZeroUsize, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
-use futures::{FutureExt, future::BoxFuture};
-use rubicon_admission::{CollatorService, describe_chain, serve_api};
+use futures::{FutureExt, future::OptionFuture};
+use rubicon_admission::{CollatorService, describe_chain};
+use rubicon_client::credential::set_process_key;
 use rubicon_collator::SlotPool;
 use rubicon_deploy::{NodeConfig, NodeSetup, RoleKind};
-use rubicon_gateway::{Gateway, GatewayConfig, TlsConfig};
+use rubicon_gateway::{Gateway, GatewayConfig};
 use rubicon_indexer::Indexer;
 use rubicon_master::Committees;
 use rubicon_network::{Identity, Network};
@@ -15,28 +16,20 @@ use rubicon_replica::GenesisStateLoader;
 use rubicon_runtime::{Runtime, RuntimeConfig};
 use rubicon_store::{FileDisk, StoreConfig};
 use rubicon_types::VoteScheme;
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
 
 use crate::{
     Node, NodeParts,
-    admin::{Admin, serve_admin},
+    admin::Admin,
+    api::{bind_api_listener, create_port_config, open_grpc_port},
+    lifecycle::{self, Service},
     telemetry,
 };
 
-/// A started role.
-struct Service {
-    node: Option<Node>,
-    is_ready: Box<dyn Fn() -> bool + Send + Sync>,
-    /// Serves until the role fails.
-    task: BoxFuture<'static, Result<()>>,
-}
-
 /// Runs `role` from the file at `config_path`. Returns after SIGINT or SIGTERM.
 pub fn run_process(config_path: &Path, role: RoleKind) -> Result<()> {
+    lifecycle::prepare_process()?;
     let setup = Arc::new(NodeSetup::load(config_path, role)?);
+    set_process_key(setup.genesis.compute_chain_id(), setup.key.clone());
     crate::memory::reserve_memory(&setup.config);
     let defaults = RuntimeConfig::default();
     let runtime_config = RuntimeConfig {
@@ -51,51 +44,15 @@ pub fn run_process(config_path: &Path, role: RoleKind) -> Result<()> {
     };
     let metrics = telemetry::install_telemetry(setup.config.log_format)?;
     rubicon_runtime::run(runtime_config, async |runtime| {
-        let (mut interrupt, mut terminate) = (
-            signal(SignalKind::interrupt())?,
-            signal(SignalKind::terminate())?,
-        );
-        let admin_listener =
-            bind_listener("admin_listen_address", Some(setup.admin_listen_address)).await?;
-        let Service {
-            node,
-            is_ready,
-            task,
-        } = match role {
-            RoleKind::Collator | RoleKind::Verifier => start_node(&runtime, &setup).await?,
-            RoleKind::Gateway => start_gateway(&setup, config_path).await?,
-            RoleKind::Indexer => start_indexer(&setup).await?,
+        let start = async {
+            match role {
+                RoleKind::Collator | RoleKind::Verifier => start_node(&runtime, &setup).await,
+                RoleKind::Gateway => start_gateway(&setup, config_path),
+                RoleKind::Indexer => start_indexer(&setup).await,
+            }
         };
-        let chain_id = setup.genesis.compute_chain_id();
-        tracing::info!(name = setup.config.name, %chain_id, "started");
-        let admin = Admin {
-            runtime,
-            setup,
-            chain_id,
-            metrics,
-            node: node.clone(),
-            is_ready,
-        };
-        tokio::select! {
-            result = tokio::spawn(task) => return result?,
-            result = serve_admin(admin_listener, admin) => return result.context("the admin server failed"),
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-        if let Some(node) = node {
-            node.store.close().await?;
-        }
-        tracing::info!("stopped");
-        Ok(())
+        lifecycle::run_service(Admin::new(runtime.clone(), setup.clone(), metrics), start).await
     })?
-}
-
-async fn bind_listener(key: &str, address: Option<SocketAddr>) -> Result<TcpListener> {
-    let address =
-        address.with_context(|| format!("{key}: the topology has no api_url for this process"))?;
-    TcpListener::bind(address)
-        .await
-        .with_context(|| format!("{key}: cannot listen on {address}"))
 }
 
 pub(crate) fn create_genesis_loader(config: NodeConfig) -> GenesisStateLoader {
@@ -141,9 +98,8 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     })
     .await
     .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
-    let api = match config.role {
+    let (api, api_task) = match config.role {
         RoleKind::Collator => {
-            let listener = bind_listener("api_listen_address", setup.api_listen_address).await?;
             let service = CollatorService::new(
                 genesis,
                 topology,
@@ -151,41 +107,40 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
                 node.admissions.clone(),
             )
             .with_test_accounts(setup.read_test_accounts_json());
-            let tls = get_tls_config(config);
-            async move { Ok(serve_api(listener, service, tls).await?) }.boxed()
+            Some(open_grpc_port(setup, service)?).unzip()
         }
-        _ => std::future::pending().boxed(),
+        _ => (None, None),
     };
     let (ready_node, task_node) = (node.clone(), node.clone());
     let task = async move {
         tokio::select! {
             error = task_node.wait_for_failure() => Err(error),
-            result = api => result,
+            Some(result) = OptionFuture::from(api_task) => result,
         }
     };
     Ok(Service {
         node: Some(node),
-        is_ready: Box::new(move || ready_node.is_ready()),
+        api,
+        check_readiness: Arc::new(move || {
+            ready_node
+                .is_ready()
+                .then_some(())
+                .ok_or("catching up".to_owned())
+        }),
         task: task.boxed(),
     })
 }
 
-fn get_tls_config(config: &NodeConfig) -> Option<TlsConfig> {
-    config.api_tls.clone().map(|files| TlsConfig {
-        certificate_file: files.certificate_file,
-        key_file: files.key_file,
-    })
-}
-
-async fn start_gateway(setup: &NodeSetup, config_path: &Path) -> Result<Service> {
+fn start_gateway(setup: &NodeSetup, config_path: &Path) -> Result<Service> {
     let mut config: GatewayConfig = setup
         .config
         .gateway
         .clone()
         .try_into()
         .with_context(|| format!("in {}: gateway", config_path.display()))?;
-    config.tls = get_tls_config(&setup.config);
-    let listener = bind_listener("api_listen_address", setup.api_listen_address).await?;
+    let port = create_port_config(setup);
+    (config.tls, config.peers) = (port.tls, port.peers);
+    let listener = bind_api_listener(setup)?;
     let mut chain_info = describe_chain(&setup.genesis, &setup.topology);
     chain_info.test_accounts_json = setup.read_test_accounts_json();
     let gateway = Gateway::new(chain_info, config)?;
@@ -196,7 +151,8 @@ async fn start_gateway(setup: &NodeSetup, config_path: &Path) -> Result<Service>
     };
     Ok(Service {
         node: None,
-        is_ready: Box::new(move || ready_gateway.is_ready()),
+        api: Some(ready_gateway.acceptor().clone()),
+        check_readiness: Arc::new(move || ready_gateway.check_readiness()),
         task: task.boxed(),
     })
 }
@@ -205,18 +161,23 @@ async fn start_indexer(setup: &NodeSetup) -> Result<Service> {
     let directory = setup.config.data_directory.join("history");
     let indexer = Indexer::open(&directory, describe_chain(&setup.genesis, &setup.topology))
         .with_context(|| format!("data_directory {}", directory.display()))?;
-    let listener = bind_listener("api_listen_address", setup.api_listen_address).await?;
-    let api = serve_api(listener, indexer.clone(), get_tls_config(&setup.config));
+    let (api, api_task) = open_grpc_port(setup, indexer.clone())?;
     let ready_indexer = indexer.clone();
     let task = async move {
         tokio::select! {
             result = indexer.follow_chain() => Ok(result?),
-            result = api => Ok(result?),
+            result = api_task => result,
         }
     };
     Ok(Service {
         node: None,
-        is_ready: Box::new(move || ready_indexer.is_ready()),
+        api: Some(api),
+        check_readiness: Arc::new(move || {
+            ready_indexer
+                .is_ready()
+                .then_some(())
+                .ok_or("catching up".to_owned())
+        }),
         task: task.boxed(),
     })
 }

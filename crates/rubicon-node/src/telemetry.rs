@@ -5,11 +5,12 @@ use std::io::IsTerminal;
 use anyhow::Result;
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use rubicon_deploy::{LogFormat, NodeStatus};
+use rubicon_deploy::{LogFormat, NodeStatus, read_resident_bytes};
 use rubicon_types::Progress;
+use sysinfo::System;
 use tracing_subscriber::EnvFilter;
 
-use crate::Node;
+use crate::{Node, admin::Admin, disk_space::measure_disk_space, memory::measure_memory_usage};
 
 const DURATION_BUCKETS_S: &[f64] = &[
     0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.45, 0.6, 1.2, 2.4,
@@ -22,6 +23,8 @@ pub(crate) fn install_telemetry(format: LogFormat) -> Result<PrometheusHandle> {
         EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("warn,rubicon=info"));
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
+        // The subscriber would report a write to a full disk on standard error, and panic there.
+        .log_internal_errors(false)
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal());
     match format {
@@ -34,9 +37,20 @@ pub(crate) fn install_telemetry(format: LogFormat) -> Result<PrometheusHandle> {
 }
 
 /// Sets the gauges of a process. They are read at each scrape, off the block path.
-pub(crate) fn update_process_gauges(status: &NodeStatus) {
+pub(crate) fn update_process_gauges(admin: &Admin, status: &NodeStatus) {
     gauge!("rubicon_ready").set(u8::from(status.is_ready));
     gauge!("rubicon_disk_bytes").set(status.disk_bytes as f64);
+    if let Some(space) = measure_disk_space(&admin.setup.config.data_directory) {
+        gauge!("rubicon_disk_free_bytes").set(space.free_bytes as f64);
+        gauge!("rubicon_disk_size_bytes").set(space.total_bytes as f64);
+    }
+    let resident_bytes = read_resident_bytes(std::process::id()).unwrap_or(0);
+    gauge!("rubicon_memory_resident_bytes").set(resident_bytes as f64);
+    gauge!("rubicon_memory_usage_ratio").set(measure_memory_usage(&mut System::new()));
+    if let Some(certificate) = admin.api.as_ref().and_then(|api| api.certificate()) {
+        gauge!("rubicon_certificate_expiry_timestamp_seconds")
+            .set(certificate.expires_at_s() as f64);
+    }
 }
 
 /// Sets the gauges of a collator's or verifier's shards.

@@ -1,28 +1,23 @@
 //! The gRPC service of a collator.
 
-mod listener;
 mod proofs;
 mod streams;
 mod submit;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use rubicon_client::{
     parse_field,
     proto::{self, payment_locator::Hint, rubicon_server::Rubicon},
 };
 use rubicon_consensus::MasterChain;
+use rubicon_listener::Limit;
 use rubicon_replica::ReadError;
 use rubicon_types::{Address, Genesis, Hash, Role, ShardId, SignedPayment, Topology};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream};
-
-pub use listener::serve_api;
 
 use crate::{Admission, AdmissionError, OUTCOME_WINDOW_MS, PaymentQuery};
 
-/// Concurrent Submit streams and SubmitPayment calls.
-const MAX_SESSIONS: usize = 8192;
 /// Concurrent WatchRouting streams.
 const MAX_WATCHERS: usize = 4096;
 /// Concurrent ExportBlocks streams. Each holds at most two blocks.
@@ -32,33 +27,6 @@ const MAX_READS: usize = 1024;
 /// Concurrent reads with a proof.
 const MAX_PROOFS: usize = 64;
 
-/// A bound on concurrent calls of one kind.
-struct CallLimit {
-    name: &'static str,
-    limit: usize,
-    permits: Arc<Semaphore>,
-}
-
-impl CallLimit {
-    fn new(name: &'static str, limit: usize) -> Self {
-        Self {
-            name,
-            limit,
-            permits: Arc::new(Semaphore::new(limit)),
-        }
-    }
-
-    fn acquire_permit(&self) -> Result<OwnedSemaphorePermit, Status> {
-        let permit = self.permits.clone().try_acquire_owned();
-        permit.map_err(|_| {
-            Status::resource_exhausted(format!(
-                "the limit of {} concurrent {} is reached",
-                self.limit, self.name
-            ))
-        })
-    }
-}
-
 /// Serves the client API for the shards that a collator owns or stands by for.
 pub struct CollatorService {
     chain_id: Hash,
@@ -66,11 +34,10 @@ pub struct CollatorService {
     chain_info: proto::ChainInfo,
     master: MasterChain,
     shards: BTreeMap<ShardId, Admission>,
-    sessions: CallLimit,
-    watchers: CallLimit,
-    exports: CallLimit,
-    reads: CallLimit,
-    proofs: CallLimit,
+    watchers: Limit,
+    exports: Limit,
+    reads: Limit,
+    proofs: Limit,
 }
 
 /// Describes a deployment to clients.
@@ -127,11 +94,10 @@ impl CollatorService {
                 .into_iter()
                 .map(|admission| (admission.shard().shard(), admission))
                 .collect(),
-            sessions: CallLimit::new("submissions", MAX_SESSIONS),
-            watchers: CallLimit::new("routing subscriptions", MAX_WATCHERS),
-            exports: CallLimit::new("exports", MAX_EXPORTS),
-            reads: CallLimit::new("reads", MAX_READS),
-            proofs: CallLimit::new("proof requests", MAX_PROOFS),
+            watchers: Limit::new("max_subscriptions", MAX_WATCHERS),
+            exports: Limit::new("max_exports", MAX_EXPORTS),
+            reads: Limit::new("max_reads", MAX_READS),
+            proofs: Limit::new("max_proofs", MAX_PROOFS),
         }
     }
 

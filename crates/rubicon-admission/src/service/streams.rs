@@ -20,7 +20,7 @@ impl CollatorService {
                 "this collator is catching up with the master chain",
             ));
         }
-        let permit = self.watchers.acquire_permit()?;
+        let permit = self.watchers.acquire_subscription()?;
         let mut states = self.master.watch_state();
         states.mark_changed();
         let summaries = stream::unfold(
@@ -54,7 +54,10 @@ impl CollatorService {
         request: proto::ExportBlocksRequest,
     ) -> Result<BoxStream<proto::ExportedBlock>, Status> {
         let shard = self.find_synced_shard(request.shard)?.shard().clone();
-        let permit = self.exports.acquire_permit()?;
+        let permit = match request.follow && request.to_height.is_none() {
+            true => self.exports.acquire_subscription()?,
+            false => self.exports.acquire_permit()?,
+        };
         let end_height = match request.follow {
             true => u64::MAX,
             false => {
@@ -66,14 +69,13 @@ impl CollatorService {
         let heights =
             request.from_height.max(1)..=request.to_height.unwrap_or(u64::MAX).min(end_height);
         let blocks = stream::iter(heights).then(move |height| {
-            let _permit = &permit;
             let shard = shard.clone();
             async move {
                 let exported = export_block(&shard, height, request.headers_only).await;
                 exported.map_err(|error| describe_read_error(shard.shard(), height, &error))
             }
         });
-        Ok(blocks.boxed())
+        Ok(permit.attach(blocks))
     }
 }
 

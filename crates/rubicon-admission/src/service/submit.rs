@@ -1,10 +1,9 @@
 //! Submit and SubmitPayment over sessions.
 
-use std::{hash::BuildHasher, net::SocketAddr};
-
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rubicon_client::proto::{self, Reason};
+use rubicon_listener::{Caller, UnansweredPayments};
 use rubicon_types::SignedPayment;
 use tokio::sync::oneshot;
 use tonic::{Request, Status, Streaming, codegen::BoxStream};
@@ -12,17 +11,13 @@ use tonic::{Request, Status, Streaming, codegen::BoxStream};
 use super::CollatorService;
 use crate::{AdmissionError, SessionSender, check::Refusal};
 
-fn identify_connection<T>(request: &Request<T>) -> u64 {
-    foldhash::quality::FixedState::default().hash_one(request.extensions().get::<SocketAddr>())
-}
-
 impl CollatorService {
     pub(super) async fn open_submit_stream(
         &self,
         request: Request<Streaming<proto::SubmitRequest>>,
     ) -> Result<BoxStream<proto::SubmitResponse>, Status> {
-        let permit = self.sessions.acquire_permit()?;
-        let connection = identify_connection(&request);
+        let unanswered = UnansweredPayments::new()?;
+        let connection = Caller::current().id();
         let mut requests = request.into_inner();
         let Some(first) = requests.message().await? else {
             return Ok(stream::empty().boxed());
@@ -35,10 +30,11 @@ impl CollatorService {
         // Requests are read by their own task, so that sending results never delays them.
         let (mut failure_sender, failure) = oneshot::channel();
         let chain_id = self.chain_info.chain_id.clone();
+        let state = (receiver, failure, unanswered.clone());
         tokio::spawn(async move {
             let mut sender = sender;
             tokio::select! {
-                result = forward_requests(first, requests, &mut sender, chain_id) => {
+                result = forward_requests(first, requests, &mut sender, chain_id, unanswered) => {
                     if let Err(status) = result {
                         let _ = failure_sender.send(status);
                     }
@@ -46,13 +42,14 @@ impl CollatorService {
                 () = failure_sender.closed() => {}
             }
         });
-        let responses = stream::try_unfold((receiver, failure, permit), |mut state| async move {
+        let responses = stream::try_unfold(state, |mut state| async move {
             let results = tokio::select! {
                 biased;
                 Ok(status) = &mut state.1, if !state.1.is_terminated() => return Err(status),
                 results = state.0.receive_results() => results?,
             };
             Ok(results.map(|results| {
+                state.2.remove_payments(results.len());
                 (
                     proto::SubmitResponse {
                         results,
@@ -87,8 +84,7 @@ impl CollatorService {
         &self,
         request: Request<proto::SubmitPaymentRequest>,
     ) -> Result<proto::PaymentResult, Status> {
-        let _permit = self.sessions.acquire_permit()?;
-        let connection = identify_connection(&request);
+        let connection = Caller::current().id();
         let request = request.into_inner();
         if !request.chain_id.is_empty() && request.chain_id != self.chain_info.chain_id {
             return Ok(proto::PaymentResult::from_refusal(Reason::WrongChain));
@@ -119,12 +115,15 @@ async fn forward_requests(
     mut requests: Streaming<proto::SubmitRequest>,
     sender: &mut SessionSender,
     chain_id: Bytes,
+    unanswered: UnansweredPayments,
 ) -> Result<(), Status> {
     let mut is_this_chain = false;
     loop {
         if !request.chain_id.is_empty() {
             is_this_chain = request.chain_id == chain_id;
         }
+        // The queue and the pool bound the memory of admitted payments.
+        unanswered.add_request(&request, 0).await?;
         let refusal = (!is_this_chain).then_some(Refusal::new(Reason::WrongChain, 0));
         if sender
             .submit_or_refuse(request.wait_level(), request.payments, refusal)

@@ -98,12 +98,8 @@ pub(super) async fn get_activity(State(gateway): State<Gateway>) -> Json<Vec<Sam
 pub(super) async fn check_readiness(
     State(gateway): State<Gateway>,
 ) -> Result<&'static str, ApiError> {
-    match gateway.is_ready() {
-        true => Ok("ready\n"),
-        false => {
-            Err(ClientError::new(Code::Unavailable, "no recent final master block is known").into())
-        }
-    }
+    (gateway.check_readiness()).map_err(|reason| ClientError::new(Code::Unavailable, reason))?;
+    Ok("ready\n")
 }
 
 /// Streams a shard's final blocks as JSON Lines, without gaps
@@ -124,10 +120,14 @@ pub(super) async fn export_blocks(
         follow: query.follow,
         headers_only: query.headers_only,
     };
-    let permit = gateway.0.limits.exports.acquire_permit()?;
+    let permit = gateway.0.limits.admit_export(&request)?;
     let mut blocks = permit.attach(client.export_blocks(request).into_stream());
-    // An early failure, such as a pruned height, can still set the status code.
-    let first_block = blocks.try_next().await?;
+    // An early failure, such as a pruned height, can still set the status code. A follower above
+    // the newest block gets its response at once, and so does not count as waiting for an answer.
+    let first_block = match query.follow && is_above_tip(&client, shard, query.from) {
+        true => None,
+        false => blocks.try_next().await?,
+    };
     let lines = stream::iter(first_block.map(Ok))
         .chain(blocks)
         .and_then(move |block| convert_block(client.clone(), block));
@@ -135,6 +135,13 @@ pub(super) async fn export_blocks(
         [(CONTENT_TYPE, "application/jsonl")],
         Body::from_stream(lines),
     ))
+}
+
+fn is_above_tip(client: &Client, shard: u32, height: u64) -> bool {
+    let summary = client.watch_routing().borrow().clone();
+    (summary.as_ref())
+        .and_then(|summary| summary.shards.get(shard as usize))
+        .is_some_and(|shard| height > shard.height)
 }
 
 async fn convert_block(client: Client, block: ExportedBlock) -> Result<Vec<u8>, ClientError> {

@@ -51,6 +51,12 @@ impl From<ClientError> for ApiError {
     }
 }
 
+impl From<tonic::Status> for ApiError {
+    fn from(status: tonic::Status) -> Self {
+        ClientError::from(status).into()
+    }
+}
+
 impl From<PathRejection> for ApiError {
     fn from(rejection: PathRejection) -> Self {
         Self::from_invalid_request(rejection.body_text())

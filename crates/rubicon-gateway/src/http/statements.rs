@@ -103,7 +103,7 @@ pub(super) async fn watch_account(
         cursor: parse_hex("cursor", last_event_id.unwrap_or(query.cursor.as_bytes()))?,
         send_heartbeats: false,
     };
-    let permit = gateway.0.limits.subscriptions.acquire_permit()?;
+    let permit = gateway.0.limits.subscriptions.acquire_subscription()?;
     let pages = gateway.0.client.watch_account(request).into_stream();
     let events = pages.map(|page| match page {
         Ok(page) => {

@@ -1,14 +1,18 @@
 //! `rubicon host`: runs all of one host's processes.
 
 use std::{
+    io::{Write, stderr, stdout},
     path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
+    thread,
 };
 
-use anstream::{eprintln, println};
 use anyhow::Result;
 use rubicon_deploy::{Deployment, NodeSetup, Supervisor, SupervisorEvent, SupervisorOptions};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::{
+    consts::{SIGHUP, SIGINT, SIGTERM},
+    iterator::Signals,
+};
 
 /// The arguments of `rubicon host`.
 #[derive(clap::Args)]
@@ -21,9 +25,10 @@ pub struct Arguments {
     name: String,
 }
 
-/// Supervises the host's processes until SIGINT or SIGTERM.
+/// Supervises the host's processes until SIGINT or SIGTERM, and passes SIGHUP on to them.
 pub fn run(arguments: Arguments) -> Result<()> {
     let should_stop = register_stop_signals()?;
+    let mut hangups = Signals::new([SIGHUP])?;
     let deployment = Deployment::open(&arguments.directory)?;
     let nodes = deployment.list_host_nodes(&arguments.name)?;
     // A restart cannot repair a wrong configuration or key, so these fail before anything starts.
@@ -31,14 +36,23 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let role = deployment.topology.nodes[node.index()].role;
         NodeSetup::load(&deployment.get_config_path(node), role.into())?;
     }
-    let supervisor = Supervisor::new(deployment, &nodes, SupervisorOptions::default())?;
+    let supervisor = Arc::new(Supervisor::new(
+        deployment,
+        &nodes,
+        SupervisorOptions::default(),
+    )?);
     supervisor.start_all()?;
-    println!("started {} processes", nodes.len());
+    let weak_supervisor = Arc::downgrade(&supervisor);
+    thread::spawn(move || {
+        (hangups.forever()).try_for_each(|_| weak_supervisor.upgrade()?.reload_certificates().ok())
+    });
+    // Output to a closed terminal or a full disk must not stop the processes.
+    let _ = writeln!(stdout(), "started {} processes", nodes.len());
     supervisor.supervise(&should_stop, |event| {
-        match event {
-            SupervisorEvent::Ready => println!("ready"),
-            SupervisorEvent::Failed(failure) => eprintln!("{failure}"),
-        }
+        let _ = match event {
+            SupervisorEvent::Ready => writeln!(stdout(), "ready"),
+            SupervisorEvent::Failed(failure) => writeln!(stderr(), "{failure}"),
+        };
         Ok(())
     })?;
     supervisor.stop_all()

@@ -1,0 +1,199 @@
+//! One listening port: its limits, its accept loop and its drain.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::Router;
+use rubicon_client::credential::verify_credential;
+use rubicon_types::{Hash, NodeId, Topology};
+use rustix::process::{Resource, getrlimit};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Limit, TlsConfig, TlsError, caller::Connection, connection::ConnectionService, tls::Certificate,
+};
+
+const LISTEN_BACKLOG: u32 = 16_384;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a drain waits for results: over twice the time in which a payment normally settles.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long it then waits for handlers to answer with what they know.
+const LAST_ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long it then lets connections write their last responses.
+const FLUSH_DURATION: Duration = Duration::from_millis(100);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The settings of one port.
+#[derive(Clone, Debug)]
+pub struct PortConfig {
+    /// The names of `max_connections` and `max_buffered_mib` in refusals and metrics.
+    pub limit_names: [&'static str; 2],
+    /// Open connections. It is lowered to 3/4 of the process's limit on open files.
+    pub max_connections: u32,
+    /// The memory of all requests, unanswered payments and unsent responses.
+    pub max_buffered_mib: u32,
+    /// Serves HTTPS instead of HTTP.
+    pub tls: Option<TlsConfig>,
+    /// The processes for which the port reserves capacity.
+    pub peers: Option<Peers>,
+}
+
+impl Default for PortConfig {
+    fn default() -> Self {
+        Self {
+            limit_names: ["max_connections", "max_buffered_mib"],
+            max_connections: 2048,
+            max_buffered_mib: 384,
+            tls: None,
+            peers: None,
+        }
+    }
+}
+
+/// What a port needs to verify [credentials](rubicon_client::credential).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peers {
+    /// The chain id.
+    pub chain_id: Hash,
+    /// The port's URL in `topology`.
+    pub api_url: String,
+    /// The processes and their keys.
+    pub topology: Topology,
+}
+
+/// What a port's connections share.
+pub(crate) struct Port {
+    pub connections: Limit,
+    pub bytes: Limit,
+    /// The answers that clients are waiting for.
+    pub work_count: AtomicUsize,
+    pub drain_deadline: CancellationToken,
+    pub drained: CancellationToken,
+    is_draining: AtomicBool,
+    peers: Option<Peers>,
+}
+
+impl Port {
+    pub fn new(config: PortConfig) -> Arc<Self> {
+        let max_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let max_connections = u64::from(config.max_connections).min(max_files / 4 * 3);
+        let [connections_name, bytes_name] = config.limit_names;
+        Arc::new(Self {
+            connections: Limit::new(connections_name, max_connections as usize),
+            bytes: Limit::from_mib(bytes_name, config.max_buffered_mib as usize),
+            work_count: AtomicUsize::new(0),
+            drain_deadline: CancellationToken::new(),
+            drained: CancellationToken::new(),
+            is_draining: AtomicBool::new(false),
+            peers: config.peers,
+        })
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+
+    /// The process that signed `credential`. A caller with any other credential is an ordinary client.
+    pub fn identify_node(&self, credential: &[u8]) -> Option<NodeId> {
+        let peers = self.peers.as_ref()?;
+        let key = verify_credential(&peers.chain_id, &peers.api_url, credential)?;
+        let mut nodes = peers.topology.iter();
+        nodes.find_map(|(id, node)| (node.public_key == key).then_some(id))
+    }
+
+    async fn wait_for_answers(&self, timeout: Duration) {
+        let deadline = Instant::now() + timeout;
+        while self.work_count.load(Relaxed) > 0 && Instant::now() < deadline {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Listens on `address`, with a queue that holds a burst of connections. Needs a Tokio runtime.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Accepts HTTP/1 and HTTP/2 connections. Clones share the limits.
+#[derive(Clone)]
+pub struct Acceptor {
+    port: Arc<Port>,
+    certificate: Option<Arc<Certificate>>,
+}
+
+impl Acceptor {
+    /// Reads the TLS files, if any.
+    pub fn new(mut config: PortConfig) -> Result<Self, TlsError> {
+        Ok(Self {
+            certificate: config.tls.take().map(Certificate::load).transpose()?,
+            port: Port::new(config),
+        })
+    }
+
+    /// The certificate, if the port serves TLS.
+    pub fn certificate(&self) -> Option<&Certificate> {
+        self.certificate.as_deref()
+    }
+
+    /// Passes each request on `listener` to `router`, until the future is dropped. Needs a Tokio runtime.
+    pub async fn serve_connections(&self, listener: TcpListener, router: Router) {
+        let mut tasks = JoinSet::new();
+        loop {
+            let (stream, peer) = match listener.accept().await {
+                Ok(connection) => connection,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            while tasks.try_join_next().is_some() {}
+            let connection = Connection::new(self.port.clone(), peer.ip());
+            let Ok(service) = ConnectionService::new(connection, router.clone()) else {
+                continue;
+            };
+            let tls = self.certificate().map(Certificate::get_acceptor);
+            tasks.spawn(async move {
+                let open_connections = metrics::gauge!("rubicon_api_connections");
+                open_connections.increment(1);
+                if let Err(error) = service.serve_stream(stream, tls).await {
+                    tracing::debug!(%peer, %error, "API connection failed");
+                }
+                open_connections.decrement(1);
+            });
+        }
+    }
+
+    /// Whether [`drain_requests`](Self::drain_requests) has started.
+    pub fn is_draining(&self) -> bool {
+        self.port.is_draining()
+    }
+
+    /// Refuses new requests and payments, and returns once the open ones are answered, within 5 s.
+    pub async fn drain_requests(&self) {
+        self.port.is_draining.store(true, Relaxed);
+        self.port.wait_for_answers(DRAIN_TIMEOUT).await;
+        self.port.drain_deadline.cancel();
+        self.port.wait_for_answers(LAST_ANSWER_TIMEOUT).await;
+        self.port.drained.cancel();
+        sleep(FLUSH_DURATION).await;
+    }
+}

@@ -1,0 +1,168 @@
+//! Who sent the request that is being handled.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use rubicon_types::NodeId;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+
+use crate::{Permit, PortConfig, acceptor::Port, shares::Priority};
+
+tokio::task_local! {
+    static CURRENT: Caller;
+}
+
+static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+fn get_monotonic_us() -> u64 {
+    START_TIME.elapsed().as_micros() as u64
+}
+
+/// A keyed hash of an IPv4 address, or of the /64 prefix of an IPv6 address.
+pub(crate) type ClientId = u32;
+
+fn identify_client(address: IpAddr) -> ClientId {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    let prefix = match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    };
+    HASHER.hash_one(prefix) as ClientId
+}
+
+/// The state of a TCP connection that decides whether it is closed to make room for another.
+pub(crate) struct Connection {
+    pub port: Arc<Port>,
+    pub client: ClientId,
+    pub number: u32,
+    pub closed: CancellationToken,
+    /// The number of [`WorkGuard`]s.
+    work_count: AtomicUsize,
+    active_at_us: AtomicU64,
+}
+
+impl Connection {
+    pub fn new(port: Arc<Port>, address: IpAddr) -> Arc<Self> {
+        static NEXT_NUMBER: AtomicU32 = AtomicU32::new(1);
+        Arc::new(Self {
+            port,
+            client: identify_client(address),
+            number: NEXT_NUMBER.fetch_add(1, Relaxed),
+            closed: CancellationToken::new(),
+            work_count: AtomicUsize::new(0),
+            active_at_us: get_monotonic_us().into(),
+        })
+    }
+
+    /// Whether the client is waiting for an answer.
+    pub fn is_busy(&self) -> bool {
+        self.work_count.load(Relaxed) > 0
+    }
+
+    /// When the connection was opened, or last started a request or got an answer.
+    pub fn active_at_us(&self) -> u64 {
+        self.active_at_us.load(Relaxed)
+    }
+
+    pub fn get_idle_duration(&self) -> Duration {
+        Duration::from_micros(get_monotonic_us().saturating_sub(self.active_at_us()))
+    }
+
+    pub fn record_activity(&self) {
+        self.active_at_us.store(get_monotonic_us(), Relaxed);
+    }
+}
+
+/// The origin of a request.
+#[derive(Clone)]
+pub struct Caller {
+    pub(crate) connection: Arc<Connection>,
+    /// The process of the topology whose credential the request has.
+    pub(crate) node: Option<NodeId>,
+}
+
+impl Caller {
+    /// The caller of the request handler that is running. Response streams and spawned tasks are not
+    /// part of a handler. Outside one, each call returns a new local caller with its own port.
+    pub fn current() -> Self {
+        CURRENT.try_with(Self::clone).unwrap_or_else(|_| Self {
+            connection: Connection::new(
+                Port::new(PortConfig::default()),
+                Ipv4Addr::LOCALHOST.into(),
+            ),
+            node: None,
+        })
+    }
+
+    /// Runs `handler` with this caller as the current one.
+    pub(crate) async fn run_handler<F: Future>(self, handler: F) -> F::Output {
+        CURRENT.scope(self, handler).await
+    }
+
+    /// Identifies the client's IP address, or the /64 prefix of an IPv6 address.
+    pub fn client_id(&self) -> u32 {
+        self.connection.client
+    }
+
+    /// Identifies the connection. The upper 32 bits are the [`client_id`](Self::client_id).
+    pub fn id(&self) -> u64 {
+        u64::from(self.connection.client) << 32 | u64::from(self.connection.number)
+    }
+
+    /// Whether the request has a valid credential of a process of the topology.
+    pub fn is_topology_process(&self) -> bool {
+        self.node.is_some()
+    }
+
+    /// Charges `byte_count` to the port's byte budget while the permit exists.
+    pub fn reserve_bytes(&self, byte_count: usize) -> Result<Permit, Status> {
+        (self.connection.port.bytes).acquire_units(self, byte_count, Priority::Request)
+    }
+
+    /// Records that the caller waits for an answer, until the guard is dropped. Its connection is then
+    /// the last to be closed for another, and a drain waits for it.
+    pub fn begin_work(&self) -> WorkGuard {
+        self.connection.work_count.fetch_add(1, Relaxed);
+        self.connection.port.work_count.fetch_add(1, Relaxed);
+        WorkGuard(self.connection.clone())
+    }
+
+    /// Completes when the port is about to close, and open requests must be answered with what is known.
+    pub async fn wait_for_drain_deadline(&self) {
+        self.connection.port.drain_deadline.cancelled().await;
+    }
+}
+
+/// See [`Caller::begin_work`].
+pub struct WorkGuard(Arc<Connection>);
+
+impl Drop for WorkGuard {
+    fn drop(&mut self) {
+        self.0.record_activity();
+        self.0.work_count.fetch_sub(1, Relaxed);
+        self.0.port.work_count.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ipv6_prefix_is_one_client() {
+        let identify = |address: &str| identify_client(address.parse().unwrap());
+        assert_eq!(identify("2001:db8::1"), identify("2001:db8::2:3"));
+        assert_ne!(identify("2001:db8::1"), identify("2001:db8:0:1::1"));
+        assert_eq!(identify("::ffff:192.0.2.1"), identify("192.0.2.1"));
+        assert_ne!(identify("::ffff:192.0.2.1"), identify("::ffff:192.0.2.2"));
+    }
+}

@@ -1,0 +1,231 @@
+//! Serves one TCP connection: the handshake, HTTP settings, authentication and each request's charges.
+
+use std::{
+    convert::Infallible,
+    io,
+    pin::pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use axum::{
+    Json, Router,
+    body::Body,
+    http::{HeaderMap, HeaderValue, Request, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use hyper::{body::Incoming, service::service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto,
+};
+use parking_lot::Mutex;
+use rubicon_client::credential::CREDENTIAL_HEADER;
+use rubicon_types::NodeId;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+use tonic::{Code, Status};
+use tower::ServiceExt;
+
+use crate::{
+    Caller, Permit,
+    caller::Connection,
+    request_body::{BodyOutcome, Framing, RequestBody},
+    response_body::ResponseBody,
+    shares::Priority,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// The largest HTTP/2 frame and HTTP/1 request head. The connection limit bounds these buffers.
+const MAX_READ_BUFFER_BYTES: u32 = 32 << 10;
+/// The charge for a request's task, headers and initial buffers.
+const REQUEST_BYTES: usize = 24 << 10;
+/// The gRPC methods whose request is a stream.
+const STREAMING_METHODS: [&str; 2] = ["/Submit", "/ServerReflectionInfo"];
+const RETRY_AFTER_S: u32 = 1;
+
+pub(crate) struct ConnectionService {
+    connection: Arc<Connection>,
+    router: Router,
+    /// The connection's part of the connection limit.
+    permit: Mutex<Permit>,
+    /// The first credential on this connection and its process, so that it costs one signature check.
+    credential: OnceLock<(HeaderValue, Option<NodeId>)>,
+}
+
+impl ConnectionService {
+    /// Takes a part of the connection limit for `connection`, which may evict another.
+    pub fn new(connection: Arc<Connection>, router: Router) -> Result<Arc<Self>, Status> {
+        let caller = Caller {
+            connection,
+            node: None,
+        };
+        Ok(Arc::new(Self {
+            permit: acquire_connection_permit(&caller)?.into(),
+            connection: caller.connection,
+            router,
+            credential: OnceLock::new(),
+        }))
+    }
+
+    /// Returns when the connection ends or is evicted.
+    pub async fn serve_stream(
+        self: Arc<Self>,
+        stream: TcpStream,
+        tls: Option<TlsAcceptor>,
+    ) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        // It ends the HTTP/1 subscriptions of a peer that lost power. Some sandboxed kernels lack the option.
+        let keepalive = TcpKeepalive::new()
+            .with_time(KEEP_ALIVE_INTERVAL)
+            .with_interval(KEEP_ALIVE_INTERVAL);
+        let _ = SockRef::from(&stream).set_tcp_keepalive(&keepalive);
+        let serve = async {
+            match tls {
+                Some(acceptor) => {
+                    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+                    Box::pin(self.serve_requests(stream)).await
+                }
+                None => {
+                    timeout(HANDSHAKE_TIMEOUT, stream.readable()).await??;
+                    Box::pin(self.serve_requests(stream)).await
+                }
+            }
+        };
+        let result = self.connection.closed.run_until_cancelled(serve).await;
+        result.unwrap_or_else(|| Err(io::Error::other("evicted at a limit")))
+    }
+
+    async fn serve_requests(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> io::Result<()> {
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder
+            .http1()
+            .timer(TokioTimer::new())
+            .max_buf_size(MAX_READ_BUFFER_BYTES as usize)
+            // Queued chunks keep their charge, and copies of them would not.
+            .writev(true);
+        builder
+            .http2()
+            .timer(TokioTimer::new())
+            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_READ_BUFFER_BYTES);
+        let service = service_fn(|request| self.clone().handle_request(request));
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        let result = tokio::select! {
+            result = connection.as_mut() => result,
+            () = self.connection.port.drained.cancelled() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        result.map_err(io::Error::other)
+    }
+
+    async fn handle_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Result<Response, Infallible> {
+        let framing = select_framing(&request);
+        let response = self.route_request(request, framing).await;
+        Ok(response.unwrap_or_else(|refusal| match framing {
+            Framing::Http => create_http_refusal(&refusal),
+            _ => refusal.into_http(),
+        }))
+    }
+
+    async fn route_request(
+        &self,
+        request: Request<Incoming>,
+        framing: Framing,
+    ) -> Result<Response, Status> {
+        if self.connection.port.is_draining() {
+            return Err(Status::unavailable("the server is stopping"));
+        }
+        self.connection.record_activity();
+        let caller = self.authenticate_request(request.headers());
+        let _permit = caller.reserve_bytes(REQUEST_BYTES)?;
+        let outcome = Arc::new(BodyOutcome::default());
+        let (head, body) = request.into_parts();
+        let body = RequestBody::new(body, framing, caller.clone(), Arc::downgrade(&outcome))?;
+        let handler = self.router.clone().oneshot(Request::from_parts(head, body));
+        let Ok(response) = caller.clone().run_handler(handler).await;
+        match outcome.refusal.get() {
+            Some(refusal) => Err(refusal.clone()),
+            None => Ok(response.map(|inner| {
+                Body::new(ResponseBody {
+                    inner,
+                    caller,
+                    _permit,
+                })
+            })),
+        }
+    }
+
+    fn authenticate_request(&self, headers: &HeaderMap) -> Caller {
+        let create_caller = |node| Caller {
+            connection: self.connection.clone(),
+            node,
+        };
+        let Some(credential) = headers.get(CREDENTIAL_HEADER) else {
+            return create_caller(None);
+        };
+        let (verified, node) = self.credential.get_or_init(|| {
+            let node = self.connection.port.identify_node(credential.as_bytes());
+            if node.is_some()
+                && let Ok(permit) = acquire_connection_permit(&create_caller(node))
+            {
+                *self.permit.lock() = permit;
+            }
+            (credential.clone(), node)
+        });
+        create_caller(node.filter(|_| verified == credential))
+    }
+}
+
+fn acquire_connection_permit(caller: &Caller) -> Result<Permit, Status> {
+    (caller.connection.port.connections).acquire_units(caller, 1, Priority::Required)
+}
+
+/// Whether `headers` are those of a gRPC request.
+pub fn is_grpc_request(headers: &HeaderMap) -> bool {
+    (headers.get(header::CONTENT_TYPE))
+        .is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
+}
+
+fn select_framing(request: &Request<Incoming>) -> Framing {
+    let path = request.uri().path();
+    match is_grpc_request(request.headers()) {
+        false => Framing::Http,
+        true if STREAMING_METHODS.iter().any(|name| path.ends_with(name)) => Framing::GrpcStream,
+        true => Framing::GrpcMessage,
+    }
+}
+
+fn create_http_refusal(refusal: &Status) -> Response {
+    let (status, name) = match refusal.code() {
+        Code::ResourceExhausted => (StatusCode::TOO_MANY_REQUESTS, "limit_reached"),
+        Code::DeadlineExceeded => (StatusCode::REQUEST_TIMEOUT, "limit_reached"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+    };
+    let body = serde_json::json!({
+        "error": name,
+        "message": refusal.message(),
+        "retry_after_ms": RETRY_AFTER_S * 1000,
+    });
+    (status, [(header::RETRY_AFTER, RETRY_AFTER_S)], Json(body)).into_response()
+}

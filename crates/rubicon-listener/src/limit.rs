@@ -1,0 +1,163 @@
+//! A named limit: fair shares for the public, and a reserve for each process of the topology.
+
+use std::{collections::HashMap, sync::Arc};
+
+use futures::{Stream, StreamExt, stream::BoxStream};
+use parking_lot::Mutex;
+use rubicon_types::NodeId;
+use tonic::Status;
+
+use crate::{
+    Caller,
+    shares::{Capacity, Priority, Shares},
+};
+
+/// A bound on concurrent calls of one kind. Clones share it.
+///
+/// At the limit, a call is refused with `RESOURCE_EXHAUSTED` unless it can close a connection that
+/// is idle or holds more. Each process of the topology has the same capacity again, for itself.
+#[derive(Clone)]
+pub struct Limit(Arc<Shared>);
+
+struct Shared {
+    name: &'static str,
+    /// The configured value, for messages.
+    value: usize,
+    capacity: Capacity,
+    /// The public's shares are under `None`.
+    shares: Mutex<HashMap<Option<NodeId>, Shares>>,
+    usage_ratio: metrics::Gauge,
+}
+
+impl Limit {
+    /// Creates a limit of `max_count` permits. Refusals and metrics call it `name`.
+    pub fn new(name: &'static str, max_count: usize) -> Self {
+        Self::with_capacity(name, max_count, Capacity::from_total(max_count))
+    }
+
+    /// Creates a limit whose units are bytes. A client gets at most 3/4, and a connection half of that.
+    pub(crate) fn from_mib(name: &'static str, max_mib: usize) -> Self {
+        let total = max_mib << 20;
+        let capacity = Capacity {
+            total,
+            per_client: total / 4 * 3,
+            per_connection: total / 8 * 3,
+        };
+        Self::with_capacity(name, max_mib, capacity)
+    }
+
+    fn with_capacity(name: &'static str, value: usize, capacity: Capacity) -> Self {
+        Self(Arc::new(Shared {
+            name,
+            value,
+            capacity,
+            shares: Mutex::new(HashMap::from([(None, Shares::new(capacity))])),
+            usage_ratio: metrics::gauge!("rubicon_api_limit_usage_ratio", "limit" => name),
+        }))
+    }
+
+    pub(crate) fn capacity(&self) -> Capacity {
+        self.0.capacity
+    }
+
+    /// Takes a permit for a call of the [current caller](Caller::current) that ends by itself.
+    pub fn acquire_permit(&self) -> Result<Permit, Status> {
+        self.acquire_units(&Caller::current(), 1, Priority::Request)
+    }
+
+    /// Takes a permit for a stream of the [current caller](Caller::current) that has no end.
+    pub fn acquire_subscription(&self) -> Result<Permit, Status> {
+        self.acquire_units(&Caller::current(), 1, Priority::Subscription)
+    }
+
+    pub(crate) fn acquire_units(
+        &self,
+        caller: &Caller,
+        unit_count: usize,
+        priority: Priority,
+    ) -> Result<Permit, Status> {
+        let mut permit = Permit {
+            limit: self.clone(),
+            caller: caller.clone(),
+            unit_count: 0,
+            priority,
+        };
+        permit.resize(unit_count)?;
+        Ok(permit)
+    }
+
+    fn update_shares<T>(&self, caller: &Caller, update: impl FnOnce(&mut Shares) -> T) -> T {
+        let Shared { name, capacity, .. } = *self.0;
+        let mut all_shares = self.0.shares.lock();
+        let shares = (all_shares.entry(caller.node))
+            .or_insert_with(|| Shares::new(Capacity::from_total(capacity.total)));
+        let output = update(shares);
+        if caller.node.is_none() {
+            (self.0.usage_ratio).set(shares.unit_count() as f64 / capacity.total as f64);
+        }
+        if let count @ 1.. = std::mem::take(&mut shares.eviction_count) {
+            metrics::counter!("rubicon_api_evictions_total", "limit" => name).increment(count);
+        }
+        output
+    }
+}
+
+/// Counts a refusal at the limit `name`, which is set to `value`, and returns it.
+pub fn report_refusal(name: &'static str, value: usize) -> Status {
+    metrics::counter!("rubicon_api_refusals_total", "limit" => name).increment(1);
+    Status::resource_exhausted(format!(
+        "this client's share of the server's limit {name} = {value} is in use"
+    ))
+}
+
+/// Units of a [`Limit`], which are returned when this is dropped.
+pub struct Permit {
+    limit: Limit,
+    caller: Caller,
+    unit_count: usize,
+    priority: Priority,
+}
+
+impl Permit {
+    /// Holds the permit until `stream` is dropped. Each item counts as activity of the connection,
+    /// unless the permit is that of a subscription.
+    pub fn attach<S: Stream + Send + 'static>(self, stream: S) -> BoxStream<'static, S::Item> {
+        stream.inspect(move |_| self.record_progress()).boxed()
+    }
+
+    fn record_progress(&self) {
+        if self.priority != Priority::Subscription {
+            self.caller.connection.record_activity();
+        }
+    }
+
+    /// Changes the number of units. Only an increase can fail, and it then changes nothing.
+    pub(crate) fn resize(&mut self, unit_count: usize) -> Result<(), Status> {
+        self.shrink_to(unit_count);
+        let added_count = unit_count - self.unit_count;
+        let acquire_units = |shares: &mut Shares| {
+            shares.acquire_units(&self.caller.connection, added_count, self.priority)
+        };
+        if added_count > 0 && !self.limit.update_shares(&self.caller, acquire_units) {
+            return Err(report_refusal(self.limit.0.name, self.limit.0.value));
+        }
+        self.unit_count = unit_count;
+        Ok(())
+    }
+
+    /// Returns the units above `unit_count`.
+    pub(crate) fn shrink_to(&mut self, unit_count: usize) {
+        if unit_count < self.unit_count {
+            self.limit.update_shares(&self.caller, |shares| {
+                shares.release_units(&self.caller.connection, self.unit_count - unit_count)
+            });
+            self.unit_count = unit_count;
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
+}

@@ -1,0 +1,149 @@
+//! What every role does around its service: the admin port, signals, and waiting out a full disk.
+
+use std::{env, os::unix::process::CommandExt, process::Command, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use futures::future::BoxFuture;
+use rubicon_listener::Acceptor;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::{
+    Node,
+    admin::{Admin, serve_admin},
+    api::reload_certificate,
+};
+
+const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Fails with the reason that a process is not ready.
+pub(crate) type ReadinessCheck = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
+
+/// A started role.
+pub(crate) struct Service {
+    pub node: Option<Node>,
+    pub api: Option<Acceptor>,
+    pub check_readiness: ReadinessCheck,
+    /// Serves until the role fails.
+    pub task: BoxFuture<'static, Result<()>>,
+}
+
+struct Signals {
+    interrupt: Signal,
+    terminate: Signal,
+    hangup: Signal,
+}
+
+impl Signals {
+    fn register() -> Result<Self> {
+        Ok(Self {
+            interrupt: signal(SignalKind::interrupt())?,
+            terminate: signal(SignalKind::terminate())?,
+            hangup: signal(SignalKind::hangup())?,
+        })
+    }
+
+    /// Returns at SIGINT or SIGTERM. Until then, SIGHUP reloads the certificate of `api`.
+    async fn wait_for_stop(&mut self, api: Option<&Acceptor>) {
+        loop {
+            tokio::select! {
+                _ = self.interrupt.recv() => return,
+                _ = self.terminate.recv() => return,
+                _ = self.hangup.recv() => reload_certificate(api),
+            }
+        }
+    }
+}
+
+/// Keeps an early SIGHUP from ending the process, and lets it open as many files as it may.
+pub(crate) fn prepare_process() -> Result<()> {
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::default())?;
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // macOS refuses an unlimited value. Ports adapt their connection limit to what is in force.
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+    Ok(())
+}
+
+/// Runs `start` once the disk has space, and then its service until that ends or a signal stops it.
+///
+/// After a failed write, only recovery from the disk gives a known state. So if the service fails
+/// while the disk is full, the process starts again, and waits here.
+pub(crate) async fn run_service(
+    admin: Admin,
+    start: impl Future<Output = Result<Service>>,
+) -> Result<()> {
+    let mut signals = Signals::register()?;
+    if let Err(reason) = admin.check_disk_space() {
+        tracing::error!(reason, "waiting for disk space");
+        tokio::select! {
+            result = serve_admin(admin.clone()) => return result,
+            () = signals.wait_for_stop(None) => return Ok(()),
+            () = wait_for_disk_space(&admin) => {}
+        }
+    }
+    let result = async { serve_until_stopped(start.await?, admin.clone(), signals).await }.await;
+    if let (Err(error), Err(reason)) = (&result, admin.check_disk_space()) {
+        tracing::error!(error = format!("{error:#}"), reason, "restarting");
+        return Err(restart_process());
+    }
+    if let Some(node) = result? {
+        node.store.close().await?;
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// Replaces this process with a new run of the same command. It returns only if that fails.
+pub(crate) fn restart_process() -> anyhow::Error {
+    let error = match env::current_exe() {
+        Ok(executable) => Command::new(executable).args(env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    };
+    anyhow::Error::new(error).context("cannot restart the process")
+}
+
+/// Returns the service's node, if it has one, after a signal and the drain of its API.
+async fn serve_until_stopped(
+    service: Service,
+    admin: Admin,
+    mut signals: Signals,
+) -> Result<Option<Node>> {
+    let Service {
+        node,
+        api,
+        check_readiness,
+        task,
+    } = service;
+    tracing::info!(name = admin.setup.config.name, chain_id = %admin.chain_id, "started");
+    let admin_server = serve_admin(Admin {
+        node: node.clone(),
+        api: api.clone(),
+        check_role: check_readiness,
+        ..admin
+    });
+    let drain = async {
+        signals.wait_for_stop(api.as_ref()).await;
+        if let Some(api) = &api {
+            tracing::info!("answering open requests before stopping");
+            api.drain_requests().await;
+        }
+    };
+    tokio::select! {
+        result = tokio::spawn(task) => result??,
+        result = admin_server => result?,
+        () = drain => {}
+    }
+    Ok(node)
+}
+
+async fn wait_for_disk_space(admin: &Admin) {
+    while admin.check_disk_space().is_err() {
+        admin.runtime.sleep(DISK_POLL_INTERVAL).await;
+    }
+}
