@@ -10,11 +10,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_master::{FinalMasterBlock, Finality, MasterState};
+use rubicon_master::{FinalMasterBlock, Finality, MasterState, ProvenBlock};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 use tokio::sync::{Notify, watch};
 
 use crate::{
+    fork::{ForkGuard, read_fork_evidence, start_fork_handling},
     message::Checkpoint,
     node::Node,
     record::{RecordKind, encode_record, read_record},
@@ -77,6 +78,7 @@ impl Head {
 /// Holds only blocks whose finality has been verified.
 pub(crate) struct Chain {
     pub node: Node,
+    pub fork_guard: ForkGuard,
     store: Option<Store>,
     blocks: Mutex<Blocks>,
     state_sender: watch::Sender<Arc<MasterState>>,
@@ -138,18 +140,27 @@ impl Chain {
             cache: BTreeMap::new(),
             locations: BTreeMap::new(),
         };
+        let fork_guard = ForkGuard::new(node.finality.clone());
         if let Some(store) = &store {
             blocks.recover(&node, store, records).await;
+            if let Some(checkpoint) = blocks.head.create_checkpoint() {
+                fork_guard.observe_block(checkpoint.to_proven_block());
+            }
+            if let Some(evidence) = read_fork_evidence(store, records).await {
+                fork_guard.observe_evidence(evidence);
+            }
             tracing::info!(height = blocks.head.state.height, "master chain recovered");
         }
         let chain = Arc::new(Self {
             node,
+            fork_guard,
             store: store.clone(),
             state_sender: watch::Sender::new(Arc::clone(&blocks.head.state)),
             blocks: Mutex::new(blocks),
             is_synced: AtomicBool::new(false),
             change: Notify::new(),
         });
+        start_fork_handling(&chain, store.clone());
         if let Some(store) = store {
             let pruner = store.register_pruner("master_chain");
             let task = Arc::clone(&chain).run_pruning(store, pruner);
@@ -177,7 +188,26 @@ impl Chain {
     }
 
     pub fn is_synced(&self) -> bool {
-        self.is_synced.load(Ordering::Acquire)
+        self.is_synced.load(Ordering::Acquire) && !self.is_halted()
+    }
+
+    /// Whether the process holds the evidence of a fork.
+    pub fn is_halted(&self) -> bool {
+        self.fork_guard.get_evidence().is_some()
+    }
+
+    /// Returns whether the verified `block` is on this chain. If it is not, the process halts.
+    pub fn observe_block(&self, block: ProvenBlock) -> bool {
+        let is_consistent = self.fork_guard.observe_block(block);
+        if !is_consistent {
+            self.notify_halt();
+        }
+        is_consistent
+    }
+
+    pub fn notify_halt(&self) {
+        self.state_sender.send_modify(|_| {});
+        self.notify_change();
     }
 
     pub fn mark_synced(&self) {
@@ -209,8 +239,11 @@ impl Chain {
             .await
     }
 
-    /// Makes a verified `checkpoint` the head, unless the head is already as high.
+    /// Makes a verified `checkpoint` the head, unless the head is already as high or conflicts.
     pub fn commit(&self, checkpoint: Checkpoint) {
+        if !self.observe_block(checkpoint.to_proven_block()) {
+            return;
+        }
         let height = checkpoint.state.height;
         let mut blocks = self.blocks.lock();
         let previous_height = blocks.head.state.height;
@@ -279,7 +312,7 @@ impl Chain {
             // The copies go to the current segment, which therefore stays.
             let segment = pruner.wait_for_request().await.min(store.current_segment());
             self.copy_forward(segment).await;
-            if store.sync().await.is_err() {
+            if store.sync().await.is_err() || self.is_halted() {
                 return;
             }
             let mut blocks = self.blocks.lock();

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_master::FinalMasterBlock;
+use rubicon_master::{FinalMasterBlock, ProvenBlock};
 use rubicon_network::Inbox;
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, Role, TICK_MS, Topology, decode};
@@ -10,7 +10,7 @@ use rubicon_types::{Hash, Role, TICK_MS, Topology, decode};
 use crate::{
     chain::Chain,
     message::{Checkpoint, FINAL_BLOCK_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update},
-    node::{FETCH_TIMEOUT, Node},
+    node::FETCH_TIMEOUT,
     provider::SUBSCRIPTION_DURATION_MS,
 };
 
@@ -51,7 +51,7 @@ async fn receive_blocks(chain: Arc<Chain>, mut inbox: Inbox) {
         };
         if block.block.height <= chain.get_height() + 1 {
             append_block(&chain, block).await;
-        } else if verify_finality(&chain.node, &block, Priority::Consensus).await {
+        } else if accept_block(&chain, &block, Priority::Consensus).await {
             request_update(&chain, provider, false, RETRY_DELAY).await;
         }
     }
@@ -63,7 +63,7 @@ async fn maintain_subscription(chain: Arc<Chain>, preferred_provider: u16) {
     let mut provider = preferred_provider;
     let (mut height, mut progress_at_ms) = (0, node.monotonic_ms());
     let (mut renew_at_ms, mut switch_at_ms) = (0, 0);
-    loop {
+    while !chain.is_halted() {
         let now_ms = node.monotonic_ms();
         if chain.get_height() > height {
             (height, progress_at_ms) = (chain.get_height(), now_ms);
@@ -122,37 +122,58 @@ pub(crate) async fn request_update(
 }
 
 async fn fetch_update(chain: Arc<Chain>, provider: u16, is_subscribing: bool) -> bool {
-    let (node, height) = (&chain.node, chain.get_height());
+    let (node, state) = (&chain.node, chain.get_head().state);
+    let height = state.height;
     let request = ProviderRequest::GetUpdate {
         height,
+        block_hash: state.block_hash,
         is_subscribing,
     };
     let response = node.request::<Update>(provider, PROVIDER_CHANNEL, request, FETCH_TIMEOUT);
     let Some(update) = response.await else {
         return false;
     };
-    for block in update.blocks {
+    let common_height = (update.common_block.as_ref()).map(|block| block.block.height);
+    for block in update.common_block.into_iter().chain(update.blocks) {
         if !append_block(&chain, block).await {
             return false;
         }
     }
     if let Some(checkpoint) = update.checkpoint
         && checkpoint.state.is_result_of(&checkpoint.block.block)
-        && verify_finality(node, &checkpoint.block, Priority::Consensus).await
+        && accept_block(&chain, &checkpoint.block, Priority::Consensus).await
     {
-        chain.commit(checkpoint);
+        skip_ahead(&chain, checkpoint, common_height == Some(height));
     }
     update.is_synced && (height..=chain.get_height()).contains(&update.height)
 }
 
-/// Verifies and commits the child of the head. Returns whether the chain has reached its height.
+/// Commits a verified `checkpoint` if it descends from the head. The provider's copy of the head
+/// shows that if `has_common_head`, and otherwise the outages that the two states list do.
+fn skip_ahead(chain: &Chain, checkpoint: Checkpoint, has_common_head: bool) {
+    let height = chain.get_height();
+    if height == 0 || has_common_head || checkpoint.state.outages.covers_height(height) {
+        return chain.commit(checkpoint);
+    }
+    tracing::error!(
+        height,
+        "the chain is too far ahead to show that it extends this height; empty the data directory to join it"
+    );
+}
+
+/// Verifies a block up to the child of the head, and commits that child. Returns whether the chain
+/// contains the block.
 async fn append_block(chain: &Chain, block: Arc<FinalMasterBlock>) -> bool {
     let (node, parent) = (&chain.node, chain.get_head().state);
-    if block.block.height <= parent.height {
+    let known = chain.get_cached_block(block.block.height);
+    if known.is_some_and(|known| known.block == block.block) {
         return true;
     }
-    if !verify_finality(node, &block, Priority::Consensus).await {
+    if !accept_block(chain, &block, Priority::Consensus).await {
         return false;
+    }
+    if block.block.height <= parent.height {
+        return true;
     }
     let state = node.apply_block(&parent, &block.block).map(Arc::new);
     state
@@ -161,16 +182,20 @@ async fn append_block(chain: &Chain, block: Arc<FinalMasterBlock>) -> bool {
         .is_ok()
 }
 
-/// Whether a peer's `block` has a valid proof. Logs the reason if not.
-pub(crate) async fn verify_finality(
-    node: &Node,
+/// Whether a peer's `block` has a valid proof and conflicts with no known block.
+pub(crate) async fn accept_block(
+    chain: &Chain,
     block: &Arc<FinalMasterBlock>,
     priority: Priority,
 ) -> bool {
+    let node = &chain.node;
     let (verifier, height, block) = (node.finality.clone(), block.block.height, Arc::clone(block));
-    let verify = move || verifier.verify_block(&block);
+    let verify = move || {
+        let block = ProvenBlock::from(&*block);
+        (verifier.verify_proof(&block.summary, &block.finality)).map(|()| block)
+    };
     let result = node.runtime.compute(priority, verify).await;
     result
         .inspect_err(|error| tracing::warn!(height, %error, "master block refused"))
-        .is_ok()
+        .is_ok_and(|block| chain.observe_block(block))
 }

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use rubicon_master::{
-    CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterState, Readiness, StateProof,
+    CertifiedHeader, FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, Readiness,
+    StateProof,
 };
 use rubicon_types::Epoch;
 use tokio::sync::watch;
@@ -38,7 +39,7 @@ impl MasterChain {
     }
 
     /// Watches the latest final state. It may skip heights, and also signals a change when
-    /// [`is_synced`](Self::is_synced) becomes true.
+    /// [`is_synced`](Self::is_synced) changes.
     pub fn watch_state(&self) -> watch::Receiver<Arc<MasterState>> {
         self.chain.watch_state()
     }
@@ -55,14 +56,31 @@ impl MasterChain {
         (head.state, proof)
     }
 
-    /// Whether peers have confirmed, since the start, that this process has caught up.
+    /// Whether peers have confirmed, since the start, that this process has caught up, and it has
+    /// not halted.
     pub fn is_synced(&self) -> bool {
         self.chain.is_synced()
     }
 
-    /// Whether this process is a validator that does not vote in master consensus yet.
+    /// The evidence with which this process has halted, if it has.
+    pub fn get_fork_evidence(&self) -> Option<Arc<ForkEvidence>> {
+        self.chain.fork_guard.get_evidence()
+    }
+
+    /// Returns the reason if this process does not take its full part in the master chain.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        if let Some(evidence) = self.get_fork_evidence() {
+            return Err(evidence.to_string());
+        }
+        if let Some(validator) = &self.validator {
+            validator.check_recovery()?;
+        }
+        (self.is_synced().then_some(())).ok_or_else(|| "catching up with the master chain".into())
+    }
+
+    /// Whether this process is a validator that does not yet vote with a complete log.
     pub fn is_abstaining(&self) -> bool {
-        (self.validator.as_ref()).is_some_and(|validator| !validator.is_voting())
+        (self.validator.as_ref()).is_some_and(|validator| validator.check_recovery().is_err())
     }
 
     /// Returns a final block from memory. There is no block at height 0.

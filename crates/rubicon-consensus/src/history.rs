@@ -8,7 +8,7 @@ use rubicon_store::{Location, RecordKey, Store};
 
 use crate::{
     chain::Chain,
-    follower::verify_finality,
+    follower::accept_block,
     message::{PROVIDER_CHANNEL, ProviderRequest},
     node::FETCH_TIMEOUT,
     record::{RecordKind, read_record},
@@ -31,6 +31,31 @@ pub async fn read_stored_blocks(
         }
     }
     blocks
+}
+
+/// How far a log has come. For offline tools.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoredHeights {
+    /// The height of the highest final master block.
+    pub final_height: u64,
+    /// The height of the highest master block that is final or notarized.
+    pub notarized_height: u64,
+}
+
+impl StoredHeights {
+    /// Reads the heights from the keys of `records`.
+    pub fn new(records: &[(RecordKey, Location)]) -> Self {
+        let find_height = |kind: RecordKind| {
+            let heights = kind.select_records(records).map(|(height, _)| height);
+            heights.max().unwrap_or(0)
+        };
+        let final_height =
+            find_height(RecordKind::FinalBlock).max(find_height(RecordKind::Checkpoint));
+        Self {
+            final_height,
+            notarized_height: final_height.max(find_height(RecordKind::Proposal)),
+        }
+    }
 }
 
 pub(crate) async fn fetch_block(
@@ -80,7 +105,7 @@ async fn request_block(
         .request(peer, PROVIDER_CHANNEL, request, FETCH_TIMEOUT)
         .await?;
     let block = block.filter(|block| block.block.height == height)?;
-    verify_finality(node, &block, priority).await.then(|| {
+    accept_block(&chain, &block, priority).await.then(|| {
         chain.insert_old_block(Arc::clone(&block));
         block
     })

@@ -6,6 +6,7 @@
 
 mod chain;
 mod follower;
+mod fork;
 mod handle;
 mod history;
 mod message;
@@ -24,8 +25,9 @@ use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Genesis, SecretKey, Topology};
 
 use chain::Chain;
+pub use fork::read_fork_evidence;
 pub use handle::MasterChain;
-pub use history::read_stored_blocks;
+pub use history::{StoredHeights, read_stored_blocks};
 pub use message::{CONSENSUS_CHANNEL, decode_vote};
 use node::Node;
 pub use schedule::TERM_LENGTH;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{
-    CertifiedHeader, FinalMasterBlock, MasterBlock, MasterState, QuorumCertificate, Readiness,
-    VoteSubject,
+    CertifiedHeader, FinalMasterBlock, MasterBlock, MasterState, ProvenBlock, QuorumCertificate,
+    Readiness, VoteSubject,
 };
 use rubicon_network::{Channel, Lane};
 use rubicon_types::{Hash, Signature, decode};
@@ -29,6 +29,8 @@ pub(crate) const SUBMISSION_CHANNEL: Channel = declare_channel(3);
 pub(crate) const FINAL_BLOCK_CHANNEL: Channel = declare_channel(4);
 /// Serves [`ProviderRequest`].
 pub(crate) const PROVIDER_CHANNEL: Channel = declare_channel(5);
+/// Carries [`rubicon_master::ForkEvidence`], in its own encoding.
+pub(crate) const FORK_CHANNEL: Channel = declare_channel(13);
 
 /// A vote. Its signer is the authenticated origin of the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -58,7 +60,7 @@ pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
     }
 }
 
-/// A request from one validator to another.
+/// A request from one validator to another. On the wire, the requester's epoch precedes it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum PeerRequest {
     /// The response is a `bool`: whether the peer votes.
@@ -76,6 +78,17 @@ pub(crate) struct SurveyResponse {
     pub certificates: Vec<QuorumCertificate>,
     /// The requester's latest votes that the peer has received.
     pub votes: Vec<Vote>,
+    pub report: PeerReport,
+}
+
+/// What a validator claims about itself in a survey.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PeerReport {
+    /// Whether its log accounts for every vote that it has ever cast.
+    pub is_log_complete: bool,
+    pub is_voting: bool,
+    /// The highest view whose notarization it may have assembled, or given a vote to.
+    pub notarized_view: u64,
     /// The time since the peer's last finalization or start.
     pub stalled_ms: u64,
 }
@@ -88,9 +101,13 @@ pub(crate) enum Submission {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum ProviderRequest {
-    /// The response is an [`Update`] from `height`. It also starts or renews a subscription if
-    /// `is_subscribing`.
-    GetUpdate { height: u64, is_subscribing: bool },
+    /// The response is an [`Update`] from the requester's head. It also starts or renews a
+    /// subscription if `is_subscribing`.
+    GetUpdate {
+        height: u64,
+        block_hash: Hash,
+        is_subscribing: bool,
+    },
     /// The response is an `Option<FinalMasterBlock>`.
     GetBlock { height: u64 },
 }
@@ -105,6 +122,9 @@ pub(crate) struct Update {
     pub blocks: Vec<Arc<FinalMasterBlock>>,
     /// Otherwise, the head.
     pub checkpoint: Option<Checkpoint>,
+    /// If there are no `blocks` and the heads differ: the provider's block at the requester's
+    /// height, or its head if that is lower. It shows whether the two are on one chain.
+    pub common_block: Option<Arc<FinalMasterBlock>>,
 }
 
 /// A final block and the state after it.
@@ -112,4 +132,13 @@ pub(crate) struct Update {
 pub(crate) struct Checkpoint {
     pub block: Arc<FinalMasterBlock>,
     pub state: Arc<MasterState>,
+}
+
+impl Checkpoint {
+    pub fn to_proven_block(&self) -> ProvenBlock {
+        ProvenBlock {
+            state: Some(Arc::clone(&self.state)),
+            ..ProvenBlock::from(&*self.block)
+        }
+    }
 }

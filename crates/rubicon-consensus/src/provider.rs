@@ -6,11 +6,11 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rubicon_master::FinalMasterBlock;
 use rubicon_network::{Requests, Responder};
-use rubicon_types::{NodeId, decode, encode};
+use rubicon_types::{Hash, NodeId, decode, encode};
 
 use crate::{
     chain::Chain,
-    message::{FINAL_BLOCK_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update},
+    message::{FINAL_BLOCK_CHANNEL, FORK_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update},
 };
 
 /// How long a subscription lasts without a renewal.
@@ -80,16 +80,20 @@ impl Provider {
         request: Option<ProviderRequest>,
         responder: Responder,
     ) {
+        if let Some(evidence) = self.chain.fork_guard.get_evidence() {
+            return (self.chain.node.network).send(origin, FORK_CHANNEL, evidence.encode().into());
+        }
         let response = match request {
             Some(ProviderRequest::GetUpdate {
                 height,
+                block_hash,
                 is_subscribing,
             }) => {
                 if is_subscribing {
                     let expiry_ms = self.chain.node.monotonic_ms() + SUBSCRIPTION_DURATION_MS;
                     self.expiries_ms.lock().insert(origin, expiry_ms);
                 }
-                encode(&self.create_update(height))
+                encode(&self.create_update(height, block_hash).await)
             }
             Some(ProviderRequest::GetBlock { height }) => {
                 encode(&self.chain.read_block(height).await)
@@ -99,7 +103,7 @@ impl Provider {
         responder.respond(response.into());
     }
 
-    fn create_update(&self, requester_height: u64) -> Update {
+    async fn create_update(&self, requester_height: u64, requester_hash: Hash) -> Update {
         let is_synced = self.chain.is_synced();
         let head = self.chain.get_head();
         let height = head.state.height;
@@ -111,7 +115,13 @@ impl Provider {
                 .map(|parent_height| self.chain.get_cached_block(parent_height + 1))
                 .collect()
         };
+        let has_blocks = blocks.as_ref().is_some_and(|blocks| !blocks.is_empty());
+        let common_block = match has_blocks || requester_hash == head.state.block_hash {
+            true => None,
+            false => self.chain.read_block(requester_height.min(height)).await,
+        };
         Update {
+            common_block,
             is_synced,
             height,
             checkpoint: head.create_checkpoint().filter(|_| blocks.is_none()),

@@ -23,6 +23,8 @@ pub(crate) enum RecordKind {
     Vote = 4,
     /// The validator's `VotingStatus`. The last one in the log applies.
     VotingStatus = 5,
+    /// The `ForkEvidence` with which the process has halted.
+    ForkEvidence = 13,
 }
 
 impl RecordKind {

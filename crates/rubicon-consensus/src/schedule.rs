@@ -29,6 +29,10 @@ impl Schedule {
         Self(order.into())
     }
 
+    pub fn validator_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn get_leader(&self, view: u64) -> u16 {
         let term = view.saturating_sub(1) / TERM_LENGTH;
         self.0[(term % self.0.len() as u64) as usize]

@@ -5,7 +5,7 @@
 //! opening.json, accounts/N.key    a test chain's funded accounts
 //! genesis_state/shard-N.snapshot
 //! hosts/HOST.toml                 the processes of one host
-//! nodes/NAME/{config.toml, key, validator_key, data/, log}
+//! nodes/NAME/{config.toml, key, validator_key, first_start, data/, log}
 //! ```
 
 use std::{
@@ -21,6 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{OpeningAccounts, files, keys};
 
+/// The file, beside a validator's configuration, that allows one start from an empty data directory.
+pub const FIRST_START_FILE: &str = "first_start";
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const OPENING_FILE: &str = "opening.json";
 pub(crate) const TOPOLOGY_FILE: &str = "topology.json";

@@ -399,6 +399,12 @@ fn write_node(
             keys::store_key(&deployment.get_node_directory(id).join(file), secret)?;
         }
     }
+    if role == RoleKind::Verifier && validator_node.is_none() {
+        let path = deployment
+            .get_node_directory(id)
+            .join(crate::FIRST_START_FILE);
+        files::write_atomically(&path, |_| Ok(()))?;
+    }
     files::write_toml(&deployment.get_config_path(id), &config)
 }
 

@@ -24,7 +24,7 @@ mod usage;
 pub use admin::{AdminClient, FaultSettings, NodeStatus, ReplicaStatus, SliceFault};
 pub use committees::CommitteeRisk;
 pub use config::{LogFormat, NodeConfig, NodeSetup, RoleKind, TlsFiles};
-pub use deployment::{Deployment, read_genesis};
+pub use deployment::{Deployment, FIRST_START_FILE, read_genesis};
 pub use files::measure_directory_bytes;
 pub use generate::{OutputOptions, create_deployment};
 pub use hosts::{Host, HostList};

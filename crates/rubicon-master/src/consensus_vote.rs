@@ -11,7 +11,9 @@ use rubicon_types::{
 const VOTE_NAMESPACE: &[u8] = b"rubicon/consensus/v1";
 
 /// A master block as proposed in one consensus view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Proposal {
     /// The view.
     pub view: u64,
@@ -22,7 +24,9 @@ pub struct Proposal {
 }
 
 /// What a consensus vote states.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum VoteSubject {
     /// The proposal is valid, and the only one that the voter accepts in its view.
     Notarize(Proposal),

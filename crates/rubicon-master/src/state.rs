@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Address, EpochConfig, Genesis, Hash, Header, ShardId, ShardSet};
 
 use crate::{
-    CertifiedHeader, Failover, LiveClock, MasterBlock, Readiness, congestion,
+    CertifiedHeader, Failover, LiveClock, MasterBlock, Outages, Readiness, congestion,
     ownership::OUTAGE_GAP_MS,
 };
 
@@ -45,6 +45,8 @@ pub struct MasterState {
     pub shards: Vec<ShardEntry>,
     /// The accounts that forward into a congested destination, each with its target.
     pub congested_forwarders: BTreeMap<Address, Address>,
+    /// The chain's latest interruptions. Empty in epoch 0.
+    pub outages: Outages,
     /// The configuration of the last block's epoch.
     pub config: Arc<EpochConfig>,
 }
@@ -96,6 +98,7 @@ impl MasterState {
                 .map(create_entry)
                 .collect(),
             congested_forwarders: BTreeMap::new(),
+            outages: Outages::default(),
             config: Arc::new(genesis.config.clone()),
         }
     }
@@ -110,13 +113,14 @@ impl MasterState {
             clock,
             shards,
             congested_forwarders,
+            outages,
             config,
         } = self;
         let fields = (height, time_ms, clock, shards, congested_forwarders);
         match config.epoch {
             // Protocol version 1 commits to its configuration only through the chain id.
-            0 => Hash::of_value("rubicon/master-state", &fields),
-            _ => Hash::of_value("rubicon/master-state", &(fields, config)),
+            0 if *outages == Outages::default() => Hash::of_value("rubicon/master-state", &fields),
+            _ => Hash::of_value("rubicon/master-state", &(fields, outages, config)),
         }
     }
 
@@ -217,6 +221,9 @@ impl MasterState {
             ..self.clone()
         };
         next.clock.advance(block.height, gap_ms);
+        if gap_ms >= OUTAGE_GAP_MS && config.epoch > 0 {
+            next.outages.record_resumption(block.height, block.time_ms);
+        }
         for (shard, entry) in (0..).map(ShardId).zip(&mut next.shards) {
             for CertifiedHeader { header, .. } in block.get_shard_headers(shard) {
                 check_extension(&entry.header, &entry.header_hash, header, self.height).map_err(

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BlockSummary, FinalMasterBlock, FinalityError, FinalityProof, FinalityVerifier, MasterState,
+    ProvenBlock,
 };
 
 /// Proves the state after one final master block.
@@ -14,6 +15,16 @@ pub struct StateProof {
     state: Arc<MasterState>,
     summary: BlockSummary,
     finality: FinalityProof,
+}
+
+impl From<StateProof> for ProvenBlock {
+    fn from(proof: StateProof) -> Self {
+        Self {
+            summary: proof.summary,
+            finality: proof.finality,
+            state: Some(proof.state),
+        }
+    }
 }
 
 impl StateProof {

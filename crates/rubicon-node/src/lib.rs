@@ -5,6 +5,7 @@
 
 mod admin;
 mod api;
+mod confirmation;
 mod disk_space;
 mod lifecycle;
 mod memory;
@@ -13,6 +14,7 @@ mod process;
 mod replay;
 mod telemetry;
 
+pub use confirmation::{confirm_local_start, confirm_start};
 pub use node::{Node, NodeParts};
 pub use process::run_process;
 pub use replay::replay_block;

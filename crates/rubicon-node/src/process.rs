@@ -43,6 +43,7 @@ pub fn run_process(config_path: &Path, role: RoleKind) -> Result<()> {
             .map_or(defaults.compute_thread_count, NonZeroUsize::get),
     };
     let metrics = telemetry::install_telemetry(setup.config.log_format)?;
+    crate::confirmation::consume_first_start(config_path, &setup.config.data_directory)?;
     rubicon_runtime::run(runtime_config, async |runtime| {
         let start = async {
             match role {

@@ -30,6 +30,7 @@ pub(crate) async fn run(shard: Arc<Shard>) {
     let mut snapshot_providers = shard.peers.providers.clone();
     loop {
         if !process.master.is_synced() {
+            set_synced(&shard, false);
             process.runtime.sleep(MASTER_SYNC_POLL_INTERVAL).await;
             continue;
         }

@@ -77,6 +77,7 @@ impl Cluster {
         let log_guard = events.install(&runtime);
         let create_machine = |_| {
             let disk = create_empty_disk(&runtime);
+            rubicon_store::confirm_start(&disk).expect("a new disk has no fault");
             Mutex::new(Machine {
                 disk,
                 process: None,

@@ -41,6 +41,11 @@ pub fn confirm_start(disk: &dyn Disk) -> Result<()> {
     sync_directory(disk)
 }
 
+/// Whether a store has been opened on `disk`.
+pub fn contains_log(disk: &dyn Disk) -> Result<bool> {
+    Ok((FileName::list(disk)?.iter()).any(|name| matches!(name, FileName::Segment(_))))
+}
+
 #[derive(Default)]
 pub(crate) struct Completeness {
     is_incomplete: AtomicBool,

@@ -29,6 +29,8 @@ enum Command {
     NodeKey(commands::node_key::Arguments),
     /// Run and supervise all of one host's processes.
     Host(commands::host::Arguments),
+    /// Confirm that a host's validators have their newest data and the right time.
+    ConfirmStart(commands::confirm_start::Arguments),
     /// Create an account key.
     Keygen(commands::keygen::Arguments),
     /// Print a key file's address.
@@ -79,6 +81,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Genesis(arguments) => commands::genesis::run(arguments),
         Command::NodeKey(arguments) => commands::node_key::run(arguments),
         Command::Host(arguments) => commands::host::run(arguments),
+        Command::ConfirmStart(arguments) => commands::confirm_start::run(arguments),
         Command::Keygen(arguments) => commands::keygen::run(arguments),
         Command::Address(arguments) => commands::address::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),

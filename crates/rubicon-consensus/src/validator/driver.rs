@@ -19,11 +19,13 @@ use super::{
     journal::{Journal, Recovery, compute_entered_view},
     outbox::{Outbox, Recipients},
     pacemaker::{Conditions, Pacemaker, Routing},
-    rejoin::{MAX_REMEMBERED_VOTES, Survey},
+    rejoin::{Survey, SurveyOutcome, VotingStatus},
+    survey::MAX_REMEMBERED_VOTES,
 };
 use crate::{
     message::{
-        CONSENSUS_CHANNEL, ConsensusMessage, PEER_CHANNEL, PeerRequest, SurveyResponse, Vote,
+        CONSENSUS_CHANNEL, ConsensusMessage, PEER_CHANNEL, PeerReport, PeerRequest, SurveyResponse,
+        Vote,
     },
     record::RecordKind,
     schedule::{TERM_LENGTH, compute_next_term_start},
@@ -55,6 +57,8 @@ pub(super) struct Driver {
     peer_votes: BTreeMap<u16, VecDeque<Vote>>,
     /// The finalized view that the head must reach for the chain to be synced.
     sync_target_view: Option<u64>,
+    initial_status: VotingStatus,
+    is_completion_requested: bool,
 }
 
 impl Driver {
@@ -70,8 +74,8 @@ impl Driver {
         let mut driver = Self {
             key,
             engine: Engine::start(&validator, recovery.find_finalization()),
-            guard: VoteGuard::new(recovery.floors),
-            outbox: Outbox::start(&validator.chain, journal.store().clone()),
+            guard: VoteGuard::new(recovery.status.floors),
+            outbox: Outbox::start(&validator.chain, validator.store.clone()),
             journal,
             pacemaker: Pacemaker::new(validator.node().monotonic_ms()),
             entry_certificate: None,
@@ -81,6 +85,8 @@ impl Driver {
             collected_views: BTreeSet::new(),
             peer_votes: BTreeMap::new(),
             sync_target_view: None,
+            initial_status: recovery.status,
+            is_completion_requested: false,
             validator,
         };
         for vote in recovery.votes {
@@ -101,7 +107,7 @@ impl Driver {
         let runtime = node.runtime.clone();
         node.runtime.spawn("master_driver", async move {
             let mut copies: FuturesUnordered<BoxFuture<Option<u64>>> = FuturesUnordered::new();
-            loop {
+            while !self.validator.chain.is_halted() {
                 // The timer comes last, so that a validator that was paused first reads what
                 // has arrived meanwhile.
                 let timer = runtime.sleep(self.get_timer_delay());
@@ -121,6 +127,7 @@ impl Driver {
                 }
                 self.poll_head();
                 self.poll_timeout();
+                self.poll_completeness();
             }
         });
     }
@@ -161,7 +168,9 @@ impl Driver {
             Event::CertificateVerified(certificate) => self.handle_certificate(certificate),
             Event::Certified(proposal) => self.store_certified_branch(proposal),
             Event::ProposalRefused(view) => self.pacemaker.abandon_view(view),
-            Event::SurveyCompleted(survey) => self.handle_survey(survey),
+            Event::SurveyCompleted(survey, certificates) => {
+                self.handle_survey(survey, certificates)
+            }
         }
     }
 
@@ -222,38 +231,49 @@ impl Driver {
         }
     }
 
-    fn handle_survey(&mut self, survey: Survey) {
-        for vote in survey.votes {
-            self.guard.restore_vote(vote);
-            self.journal.append(RecordKind::Vote, vote.view(), &vote);
+    fn handle_survey(&mut self, survey: Survey, certificates: Vec<QuorumCertificate>) {
+        if self.guard.is_voting() {
+            return;
         }
-        for certificate in survey.certificates {
+        for vote in &survey.votes {
+            self.journal.append(RecordKind::Vote, vote.view(), vote);
+        }
+        let schedule = &self.validator.node().schedule;
+        let outcome = survey.update_guard(&mut self.guard, self.initial_status, schedule);
+        for certificate in certificates {
             self.engine.deliver_certificate(&certificate);
             self.handle_certificate(certificate);
         }
-        if self.sync_target_view.is_none() {
+        if outcome != SurveyOutcome::Inconclusive && self.sync_target_view.is_none() {
             self.sync_target_view = Some(self.guard.finalized_view());
-            tracing::info!(
-                survey.highest_view,
-                survey.is_log_current,
-                "validators surveyed"
-            );
-            match survey.is_log_current {
-                true => self.guard.resume_voting(),
-                false => self.guard.abstain_through(survey.highest_view),
-            }
+            let is_voting = self.guard.is_voting();
+            tracing::info!(survey.highest_view, is_voting, "validators surveyed");
         }
-        if survey.is_stalled {
-            self.guard.resume_after_stall();
-        } else if !self.validator.is_voting() {
+        // After a stall, the nullify vote is already due.
+        if !survey.is_stalled(self.validator.node().validator_nodes.len()) {
             self.pacemaker.restart_timeout(self.now_ms());
         }
+        self.validator.set_survey_outcome(outcome);
         self.retry_deferred_votes();
+    }
+
+    /// Marks the log complete once it has made up for what it had lost.
+    fn poll_completeness(&mut self) {
+        let store = &self.validator.store;
+        if store.is_incomplete()
+            && self.guard.covers_forgotten_votes(self.pacemaker.view())
+            && !std::mem::replace(&mut self.is_completion_requested, true)
+        {
+            let store = store.clone();
+            let task = async move { drop(store.mark_complete().await) };
+            (self.validator.node().runtime).spawn("master_completion", task);
+        }
     }
 
     fn retry_deferred_votes(&mut self) {
         if self.guard.is_voting() && !self.validator.is_voting.swap(true, Ordering::Relaxed) {
             tracing::info!(view = self.pacemaker.view(), "master voting started");
+            self.validator.set_survey_outcome(SurveyOutcome::Rejoining);
             self.journal.record_voting_start(self.guard.floors());
             self.validator.chain.notify_change();
         }
@@ -441,16 +461,34 @@ impl Driver {
         certificates
     }
 
+    fn create_report(&self) -> PeerReport {
+        let is_leader = |view| self.get_leader(view) == self.validator.index;
+        let voted_view = self.guard.find_last_notarized_view(is_leader);
+        let certified_views = self.notarizations.keys().copied();
+        PeerReport {
+            is_log_complete: !self.validator.store.is_incomplete(),
+            is_voting: self.guard.is_voting(),
+            notarized_view: certified_views
+                .fold(voted_view.max(self.pacemaker.view() - 1), u64::max),
+            stalled_ms: self.pacemaker.get_stalled_ms(self.now_ms()),
+        }
+    }
+
     fn handle_request(&self, origin: NodeId, payload: &[u8], responder: Responder) {
         let Some(peer) = self.validator.node().find_validator(origin) else {
             return;
         };
-        let response = match decode(payload) {
-            Ok(PeerRequest::Probe) => encode(&self.guard.is_voting()),
-            Ok(PeerRequest::Survey {
+        let epoch = self.validator.node().epoch.number();
+        let request = decode::<(u32, PeerRequest)>(payload).ok();
+        let Some((_, request)) = request.filter(|(peer_epoch, _)| *peer_epoch == epoch) else {
+            return;
+        };
+        let response = match request {
+            PeerRequest::Probe => encode(&self.guard.is_voting()),
+            PeerRequest::Survey {
                 view,
                 finalized_view,
-            }) => encode(&SurveyResponse {
+            } => encode(&SurveyResponse {
                 certificates: self.list_certificates_above(view, finalized_view),
                 votes: self
                     .peer_votes
@@ -459,12 +497,11 @@ impl Driver {
                     .flatten()
                     .copied()
                     .collect(),
-                stalled_ms: self.pacemaker.get_stalled_ms(self.now_ms()),
+                report: self.create_report(),
             }),
-            Ok(PeerRequest::GetProposal(hash)) => {
+            PeerRequest::GetProposal(hash) => {
                 encode(&self.validator.proposals.lock().get_block(&hash))
             }
-            Err(_) => return,
         };
         responder.respond(response.into());
     }

@@ -17,7 +17,7 @@ pub(super) enum Verdict {
     Refused,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Participation {
     /// The views that forgotten votes could cover are unknown.
     Unknown,
@@ -27,13 +27,14 @@ enum Participation {
 }
 
 /// The highest views in which a forgotten vote rules out each kind of vote.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(super) struct VoteFloors {
     pub notarize_view: u64,
     pub finalize_view: u64,
     pub nullify_view: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct VoteGuard {
     participation: Participation,
     finalized_view: u64,
@@ -65,6 +66,29 @@ impl VoteGuard {
         self.floors
     }
 
+    /// The highest view of a quorum when the current abstention began.
+    pub fn get_abstention_view(&self) -> Option<u64> {
+        match self.participation {
+            Participation::AbstainingThrough(highest_view) => Some(highest_view),
+            _ => None,
+        }
+    }
+
+    /// Whether a log in `view` has reached every view in which a vote may have been forgotten.
+    /// Until then, no other validator's survey may rely on it.
+    pub fn covers_forgotten_votes(&self, view: u64) -> bool {
+        self.is_voting() && view >= self.floors.finalize_view
+    }
+
+    /// The highest view in which this validator may have sent a notarize vote to a collector other
+    /// than its current run.
+    pub fn find_last_notarized_view(&self, is_leader: impl Fn(u64) -> bool) -> u64 {
+        (self.votes.iter())
+            .filter(|vote| matches!(vote, VoteSubject::Notarize(_)) && !is_leader(vote.view()))
+            .map(VoteSubject::view)
+            .fold(self.floors.notarize_view, u64::max)
+    }
+
     /// Records a vote of an earlier run.
     pub fn restore_vote(&mut self, subject: VoteSubject) {
         if subject.view() > self.finalized_view {
@@ -72,9 +96,11 @@ impl VoteGuard {
         }
     }
 
-    /// Starts voting, because the log is as recent as the highest view of a quorum.
+    /// Starts voting, because the log is as recent as the highest view of the first quorum surveyed.
     pub fn resume_voting(&mut self) {
-        self.participation = Participation::Voting;
+        if self.participation == Participation::Unknown {
+            self.participation = Participation::Voting;
+        }
     }
 
     /// Abstains because the log is behind `highest_view`, the highest view of a quorum. Forgotten
@@ -87,13 +113,15 @@ impl VoteGuard {
     }
 
     /// Ends an abstention without a finalization. In the views that forgotten votes could cover,
-    /// only nullify votes are allowed; they suffice to reach a later term.
-    pub fn resume_after_stall(&mut self) {
+    /// only nullify votes are allowed; they suffice to reach a later term. `may_have_finalized`
+    /// also rules out that vote in the abstention's own view.
+    pub fn resume_after_stall(&mut self, may_have_finalized: bool) {
         if let Participation::AbstainingThrough(highest_view) = self.participation {
             let (floors, covered_view) = (&mut self.floors, compute_next_term_start(highest_view));
             floors.notarize_view = floors.notarize_view.max(covered_view);
             floors.finalize_view = floors.finalize_view.max(covered_view);
-            floors.nullify_view = floors.nullify_view.max(highest_view - 1);
+            let nullify_view = highest_view - u64::from(!may_have_finalized);
+            floors.nullify_view = floors.nullify_view.max(nullify_view);
             self.participation = Participation::Voting;
         }
     }
@@ -246,7 +274,7 @@ mod tests {
     fn stall_allows_only_nullify_through_the_next_term_start() {
         let mut guard = VoteGuard::new(VoteFloors::default());
         guard.abstain_through(10);
-        guard.resume_after_stall();
+        guard.resume_after_stall(false);
         assert_eq!(guard.check_vote(Nullify(9)), Refused);
         assert_eq!(guard.check_vote(Nullify(10)), Allowed);
         for create_vote in [Notarize, Finalize] {

@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rubicon_master::{Finality, MasterBlock, QuorumCertificate, VoteSubject};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
+use rubicon_types::Hash;
 
-use super::guard::VoteFloors;
+use super::{guard::VoteFloors, rejoin::VotingStatus};
 use crate::{
     chain::Head,
     record::{RecordKind, encode_record, read_record},
@@ -22,16 +23,6 @@ pub(super) fn compute_entered_view(subject: &VoteSubject) -> u64 {
     }
 }
 
-/// Carries the doubt about a log's completeness across restarts. Without it, the certificates
-/// that arrive after a disk loss would make the log look complete at the next start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct VotingStatus {
-    /// Until a run starts voting: the view that the log had reached before any peer advanced it,
-    /// or 0 if the log was damaged.
-    unconfirmed_view: Option<u64>,
-    floors: VoteFloors,
-}
-
 /// What [`Journal::open`] found.
 pub(super) struct Recovery {
     /// In ascending view order.
@@ -40,9 +31,7 @@ pub(super) struct Recovery {
     pub blocks: Vec<Arc<MasterBlock>>,
     /// The highest view that an earlier run is known to have entered; 0 on an empty disk.
     pub entered_view: u64,
-    /// The log holds all of this validator's votes only if no peer is above this view.
-    pub trusted_view: u64,
-    pub floors: VoteFloors,
+    pub status: VotingStatus,
 }
 
 impl Recovery {
@@ -55,21 +44,27 @@ impl Recovery {
 pub(super) struct Journal {
     store: Store,
     pruner: Pruner,
+    /// Views count from 1 in each epoch, so every key names the epoch.
+    epoch_id: Hash,
     /// The records that pruning must copy forward, each with its view or height.
     live_records: Vec<(RecordKind, u64, Bytes)>,
-    is_damaged: bool,
+    has_unreadable_record: bool,
 }
 
 impl Journal {
-    /// Reads the records that `head` has not made obsolete.
+    /// Reads the epoch's records that `head` has not made obsolete.
     pub async fn open(
         store: Store,
         pruner: Pruner,
         records: &[(RecordKey, Location)],
         head: &Head,
+        epoch_id: Hash,
     ) -> (Self, Recovery) {
+        let records = records.iter().filter(|(key, _)| key.hash == epoch_id);
+        let records = &records.copied().collect::<Vec<_>>();
         let mut journal = Self {
-            is_damaged: !store.list_damage().is_empty(),
+            has_unreadable_record: false,
+            epoch_id,
             store,
             pruner,
             live_records: Vec::new(),
@@ -78,7 +73,8 @@ impl Journal {
             .load_records(records, RecordKind::Certificate, head.view)
             .await;
         let finality = (head.block.as_ref()).and_then(|block| Finality::decode(&block.proof).ok());
-        certificates.extend(finality.map(|finality| finality.finalization));
+        let finalization = finality.map(|finality| finality.finalization);
+        certificates.extend(finalization.filter(|entry| entry.subject.view() == head.view));
         certificates.sort_by_key(|certificate| (certificate.subject.view(), certificate.subject));
         let votes = journal
             .load_records(records, RecordKind::Vote, head.view)
@@ -91,27 +87,19 @@ impl Journal {
             .map(|certificate| compute_entered_view(&certificate.subject))
             .max()
             .unwrap_or(u64::from(status.is_some()));
-        let VotingStatus {
-            unconfirmed_view,
-            mut floors,
-        } = status.unwrap_or_default();
-        // Notarize votes are not logged, so any entered view may have one.
-        floors.notarize_view = floors.notarize_view.max(entered_view);
-        let trusted_view = match journal.is_damaged {
-            true => 0,
-            false => unconfirmed_view.unwrap_or(entered_view.max(1)),
-        };
-        journal.replace_status(VotingStatus {
-            unconfirmed_view: Some(trusted_view),
-            floors,
-        });
+        if journal.has_unreadable_record {
+            // A failure fails the store, whose next sync then stops every vote.
+            let _ = journal.store.mark_incomplete().await;
+        }
+        let is_damaged = journal.has_unreadable_record || !journal.store.list_damage().is_empty();
+        let status = (status.unwrap_or_default()).begin_run(entered_view, is_damaged);
+        journal.replace_status(status);
         let recovery = Recovery {
             certificates,
             votes,
             blocks,
             entered_view,
-            trusted_view,
-            floors,
+            status,
         };
         (journal, recovery)
     }
@@ -119,7 +107,7 @@ impl Journal {
     async fn load_status(&mut self, records: &[(RecordKey, Location)]) -> Option<VotingStatus> {
         let (_, location) = RecordKind::VotingStatus.select_records(records).last()?;
         let status = read_record(&self.store, location).await;
-        self.is_damaged |= status.is_none();
+        self.has_unreadable_record |= status.is_none();
         status
     }
 
@@ -155,7 +143,7 @@ impl Journal {
                         values.push(value);
                     }
                 }
-                None => self.is_damaged = true,
+                None => self.has_unreadable_record = true,
             }
         }
         values
@@ -171,16 +159,20 @@ impl Journal {
         is_new
     }
 
-    pub fn store(&self) -> &Store {
-        &self.store
-    }
-
     /// Appends a record unless the log already holds it. It is durable after the next sync.
     pub fn append(&mut self, kind: RecordKind, height: u64, value: &impl BorshSerialize) {
         let payload = encode_record(value);
         if self.track_record(kind, height, payload.clone()) {
-            self.store.append(kind.create_key(height), payload);
+            self.write_record(kind, height, payload);
         }
+    }
+
+    fn write_record(&self, kind: RecordKind, height: u64, payload: Bytes) {
+        let key = RecordKey {
+            hash: self.epoch_id,
+            ..kind.create_key(height)
+        };
+        self.store.append(key, payload);
     }
 
     /// Stops tracking the records that `head`, which is already in the log, has made obsolete.
@@ -201,7 +193,7 @@ impl Journal {
     /// Copies the live records forward. They are made durable before `segment` is released.
     pub fn copy_forward(&self) -> impl Future<Output = bool> + Send + use<> {
         for (kind, height, payload) in &self.live_records {
-            self.store.append(kind.create_key(*height), payload.clone());
+            self.write_record(*kind, *height, payload.clone());
         }
         let sync = self.store.sync();
         async move { sync.await.is_ok() }
@@ -209,24 +201,5 @@ impl Journal {
 
     pub fn release_segments(&self, segment: u64) {
         self.pruner.release(segment);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn voting_status_matches_golden_bytes() {
-        let status = VotingStatus {
-            unconfirmed_view: Some(2),
-            floors: VoteFloors {
-                notarize_view: 3,
-                finalize_view: 4,
-                nullify_view: 5,
-            },
-        };
-        let views = [2u64, 3, 4, 5].map(u64::to_le_bytes).concat();
-        assert_eq!(encode_record(&status), [&[1, 1], &views[..]].concat());
     }
 }

@@ -16,6 +16,7 @@ mod pacemaker;
 mod probe;
 mod proposals;
 mod rejoin;
+mod survey;
 
 use std::{
     collections::BTreeSet,
@@ -23,8 +24,10 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
+use borsh::BorshDeserialize;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_master::{
@@ -35,10 +38,15 @@ use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::SecretKey;
 use tokio::sync::mpsc;
 
-use crate::{chain::Chain, node::Node};
+use crate::{
+    chain::Chain,
+    message::{PEER_CHANNEL, PeerRequest},
+    node::Node,
+};
 use driver::Driver;
 use journal::Journal;
 use proposals::Proposals;
+use rejoin::{Survey, SurveyOutcome};
 
 const MAX_QUEUED_EVENTS: usize = 4096;
 /// Smaller jobs lose the gain of batch verification (`journal/shard-certificates.md`).
@@ -60,6 +68,8 @@ pub(crate) struct Validator {
     /// The leader to which the mempool was last forwarded, and when, on the monotonic clock.
     supplied_leader: Mutex<(u16, u64)>,
     is_voting: AtomicBool,
+    survey_outcome: Mutex<SurveyOutcome>,
+    store: Store,
     events: mpsc::Sender<Event>,
 }
 
@@ -73,11 +83,52 @@ enum Event {
     Certified(Proposal),
     /// The proposal of this view is invalid.
     ProposalRefused(u64),
-    SurveyCompleted(rejoin::Survey),
+    /// The certificates are the highest finalization and entry certificate, if they are news.
+    SurveyCompleted(Survey, Vec<QuorumCertificate>),
 }
 
 impl Validator {
-    pub fn is_voting(&self) -> bool {
+    /// Returns the reason if this validator does not yet vote with a complete log.
+    pub fn check_recovery(&self) -> Result<(), &'static str> {
+        match *self.survey_outcome.lock() {
+            SurveyOutcome::Inconclusive => Err(
+                "too many validators have empty, restored or damaged data directories; start the \
+                 intact validators, or run `rubicon recover`, or `rubicon confirm-start` if no \
+                 newer data has ever existed",
+            ),
+            SurveyOutcome::Blocked => Err(
+                "the chain is stalled in a view in which this validator may have lost a vote; \
+                 start the other validators, or run `rubicon recover`",
+            ),
+            SurveyOutcome::Rejoining if self.is_voting() && !self.store.is_incomplete() => Ok(()),
+            SurveyOutcome::Rejoining => Err("rejoining master consensus"),
+        }
+    }
+
+    fn set_survey_outcome(&self, outcome: SurveyOutcome) {
+        let is_waiting = outcome != SurveyOutcome::Rejoining;
+        metrics::gauge!("rubicon_master_awaiting_confirmation").set(u8::from(is_waiting));
+        let previous = std::mem::replace(&mut *self.survey_outcome.lock(), outcome);
+        if is_waiting && previous != outcome {
+            tracing::warn!(
+                cause = self.check_recovery().err(),
+                "validator cannot rejoin"
+            );
+        }
+    }
+
+    /// Returns `None` if the request fails, or `peer` runs another epoch.
+    async fn request_peer<T: BorshDeserialize>(
+        &self,
+        peer: u16,
+        request: PeerRequest,
+        timeout: Duration,
+    ) -> Option<T> {
+        let request = (self.node().epoch.number(), request);
+        (self.node().request(peer, PEER_CHANNEL, request, timeout)).await
+    }
+
+    fn is_voting(&self) -> bool {
         self.is_voting.load(Ordering::Relaxed)
     }
 
@@ -113,7 +164,7 @@ impl Validator {
 
     /// A dropped event can cost a view, but not safety.
     fn send_event(&self, event: Event) {
-        if self.events.try_send(event).is_err() {
+        if let Err(mpsc::error::TrySendError::Full(_)) = self.events.try_send(event) {
             tracing::warn!(MAX_QUEUED_EVENTS, "consensus event dropped");
         }
     }
@@ -142,10 +193,13 @@ pub(crate) async fn start_validator(
         slack_ms: AtomicU64::new(0),
         supplied_leader: Mutex::new((chain.get_leader(), node.monotonic_ms())),
         is_voting: AtomicBool::new(false),
+        survey_outcome: Mutex::new(SurveyOutcome::Rejoining),
+        store: store.clone(),
         events,
     });
-    let (journal, recovery) = Journal::open(store, pruner, records, &chain.get_head()).await;
-    rejoin::start_survey(&validator, &recovery);
+    let (journal, recovery) =
+        Journal::open(store, pruner, records, &chain.get_head(), node.epoch.id).await;
+    survey::start_survey(&validator, &recovery);
     intake::start_intake(&validator);
     proposals::start_committing(&validator);
     probe::start_probing(&validator);

@@ -63,6 +63,9 @@ async fn send_entries(chain: Arc<Chain>, mut entries: mpsc::Receiver<Entry>) {
             tracing::error!(%error, "log sync failed; this validator stops voting");
             return;
         }
+        if chain.is_halted() {
+            return;
+        }
         match entry.recipients {
             Recipients::All => chain.node.broadcast(CONSENSUS_CHANNEL, &entry.message),
             Recipients::Validators(validators) => {

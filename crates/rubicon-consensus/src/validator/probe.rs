@@ -10,10 +10,11 @@ use std::{
 use futures::future::join_all;
 
 use super::Validator;
-use crate::message::{PEER_CHANNEL, PeerRequest};
+use crate::{chain::Chain, follower::request_update, message::PeerRequest};
 
 const PROBED_LEADER_COUNT: usize = 6;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT_MS: u64 = 400;
 /// A view takes four round trips through the relay tree, and its work is delayed by the same load.
 const ROUND_TRIPS_PER_SLACK: u64 = 8;
@@ -21,14 +22,30 @@ const MAX_SLACK_MS: u64 = 3_000;
 
 pub(super) fn start_probing(validator: &Arc<Validator>) {
     let runtime = &validator.node().runtime;
+    runtime.spawn(
+        "master_comparison",
+        compare_heads(Arc::clone(&validator.chain)),
+    );
     let validator = Arc::clone(validator);
     runtime.spawn("master_probe", async move {
-        loop {
+        while !validator.chain.is_halted() {
             let interval = validator.node().runtime.sleep(PROBE_INTERVAL);
             probe_leaders(&validator).await;
             interval.await;
         }
     });
+}
+
+/// While the head stands still, compares it with a peer's. The others may be on a fork whose views
+/// are so low that this validator ignores their messages.
+async fn compare_heads(chain: Arc<Chain>) {
+    while !chain.is_halted() {
+        let height = chain.get_height();
+        chain.node.runtime.sleep(COMPARISON_INTERVAL).await;
+        if chain.get_height() == height {
+            request_update(&chain, chain.node.select_peer(), false, Duration::ZERO).await;
+        }
+    }
 }
 
 async fn probe_leaders(validator: &Validator) {
@@ -43,8 +60,8 @@ async fn probe_leaders(validator: &Validator) {
     .filter(|&leader| leader != validator.index)
     .take(PROBED_LEADER_COUNT)
     .map(|leader| async move {
-        let is_voting: Option<bool> = node
-            .request(leader, PEER_CHANNEL, PeerRequest::Probe, timeout)
+        let is_voting: Option<bool> = validator
+            .request_peer(leader, PeerRequest::Probe, timeout)
             .await;
         (leader, is_voting, node.monotonic_ms() - start_ms)
     });

@@ -10,7 +10,7 @@ use rubicon_types::{EpochConfig, Hash};
 use super::Validator;
 use crate::{
     follower::request_update,
-    message::{Checkpoint, PEER_CHANNEL, PeerRequest},
+    message::{Checkpoint, PeerRequest},
     node::FETCH_TIMEOUT,
 };
 
@@ -106,10 +106,10 @@ impl Validator {
     /// Asks one peer for the unfinalized block `hash` or, failing that, for its head. Returns
     /// whether that block is new.
     async fn fetch_proposal(self: Arc<Self>, hash: Hash) -> bool {
-        let (node, peer) = (self.node(), self.node().select_peer());
+        let peer = self.node().select_peer();
         let request = PeerRequest::GetProposal(hash);
-        match node
-            .request::<Option<Arc<MasterBlock>>>(peer, PEER_CHANNEL, request, FETCH_TIMEOUT)
+        match self
+            .request_peer::<Option<Arc<MasterBlock>>>(peer, request, FETCH_TIMEOUT)
             .await
         {
             Some(Some(block)) if block.hash() == hash => {

@@ -1,162 +1,152 @@
-//! The survey by which a starting validator bounds the votes that its disk may have lost.
+//! Decides, without I/O, when and how a starting validator may vote again.
 //!
 //! To vote in a view, a validator needs a certificate from the view before or from the previous
-//! term. A quorum signed that certificate, so a quorum, less this validator, includes a peer
-//! that has reached the certificate's view.
+//! term. A quorum signed that certificate, so any set of over a third of the validators includes a
+//! signer. If their logs are complete, one of them has reached the certificate's view.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::BTreeMap;
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use rubicon_master::{QuorumCertificate, VoteSubject};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_master::{VoteSubject, compute_quorum};
 
-use super::{
-    Event, Validator,
-    journal::{Recovery, compute_entered_view},
-};
-use crate::message::{PEER_CHANNEL, PeerRequest, SurveyResponse};
+use super::guard::{VoteFloors, VoteGuard};
+use crate::{message::PeerReport, schedule::Schedule};
 
-/// The number of each peer's latest votes that a validator keeps for that peer's next survey.
-pub(super) const MAX_REMEMBERED_VOTES: usize = 8;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the survey waits for the remaining peers once a quorum has responded.
-const GRACE_PERIOD: Duration = Duration::from_millis(150);
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Longer than a leader change, so that it suggests that the others lack a quorum.
 const STALL_TIMEOUT_MS: u64 = 1_500;
 /// Applies instead while a quorum of the others claims to vote, which a faulty one may not do.
 const QUORUM_STALL_TIMEOUT_MS: u64 = 5_000;
 
-/// The verified content of a quorum's responses.
+/// Carries the doubt about a log's currency across restarts. Without it, the certificates that
+/// arrive after a rollback would make the log look current at the next start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(super) struct VotingStatus {
+    /// Until a run starts voting: the view that the log had reached before any peer advanced it,
+    /// or 0 if the log was damaged.
+    pub unconfirmed_view: Option<u64>,
+    pub floors: VoteFloors,
+}
+
+impl VotingStatus {
+    /// The status with which a run starts from a log that has reached `entered_view`.
+    pub fn begin_run(mut self, entered_view: u64, is_damaged: bool) -> Self {
+        // Notarize votes are not logged, so any entered view may have one.
+        self.floors.notarize_view = self.floors.notarize_view.max(entered_view);
+        self.unconfirmed_view = match is_damaged {
+            true => Some(0),
+            false => self.unconfirmed_view.or(Some(entered_view.max(1))),
+        };
+        self
+    }
+}
+
+/// The verified content of the peers' responses.
 pub(super) struct Survey {
     /// The highest view that this validator or a peer has provably entered.
     pub highest_view: u64,
-    /// The highest finalization and the entry certificate of `highest_view`, if they are news.
-    pub certificates: Vec<QuorumCertificate>,
-    /// This validator's own votes.
+    /// This validator's own votes, as the peers remember them.
     pub votes: Vec<VoteSubject>,
-    /// Whether the log is undamaged and had reached `highest_view` by itself.
-    pub is_log_current: bool,
-    /// Whether the others are stalled, and need this validator.
-    pub is_stalled: bool,
+    /// By validator index.
+    pub reports: BTreeMap<u16, PeerReport>,
+    /// Whether nothing shows that this validator's own log has lost records.
+    pub is_log_complete: bool,
 }
 
-/// Starts surveying the peers, until the validator votes.
-pub(super) fn start_survey(validator: &Arc<Validator>, recovery: &Recovery) {
-    let view = recovery.entered_view.max(1);
-    let finalized_view = (recovery.find_finalization()).map_or(0, |entry| entry.subject.view());
-    let trusted_view = recovery.trusted_view;
-    let runtime = &validator.node().runtime;
-    let validator = Arc::clone(validator);
-    runtime.spawn("master_survey", async move {
-        while !validator.is_voting() {
-            let responses = collect_responses(&validator, view, finalized_view).await;
-            let is_stalled = detect_stall(&validator, &responses).await;
-            let responses = responses.into_values().collect();
-            let survey = summarize_responses(&validator, responses, view, trusted_view, is_stalled);
-            validator.send_event(Event::SurveyCompleted(survey));
-            validator.node().runtime.sleep(STALL_CHECK_INTERVAL).await;
-        }
-    });
+/// What a [`Survey`] has established.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SurveyOutcome {
+    /// Too few logs are complete to show how far the chain had come.
+    Inconclusive,
+    /// The chain needs a nullify vote that may contradict a lost finalize vote.
+    Blocked,
+    /// The validator votes, or will once the others advance.
+    Rejoining,
 }
 
-/// Retries until the responders and this validator are a quorum.
-async fn collect_responses(
-    validator: &Validator,
-    view: u64,
-    finalized_view: u64,
-) -> BTreeMap<u16, SurveyResponse> {
-    let node = validator.node();
-    let request_survey = |peer: u16, delay: Duration| async move {
-        node.runtime.sleep(delay).await;
-        let request = PeerRequest::Survey {
-            view,
-            finalized_view,
-        };
-        let response = node.request(peer, PEER_CHANNEL, request, REQUEST_TIMEOUT);
-        (peer, response.await)
-    };
-    let mut requests: FuturesUnordered<_> = (0..node.validator_nodes.len() as u16)
-        .filter(|&peer| peer != validator.index)
-        .map(|peer| request_survey(peer, Duration::ZERO))
-        .collect();
-    let mut responses = BTreeMap::new();
-    while responses.len() + 1 < node.verifier.quorum()
-        && let Some((peer, response)) = requests.next().await
-    {
-        match response {
-            Some(response) => drop(responses.insert(peer, response)),
-            None => requests.push(request_survey(peer, RETRY_INTERVAL)),
-        }
+impl Survey {
+    /// Whether the responders and this validator are a quorum with enough complete logs.
+    pub fn is_conclusive(&self, validator_count: usize) -> bool {
+        let quorum = compute_quorum(validator_count);
+        let complete_count = self.count_reports(|report| report.is_log_complete);
+        self.reports.len() + 1 >= quorum
+            && complete_count + usize::from(self.is_log_complete) > validator_count - quorum
     }
-    let collect_remaining = async {
-        while let Some((peer, response)) = requests.next().await {
-            responses.extend(response.map(|response| (peer, response)));
+
+    /// Lets `guard` vote as far as is safe. `status` is the one with which this run began.
+    pub fn update_guard(
+        &self,
+        guard: &mut VoteGuard,
+        status: VotingStatus,
+        schedule: &Schedule,
+    ) -> SurveyOutcome {
+        let validator_count = schedule.validator_count();
+        (self.votes.iter()).for_each(|&vote| guard.restore_vote(vote));
+        if !self.is_conclusive(validator_count) {
+            return SurveyOutcome::Inconclusive;
         }
-    };
-    node.runtime.timeout(GRACE_PERIOD, collect_remaining).await;
-    responses
-}
-
-/// Whether at least one honest peer reports a stall that needs this validator's vote to end. That
-/// nullify vote may contradict a forgotten finalize vote, so the others get the first chance.
-async fn detect_stall(validator: &Validator, responses: &BTreeMap<u16, SurveyResponse>) -> bool {
-    let node = validator.node();
-    let quorum = node.verifier.quorum();
-    let is_stalled_for = |duration_ms: u64| {
-        let stalled = (responses.values()).filter(|response| response.stalled_ms >= duration_ms);
-        stalled.count() > node.validator_nodes.len() - quorum
-    };
-    if responses.is_empty() || is_stalled_for(QUORUM_STALL_TIMEOUT_MS) {
-        return true;
-    }
-    if !is_stalled_for(STALL_TIMEOUT_MS) {
-        return false;
-    }
-    let probes = (responses.keys())
-        .map(|&peer| node.request(peer, PEER_CHANNEL, PeerRequest::Probe, STALL_CHECK_INTERVAL));
-    let voters = join_all(probes)
-        .await
-        .into_iter()
-        .filter(|is_voting| *is_voting == Some(true));
-    voters.count() < quorum
-}
-
-fn summarize_responses(
-    validator: &Validator,
-    responses: Vec<SurveyResponse>,
-    view: u64,
-    trusted_view: u64,
-    is_stalled: bool,
-) -> Survey {
-    let node = validator.node();
-    let mut candidates: Vec<&QuorumCertificate> = (responses.iter())
-        .flat_map(|response| response.certificates.iter().take(2))
-        .collect();
-    candidates.sort_by_key(|certificate| Reverse(compute_entered_view(&certificate.subject)));
-    let is_valid = |certificate: &&QuorumCertificate| node.verifier.verify_certificate(certificate);
-    let entry = candidates.iter().copied().find(is_valid);
-    let finalization = (candidates.iter().copied())
-        .filter(|certificate| matches!(certificate.subject, VoteSubject::Finalize(_)))
-        .find(is_valid);
-    let highest_view = entry.map_or(view, |entry| compute_entered_view(&entry.subject).max(view));
-
-    let mut votes = Vec::new();
-    for vote in
-        (responses.iter()).flat_map(|response| response.votes.iter().take(MAX_REMEMBERED_VOTES))
-    {
-        if !votes.contains(&vote.subject)
-            && (node.verifier).verify_votes(&vote.subject, &[(validator.index, vote.signature)])
+        match self.is_log_complete && status.unconfirmed_view == Some(self.highest_view) {
+            true => guard.resume_voting(),
+            false => guard.abstain_through(self.highest_view),
+        }
+        if let Some(view) = guard.get_abstention_view()
+            && self.is_stalled(validator_count)
         {
-            votes.push(vote.subject);
+            let may_have_finalized =
+                !self.is_log_complete && !self.excludes_notarization(view, schedule);
+            if may_have_finalized && self.highest_view <= view {
+                return SurveyOutcome::Blocked;
+            }
+            guard.resume_after_stall(may_have_finalized);
         }
+        SurveyOutcome::Rejoining
     }
 
-    Survey {
-        highest_view,
-        certificates: finalization.into_iter().chain(entry).cloned().collect(),
-        votes,
-        is_log_current: highest_view == trusted_view,
-        is_stalled,
+    /// Whether at least one honest peer reports a stall that needs this validator's vote to end.
+    pub fn is_stalled(&self, validator_count: usize) -> bool {
+        let quorum = compute_quorum(validator_count);
+        let timeout_ms = match self.count_reports(|report| report.is_voting) < quorum {
+            true => STALL_TIMEOUT_MS,
+            false => QUORUM_STALL_TIMEOUT_MS,
+        };
+        let stalled_count = self.count_reports(|report| report.stalled_ms >= timeout_ms);
+        self.reports.is_empty() || stalled_count > validator_count - quorum
+    }
+
+    /// Whether `view` had no notarization before this run, and so no finalize vote. Only its leader
+    /// assembles one. Otherwise, enough peers must deny a vote to outnumber the other faulty ones.
+    fn excludes_notarization(&self, view: u64, schedule: &Schedule) -> bool {
+        let validator_count = schedule.validator_count();
+        let max_fault_count = validator_count - compute_quorum(validator_count);
+        let is_denial =
+            |report: &PeerReport| report.is_log_complete && report.notarized_view < view;
+        (self.reports.get(&schedule.get_leader(view))).is_some_and(is_denial)
+            || self.count_reports(is_denial) >= (2 * max_fault_count).max(1)
+    }
+
+    fn count_reports(&self, is_match: impl Fn(&PeerReport) -> bool) -> usize {
+        self.reports
+            .values()
+            .filter(|report| is_match(report))
+            .count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::encode_record;
+
+    #[test]
+    fn voting_status_matches_golden_bytes() {
+        let status = VotingStatus {
+            unconfirmed_view: Some(2),
+            floors: VoteFloors {
+                notarize_view: 3,
+                finalize_view: 4,
+                nullify_view: 5,
+            },
+        };
+        let views = [2u64, 3, 4, 5].map(u64::to_le_bytes).concat();
+        assert_eq!(encode_record(&status), [&[1, 1], &views[..]].concat());
     }
 }

@@ -16,7 +16,7 @@ use rubicon_master::{
 };
 use rubicon_network::simulated::{Delivery, Fabric};
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
-use rubicon_store::{MemoryDisk, Store, StoreConfig};
+use rubicon_store::{MemoryDisk, Store, StoreConfig, confirm_start};
 use rubicon_types::{
     Address, EpochConfig, Genesis, GenesisShard, Hash, Header, NodeEntry, NodeId, OpenRange,
     QueueKey, Role, SecretKey, ShardAssignment, ShardSet, TICK_MS, Topology,
@@ -160,6 +160,7 @@ impl Cluster {
             store_config: StoreConfig::default(),
             disks: (0..node_count)
                 .map(|_| MemoryDisk::new(runtime.random_u64()))
+                .inspect(|disk| confirm_start(disk).unwrap())
                 .collect(),
             processes: (0..node_count).map(|_| None).collect(),
             observations,

@@ -219,7 +219,8 @@ fn proposal_above_the_highest_possible_height_is_not_stored() {
             let proposal = encode(&(PROPOSAL_TAG, vote, Signature([0; 64]), block));
             network.send(peer, CONSENSUS_CHANNEL, proposal.into());
             cluster.sleep_ms(20).await;
-            let request = encode(&(GET_PROPOSAL_TAG, block_hash)).into();
+            let request =
+                encode(&(cluster.genesis.config.epoch, GET_PROPOSAL_TAG, block_hash)).into();
             let response = network.request(peer, PEER_CHANNEL, request, Duration::from_secs(1));
             let stored: Option<MasterBlock> = decode(&response.await.unwrap()).unwrap();
             assert_eq!(stored.is_some(), expected, "height {height}");

@@ -5,6 +5,7 @@ pub mod balance;
 pub mod bench;
 pub mod bench_merge;
 pub mod close;
+pub mod confirm_start;
 pub mod devnet;
 pub mod export;
 pub mod forward;

@@ -1,0 +1,201 @@
+//! Detection of final master blocks that cannot be on one chain.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::{DecodeError, decode, encode};
+
+use crate::{BlockSummary, FinalMasterBlock, FinalityProof, FinalityVerifier, MasterState};
+
+const EVIDENCE_FORMAT_VERSION: u8 = 1;
+const MAX_REMEMBERED_BLOCKS: usize = 256;
+
+/// A final master block, reduced to what proves its position in a chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvenBlock {
+    /// The block.
+    pub summary: BlockSummary,
+    /// The evidence of its finality.
+    pub finality: FinalityProof,
+    /// The state after it, which shows conflicts with distant blocks too.
+    pub state: Option<Arc<MasterState>>,
+}
+
+impl From<&FinalMasterBlock> for ProvenBlock {
+    fn from(block: &FinalMasterBlock) -> Self {
+        Self {
+            summary: block.block.summarize(),
+            finality: block.proof.clone(),
+            state: None,
+        }
+    }
+}
+
+impl ProvenBlock {
+    /// Whether the block is final and commits to `state`.
+    fn is_valid(&self, verifier: &FinalityVerifier) -> bool {
+        (self.state.iter()).all(|state| state.hash() == self.summary.state_hash)
+            && verifier.verify_proof(&self.summary, &self.finality).is_ok()
+    }
+
+    fn conflicts_with(&self, other: &Self) -> bool {
+        self.excludes_block(other) || other.excludes_block(self)
+    }
+
+    /// Whether this block's fields show that `other` is not on its chain.
+    fn excludes_block(&self, other: &Self) -> bool {
+        let (own, summary) = (&self.summary, &other.summary);
+        // On one chain, time rises strictly with height.
+        let is_misordered = |height: u64, time_ms: u64| {
+            height.cmp(&summary.height) != time_ms.cmp(&summary.time_ms)
+        };
+        let has_foreign_outage = |state: &Arc<MasterState>| {
+            (state.outages.0.iter()).any(|entry| is_misordered(entry.height, entry.time_ms))
+                || (other.state.iter())
+                    .any(|other| other.outages.lacks_outage_of(other.height, &state.outages))
+        };
+        (own.height == summary.height && own != summary)
+            || (own.height.checked_sub(1) == Some(summary.height)
+                && own.parent_hash != summary.hash())
+            || is_misordered(own.height, own.time_ms)
+            || self.state.iter().any(has_foreign_outage)
+    }
+}
+
+/// Two final master blocks of which neither descends from the other.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[error(
+    "the chain has forked: final master block {} at height {} conflicts with {} at height {}",
+    conflicting.summary.hash(),
+    conflicting.summary.height,
+    known.summary.hash(),
+    known.summary.height
+)]
+pub struct ForkEvidence {
+    /// The block that the first process to notice already knew.
+    pub known: ProvenBlock,
+    /// The block that it refused.
+    pub conflicting: ProvenBlock,
+}
+
+impl ForkEvidence {
+    /// Encodes the evidence, prefixed with its format version.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(EVIDENCE_FORMAT_VERSION, self))
+    }
+
+    /// Decodes evidence without verifying it.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes.split_first() {
+            Some((&EVIDENCE_FORMAT_VERSION, content)) => decode(content),
+            _ => Err(DecodeError(format!(
+                "fork evidence has format version {:?}; expected {EVIDENCE_FORMAT_VERSION}",
+                bytes.first()
+            ))),
+        }
+    }
+
+    /// Whether both blocks are final, neither was dropped by a recovery, and they conflict.
+    #[must_use]
+    pub fn verify(&self, verifier: &FinalityVerifier) -> bool {
+        self.known.conflicts_with(&self.conflicting)
+            && self.known.is_valid(verifier)
+            && self.conflicting.is_valid(verifier)
+    }
+}
+
+/// Compares each final block with those seen before. After a conflict it refuses every block,
+/// until the verifier learns of a recovery that drops one of the two.
+#[derive(Debug, Default)]
+pub struct ForkDetector {
+    /// The highest blocks, without their states, by height.
+    blocks: BTreeMap<u64, ProvenBlock>,
+    /// The highest block that came with its state.
+    newest_state: Option<ProvenBlock>,
+    evidence: Option<Arc<ForkEvidence>>,
+    /// The latest epoch whose dropped blocks have been removed.
+    epoch: u32,
+}
+
+impl ForkDetector {
+    /// The evidence of a fork that no known recovery has resolved.
+    pub fn get_evidence(&self, verifier: &FinalityVerifier) -> Option<Arc<ForkEvidence>> {
+        self.evidence.clone().filter(|evidence| {
+            !verifier.is_dropped(&evidence.known.summary)
+                && !verifier.is_dropped(&evidence.conflicting.summary)
+        })
+    }
+
+    /// Records a block that the caller has verified. Blocks may come in any order, with gaps.
+    ///
+    /// # Errors
+    ///
+    /// Returns the evidence if this or an earlier block conflicted with a known one.
+    pub fn observe_block(
+        &mut self,
+        verifier: &FinalityVerifier,
+        mut block: ProvenBlock,
+    ) -> Result<(), Arc<ForkEvidence>> {
+        self.remove_dropped_blocks(verifier);
+        if let Some(evidence) = self.get_evidence(verifier) {
+            return Err(evidence);
+        }
+        if verifier.is_dropped(&block.summary) {
+            return Ok(());
+        }
+        if let Some(known) = self.find_conflict(&block).cloned() {
+            let conflicting = block;
+            let evidence = Arc::new(ForkEvidence { known, conflicting });
+            return Err(Arc::clone(self.evidence.insert(evidence)));
+        }
+        let height = block.summary.height;
+        if block.state.is_some()
+            && (self.newest_state.iter()).all(|newest| newest.summary.height < height)
+        {
+            self.newest_state = Some(block.clone());
+        }
+        block.state = None;
+        self.blocks.insert(height, block);
+        if self.blocks.len() > MAX_REMEMBERED_BLOCKS {
+            self.blocks.pop_first();
+        }
+        Ok(())
+    }
+
+    /// Adopts evidence from a disk or a peer, unless it is invalid.
+    ///
+    /// # Errors
+    ///
+    /// Returns the evidence that now applies, if there is any.
+    pub fn observe_evidence(
+        &mut self,
+        verifier: &FinalityVerifier,
+        evidence: ForkEvidence,
+    ) -> Result<(), Arc<ForkEvidence>> {
+        if self.get_evidence(verifier).is_none() && evidence.verify(verifier) {
+            self.evidence = Some(Arc::new(evidence));
+        }
+        self.get_evidence(verifier).map_or(Ok(()), Err)
+    }
+
+    fn find_conflict(&self, block: &ProvenBlock) -> Option<&ProvenBlock> {
+        let height = block.summary.height;
+        let candidates = [
+            self.blocks.range(height..).next().map(|(_, above)| above),
+            self.blocks
+                .range(..height)
+                .next_back()
+                .map(|(_, below)| below),
+            self.newest_state.as_ref(),
+        ];
+        (candidates.into_iter().flatten()).find(|known| known.conflicts_with(block))
+    }
+
+    fn remove_dropped_blocks(&mut self, verifier: &FinalityVerifier) {
+        let epoch = verifier.latest_epoch().number();
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            (self.blocks).retain(|_, block| !verifier.is_dropped(&block.summary));
+            (self.newest_state).take_if(|block| verifier.is_dropped(&block.summary));
+        }
+    }
+}
