@@ -8,12 +8,13 @@ use std::{
     fmt,
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use rubicon_types::{Address, Hash, Outcome, ShardId, SignedPayment};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AnswerStatus, AuditConfig, ClientAnswer,
+    bounces::BouncedPayments,
     ledger::Ledger,
     violation::{Violations, check},
 };
@@ -28,12 +29,15 @@ pub(crate) struct PaymentKey {
     id_prefix: u64,
 }
 
+pub(crate) fn get_id_prefix(id: &Hash) -> u64 {
+    u64::from_be_bytes(*id.0.first_chunk().expect("a hash has 32 bytes"))
+}
+
 impl PaymentKey {
     pub fn new(id: &Hash, expires_at_ms: u64) -> Self {
-        let prefix = id.0.first_chunk().expect("a hash has 32 bytes");
         Self {
             bucket: expires_at_ms / BUCKET_MS,
-            id_prefix: u64::from_be_bytes(*prefix),
+            id_prefix: get_id_prefix(id),
         }
     }
 }
@@ -48,7 +52,7 @@ impl fmt::Display for PaymentKey {
 #[derive(Clone, Copy)]
 struct Execution {
     block_index: u32,
-    /// The only true final answer.
+    /// `Settled`, which stands for every answer that includes the debit, or `Failed`.
     status: AnswerStatus,
     last_destination: Option<ShardId>,
 }
@@ -83,6 +87,9 @@ pub(crate) struct AnswerChecker {
     max_unanswered_count: usize,
     shard_count: u8,
     pub blocks: Vec<BlockSettlement>,
+    pub bounces: BouncedPayments,
+    /// The id prefixes of the payments that were reported only as debited.
+    debited: HashSet<u64>,
     pub answer_count: u64,
     pub unverified_count: u64,
 }
@@ -100,6 +107,8 @@ impl AnswerChecker {
             max_unanswered_count: config.max_in_flight_count / usize::from(shard_count),
             shard_count,
             blocks: Vec::new(),
+            bounces: BouncedPayments::default(),
+            debited: HashSet::default(),
             answer_count: 0,
             unverified_count: 0,
         }
@@ -232,7 +241,13 @@ impl AnswerChecker {
             (Some(execution), _) => {
                 self.compare_answer(key, status, received_at_ms, execution, violations)
             }
-            (None, AnswerStatus::Settled | AnswerStatus::Failed) => {
+            (
+                None,
+                AnswerStatus::Settled
+                | AnswerStatus::Bounced
+                | AnswerStatus::Debited
+                | AnswerStatus::Failed,
+            ) => {
                 let earliest_ms = self.early_answers.entry(key).or_insert(received_at_ms);
                 *earliest_ms = received_at_ms.min(*earliest_ms);
             }
@@ -240,7 +255,7 @@ impl AnswerChecker {
         }
     }
 
-    /// Records what the last block's state must satisfy for a negative answer to be true.
+    /// Records what the end of the record must show for the answer to be true.
     fn add_preconditions(
         &mut self,
         key: PaymentKey,
@@ -268,6 +283,8 @@ impl AnswerChecker {
                 let highest = self.superseded_sequences.entry(sender).or_default();
                 *highest = sequence.max(*highest);
             }
+            AnswerStatus::Bounced => drop(self.bounces.reported.insert(key.id_prefix)),
+            AnswerStatus::Debited => drop(self.debited.insert(key.id_prefix)),
             AnswerStatus::Settled | AnswerStatus::Failed | AnswerStatus::Forged => {}
         }
     }
@@ -285,7 +302,11 @@ impl AnswerChecker {
         check!(
             violations,
             Answer,
-            status == execution.status,
+            match status {
+                AnswerStatus::Bounced | AnswerStatus::Debited =>
+                    execution.status == AnswerStatus::Settled,
+                _ => execution.status == status,
+            },
             "{key} was reported as {status:?}; block {height} makes it {:?}",
             execution.status
         );
@@ -296,6 +317,7 @@ impl AnswerChecker {
             "{key} was reported as {status:?} at {received_at_ms}, before its block at {chain_time_ms}"
         );
         if let Some(shard) = execution.last_destination
+            && status != AnswerStatus::Debited
             && let Ok(delay_ms) = u32::try_from(received_at_ms.saturating_sub(chain_time_ms))
         {
             block.delays_ms.resize(self.shard_count.into(), None);
@@ -304,22 +326,33 @@ impl AnswerChecker {
         }
     }
 
-    /// Returns whether an executed payment was reported as settled.
+    /// Returns whether an executed payment was reported as settled or bounced.
     pub fn is_settled(&self, key: PaymentKey) -> bool {
         let state = self
             .buckets
             .get(&key.bucket)
             .and_then(|payments| payments.get(&key.id_prefix));
         match state.or_else(|| self.unanswered.get(&key)) {
-            Some(state) => state.answer == Some(AnswerStatus::Settled),
-            // It was dropped with its answer, unless `unanswered` had no capacity for it.
-            None => self.unanswered.len() < self.max_unanswered_count,
+            Some(state) => matches!(
+                state.answer,
+                Some(AnswerStatus::Settled | AnswerStatus::Bounced)
+            ),
+            None => self.is_dropped_as_settled(key.id_prefix),
         }
+    }
+
+    /// An executed payment is dropped with its answer, unless `unanswered` had no capacity for it.
+    fn is_dropped_as_settled(&self, id_prefix: u64) -> bool {
+        self.unanswered.len() < self.max_unanswered_count && !self.debited.contains(&id_prefix)
     }
 
     /// Checks the answers that depend on the last block.
     pub fn finish(&mut self, ledger: &Ledger, violations: &mut Violations) {
         self.drop_buckets(u64::MAX, violations);
+        let unanswered: HashSet<u64> = self.unanswered.keys().map(|key| key.id_prefix).collect();
+        let is_settled =
+            |id_prefix| !unanswered.contains(&id_prefix) && self.is_dropped_as_settled(id_prefix);
+        self.bounces.check_returned(is_settled, violations);
         let chain_time_ms = self.get_chain_time_ms();
         if let Some(expires_at_ms) = self.max_expired_at_ms {
             check!(

@@ -26,7 +26,7 @@ pub enum Entry {
 /// What a client knows for certain about a payment. Refusals are not final, and are not recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AnswerStatus {
-    /// The debit and every credit were executed.
+    /// The debit was executed, and every recipient took its credit.
     Settled,
     /// The payment consumed its sequence number and moved no money.
     Failed,
@@ -36,6 +36,10 @@ pub enum AnswerStatus {
     Superseded,
     /// The client never signed this id correctly, so no block may execute it.
     Forged,
+    /// The debit and every credit were executed, and at least one credit bounced.
+    Bounced,
+    /// The debit was executed. Record it only if no later answer to the payment is recorded.
+    Debited,
 }
 
 /// A final answer that a client received.

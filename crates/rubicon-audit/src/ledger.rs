@@ -1,17 +1,41 @@
 //! A serial implementation of the payment rules, written from their specification.
 
-use std::collections::hash_map::Entry;
+use std::{collections::hash_map::Entry, sync::LazyLock};
 
+use curve25519_dalek::constants::EIGHT_TORSION;
 use foldhash::HashMap;
 use rubicon_types::{
-    Action, Address, FULL_SHARE_BASIS_POINTS, Genesis, Hash, MAX_FORWARD_HOPS, Outcome,
-    SignedPayment, Transfer, TransferKind, state_tree,
+    Action, Address, Charge, FULL_SHARE_BASIS_POINTS, Genesis, Hash, MAX_FORWARD_HOPS, Outcome,
+    SignedPayment, Transfer, TransferKind, merkle, state_tree, v1,
 };
 
 use crate::state_root::compute_state_root;
 
 const CLOSED_FLAG: u8 = 1;
 const FORWARDING_FLAG: u8 = 2;
+const ADDRESS_BUCKET_COUNT: usize = 4096;
+
+/// Whether the y coordinate of `address`, modulo 2^255 - 19, is that of a point of small order.
+fn has_small_order(address: &Address) -> bool {
+    static ENCODINGS: LazyLock<[[u8; 32]; 8]> =
+        LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+    let mut coordinate = address.0;
+    coordinate[31] &= 0x7f;
+    if coordinate[0] >= 0xed && coordinate[1..31] == [0xff; 30] && coordinate[31] == 0x7f {
+        coordinate[0] -= 0xed;
+        coordinate[1..].fill(0);
+    }
+    ENCODINGS.contains(&coordinate)
+}
+
+fn is_invalid(payment: &SignedPayment) -> bool {
+    let has_unsafe_target = || matches!(payment.action(), Action::SetForwarding { target, share_basis_points } if share_basis_points > 0 && has_small_order(&target));
+    (payment.allow_gaps() && payment.sequence() >= 1 << 63)
+        || payment
+            .recipients()
+            .any(|recipient| has_small_order(&recipient.address))
+        || (payment.recipients().len() == 0 && has_unsafe_target())
+}
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Account {
@@ -35,6 +59,14 @@ pub(crate) struct Ledger {
     rules: HashMap<Address, CreditRule>,
     fee: u64,
     max_payment_lifetime_ms: u64,
+    free_account_count: u64,
+    min_opening_amount: u64,
+    /// Whether the current block follows the rules of protocol version 1.
+    is_version_1: bool,
+    /// The smallest credit that opens an account in the current block.
+    opening_amount: u128,
+    /// What the latest message was charged.
+    pub charge: Charge,
     /// The fees collected since the caller last reset this field.
     pub fees: u64,
     /// The destinations and payloads that the latest message emitted.
@@ -48,8 +80,25 @@ impl Ledger {
             rules: HashMap::default(),
             fee: genesis.config.fee,
             max_payment_lifetime_ms: genesis.config.max_payment_lifetime_ms,
+            free_account_count: genesis.config.free_account_count,
+            min_opening_amount: genesis.config.min_opening_amount,
+            is_version_1: false,
+            opening_amount: 0,
+            charge: Charge::default(),
             fees: 0,
             emitted: Vec::new(),
+        }
+    }
+
+    /// Selects the rules of the next block, which is in `epoch`.
+    pub fn start_block(&mut self, epoch: u32) {
+        self.is_version_1 = epoch == v1::EPOCH;
+        self.opening_amount = 0;
+        if !self.is_version_1 && self.count_accounts() >= self.free_account_count {
+            let doubling_count = (self.count_accounts() - self.free_account_count)
+                / (self.free_account_count / 8).max(1);
+            self.opening_amount =
+                u128::from(self.min_opening_amount) * 2u128.pow(doubling_count.min(64) as u32);
         }
     }
 
@@ -116,8 +165,28 @@ impl Ledger {
         compute_state_root(leaves)
     }
 
+    pub fn compute_addresses_root(&self) -> Hash {
+        let mut addresses: Vec<_> = self
+            .accounts
+            .iter()
+            .map(|(address, account)| (account.index, address.0))
+            .collect();
+        addresses.sort_unstable_by_key(|(index, _)| *index);
+        let mut buckets = vec![Hash::ZERO; ADDRESS_BUCKET_COUNT];
+        for (_, address) in addresses {
+            let index =
+                (usize::from(address[8]) + 256 * usize::from(address[9])) % ADDRESS_BUCKET_COUNT;
+            buckets[index] = Hash::of([buckets[index].0, address].as_flattened());
+        }
+        merkle::Tree::new(buckets).root()
+    }
+
     pub fn apply_payment(&mut self, payment: &SignedPayment, chain_time_ms: u64) -> Outcome {
         self.emitted.clear();
+        self.charge = Charge::default();
+        if !self.is_version_1 && is_invalid(payment) {
+            return Outcome::Invalid;
+        }
         if payment.expires_at_ms() < chain_time_ms {
             return Outcome::Expired;
         }
@@ -133,17 +202,23 @@ impl Ledger {
         if payment.sequence() > account.next_sequence && !payment.allow_gaps() {
             return Outcome::SequenceGap;
         }
+        self.charge.sequence_count = payment.sequence() - account.next_sequence + 1;
         account.next_sequence = payment.sequence() + 1;
         let fee = u128::from(self.fee) * payment.recipients().len().max(1) as u128;
         let amounts: u128 = payment
             .recipients()
             .map(|transfer| u128::from(transfer.amount))
             .sum();
-        if amounts + fee > u128::from(account.balance) {
+        let is_funded = amounts + fee <= u128::from(account.balance);
+        if is_funded || !self.is_version_1 {
+            self.charge.fee = fee.min(account.balance.into()) as u64;
+        }
+        account.balance -= self.charge.fee;
+        self.fees = self.fees.saturating_add(self.charge.fee);
+        if !is_funded {
             return Outcome::InsufficientFunds;
         }
-        account.balance -= (amounts + fee) as u64;
-        self.fees = self.fees.saturating_add(fee as u64);
+        account.balance -= amounts as u64;
         self.apply_action(payment);
         Outcome::Executed
     }
@@ -185,6 +260,7 @@ impl Ledger {
 
     pub fn apply_transfer(&mut self, receiver: Address, transfer: &Transfer) -> Outcome {
         self.emitted.clear();
+        self.charge = Charge::default();
         let rule = match transfer.kind {
             TransferKind::Credit => self.rules.get(&receiver).copied().unwrap_or_default(),
             TransferKind::Bounce => CreditRule::default(),
@@ -193,7 +269,10 @@ impl Ledger {
             sender: receiver,
             ..*transfer
         };
-        if rule.is_closed {
+        let is_unsafe = !self.is_version_1 && has_small_order(&receiver);
+        let is_too_small = u128::from(transfer.amount) < self.opening_amount
+            && !self.accounts.contains_key(&receiver);
+        if transfer.kind == TransferKind::Credit && (rule.is_closed || is_unsafe || is_too_small) {
             self.emitted.push((
                 transfer.sender,
                 Transfer {

@@ -9,6 +9,7 @@
 
 mod answers;
 mod audit;
+mod bounces;
 mod entry;
 mod ledger;
 mod outbox;

@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ShardPosition, Violation, ViolationKind,
     answers::BlockSettlement,
+    bounces::BouncedPayments,
     outbox::{MessageTotals, OutboundSummary},
     violation::{Violations, check},
 };
 
-/// The result of auditing one shard. Its size does not depend on the number of messages.
+/// The result of auditing one shard. Its size depends on the bounces, but not on the other messages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSummary {
     pub(crate) chain_id: Hash,
@@ -28,6 +29,7 @@ pub struct ShardSummary {
     /// By destination shard.
     pub(crate) outbound: Vec<OutboundSummary>,
     pub(crate) blocks: Vec<BlockSettlement>,
+    pub(crate) bounces: BouncedPayments,
     pub(crate) first_execution_ms: BTreeMap<u64, u64>,
     pub(crate) violations: Violations,
 }
@@ -67,6 +69,7 @@ pub fn merge_summaries(genesis: &Genesis, summaries: &[ShardSummary]) -> AuditRe
     let mut chain_violations = Violations::default();
     let is_complete = check_completeness(genesis, &summaries, &mut chain_violations);
     let mut in_flight_amount = 0;
+    let all_bounces: Vec<_> = summaries.iter().map(|summary| &summary.bounces).collect();
     for summary in &summaries {
         report.blocks += summary.blocks.len() as u64;
         report.messages += summary.external_count;
@@ -79,6 +82,9 @@ pub fn merge_summaries(genesis: &Genesis, summaries: &[ShardSummary]) -> AuditRe
         report.unverified_answers += summary.unverified_answer_count;
         let mut violations = summary.violations.clone();
         if is_complete {
+            summary
+                .bounces
+                .check_reported(&all_bounces, &mut violations);
             let in_flight = check_destination(summary, &summaries, &mut violations);
             report.messages_in_flight += in_flight.count;
             in_flight_amount += in_flight.amount;

@@ -3,7 +3,10 @@
 use std::{fmt, sync::OnceLock};
 
 use bytes::Bytes;
-use rubicon_types::{Address, Hash, Header, ProcessingPosition, QueueDiff, ShardId, merkle};
+use rubicon_types::{
+    Address, BounceList, Charge, Hash, Header, OutcomeLeaf, ProcessingPosition, QueueDiff, ShardId,
+    merkle,
+};
 
 use crate::{Executor, diff::CreditIndex};
 
@@ -39,12 +42,16 @@ pub struct Block<E: Executor> {
     pub externals: Vec<E::External>,
     /// The outcome code of each external.
     pub outcomes: Vec<u8>,
+    /// The internal messages that were returned to their senders. Empty in epoch 0.
+    pub bounces: BounceList,
     /// The outgoing messages.
     pub diff: QueueDiff,
     /// The commit record.
     pub record: Bytes,
     pub(crate) credits: CreditIndex,
-    /// Built on the first proof, since most blocks are never asked for one.
+    pub(crate) external_lts: Vec<u64>,
+    pub(crate) charges: Vec<Charge>,
+    /// Built on the first proof, since only an owner's blocks are asked for one.
     pub(crate) outcome_tree: OnceLock<merkle::Tree>,
 }
 
@@ -74,11 +81,37 @@ impl<E: Executor> Block<E> {
         (0..self.externals.len()).map(|index| self.get_credits(index))
     }
 
-    /// The proof of the outcome of the external at `index`, for [`merkle::verify_outcome`].
+    /// The leaf of the external at `index`, which must be in range.
+    #[inline]
+    pub fn get_outcome_leaf(&self, index: usize) -> OutcomeLeaf {
+        self.get_leaves().get_leaf(index)
+    }
+
+    /// The Merkle path of the leaf of the external at `index`.
     pub fn prove_outcome(&self, index: usize) -> Vec<Hash> {
+        self.get_outcome_tree().prove_leaf(index)
+    }
+
+    /// The multiproof of the leaves at the strictly ascending `indexes`, for
+    /// [`verify_outcomes`](rubicon_types::verify_outcomes).
+    pub fn prove_outcomes(&self, indexes: &[u32]) -> Vec<Hash> {
+        self.get_outcome_tree().prove_leaves(indexes)
+    }
+
+    fn get_outcome_tree(&self) -> &merkle::Tree {
         self.outcome_tree
-            .get_or_init(|| build_outcome_tree::<E>(&self.externals, &self.outcomes))
-            .prove_leaf(index)
+            .get_or_init(|| self.get_leaves().build_tree())
+    }
+
+    #[inline]
+    pub(crate) fn get_leaves(&self) -> OutcomeLeaves<'_, E> {
+        OutcomeLeaves {
+            epoch: self.header.epoch,
+            externals: &self.externals,
+            outcomes: &self.outcomes,
+            lts: &self.external_lts,
+            charges: &self.charges,
+        }
     }
 }
 
@@ -89,6 +122,9 @@ impl<E: Executor> Clone for Block<E> {
             position: self.position.clone(),
             externals: self.externals.clone(),
             outcomes: self.outcomes.clone(),
+            bounces: self.bounces.clone(),
+            external_lts: self.external_lts.clone(),
+            charges: self.charges.clone(),
             diff: self.diff.clone(),
             record: self.record.clone(),
             credits: self.credits.clone(),
@@ -106,12 +142,34 @@ impl<E: Executor> fmt::Debug for Block<E> {
     }
 }
 
-pub(crate) fn build_outcome_tree<E: Executor>(
-    externals: &[E::External],
-    outcomes: &[u8],
-) -> merkle::Tree {
-    let ids = externals.iter().map(E::get_id);
-    merkle::build_outcome_tree(ids.zip(outcomes.iter().copied()))
+/// The columns of a block's outcome leaves, in input order.
+pub(crate) struct OutcomeLeaves<'a, E: Executor> {
+    pub epoch: u32,
+    pub externals: &'a [E::External],
+    pub outcomes: &'a [u8],
+    pub lts: &'a [u64],
+    pub charges: &'a [Charge],
+}
+
+impl<E: Executor> OutcomeLeaves<'_, E> {
+    #[inline]
+    fn get_leaf(&self, index: usize) -> OutcomeLeaf {
+        let external = &self.externals[index];
+        OutcomeLeaf::new(
+            self.epoch,
+            E::get_id(external),
+            E::get_sender(external),
+            E::get_sequence(external),
+            self.lts[index],
+            self.outcomes[index],
+            self.charges[index],
+        )
+    }
+
+    pub fn build_tree(&self) -> merkle::Tree {
+        let leaves = (0..self.externals.len()).map(|index| self.get_leaf(index));
+        rubicon_types::build_outcome_tree(self.epoch, leaves)
+    }
 }
 
 pub(crate) fn hash_externals(externals: &[impl AsRef<[u8]>]) -> Hash {

@@ -8,13 +8,15 @@ use rubicon_types::{EpochConfig, Hash, Header, Limits, MAX_SHARDS, ProcessingPos
 use crate::{
     Block, BlockError, BlockInputs, BlockPlan, BuildError, Executor, InboundQueue, ShardState,
     Speculation,
-    block::{build_outcome_tree, hash_externals},
+    block::{OutcomeLeaves, hash_externals},
     diff::derive_diff,
     error::{check_field, check_parent},
     execution::Execution,
+    executor::BlockContext,
     planner::{PlanInputs, plan_block},
     record::{Record, Results, encode_record},
     trace::encode_trace,
+    v1,
     workers::{SlotPool, Workers},
 };
 
@@ -94,7 +96,7 @@ impl<E: Executor> Engine<E> {
         Ok(Speculation::new(
             plan,
             inputs.externals,
-            inputs.chain_time_ms,
+            self.create_context(state.tip_header(), inputs.chain_time_ms),
             accounts,
             previous,
         ))
@@ -117,6 +119,7 @@ impl<E: Executor> Engine<E> {
                 || (hash_externals(externals), externals.clone()),
             );
         let mut plan = plan?;
+        let block = self.create_context(parent, inputs.chain_time_ms);
         let mut header = Header {
             epoch: self.epoch,
             shard: self.shard,
@@ -131,6 +134,7 @@ impl<E: Executor> Engine<E> {
             externals_hash,
             position_hash: plan.position.hash(),
             progress: std::mem::take(&mut plan.progress),
+            last_bounce_master_height: parent.get_bounce_bound(),
             ..Header::default()
         };
 
@@ -142,7 +146,7 @@ impl<E: Executor> Engine<E> {
         let execution = Execution {
             plan: &plan,
             externals,
-            chain_time_ms: inputs.chain_time_ms,
+            block,
         };
         let effects = execution.run(
             &self.executor,
@@ -152,14 +156,16 @@ impl<E: Executor> Engine<E> {
         );
         header.fees = effects.fees;
         header.progress.forwarding_edges = effects.list_forwarding_edges();
-        let results = Results::collect(&plan, externals.len(), effects);
+        let mut results = Results::collect::<E>(&plan, effects, &mut header);
 
-        let hash_plan = || {
-            (
-                plan.compute_groups_hash(),
-                build_outcome_tree::<E>(externals, &results.external_outcomes).root(),
-            )
+        let leaves = OutcomeLeaves::<E> {
+            epoch: header.epoch,
+            externals,
+            outcomes: &results.external_outcomes,
+            lts: &results.external_lts,
+            charges: &results.charges,
         };
+        let hash_plan = || (plan.compute_groups_hash(), leaves.build_tree().root());
         let build_diff = || {
             derive_diff(
                 &self.executor,
@@ -173,11 +179,14 @@ impl<E: Executor> Engine<E> {
             || workers.join(build_diff, hash_plan),
             || state.store_accounts(&plan.accounts, loaded),
         );
-        let body = results.encode_body(header.end_lt, &update.changes);
+        let body = results.encode_body(&header, &update.changes);
         (header.groups_hash, header.outcomes_root) = hashes;
         (header.state_root, header.account_count) = (update.state_root, update.account_count);
         (header.diff_root, header.destinations) = (diff.root(), diff.destinations());
-        header.record_hash = Hash::of(&body);
+        (header.addresses_root, header.record_hash) = (update.addresses_root, Hash::of(&body));
+        if header.epoch == v1::EPOCH {
+            v1::clear_added_fields(&mut header, &mut results);
+        }
         state.push_block(header.clone(), plan.position.clone(), update.undo);
         Ok(Block {
             record: encode_record(&header, &plan.position, &body),
@@ -185,6 +194,9 @@ impl<E: Executor> Engine<E> {
             position: plan.position,
             externals: owned_externals,
             outcomes: results.external_outcomes,
+            bounces: results.bounces,
+            external_lts: results.external_lts,
+            charges: results.charges,
             diff,
             credits,
             outcome_tree: OnceLock::new(),
@@ -218,8 +230,6 @@ impl<E: Executor> Engine<E> {
             header.externals_hash,
             hash_externals(&externals),
         )?;
-        let outcomes_root = build_outcome_tree::<E>(&externals, &results.external_outcomes).root();
-        check_field("outcomes_root", height, header.outcomes_root, outcomes_root)?;
         let (diff, credits) = derive_diff(
             &self.executor,
             self.shard_count,
@@ -234,17 +244,33 @@ impl<E: Executor> Engine<E> {
             header.destinations.0,
             diff.destinations().0,
         )?;
-        let outcomes = results.external_outcomes;
-        Ok(Block {
+        let block = Block {
             header,
             position,
             externals,
-            outcomes,
+            outcomes: results.external_outcomes,
+            bounces: results.bounces,
+            external_lts: results.external_lts,
+            charges: results.charges,
             diff,
             record,
             credits,
             outcome_tree: OnceLock::new(),
-        })
+        };
+        let outcomes_root = block.get_leaves().build_tree().root();
+        check_field(
+            "outcomes_root",
+            height,
+            block.header.outcomes_root,
+            outcomes_root,
+        )?;
+        check_field(
+            "bounces_root",
+            height,
+            block.header.bounces_root,
+            block.bounces.root(),
+        )?;
+        Ok(block)
     }
 
     /// Makes `block` the tip of `state` from its recorded account changes, without executing it.
@@ -330,6 +356,14 @@ impl<E: Executor> Engine<E> {
             &plan,
             &Record::decode(&block.record)?.results,
         ))
+    }
+
+    fn create_context(&self, parent: &Header, chain_time_ms: u64) -> BlockContext {
+        BlockContext {
+            epoch: self.epoch,
+            chain_time_ms,
+            parent_account_count: parent.account_count,
+        }
     }
 
     /// Checks `inputs` against the tip of `state`, and plans their block.

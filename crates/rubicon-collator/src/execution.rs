@@ -2,11 +2,11 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, mem};
 
-use rubicon_types::{Address, ForwardingEdge, Progress};
+use rubicon_types::{Address, Charge, ForwardingEdge, Progress};
 
 use crate::{
     BlockPlan, Executor, Outbox, SlotContext, Speculation,
-    executor::get_message,
+    executor::{BlockContext, get_message},
     planner::{Slot, Source, Step},
     workers::Workers,
 };
@@ -19,6 +19,8 @@ const TASKS_PER_THREAD: u64 = 32;
 pub(crate) struct Effects {
     /// The outcome of each step.
     pub outcomes: Vec<u8>,
+    /// The charge of each external, in execution order.
+    pub charges: Vec<Charge>,
     /// The encoded messages that internal messages emitted, in logical-time order.
     pub emitted: Vec<u8>,
     pub fees: u64,
@@ -46,7 +48,7 @@ impl Effects {
 pub(crate) struct Execution<'a, E: Executor> {
     pub plan: &'a BlockPlan,
     pub externals: &'a [E::External],
-    pub chain_time_ms: u64,
+    pub block: BlockContext,
 }
 
 impl<E: Executor> Clone for Execution<'_, E> {
@@ -70,6 +72,7 @@ struct Task<'a, A> {
 struct TaskEffects {
     first_step: u32,
     outbox: Outbox,
+    charges: Vec<Charge>,
     fees: u64,
     edge_counts: Vec<(ForwardingEdge, u64)>,
 }
@@ -100,6 +103,7 @@ impl<E: Executor> Execution<'_, E> {
             results.sort_by_key(|result| result.first_step);
             for result in results {
                 effects.emitted.extend_from_slice(&result.outbox.bytes);
+                effects.charges.extend_from_slice(&result.charges);
                 effects.fees = effects.fees.saturating_add(result.fees);
                 for (edge, count) in result.edge_counts {
                     *effects.edge_counts.entry(edge).or_default() += count;
@@ -123,22 +127,19 @@ impl<E: Executor> Execution<'_, E> {
         let mut outcomes = task.outcomes.iter_mut();
         for slot in task.slots {
             let address = &self.plan.accounts[slot.account as usize];
-            let mut context = SlotContext {
-                address,
-                account: &mut task.accounts[(slot.account - first.account) as usize],
-                chain_time_ms: self.chain_time_ms,
-                has_read_chain_time: false.into(),
-                fees: &mut effects.fees,
-            };
+            let account = &mut task.accounts[(slot.account - first.account) as usize];
+            let mut context = SlotContext::new(address, account, &self.block);
             let mut steps = self.plan.get_steps(slot).iter().zip(&mut outcomes);
             if let Some(speculation) = speculation {
                 let results = speculation.list_results(*self, slot, context.account);
                 for (result, (step, outcome)) in results.zip(&mut steps) {
                     *outcome = result.apply(step, &mut context, &mut effects.outbox);
+                    effects.add_charge(step, mem::take(&mut context.charge));
                 }
             }
             for (step, outcome) in steps {
                 *outcome = self.run_step(executor, step, &mut context, &mut effects.outbox);
+                effects.add_charge(step, mem::take(&mut context.charge));
             }
             if !effects.outbox.forwarded_offsets.is_empty() {
                 effects.count_edges(*address);
@@ -174,6 +175,14 @@ impl<E: Executor> Execution<'_, E> {
 }
 
 impl TaskEffects {
+    #[inline]
+    fn add_charge(&mut self, step: &Step, charge: Charge) {
+        self.fees = self.fees.saturating_add(charge.fee);
+        if let Source::External(_) = step.source {
+            self.charges.push(charge);
+        }
+    }
+
     /// Counts the messages that the slot of `from` forwarded.
     fn count_edges(&mut self, from: Address) {
         for offset in self.outbox.forwarded_offsets.drain(..) {

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, fmt::Debug};
 
-use rubicon_types::{Address, ByteReader, DecodeError, Hash, Message};
+use rubicon_types::{Address, ByteReader, Charge, DecodeError, Hash, Message};
 
 /// What a message may cost, declared from the message alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +46,17 @@ pub trait Executor: Send + Sync + 'static {
     /// The id under which the header commits to the outcome of `external`.
     fn get_id(external: &Self::External) -> Hash;
 
+    /// The sequence number of `_external`, if the application has them.
+    fn get_sequence(_external: &Self::External) -> u64 {
+        0
+    }
+
+    /// Whether an internal message with `_outcome` was returned to its sender. The header commits
+    /// to the list of these messages.
+    fn is_bounce(_outcome: u8) -> bool {
+        false
+    }
+
     /// Declares the cost of `external`.
     fn declare_external(&self, external: &Self::External) -> Cost;
 
@@ -72,18 +83,58 @@ pub trait Executor: Send + Sync + 'static {
     ) -> u8;
 }
 
+/// What an executor can read about the running block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct BlockContext {
+    pub epoch: u32,
+    pub chain_time_ms: u64,
+    pub parent_account_count: u64,
+}
+
+/// Which fields of the [`BlockContext`] an executor has read, so that its result depends on them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ContextReads {
+    has_read_chain_time: bool,
+    has_read_account_count: bool,
+}
+
+impl ContextReads {
+    /// Whether these reads return the same values from `left` and `right`.
+    pub fn are_equal_in(self, left: &BlockContext, right: &BlockContext) -> bool {
+        left.epoch == right.epoch
+            && (!self.has_read_chain_time || left.chain_time_ms == right.chain_time_ms)
+            && (!self.has_read_account_count
+                || left.parent_account_count == right.parent_account_count)
+    }
+}
+
 /// An executor's access to the account of the running slot.
 #[derive(Debug)]
 pub struct SlotContext<'a, A> {
-    pub(crate) address: &'a Address,
+    address: &'a Address,
     pub(crate) account: &'a mut Option<A>,
-    pub(crate) chain_time_ms: u64,
-    /// Whether the executor has asked for the chain time, so that its result depends on it.
-    pub(crate) has_read_chain_time: Cell<bool>,
-    pub(crate) fees: &'a mut u64,
+    block: &'a BlockContext,
+    pub(crate) reads: Cell<ContextReads>,
+    /// What the running message has been charged.
+    pub(crate) charge: Charge,
 }
 
-impl<A: AccountState> SlotContext<'_, A> {
+impl<'a, A: AccountState> SlotContext<'a, A> {
+    #[inline]
+    pub(crate) fn new(
+        address: &'a Address,
+        account: &'a mut Option<A>,
+        block: &'a BlockContext,
+    ) -> Self {
+        Self {
+            address,
+            account,
+            block,
+            reads: Cell::default(),
+            charge: Charge::default(),
+        }
+    }
+
     /// The account's address.
     #[inline]
     pub fn address(&self) -> Address {
@@ -93,8 +144,27 @@ impl<A: AccountState> SlotContext<'_, A> {
     /// The block's chain time.
     #[inline]
     pub fn chain_time_ms(&self) -> u64 {
-        self.has_read_chain_time.set(true);
-        self.chain_time_ms
+        self.reads.update(|reads| ContextReads {
+            has_read_chain_time: true,
+            ..reads
+        });
+        self.block.chain_time_ms
+    }
+
+    /// The block's epoch, which selects the protocol version.
+    #[inline]
+    pub fn epoch(&self) -> u32 {
+        self.block.epoch
+    }
+
+    /// The number of accounts in the shard before the block.
+    #[inline]
+    pub fn parent_account_count(&self) -> u64 {
+        self.reads.update(|reads| ContextReads {
+            has_read_account_count: true,
+            ..reads
+        });
+        self.block.parent_account_count
     }
 
     /// The account, if it exists.
@@ -112,7 +182,14 @@ impl<A: AccountState> SlotContext<'_, A> {
     /// Adds `amount` to [`Header::fees`](rubicon_types::Header::fees).
     #[inline]
     pub fn collect_fee(&mut self, amount: u64) {
-        *self.fees = self.fees.saturating_add(amount);
+        self.charge.fee = self.charge.fee.saturating_add(amount);
+    }
+
+    /// Records in the running external's leaf that it used the `count` sequence numbers that end
+    /// with its own.
+    #[inline]
+    pub fn use_sequences(&mut self, count: u64) {
+        self.charge.sequence_count = count;
     }
 }
 

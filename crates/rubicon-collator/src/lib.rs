@@ -21,6 +21,7 @@ mod record;
 mod speculation;
 mod state;
 mod trace;
+mod v1;
 pub mod varint;
 mod workers;
 

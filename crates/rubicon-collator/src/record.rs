@@ -1,60 +1,92 @@
 //! The commit record: everything about a block except its externals.
 //!
 //! ```text
-//! record  = version:u8(1) borsh(header) borsh(position) body
+//! record  = version:u8(2) borsh(header) borsh(position) body
 //! body    = (outcome:u8 lt:delta){external_count}      in input order; the first lt is from end_lt
 //!           (outcome:u8 run_length:varint)*            internal_count outcomes, in execution order
 //!           emitted_length:varint message*             emitted by internal messages, by lt
+//!           (sequence_count:varint fee:varint){external_count}      absent in version 1
+//!           bounce_count:varint (source_shard:u8 lt:delta)*         absent in version 1; ascending
 //!           changes                                    see state/changes.rs
 //! ```
 
 use bytes::Bytes;
-use rubicon_types::{ByteReader, DecodeError, Hash, Header, Message, ProcessingPosition, encode};
-
-use crate::{
-    BlockError, BlockPlan, error::check_field, execution::Effects, planner::Source, varint,
+use rubicon_types::{
+    Bounce, BounceList, ByteReader, Charge, DecodeError, Hash, Header, Message, ProcessingPosition,
 };
 
-const VERSION: u8 = 1;
+use crate::{
+    BlockError, BlockPlan, Executor, error::check_field, execution::Effects, planner::Source, v1,
+    varint,
+};
 
 /// The results of a block's messages, from which its diff and trace follow.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Results {
     pub external_outcomes: Vec<u8>,
     pub external_lts: Vec<u64>,
+    pub charges: Vec<Charge>,
     /// Runs of equal outcomes of the internal messages, in execution order.
     pub internal_outcomes: Vec<(u8, u32)>,
     /// The encoded messages that internal messages emitted, in logical-time order.
     pub emitted: Bytes,
+    pub bounces: BounceList,
 }
 
 impl Results {
-    pub fn collect(plan: &BlockPlan, external_count: usize, effects: Effects) -> Self {
+    /// Orders the `effects` of `plan` for the record, and sets the bounce fields of `header`.
+    pub fn collect<E: Executor>(plan: &BlockPlan, effects: Effects, header: &mut Header) -> Self {
+        let external_count = header.external_count as usize;
         let mut results = Self {
             external_outcomes: vec![0; external_count],
             external_lts: vec![0; external_count],
-            internal_outcomes: Vec::new(),
+            charges: vec![Charge::default(); external_count],
             emitted: effects.emitted.into(),
+            ..Self::default()
         };
+        let (mut charges, mut bounces) = (effects.charges.into_iter(), Vec::new());
         for (step, &outcome) in plan.steps.iter().zip(&effects.outcomes) {
-            match (step.source, results.internal_outcomes.last_mut()) {
-                (Source::External(index), _) => {
+            match step.source {
+                Source::External(index) => {
                     results.external_outcomes[index as usize] = outcome;
                     results.external_lts[index as usize] = step.lt;
+                    results.charges[index as usize] =
+                        charges.next().expect("each external has a charge");
                 }
-                (_, Some((last, run_length))) if *last == outcome => *run_length += 1,
-                _ => results.internal_outcomes.push((outcome, 1)),
+                Source::Internal {
+                    segment,
+                    slice,
+                    index,
+                } => {
+                    match results.internal_outcomes.last_mut() {
+                        Some((last, run_length)) if *last == outcome => *run_length += 1,
+                        _ => results.internal_outcomes.push((outcome, 1)),
+                    }
+                    if E::is_bounce(outcome) {
+                        let key = plan.get_key(segment, slice, index);
+                        let lt = plan.get_message(segment, slice, index).lt;
+                        bounces.push(Bounce {
+                            source_shard: key.source_shard,
+                            lt,
+                        });
+                        header.last_bounce_master_height =
+                            key.master_height.max(header.last_bounce_master_height);
+                    }
+                }
             }
         }
+        header.bounce_count = bounces.len() as u32;
+        results.bounces = BounceList::new(bounces);
+        header.bounces_root = results.bounces.root();
         results
     }
 
-    /// Encodes the body of the record of a block that ends at `end_lt`.
-    pub fn encode_body(&self, end_lt: u64, changes: &[u8]) -> Vec<u8> {
+    /// Encodes the body of the record of the block with `header`.
+    pub fn encode_body(&self, header: &Header, changes: &[u8]) -> Vec<u8> {
         let mut body = Vec::with_capacity(
-            4 * self.external_lts.len() + self.emitted.len() + changes.len() + 16,
+            6 * self.external_lts.len() + self.emitted.len() + changes.len() + 16,
         );
-        let mut previous_lt = end_lt;
+        let mut previous_lt = header.end_lt;
         for (&outcome, &lt) in self.external_outcomes.iter().zip(&self.external_lts) {
             body.push(outcome);
             varint::write_delta(&mut body, previous_lt, lt);
@@ -66,8 +98,39 @@ impl Results {
         }
         varint::write(&mut body, self.emitted.len() as u64);
         body.extend_from_slice(&self.emitted);
+        if header.epoch != v1::EPOCH {
+            self.write_charges_and_bounces(&mut body);
+        }
         body.extend_from_slice(changes);
         body
+    }
+
+    fn write_charges_and_bounces(&self, body: &mut Vec<u8>) {
+        for charge in &self.charges {
+            varint::write(body, charge.sequence_count);
+            varint::write(body, charge.fee);
+        }
+        varint::write(body, self.bounces.as_slice().len() as u64);
+        let mut previous_lt = 0;
+        for bounce in self.bounces.as_slice() {
+            body.push(bounce.source_shard.0);
+            varint::write_delta(body, previous_lt, bounce.lt);
+            previous_lt = bounce.lt;
+        }
+    }
+
+    fn read_charges_and_bounces(&mut self, reader: &mut ByteReader<'_>) -> Result<(), DecodeError> {
+        for charge in &mut self.charges {
+            (charge.sequence_count, charge.fee) = (varint::read(reader)?, varint::read(reader)?);
+        }
+        let (mut bounces, mut lt) = (Vec::new(), 0);
+        for _ in 0..varint::read(reader)? {
+            let source_shard = reader.read_borsh()?;
+            lt = varint::read_delta(reader, lt)?;
+            bounces.push(Bounce { source_shard, lt });
+        }
+        self.bounces = BounceList::new(bounces);
+        Ok(())
     }
 
     fn read_from(
@@ -99,14 +162,16 @@ impl Results {
         while !framing.remaining().is_empty() {
             Message::read_from(&mut framing)?;
         }
+        results.charges = vec![Charge::default(); results.external_lts.len()];
+        if header.epoch != v1::EPOCH {
+            results.read_charges_and_bounces(reader)?;
+        }
         Ok(results)
     }
 }
 
 pub(crate) fn encode_record(header: &Header, position: &ProcessingPosition, body: &[u8]) -> Bytes {
-    [&encode(&(VERSION, header, position)), body]
-        .concat()
-        .into()
+    [&header.encode_prefix(position), body].concat().into()
 }
 
 /// A decoded record whose position and body match its header.
@@ -120,7 +185,7 @@ pub(crate) struct Record {
 impl Record {
     pub fn decode(record: &Bytes) -> Result<Self, BlockError> {
         let mut reader = ByteReader::new(record);
-        let (header, position) = read_prefix(&mut reader, "record", VERSION)?;
+        let (header, position) = read_prefix(&mut reader, "record")?;
         check_field(
             "record_hash",
             header.height,
@@ -141,16 +206,8 @@ impl Record {
 pub(crate) fn read_prefix(
     reader: &mut ByteReader<'_>,
     format_name: &str,
-    expected_version: u8,
 ) -> Result<(Header, ProcessingPosition), BlockError> {
-    let version = reader.read_u8()?;
-    if version != expected_version {
-        return Err(DecodeError(format!(
-            "{format_name} version is {version}; expected {expected_version}"
-        ))
-        .into());
-    }
-    let (header, position): (Header, ProcessingPosition) = reader.read_borsh()?;
+    let (header, position) = Header::read_prefix(reader, format_name)?;
     check_field(
         "position_hash",
         header.height,

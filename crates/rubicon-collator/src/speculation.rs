@@ -1,6 +1,6 @@
 //! Executes the likely messages of the next block before its tick.
 //!
-//! An executor is a pure function of the account, the message and, if it asks for it, the chain time.
+//! An executor is a pure function of the account, the message and what it reads about the block.
 //! A build takes a result from here only where these are equal, so a wrong guess costs time and
 //! never changes a block (`journal/isolation.md`).
 
@@ -15,11 +15,12 @@ use std::{
 
 use foldhash::fast::RandomState;
 use hashbrown::HashMap;
-use rubicon_types::Address;
+use rubicon_types::{Address, Charge};
 
 use crate::{
     BlockPlan, Executor, Outbox, SlotContext, SlotPool,
     execution::Execution,
+    executor::{BlockContext, ContextReads},
     planner::{Slot, Source, Step},
     workers::Workers,
 };
@@ -38,7 +39,7 @@ const CANCELLED: usize = usize::MAX / 2;
 pub struct Speculation<E: Executor> {
     plan: BlockPlan,
     externals: Vec<E::External>,
-    chain_time_ms: u64,
+    block: BlockContext,
     /// The plan's accounts before the block.
     accounts: Vec<Option<E::Account>>,
     /// The slots of the first group, heaviest first. Each starts from its entry in `accounts`.
@@ -55,9 +56,9 @@ pub struct Speculation<E: Executor> {
 #[derive(Clone, Debug)]
 pub(crate) struct StepResult<A> {
     account: Option<A>,
-    has_read_chain_time: bool,
+    reads: ContextReads,
     outcome: u8,
-    fees: u64,
+    charge: Charge,
     outbox: Outbox,
 }
 
@@ -65,7 +66,7 @@ impl<A: Clone> StepResult<A> {
     /// Has the effects of running `step`, and returns its outcome.
     pub fn apply(&self, step: &Step, context: &mut SlotContext<'_, A>, outbox: &mut Outbox) -> u8 {
         context.account.clone_from(&self.account);
-        *context.fees = context.fees.saturating_add(self.fees);
+        context.charge = self.charge;
         outbox.start_message(step.lt, step.max_emitted);
         outbox.resend(&self.outbox);
         self.outcome
@@ -77,7 +78,7 @@ impl<E: Executor> Speculation<E> {
     pub(crate) fn new(
         plan: BlockPlan,
         externals: Vec<E::External>,
-        chain_time_ms: u64,
+        block: BlockContext,
         accounts: Vec<Option<E::Account>>,
         previous: Option<&Self>,
     ) -> Self {
@@ -93,7 +94,7 @@ impl<E: Executor> Speculation<E> {
             results: plan.steps.iter().map(|_| OnceLock::new()).collect(),
             plan,
             externals,
-            chain_time_ms,
+            block,
             accounts,
             slots,
         };
@@ -170,20 +171,15 @@ impl<E: Executor> Speculation<E> {
                 return;
             }
             let run_step = || {
-                let (mut account, mut fees, mut outbox) = (account.clone(), 0, Outbox::default());
-                let mut context = SlotContext {
-                    address: &self.plan.accounts[slot.account as usize],
-                    account: &mut account,
-                    chain_time_ms: self.chain_time_ms,
-                    has_read_chain_time: false.into(),
-                    fees: &mut fees,
-                };
+                let (mut account, mut outbox) = (account.clone(), Outbox::default());
+                let address = &self.plan.accounts[slot.account as usize];
+                let mut context = SlotContext::new(address, &mut account, &self.block);
                 let outcome = execution.run_step(executor, step, &mut context, &mut outbox);
                 StepResult {
-                    has_read_chain_time: context.has_read_chain_time.get(),
+                    reads: context.reads.get(),
+                    charge: context.charge,
                     account,
                     outcome,
-                    fees,
                     outbox,
                 }
             };
@@ -202,7 +198,6 @@ impl<E: Executor> Speculation<E> {
             .get(&execution.plan.accounts[slot.account as usize])
             .map(|&index| &self.slots[index])
             .filter(|own_slot| self.accounts[own_slot.account as usize] == *account);
-        let is_same_time = self.chain_time_ms == execution.chain_time_ms;
         own_slot
             .into_iter()
             .flat_map(|own_slot| {
@@ -216,7 +211,7 @@ impl<E: Executor> Speculation<E> {
                 let is_same_message =
                     get_message(self.get_execution(), own_step) == get_message(execution, step);
                 cell.get().filter(|result| {
-                    is_same_message && (is_same_time || !result.has_read_chain_time)
+                    is_same_message && result.reads.are_equal_in(&self.block, &execution.block)
                 })
             })
     }
@@ -229,7 +224,7 @@ impl<E: Executor> Speculation<E> {
         Execution {
             plan: &self.plan,
             externals: &self.externals,
-            chain_time_ms: self.chain_time_ms,
+            block: self.block,
         }
     }
 }

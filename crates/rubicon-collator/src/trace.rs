@@ -1,7 +1,7 @@
 //! Combines a block's plan and recorded results into a trace, without execution.
 
 use bytes::Bytes;
-use rubicon_types::{TraceWriter, TracedSource};
+use rubicon_types::{Charge, TraceWriter, TracedSource};
 
 use crate::{
     Block, BlockPlan, Executor, Outbox, executor::iterate_messages, planner::Source,
@@ -44,7 +44,7 @@ pub(crate) fn encode_trace<E: Executor>(
                             source,
                             step.lt,
                             outcome,
-                            Default::default(),
+                            results.charges[input_index as usize],
                             messages,
                         );
                     }
@@ -68,13 +68,7 @@ pub(crate) fn encode_trace<E: Executor>(
                         let last_lt = step.lt.saturating_add(step.max_emitted.into());
                         let messages =
                             std::iter::from_fn(|| emitted.next_if(|message| message.lt <= last_lt));
-                        writer.write_message(
-                            source,
-                            step.lt,
-                            outcome,
-                            Default::default(),
-                            messages,
-                        );
+                        writer.write_message(source, step.lt, outcome, Charge::default(), messages);
                     }
                 }
             }

@@ -15,8 +15,8 @@ const MAX_RECORD_BYTES: u128 = 63 << 20;
 /// The network's 64 MiB, less framing.
 const MAX_EXTERNAL_BYTES: u64 = 63 << 20;
 const MESSAGE_BYTES: u128 = 115;
-/// An outcome, a logical time, and the change of an account with a forwarding rule and a digest.
-const RECORD_BYTES_PER_EXTERNAL: u128 = 105;
+/// An outcome, a logical time, a charge, and the change of an account with a forwarding rule and a digest.
+const RECORD_BYTES_PER_EXTERNAL: u128 = 125;
 /// An outcome, a forwarded message, and the change of an account with a forwarding rule and a digest.
 const RECORD_BYTES_PER_INTERNAL: u128 = 197;
 /// Without `execution_rounds`, a credit changes only a balance.

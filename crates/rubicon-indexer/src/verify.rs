@@ -8,7 +8,6 @@ use borsh::BorshSerialize;
 use rubicon_types::{
     Address, BlockTrace, DecodeError, Hash, Header, Message, Outcome, QueueDiff, ShardId,
     SignedPayment, SliceBuilder, TraceEvent, TracedMessage, TracedSource, Transfer, TransferKind,
-    merkle,
 };
 
 use crate::schema::{MAX_ORDINAL, Origin};
@@ -111,11 +110,11 @@ fn decode_payments(
     messages: &[VerifiedMessage<'_>],
     chain_id: &Hash,
 ) -> Result<Vec<SignedPayment>, DecodeError> {
-    let mut externals = vec![(&[][..], 0); trace.header.external_count as usize];
+    let mut externals = vec![(&[][..], None); trace.header.external_count as usize];
     for message in messages {
         if let TracedSource::External { input_index, bytes } = message.traced.source {
             check(input_index < trace.header.external_count, "external_count")?;
-            externals[input_index as usize] = (bytes, message.traced.outcome);
+            externals[input_index as usize] = (bytes, Some(message.traced));
         }
     }
     let concatenated = externals
@@ -128,15 +127,17 @@ fn decode_payments(
         "externals_hash",
     )?;
     let decode =
-        |&(bytes, _): &(&[u8], u8)| SignedPayment::decode(chain_id, trace.bytes.slice_ref(bytes));
+        |&(bytes, _): &(&[u8], _)| SignedPayment::decode(chain_id, trace.bytes.slice_ref(bytes));
     let payments = externals
         .iter()
         .map(decode)
         .collect::<Result<Vec<_>, _>>()?;
-    let ids = payments.iter().map(|payment| *payment.id());
-    let outcomes = ids.zip(externals.iter().map(|&(_, outcome)| outcome));
+    let epoch = trace.header.epoch;
+    let leaves = (externals.iter().zip(&payments)).filter_map(|((_, traced), payment)| {
+        Some(traced.as_ref()?.to_outcome_leaf(epoch, payment))
+    });
     check(
-        merkle::build_outcome_tree(outcomes).root() == trace.header.outcomes_root,
+        rubicon_types::build_outcome_tree(epoch, leaves).root() == trace.header.outcomes_root,
         "outcomes_root",
     )?;
     Ok(payments)

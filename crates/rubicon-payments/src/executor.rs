@@ -6,7 +6,7 @@ use rubicon_types::{
     SignedPayment, Transfer, TransferKind,
 };
 
-use crate::{Account, ForwardingRule};
+use crate::{Account, ForwardingRule, OpeningRule, v1};
 
 /// The work of one transfer of a payment, including the hashing and storage of its credit.
 pub const DEBIT_WORK: u64 = 20;
@@ -60,6 +60,8 @@ pub struct Payments {
     pub max_payment_lifetime_ms: u64,
     /// See [`EpochConfig::execution_rounds`].
     pub execution_rounds: u32,
+    /// Which credits create an account.
+    pub opening_rule: OpeningRule,
 }
 
 impl Payments {
@@ -69,6 +71,10 @@ impl Payments {
             fee: config.fee,
             max_payment_lifetime_ms: config.max_payment_lifetime_ms,
             execution_rounds: config.execution_rounds,
+            opening_rule: OpeningRule {
+                free_account_count: config.free_account_count,
+                min_opening_amount: config.min_opening_amount,
+            },
         }
     }
 
@@ -96,6 +102,10 @@ impl Payments {
         slot: &mut SlotContext<'_, Account>,
         payment: &SignedPayment,
     ) -> Outcome {
+        if payment.check_rules().is_err() && !v1::is_in_force(slot) {
+            return Outcome::Invalid;
+        }
+        let is_failure_free = v1::is_in_force(slot);
         let Some(lifetime_ms) = payment.expires_at_ms().checked_sub(slot.chain_time_ms()) else {
             return Outcome::Expired;
         };
@@ -111,44 +121,57 @@ impl Payments {
         if payment.sequence() > account.next_sequence && !payment.allow_gaps() {
             return Outcome::SequenceGap;
         }
+        let sequence_count = payment.sequence() + 1 - account.next_sequence;
         account.next_sequence = payment.sequence() + 1;
         self.run_rounds(account, &payment.id().0);
 
-        let debit = |fee: u64| {
-            let mut amounts = payment.recipients().map(|recipient| recipient.amount);
-            Some((
-                fee,
-                amounts.try_fold(account.balance.checked_sub(fee)?, u64::checked_sub)?,
-            ))
-        };
-        let Some((fee, balance)) = self.compute_fee(payment).and_then(debit) else {
-            return Outcome::InsufficientFunds;
-        };
-        account.balance = balance;
-        if payment.recipients().len() == 0 {
-            apply_setting(account, payment.action());
-        }
+        let fee = self.compute_fee(payment);
+        let mut amounts = payment.recipients().map(|recipient| recipient.amount);
+        let total = fee.and_then(|fee| amounts.try_fold(fee, u64::checked_add));
+        let mut fee = fee.unwrap_or(u64::MAX).min(account.balance);
+        let outcome =
+            if let Some(balance) = total.and_then(|total| account.balance.checked_sub(total)) {
+                account.balance = balance;
+                if payment.recipients().len() == 0 {
+                    apply_setting(account, payment.action());
+                }
+                Outcome::Executed
+            } else {
+                if is_failure_free {
+                    fee = 0;
+                }
+                account.balance -= fee;
+                Outcome::InsufficientFunds
+            };
         slot.collect_fee(fee);
-        Outcome::Executed
+        slot.use_sequences(sequence_count);
+        outcome
+    }
+
+    /// Whether the slot's account does not take a credit of `amount`.
+    #[inline]
+    fn refuses_credit(&self, slot: &mut SlotContext<'_, Account>, amount: u64) -> bool {
+        let is_closed = slot.get_account().map(|account| account.is_closed());
+        if v1::is_in_force(slot) {
+            return is_closed == Some(true);
+        }
+        // Credits and forwarding rules from version 1 can still name such an address.
+        slot.address().has_small_order()
+            || is_closed.unwrap_or_else(|| {
+                !self
+                    .opening_rule
+                    .can_open_account(slot.parent_account_count(), amount)
+            })
     }
 
     #[inline]
-    fn execute_transfer(
+    fn accept_transfer(
         account: &mut Account,
         address: Address,
         transfer: Transfer,
         outbox: &mut Outbox,
     ) -> Outcome {
         let is_credit = transfer.kind == TransferKind::Credit;
-        if is_credit && account.is_closed() {
-            let bounce = Transfer {
-                kind: TransferKind::Bounce,
-                sender: address,
-                ..transfer
-            };
-            outbox.send(transfer.sender, &bounce.encode());
-            return Outcome::Bounced;
-        }
         let rule = account
             .forwarding()
             .filter(|_| is_credit && transfer.hops < MAX_FORWARD_HOPS);
@@ -225,6 +248,16 @@ impl Executor for Payments {
     }
 
     #[inline]
+    fn get_sequence(payment: &SignedPayment) -> u64 {
+        payment.sequence()
+    }
+
+    #[inline]
+    fn is_bounce(outcome: u8) -> bool {
+        outcome == u8::from(Outcome::Bounced)
+    }
+
+    #[inline]
     fn declare_external(&self, payment: &SignedPayment) -> Cost {
         Cost {
             work: self.declare_work(payment),
@@ -263,8 +296,20 @@ impl Executor for Payments {
             return MALFORMED_PAYLOAD;
         };
         let address = slot.address();
+        if transfer.kind == TransferKind::Credit && self.refuses_credit(slot, transfer.amount) {
+            if let Some(account) = slot.get_account() {
+                self.run_rounds(account, payload);
+            }
+            let bounce = Transfer {
+                kind: TransferKind::Bounce,
+                sender: address,
+                ..transfer
+            };
+            outbox.send(transfer.sender, &bounce.encode());
+            return Outcome::Bounced.into();
+        }
         let account = slot.get_or_create_account();
         self.run_rounds(account, payload);
-        Self::execute_transfer(account, address, transfer, outbox).into()
+        Self::accept_transfer(account, address, transfer, outbox).into()
     }
 }

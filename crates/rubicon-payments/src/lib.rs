@@ -5,9 +5,12 @@
 
 mod account;
 mod executor;
+mod opening;
+mod v1;
 
 pub use account::{Account, ForwardingRule};
 pub use executor::{CREDIT_WORK, DEBIT_WORK, Payments, declare_work, list_credits};
+pub use opening::OpeningRule;
 
 /// The engine of a payments shard.
 pub type PaymentsEngine = rubicon_collator::Engine<Payments>;

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use rubicon_types::{
-    BlockTrace, Hash, Header, SignedPayment, encode_payments, merkle, verify_payments,
+    BlockTrace, BounceList, Hash, Header, OutcomeLeaf, SignedPayment, build_outcome_tree,
+    encode_payments, v1, verify_payments,
 };
 
 use super::{BlockReplay, ShardAuditor};
@@ -18,8 +19,15 @@ impl ShardAuditor {
     pub(super) fn check_header_chain(&mut self, master_height: u64, header: &Header) {
         let (parent, violations) = (&self.parent, &mut self.violations);
         violations.check_equal(HeaderChain, "shard", header.shard, self.shard);
-        let expected_epoch = header.epoch.max(parent.epoch);
-        violations.check_equal(HeaderChain, "epoch", header.epoch, expected_epoch);
+        check!(
+            violations,
+            HeaderChain,
+            header.epoch >= parent.epoch.max(self.first_epoch),
+            "epoch is {}; the parent's is {}, and the genesis has {}",
+            header.epoch,
+            parent.epoch,
+            self.first_epoch
+        );
         violations.check_equal(
             HeaderChain,
             "height",
@@ -98,10 +106,39 @@ impl ShardAuditor {
         self.fees += u128::from(header.fees);
     }
 
+    pub(super) fn check_bounces(&mut self, replay: &BlockReplay<'_>) {
+        let (header, parent) = (&replay.trace.header, &self.parent);
+        let earlier_height = match (parent.epoch, header.epoch) {
+            (_, v1::EPOCH) => return,
+            (v1::EPOCH, _) => parent.master_ref,
+            _ => parent.last_bounce_master_height,
+        };
+        let (bounces, master_heights): (Vec<_>, Vec<_>) = replay.bounces.iter().copied().unzip();
+        let violations = &mut self.violations;
+        violations.check_equal(
+            Commitment,
+            "bounce_count",
+            header.bounce_count as usize,
+            bounces.len(),
+        );
+        violations.check_equal(
+            Commitment,
+            "bounces_root",
+            header.bounces_root,
+            BounceList::new(bounces).root(),
+        );
+        violations.check_equal(
+            Commitment,
+            "last_bounce_master_height",
+            header.last_bounce_master_height,
+            master_heights.into_iter().fold(earlier_height, u64::max),
+        );
+    }
+
     pub(super) fn check_externals(
         &mut self,
         header: &Header,
-        mut externals: Vec<(u32, SignedPayment, u8)>,
+        mut externals: Vec<(u32, SignedPayment, OutcomeLeaf)>,
     ) {
         let violations = &mut self.violations;
         externals.sort_unstable_by_key(|(input_index, ..)| *input_index);
@@ -116,10 +153,8 @@ impl ShardAuditor {
             externals.len(),
             header.external_count
         );
-        let outcomes = externals
-            .iter()
-            .map(|(_, payment, outcome)| (*payment.id(), *outcome));
-        let outcomes_root = merkle::build_outcome_tree(outcomes).root();
+        let leaves = externals.iter().map(|(.., leaf)| *leaf);
+        let outcomes_root = build_outcome_tree(header.epoch, leaves).root();
         violations.check_equal(
             Commitment,
             "outcomes_root",

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use rubicon_types::{
-    Address, BlockTrace, DecodeError, Genesis, GenesisShard, Hash, Header, Limits, Message,
-    Outcome, QueueKey, ShardId, SignedPayment, TraceEvent, TracedMessage, TracedSource, Transfer,
+    Address, BlockTrace, Bounce, DecodeError, Genesis, GenesisShard, Hash, Header, Limits, Message,
+    Outcome, OutcomeLeaf, QueueKey, ShardId, SignedPayment, TraceEvent, TracedMessage,
+    TracedSource, Transfer, TransferKind, v1,
 };
 
 use crate::{
     AuditConfig, Entry, ShardPosition, ShardSummary,
     ViolationKind::{self, Balance, Malformed},
-    answers::{AnswerChecker, PaymentKey},
+    answers::{AnswerChecker, PaymentKey, get_id_prefix},
     ledger::Ledger,
     outbox::{EmittedMessage, MessageTotals, Outbox},
     position::{PositionChecker, PositionTable},
@@ -24,7 +25,9 @@ use crate::{
 /// What the replay of one block has collected so far.
 struct BlockReplay<'a> {
     trace: &'a BlockTrace,
-    externals: Vec<(u32, SignedPayment, u8)>,
+    externals: Vec<(u32, SignedPayment, OutcomeLeaf)>,
+    /// The bounced credits, with the master heights of their queue keys.
+    bounces: Vec<(Bounce, u64)>,
     internal_count: u32,
     emitted: Vec<EmittedMessage<'a>>,
 }
@@ -33,6 +36,7 @@ pub(crate) struct ShardAuditor {
     shard: ShardId,
     shard_count: u8,
     chain_id: Hash,
+    first_epoch: u32,
     opening: GenesisShard,
     limits: Limits,
     has_execution_digests: bool,
@@ -70,6 +74,7 @@ impl ShardAuditor {
             shard,
             shard_count,
             chain_id,
+            first_epoch: genesis.config.epoch,
             opening: genesis.shards[shard.index()].clone(),
             limits: genesis.config.limits.clone(),
             has_execution_digests: genesis.config.execution_rounds > 0,
@@ -179,9 +184,11 @@ impl ShardAuditor {
         self.check_header_chain(master_height, header);
         self.answers
             .start_block(master_height, header.chain_time_ms, &mut self.violations);
+        self.ledger.start_block(header.epoch);
         let mut replay = BlockReplay {
             trace: &trace,
             externals: Vec::new(),
+            bounces: Vec::new(),
             internal_count: 0,
             emitted: Vec::new(),
         };
@@ -195,6 +202,7 @@ impl ShardAuditor {
         self.outbox
             .add_block(header, master_height, &replay.emitted, &mut self.violations);
         self.check_totals(&replay);
+        self.check_bounces(&replay);
         self.check_externals(header, replay.externals);
         let (shard, height, position) = (self.shard, header.height, trace.position);
         self.positions.update_position(ShardPosition {
@@ -238,9 +246,18 @@ impl ShardAuditor {
                 let payment = SignedPayment::decode(&self.chain_id, bytes)?;
                 let outcome = self.replay_payment(&replay.trace.header, account, &payment);
                 payment_key = Some(PaymentKey::new(payment.id(), payment.expires_at_ms()));
-                replay
-                    .externals
-                    .push((input_index, payment, traced.outcome));
+                let epoch = replay.trace.header.epoch;
+                if epoch != v1::EPOCH && traced.outcome == u8::from(outcome) {
+                    let kind = ViolationKind::Execution;
+                    self.violations.check_equal(
+                        kind,
+                        "a payment's charge",
+                        traced.charge,
+                        self.ledger.charge,
+                    );
+                }
+                let leaf = traced.to_outcome_leaf(epoch, &payment);
+                replay.externals.push((input_index, payment, leaf));
                 outcome
             }
             TracedSource::Internal {
@@ -254,7 +271,7 @@ impl ShardAuditor {
                     lt: emitted_lt,
                     payload,
                 };
-                self.replay_transfer(replay.trace, key, &message)?
+                self.replay_transfer(replay, key, &message)?
             }
         };
         self.compare_result(account, traced, outcome);
@@ -293,10 +310,11 @@ impl ShardAuditor {
 
     fn replay_transfer(
         &mut self,
-        trace: &BlockTrace,
+        replay: &mut BlockReplay<'_>,
         key: QueueKey,
         message: &Message<'_>,
     ) -> Result<Outcome, DecodeError> {
+        let trace = replay.trace;
         let (account, header) = (message.destination, &trace.header);
         check!(
             self.violations,
@@ -313,9 +331,22 @@ impl ShardAuditor {
         self.first_execution_ms
             .entry(key.master_height)
             .or_insert(header.chain_time_ms);
-        Ok(self
-            .ledger
-            .apply_transfer(account, &Transfer::decode(message.payload)?))
+        let transfer = Transfer::decode(message.payload)?;
+        let outcome = self.ledger.apply_transfer(account, &transfer);
+        // The bounce of a forwarded share does not change the payment's result.
+        let id_prefix = (transfer.hops == 0).then(|| get_id_prefix(&transfer.payment_id));
+        if header.epoch == v1::EPOCH {
+            // Version 1 does not commit to bounces, and reports them as settled.
+        } else if outcome == Outcome::Bounced {
+            let (source_shard, lt) = (key.source_shard, message.lt);
+            replay
+                .bounces
+                .push((Bounce { source_shard, lt }, key.master_height));
+            self.answers.bounces.bounced.extend(id_prefix);
+        } else if transfer.kind == TransferKind::Bounce {
+            self.answers.bounces.returned.extend(id_prefix);
+        }
+        Ok(outcome)
     }
 
     /// Compares a traced message with the ledger's outcome and emitted messages.
@@ -361,6 +392,15 @@ impl ShardAuditor {
             self.violations
                 .check_equal(Balance, "state_root", self.parent.state_root, expected);
         }
+        if self.parent.epoch != v1::EPOCH {
+            let expected = self.ledger.compute_addresses_root();
+            self.violations.check_equal(
+                Balance,
+                "addresses_root",
+                self.parent.addresses_root,
+                expected,
+            );
+        }
         self.verify_signatures();
         let outbound = self.outbox.finish(|key| self.answers.is_settled(key));
         self.answers.finish(&self.ledger, &mut self.violations);
@@ -380,6 +420,7 @@ impl ShardAuditor {
             inbound: self.inbound,
             outbound,
             blocks: self.answers.blocks,
+            bounces: self.answers.bounces,
             first_execution_ms: self.first_execution_ms.into_iter().collect(),
             violations: self.violations,
         }

@@ -36,6 +36,7 @@ fn answer_that_contradicts_an_execution() {
         (Settled, Superseded),
         (Settled, Forged),
         (Failed, Settled),
+        (Failed, Debited),
         (Failed, Forged),
     ];
     for (original, altered) in alterations {
@@ -57,6 +58,25 @@ fn settled_or_failed_without_an_execution() {
             assert_detected(record.clone(), "no block executed it", alter);
         }
     }
+}
+
+#[test]
+fn settled_and_bounced_are_not_interchangeable() {
+    assert_detected(create_record(), "but a transfer bounced", |record| {
+        find_answer(record, Bounced).status = Settled
+    });
+    assert_detected(create_record(), "but no transfer bounced", |record| {
+        find_answer(record, Settled).status = Bounced
+    });
+}
+
+#[test]
+fn debited_is_true_of_settled_and_bounced_payments() {
+    let mut record = create_record();
+    for status in [Settled, Bounced] {
+        find_answer(&mut record, status).status = Debited;
+    }
+    assert_eq!(record.run_audit().violations, []);
 }
 
 #[test]

@@ -68,7 +68,12 @@ fn broken_header_chain() {
 #[test]
 fn wrong_header_commitments() {
     type Alteration = fn(&mut rubicon_types::Header);
-    let alterations: [(&str, Alteration); 8] = [
+    let alterations: [(&str, Alteration); 11] = [
+        ("bounce_count", |header| header.bounce_count += 1),
+        ("bounces_root", |header| header.bounces_root.0[0] ^= 1),
+        ("last_bounce", |header| {
+            header.last_bounce_master_height += 9
+        }),
         ("groups_hash", |header| header.groups_hash.0[0] ^= 1),
         ("fees", |header| header.fees += 1),
         ("account_count", |header| header.account_count += 1),

@@ -248,6 +248,11 @@ impl<'a> Chain<'a> {
                     share_basis_points,
                 };
             }
+            28 => content.sequence = 1 << 63,
+            29 => {
+                let address = Address([0; 32]);
+                content.action = Action::Transfers(vec![Recipient { address, amount: 1 }]);
+            }
             _ => {}
         }
     }
@@ -265,6 +270,8 @@ fn create_genesis(states: &[PaymentsState], limits: Limits) -> Genesis {
         is_test_chain: true,
         config: EpochConfig {
             fee: 3,
+            free_account_count: 40,
+            min_opening_amount: 100,
             max_payment_lifetime_ms: MAX_LIFETIME_MS,
             limits,
             validators: vec![ValidatorKeys {

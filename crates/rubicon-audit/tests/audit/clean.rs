@@ -14,7 +14,7 @@ fn mixed_record_reaches_the_rare_cases() {
     let outcomes: BTreeSet<u8> = executions()
         .map(|execution| execution.outcome.into())
         .collect();
-    assert_eq!(outcomes, (0..10).collect());
+    assert_eq!(outcomes, (0..11).collect());
     let hops = executions()
         .flat_map(|execution| &execution.emitted)
         .map(|(.., transfer)| transfer.hops);

@@ -24,6 +24,7 @@ pub struct Execution {
     pub source: Source,
     pub lt: u64,
     pub outcome: Outcome,
+    pub charge: Charge,
     /// The destination, logical time and payload of each emitted message.
     pub emitted: Vec<(Address, u64, Transfer)>,
 }
@@ -81,6 +82,7 @@ impl Execution {
             source,
             lt: message.lt,
             outcome: message.outcome.try_into().unwrap(),
+            charge: message.charge,
             emitted: emitted.collect(),
         }
     }
@@ -112,13 +114,7 @@ impl Execution {
                 payload: &transfer.encode(),
             },
         };
-        writer.write_message(
-            source,
-            self.lt,
-            self.outcome.into(),
-            Default::default(),
-            emitted,
-        );
+        writer.write_message(source, self.lt, self.outcome.into(), self.charge, emitted);
     }
 
     pub fn is_internal(&self) -> bool {
@@ -222,7 +218,7 @@ impl Record {
     /// Gives each payment the final answer that is true by the end of the record, if any.
     pub fn derive_answers(&mut self, payments: &[SignedPayment]) {
         let chain_id = self.genesis.compute_chain_id();
-        let mut statuses = BTreeMap::new();
+        let (mut statuses, mut bounced_ids) = (BTreeMap::new(), BTreeSet::new());
         let mut credit_times_ms: BTreeMap<Hash, Vec<u64>> = BTreeMap::new();
         for block in self.list_blocks() {
             let time_ms = block.header.chain_time_ms;
@@ -243,6 +239,9 @@ impl Record {
                     Source::Internal { transfer, .. }
                         if (transfer.kind, transfer.hops) == (TransferKind::Credit, 0) =>
                     {
+                        if execution.outcome == Outcome::Bounced {
+                            bounced_ids.insert(transfer.payment_id);
+                        }
                         credit_times_ms
                             .entry(transfer.payment_id)
                             .or_default()
@@ -263,7 +262,11 @@ impl Record {
             if status != AnswerStatus::Settled || times_ms.len() == payment.recipients().len() {
                 let answer = ClientAnswer::new(
                     payment,
-                    status,
+                    if bounced_ids.contains(payment.id()) {
+                        AnswerStatus::Bounced
+                    } else {
+                        status
+                    },
                     times_ms.into_iter().fold(time_ms, u64::max) + 100,
                 );
                 self.shards[payment.sender().shard(self.genesis.shard_count()).index()]

@@ -1,8 +1,11 @@
 //! A shard's accounts in order of creation, with their index and Merkle tree.
 
+use std::sync::Arc;
+
 use rubicon_types::{Address, Hash};
 
 use super::{
+    buckets::{AddressBuckets, BucketTable},
     index::AddressIndex,
     pages::PagedArray,
     tree::{StateTree, TreeUndo},
@@ -33,12 +36,14 @@ pub(crate) struct Undo<A> {
     /// The previous states of the updated accounts, by ascending index.
     pub(super) accounts: Vec<(u32, A)>,
     pub(super) tree: TreeUndo,
+    pub(super) bucket_table: Arc<BucketTable>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Accounts<A> {
     pub entries: PagedArray<Entry<A>>,
     pub tree: StateTree,
+    pub buckets: AddressBuckets,
     index: AddressIndex,
 }
 
@@ -106,6 +111,10 @@ impl<A: AccountState> Accounts<A> {
     pub fn apply(&mut self, changes: Changes<A>) -> Result<Undo<A>, Address> {
         let account_count = self.entries.len();
         self.create(changes.created)?;
+        let bucket_table = self.buckets.table.clone();
+        let created_indexes = account_count..self.entries.len();
+        self.buckets
+            .add_addresses(created_indexes.map(|index| self.entries[index].address));
         let mut accounts = changes.updated;
         let updated_indexes: Vec<u32> = accounts.iter().map(|&(index, _)| index).collect();
         self.entries
@@ -120,6 +129,7 @@ impl<A: AccountState> Accounts<A> {
             account_count,
             accounts,
             tree,
+            bucket_table,
         })
     }
 
@@ -155,6 +165,8 @@ impl<A: AccountState> Accounts<A> {
         self.entries
             .update(undo.accounts, |_, entry, account| entry.account = account);
         self.tree.revert(undo.tree, undo.account_count);
+        self.buckets
+            .restore_table(undo.bucket_table, undo.account_count);
     }
 
     fn truncate(&mut self, account_count: usize) {

@@ -1,6 +1,7 @@
 //! A shard's state: the final block's, plus a stack of unfinalized blocks with undo logs.
 
 mod accounts;
+mod buckets;
 mod changes;
 mod index;
 mod pages;
@@ -10,7 +11,7 @@ mod tree;
 use std::{collections::VecDeque, fmt};
 
 use rubicon_types::{
-    Address, DecodeError, Header, ProcessingPosition, ShardId,
+    AbsenceProof, Address, DecodeError, Hash, Header, ProcessingPosition, ShardId, absence,
     state_tree::{
         ARITY, AccountProof, LEAF_BYTES, LEAVES_PER_NODE, count_parent_levels, encode_leaf,
     },
@@ -47,7 +48,8 @@ pub(crate) struct LoadedAccounts<A> {
 
 /// The result of storing a block's accounts.
 pub(crate) struct StateUpdate<A> {
-    pub state_root: rubicon_types::Hash,
+    pub state_root: Hash,
+    pub addresses_root: Hash,
     pub account_count: u64,
     /// The encoded changes, for the commit record.
     pub changes: Vec<u8>,
@@ -142,6 +144,27 @@ impl<E: Executor> ShardState<E> {
     /// The proof of the account `address` against [`final_header`](Self::final_header).
     pub fn prove_final_account(&self, address: &Address) -> Option<AccountProof> {
         self.prove_account_before(0, address, self.final_header.account_count)
+    }
+
+    /// The proof against [`final_header`](Self::final_header) that the account `address` does not
+    /// exist. It is invalid if the account exists.
+    pub fn prove_final_absence(&self, address: &Address) -> AbsenceProof {
+        let Accounts {
+            entries, buckets, ..
+        } = &self.accounts;
+        let table = self
+            .list_undo_logs(0)
+            .next()
+            .map_or(&buckets.table, |undo| &undo.bucket_table);
+        let bucket = absence::get_bucket_index(address);
+        let indexes = buckets.list_indexes(table, bucket);
+        AbsenceProof {
+            addresses: indexes
+                .into_iter()
+                .map(|index| entries[index].address)
+                .collect(),
+            siblings: table.tree.prove_leaf(bucket),
+        }
     }
 
     /// Drops the newest unfinalized block. Does nothing if there is none.
@@ -258,6 +281,7 @@ impl<E: Executor> ShardState<E> {
         let account_count = self.accounts.entries.len() as u64;
         StateUpdate {
             state_root: self.accounts.root(),
+            addresses_root: self.accounts.buckets.table.tree.root(),
             account_count,
             changes: encoded_changes,
             undo,

@@ -1,12 +1,14 @@
 //! Snapshots of a shard's final state.
 //!
 //! ```text
-//! snapshot = version:u8(1) borsh(header) borsh(position) (address:32 account){account_count}
+//! snapshot = version:u8(2) borsh(header) borsh(position) (address:32 account){account_count}
 //! ```
+//!
+//! Version 1 differs only in its header.
 
 use std::io::{self, Write};
 
-use rubicon_types::{Address, ByteReader, DecodeError, Header, ProcessingPosition, encode};
+use rubicon_types::{Address, ByteReader, DecodeError, Header, ProcessingPosition};
 
 use super::{
     ShardState,
@@ -15,8 +17,6 @@ use super::{
     pages::PagedArray,
 };
 use crate::{AccountState, Executor, SnapshotError, error::check_field, record::read_prefix};
-
-const VERSION: u8 = 1;
 
 /// A shard's state after one block. It shares memory with the live state until that changes.
 pub struct StateSnapshot<E: Executor> {
@@ -59,7 +59,7 @@ impl<E: Executor> StateSnapshot<E> {
     /// Writes the encoding that [`ShardState::from_snapshot`] reads, in pieces of about 256 KiB.
     pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
         const FLUSH_BYTES: usize = 256 << 10;
-        let mut buffer = encode(&(VERSION, &self.header, &self.position));
+        let mut buffer = self.header.encode_prefix(&self.position);
         for (address, account) in self.accounts() {
             buffer.extend_from_slice(&address.0);
             account.write_to(&mut buffer);
@@ -93,7 +93,7 @@ impl<E: Executor> ShardState<E> {
     /// must check that [`final_header`](Self::final_header) is the one it expects.
     pub fn from_snapshot(bytes: &[u8]) -> Result<Self, SnapshotError> {
         let mut reader = ByteReader::new(bytes);
-        let (header, position) = read_prefix(&mut reader, "snapshot", VERSION)?;
+        let (header, position) = read_prefix(&mut reader, "snapshot")?;
         let mut read_entry = || -> Result<_, DecodeError> {
             Ok(Entry {
                 address: Address(*reader.read_array()?),

@@ -85,6 +85,7 @@ const COSTLY: Shape = Shape {
 
 fn create_engine(shard_count: u8, execution_rounds: u32, limits: Limits) -> PaymentsEngine {
     let executor = Payments {
+        opening_rule: rubicon_payments::OpeningRule::UNLIMITED,
         fee: 1,
         max_payment_lifetime_ms: u64::MAX,
         execution_rounds,

@@ -7,7 +7,7 @@ use rubicon_types::{Hash, Header, Limits, TraceEvent, TracedSource, encode};
 use crate::harness::{Chain, EXECUTOR, create_transfers, write_snapshot};
 
 /// A block with every kind of content, and its parent's state.
-fn create_fixture() -> (Chain, PaymentsState, PaymentsBlock) {
+fn create_fixture(epoch: u32) -> (Chain, PaymentsState, PaymentsBlock) {
     let limits = Limits {
         account_quota_work: 8,
         max_account_work: 40,
@@ -22,6 +22,7 @@ fn create_fixture() -> (Chain, PaymentsState, PaymentsBlock) {
         },
         &limits,
     );
+    chain.set_epoch(epoch);
     chain.submit(1, rubicon_types::Action::Close);
     chain.submit(
         2,
@@ -68,13 +69,20 @@ fn list_mutations(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
 
 #[test]
 fn record_and_snapshot_match_their_golden_hashes() {
-    let (chain, _, block) = create_fixture();
-    let hashes = [
-        Hash::of(&block.record),
-        Hash::of(&write_snapshot(&chain.shards[0].state)),
-    ];
+    let hash_fixture = |epoch| {
+        let (chain, _, block) = create_fixture(epoch);
+        [&block.record[..], &write_snapshot(&chain.shards[0].state)]
+            .map(|bytes| Hash::of(bytes).to_string())
+    };
     assert_eq!(
-        hashes.map(|hash| hash.to_string()),
+        hash_fixture(1),
+        [
+            "8c4dd3ec6b858783d5aaf6c323c30bd6aa28528ebb27d265047ce9e0340b8d5e",
+            "071e61554cf9f0ca957664a6ec96ace7ffa703accca38948b822bc6f63ff2b23"
+        ]
+    );
+    assert_eq!(
+        hash_fixture(0),
         [
             "9a6720b78b7ff38b7bcb2aa7474f02f7ffebbaa4fd1668cc6f833155471f6a99",
             "3a89058e6c60604490586b6cba9f82004a011948507f7347701bc0b337cb5234"
@@ -88,7 +96,7 @@ fn record_and_snapshot_match_their_golden_hashes() {
 
 #[test]
 fn groups_hash_follows_from_the_trace() {
-    let (chain, parent, block) = create_fixture();
+    let (chain, parent, block) = create_fixture(1);
     let shard = &chain.shards[0];
     let trace = shard
         .engine
@@ -119,7 +127,7 @@ fn groups_hash_follows_from_the_trace() {
 
 #[test]
 fn damaged_record_is_refused_or_has_another_header() {
-    let (chain, parent, block) = create_fixture();
+    let (chain, parent, block) = create_fixture(1);
     let engine = &chain.shards[0].engine;
     for record in list_mutations(&block.record) {
         let decoded = engine.decode_block(record.into(), block.externals.clone());
@@ -151,15 +159,15 @@ fn damaged_record_is_refused_or_has_another_header() {
 
 #[test]
 fn damaged_body_under_a_matching_hash_never_changes_the_state() {
-    let (chain, mut state, block) = create_fixture();
+    let (chain, mut state, block) = create_fixture(1);
     let (shard, expected) = (&chain.shards[0], write_snapshot(&state));
-    let body_offset = encode(&(1u8, &block.header, &block.position)).len();
+    let body_offset = block.header.encode_prefix(&block.position).len();
     for body in list_mutations(&block.record[body_offset..]) {
         let header = Header {
             record_hash: Hash::of(&body),
             ..block.header.clone()
         };
-        let record = bytes::Bytes::from([encode(&(1u8, header, &block.position)), body].concat());
+        let record = bytes::Bytes::from([header.encode_prefix(&block.position), body].concat());
         if let Ok(decoded) = shard
             .engine
             .decode_block(record.clone(), block.externals.clone())
@@ -188,7 +196,7 @@ fn damaged_body_under_a_matching_hash_never_changes_the_state() {
 
 #[test]
 fn damaged_snapshot_is_refused_or_has_another_header() {
-    let (chain, _, block) = create_fixture();
+    let (chain, _, block) = create_fixture(1);
     for snapshot in list_mutations(&write_snapshot(&chain.shards[0].state)) {
         assert!(
             !PaymentsState::from_snapshot(&snapshot)

@@ -6,7 +6,9 @@ use rand::{RngExt, rngs::StdRng};
 use rubicon_collator::{
     BlockInputs, InboundQueue, InboundSlice, MissingInput, Segment, SliceContent, SlotPool,
 };
-use rubicon_payments::{Account, Payments, PaymentsBlock, PaymentsEngine, PaymentsState};
+use rubicon_payments::{
+    Account, OpeningRule, Payments, PaymentsBlock, PaymentsEngine, PaymentsState,
+};
 use rubicon_types::{
     Action, Address, BlockTrace, EpochConfig, Hash, Limits, PaymentContent, Recipient, ShardId,
     Signature, SignedPayment, TICK_MS,
@@ -19,6 +21,7 @@ pub const EXECUTOR: Payments = Payments {
     fee: 2,
     max_payment_lifetime_ms: 1_000_000,
     execution_rounds: 0,
+    opening_rule: OpeningRule::UNLIMITED,
 };
 
 pub static POOLS: LazyLock<[SlotPool; 4]> =
@@ -96,7 +99,6 @@ impl Chain {
     pub fn new(shard_count: u8, account_count: u32, executor: Payments, limits: &Limits) -> Self {
         let addresses: Vec<_> = (0..account_count).map(get_address).collect();
         let config = EpochConfig {
-            epoch: 0,
             protocol_version: 1,
             limits: limits.clone(),
             ..EpochConfig::new(shard_count)
@@ -121,6 +123,19 @@ impl Chain {
             time_ms: TICK_MS,
             checker,
             sequence: 0,
+        }
+    }
+
+    /// Builds the following blocks in `epoch`.
+    pub fn set_epoch(&mut self, epoch: u32) {
+        let defaults = EpochConfig::new(self.shards.len() as u8);
+        for (shard, Shard { engine, .. }) in (0..).map(ShardId).zip(&mut self.shards) {
+            let config = EpochConfig {
+                epoch,
+                limits: engine.limits().clone(),
+                ..defaults.clone()
+            };
+            *engine = PaymentsEngine::new(*engine.executor(), shard, &config);
         }
     }
 

@@ -6,5 +6,6 @@ mod harness;
 mod payments;
 mod planner;
 mod promises;
+mod proofs;
 mod speculation;
 mod state;

@@ -1,7 +1,10 @@
 //! The rules of payments, one case each.
 
-use rubicon_payments::{Account, Payments};
-use rubicon_types::{Action, Hash, Limits, Outcome, PaymentContent, Transfer, TransferKind};
+use rubicon_payments::{Account, OpeningRule, Payments};
+use rubicon_types::{
+    Action, Address, Hash, Limits, MAX_GAP_SEQUENCE, Outcome, PaymentContent, Recipient, Transfer,
+    TransferKind, v1,
+};
 
 use crate::harness::{Chain, EXECUTOR, OPENING_BALANCE, create_transfers, get_address, seal};
 
@@ -25,6 +28,13 @@ fn create_rule(target: u32, share_basis_points: u16) -> Action {
         target: get_address(target),
         share_basis_points,
     }
+}
+
+fn create_unsafe_transfer() -> Action {
+    Action::Transfers(vec![Recipient {
+        address: Address([0; 32]),
+        amount: 7,
+    }])
 }
 
 #[test]
@@ -88,6 +98,21 @@ fn rejected_payments_change_nothing() {
             },
             Outcome::SequenceGap,
         ),
+        (
+            PaymentContent {
+                sequence: u64::MAX - 1,
+                allow_gaps: true,
+                ..next.clone()
+            },
+            Outcome::Invalid,
+        ),
+        (
+            PaymentContent {
+                action: create_unsafe_transfer(),
+                ..next.clone()
+            },
+            Outcome::Invalid,
+        ),
         (first, Outcome::StaleSequence),
     ];
     for (content, expected) in cases {
@@ -95,12 +120,19 @@ fn rejected_payments_change_nothing() {
         assert_eq!(chain.shards[0].state.final_header().state_root, state_root);
     }
     let last = PaymentContent {
-        sequence: u64::MAX - 1,
+        sequence: MAX_GAP_SEQUENCE,
         allow_gaps: true,
         expires_at_ms: chain.time_ms,
         ..next
     };
     assert_eq!(execute(&mut chain, &last), Outcome::Executed);
+    let consecutive = PaymentContent {
+        sequence: MAX_GAP_SEQUENCE + 1,
+        allow_gaps: false,
+        expires_at_ms: chain.time_ms,
+        ..last
+    };
+    assert_eq!(execute(&mut chain, &consecutive), Outcome::Executed);
 }
 
 #[test]
@@ -108,8 +140,8 @@ fn failed_payment_does_not_run_after_its_sender_is_funded() {
     let mut chain = create_chain();
     let content = chain.create_content(0, create_transfers([(1, OPENING_BALANCE - 1)]));
     assert_eq!(execute(&mut chain, &content), Outcome::InsufficientFunds);
-    assert_eq!(get_gain(&chain, 0), 0);
-    chain.submit_transfers(3, 0, 1);
+    assert_eq!(get_gain(&chain, 0), -2);
+    chain.submit_transfers(3, 0, 3);
     chain.drain();
     assert_eq!(execute(&mut chain, &content), Outcome::StaleSequence);
     let replacement = chain.create_content(0, content.action);
@@ -124,6 +156,75 @@ fn overflowing_amounts_and_fees_are_insufficient_funds() {
         let content = chain.create_content(0, create_transfers([(1, amount); 255]));
         assert_eq!(execute(&mut chain, &content), Outcome::InsufficientFunds);
     }
+}
+
+#[test]
+fn failed_payment_pays_its_fees_up_to_the_balance_and_only_once() {
+    let mut chain = create_chain();
+    chain.submit(0, create_transfers([(1, OPENING_BALANCE - 9)]));
+    chain.drain();
+    for (expected_fee, expected_balance) in [(4, 3), (3, 0), (0, 0)] {
+        let content = chain.create_content(0, create_transfers([(1, 5); 2]));
+        (0..3).for_each(|_| chain.submit_content(&content));
+        let fee = chain.run_tick()[0].header.fees;
+        assert_eq!(
+            (fee, chain.get_account(0).unwrap().balance),
+            (expected_fee, expected_balance)
+        );
+    }
+}
+
+#[test]
+fn small_credit_to_a_new_account_bounces_once_the_shard_is_large() {
+    let opening_rule = OpeningRule {
+        free_account_count: 16,
+        min_opening_amount: 100,
+    };
+    let mut chain = Chain::new(
+        1,
+        15,
+        Payments {
+            opening_rule,
+            ..EXECUTOR
+        },
+        &Limits::default(),
+    );
+    // The minimum starts at 16 accounts, and doubles at 18.
+    let cases = [
+        (20, 1, Some(1)),
+        (21, 99, None),
+        (21, 100, Some(100)),
+        (22, 100, Some(100)),
+        (23, 199, None),
+        (23, 200, Some(200)),
+        (20, 1, Some(2)),
+    ];
+    for (recipient, amount, expected) in cases {
+        chain.submit(0, create_transfers([(recipient, amount)]));
+        chain.drain();
+        assert_eq!(
+            chain.get_account(recipient).map(|account| account.balance),
+            expected
+        );
+    }
+    assert_eq!(get_gain(&chain, 0), -402 - 7 * 2);
+    assert!(!opening_rule.can_open_account(9 * 16, u64::MAX));
+}
+
+#[test]
+fn version_1_blocks_keep_their_rules_and_their_unsafe_credits_bounce_later() {
+    let mut chain = create_chain();
+    chain.set_epoch(v1::EPOCH);
+    let failing = PaymentContent {
+        sequence: u64::MAX - 1,
+        ..chain.create_content(0, create_transfers([(1, u64::MAX)]))
+    };
+    assert_eq!(execute(&mut chain, &failing), Outcome::InsufficientFunds);
+    let unsafe_payment = chain.create_content(1, create_unsafe_transfer());
+    assert_eq!(execute(&mut chain, &unsafe_payment), Outcome::Executed);
+    chain.set_epoch(1);
+    chain.drain();
+    assert_eq!([0, 1].map(|account| get_gain(&chain, account)), [0, -2]);
 }
 
 #[test]

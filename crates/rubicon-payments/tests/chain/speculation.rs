@@ -147,7 +147,6 @@ fn growing_guesses_and_the_build_run_each_message_once() {
         CountingExecutor::default(),
         ShardId(0),
         &EpochConfig {
-            epoch: 0,
             ..EpochConfig::new(1)
         },
     );
@@ -194,7 +193,6 @@ fn retry_at_a_later_tick_runs_only_the_messages_that_read_the_time() {
         CountingExecutor::default(),
         ShardId(0),
         &EpochConfig {
-            epoch: 0,
             ..EpochConfig::new(1)
         },
     );

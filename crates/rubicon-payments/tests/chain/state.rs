@@ -1,7 +1,7 @@
 //! The state tree, proofs, and reads of the final state under unfinalized blocks.
 
 use rubicon_payments::{Account, PaymentsState};
-use rubicon_types::{Hash, Limits, ShardId, merkle, state_tree::encode_leaf};
+use rubicon_types::{Hash, Limits, ShardId, state_tree::encode_leaf};
 
 use crate::harness::{Chain, EXECUTOR, create_transfers, get_address, write_snapshot};
 
@@ -136,20 +136,4 @@ fn unfinalized_blocks_are_invisible_in_the_final_state_and_revert_exactly() {
 fn duplicate_genesis_address_is_an_error() {
     let accounts = [0, 1, 0].map(|index| (get_address(index), Account::new(1)));
     assert!(PaymentsState::try_from_genesis_accounts(ShardId(0), accounts).is_err());
-}
-
-#[test]
-fn outcome_proofs_bind_the_id_index_and_outcome() {
-    let mut chain = Chain::new(1, 3, EXECUTOR, &Limits::default());
-    (0..5).for_each(|sender| chain.submit_transfers(sender, 0, 1));
-    let block = chain.run_tick().remove(0);
-    for (index, payment) in block.externals.iter().enumerate() {
-        let (proof, outcome) = (block.prove_outcome(index), block.outcomes[index]);
-        let verify = |index: usize, outcome| {
-            merkle::verify_outcome(&block.header, index as u32, payment.id(), outcome, &proof)
-        };
-        assert!(
-            verify(index, outcome) && !verify(index ^ 1, outcome) && !verify(index, outcome + 1)
-        );
-    }
 }

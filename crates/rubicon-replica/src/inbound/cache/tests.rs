@@ -17,6 +17,7 @@ const SLICE_LENGTH: u32 = 400;
 /// Less than one slice.
 const LIMIT_BYTES: usize = 32 << 10;
 const EXECUTOR: Payments = Payments {
+    opening_rule: rubicon_payments::OpeningRule::UNLIMITED,
     fee: 1,
     max_payment_lifetime_ms: 1,
     execution_rounds: 96,
