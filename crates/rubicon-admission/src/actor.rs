@@ -11,7 +11,9 @@ use crate::{
     answers::Answers,
     capacity::Phase,
     check::Refusal,
-    follower::{BlockRead, list_outcomes, read_block, summarize_block, summarize_status},
+    follower::{
+        BlockRead, list_leaves, list_outcomes, read_block, summarize_block, summarize_status,
+    },
     handle::{Lookup, PaymentQuery, Shared},
     intake::Intake,
     queue::{Chunk, FullFlag},
@@ -171,7 +173,7 @@ impl Actor {
         let resolution = match query {
             PaymentQuery::Payment(payment) => {
                 self.window
-                    .resolve_payment(payment, state_block, next_sequence, 0)
+                    .resolve_payment(payment, state_block, next_sequence)
             }
             PaymentQuery::Id(id) => match self.window.find_execution(id) {
                 Some(execution) => Resolution::Executed(execution),
@@ -254,7 +256,9 @@ impl Actor {
         match block {
             Ok(block) => self
                 .window
-                .insert_block(summarize_block(&block), list_outcomes(&block)),
+                .insert_block(summarize_block(&block), list_leaves(&block)),
+            // Stopping here would answer the block's payments as pruned.
+            Err(ReadError::Unavailable) => {}
             Err(error) => {
                 let height = self.window.get_backfill_height();
                 tracing::info!(shard = %self.shared.shard.shard(), height, %error, "the outcome window starts above an unreadable block");
@@ -280,7 +284,7 @@ impl Actor {
             height + 1,
         ));
         self.window
-            .insert_block(summarize_block(&block), list_outcomes(&block));
+            .insert_block(summarize_block(&block), list_leaves(&block));
         let Some(intake) = &mut self.intake else {
             return;
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
 use rubicon_master::MasterState;
-use rubicon_types::{ShardId, SignedPayment};
+use rubicon_types::{ShardId, SignedPayment, Verdict};
 
 use crate::{
     check::Refusal,
@@ -51,8 +51,13 @@ pub(crate) fn describe_resolution(
 ) -> PaymentResult {
     let status = match resolution {
         Resolution::Executed(execution) => return describe_execution(shard, &execution, None),
+        Resolution::Displaced(block, Verdict::Superseded) => {
+            return create_result(PaymentStatus::Superseded, shard, &block);
+        }
+        Resolution::Displaced(block, _) => {
+            return create_result(PaymentStatus::Expired, shard, &block);
+        }
         Resolution::Expired => PaymentStatus::Expired,
-        Resolution::Superseded => PaymentStatus::Superseded,
         Resolution::Pruned => PaymentStatus::Pruned,
         Resolution::Open { .. } | Resolution::Undecided => PaymentStatus::Unknown,
     };
@@ -111,6 +116,7 @@ impl Answers {
         resolution: Resolution,
         last_block: &BlockSummary,
     ) {
+        self.sessions.request_evidence(ticket, payment, resolution);
         let Resolution::Executed(execution) = resolution else {
             return self.sessions.stage_result(
                 ticket,

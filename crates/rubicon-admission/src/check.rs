@@ -75,8 +75,8 @@ pub(crate) struct Candidate {
     pub refusal: Option<Refusal>,
     /// The sender's next sequence number in the final state; `None` if it does not exist.
     pub next_sequence: Option<u64>,
-    /// A final height at which the payment was still open, or 0.
-    pub open_height: u64,
+    /// The payment skips no sequence number below this one, even if it allows gaps.
+    pub min_next_sequence: u64,
     pub signature: SignatureState,
 }
 
@@ -89,7 +89,7 @@ impl Candidate {
             arrived_us: 0,
             refusal: None,
             next_sequence: None,
-            open_height: 0,
+            min_next_sequence: 0,
             signature: SignatureState::Unchecked(Batching::Shared),
         }
     }

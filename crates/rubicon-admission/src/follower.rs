@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use rubicon_replica::{FinalBlock, ReadError, ShardHandle, ShardStatus};
 use rubicon_runtime::Runtime;
-use rubicon_types::{Outcome, SignedPayment};
+use rubicon_types::{Outcome, OutcomeLeaf, SignedPayment};
 use tokio::sync::oneshot;
 
 use crate::window::BlockSummary;
@@ -64,6 +64,13 @@ pub(crate) fn summarize_status(status: &ShardStatus) -> BlockSummary {
         chain_time_ms: status.final_chain_time_ms,
         ..BlockSummary::default()
     }
+}
+
+pub(crate) fn list_leaves(
+    source: &FinalBlock,
+) -> impl ExactSizeIterator<Item = (&SignedPayment, OutcomeLeaf)> {
+    let externals = source.block.externals.iter().enumerate();
+    externals.map(|(index, payment)| (payment, source.block.get_outcome_leaf(index)))
 }
 
 pub(crate) fn list_outcomes(

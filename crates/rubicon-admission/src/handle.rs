@@ -3,18 +3,21 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rubicon_client::proto::{PaymentResult, PaymentStatus};
 use rubicon_consensus::MasterChain;
 use rubicon_payments::Payments;
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Runtime;
-use rubicon_types::{EpochConfig, Genesis, Hash, QueueKey, SignedPayment};
+use rubicon_types::{EpochConfig, Genesis, Hash, QueueKey, SignedPayment, encode};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     actor::{Actor, Command},
     answers::{describe_execution, describe_resolution},
     check::read_sequences,
+    evidence::EvidenceError,
+    outcome_cache::OutcomeCache,
     session::{AdmissionError, Outbox, SessionReceiver, SessionSender},
     settlement::get_last_key,
     window::{BlockSummary, Execution, Resolution},
@@ -59,6 +62,7 @@ pub(crate) struct Shared {
     pub chain_id: Hash,
     pub shard: ShardHandle,
     pub master: MasterChain,
+    pub outcome_cache: Mutex<OutcomeCache>,
     executor: Payments,
     commands: mpsc::Sender<Command>,
 }
@@ -90,6 +94,7 @@ impl Admission {
             genesis,
             shard,
             master,
+            outcome_cache: Mutex::default(),
             commands,
         });
         shared
@@ -133,6 +138,34 @@ impl Admission {
     /// Returns what is known about a payment now.
     pub async fn get_status(&self, query: &PaymentQuery) -> Result<PaymentResult, AdmissionError> {
         let lookup = self.look_up_payment(query).await?;
+        Ok(self.describe_lookup(query, &lookup).await)
+    }
+
+    /// Like [`get_status`](Self::get_status), with the evidence of a final status.
+    pub async fn prove_status(&self, query: &PaymentQuery) -> Result<PaymentResult, EvidenceError> {
+        let lookup = self.look_up_payment(query).await?;
+        let result = self.describe_lookup(query, &lookup).await;
+        let evidence = match (query, lookup.resolution) {
+            (_, Resolution::Open { .. } | Resolution::Pruned) => return Ok(result),
+            (PaymentQuery::Payment(payment), resolution) => {
+                self.prove_resolution(payment, resolution).await?
+            }
+            (PaymentQuery::Id(_), Resolution::Executed(execution)) => {
+                let source = self.read_block(execution.block.height).await?;
+                let payment = &source.block.externals[execution.index];
+                let mut evidence = self.prove_resolution(payment, lookup.resolution).await?;
+                evidence.payment = payment.as_bytes().to_vec();
+                evidence
+            }
+            (PaymentQuery::Id(_), _) => return Ok(result),
+        };
+        Ok(PaymentResult {
+            evidence: encode(&evidence).into(),
+            ..result
+        })
+    }
+
+    async fn describe_lookup(&self, query: &PaymentQuery, lookup: &Lookup) -> PaymentResult {
         let shard = self.0.shard.shard();
         let mut result = match lookup.resolution {
             Resolution::Executed(execution) => {
@@ -145,7 +178,7 @@ impl Admission {
             result.set_status(PaymentStatus::Pending);
         }
         result.id = Bytes::copy_from_slice(&query.id().0);
-        Ok(result)
+        result
     }
 
     pub(crate) async fn look_up_payment(

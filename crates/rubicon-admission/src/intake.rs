@@ -18,7 +18,7 @@ use crate::{
     pool::Pool,
     queue::{Chunk, FairQueue},
     session::{ConnectionId, Ticket},
-    window::{BlockSummary, Execution, OutcomeWindow, Resolution},
+    window::{Execution, OutcomeWindow, Resolution},
 };
 
 /// The payments that are checked together, and that trigger a flush between the scheduled ones.
@@ -259,12 +259,14 @@ impl Intake {
     ) {
         self.checking_work -= sum_work(&batch.candidates);
         self.charge_signatures(&batch.candidates, answers);
-        for mut candidate in batch.candidates {
+        for candidate in batch.candidates {
             let (sender, sequence) = (candidate.payment.sender(), candidate.payment.sequence());
             if candidate.signature == SignatureState::Invalid {
                 answers.refuse_payment(candidate.ticket, Refusal::new(Reason::BadSignature, 0));
             } else {
-                let resolution = resolve_candidate(&mut candidate, batch.state_block, window);
+                let resolution = batch.state_block.map_or(Resolution::Undecided, |block| {
+                    window.resolve_payment(&candidate.payment, &block, candidate.next_sequence)
+                });
                 self.commit_candidate(candidate, resolution, window, answers);
             }
             self.pool.forget_expected(sender, sequence);
@@ -417,7 +419,6 @@ impl Intake {
             };
             let candidate = Candidate {
                 signature: SignatureState::Valid,
-                open_height: tickets.open_height,
                 ..Candidate::new(payment.clone(), ticket, 0)
             };
             self.queue_recheck(candidate, Refusal::new(reason, TICK_MS), answers);
@@ -432,27 +433,6 @@ impl Intake {
             .set(self.pool.payment_count() as f64);
         metrics::gauge!("rubicon_admission_work_budget", &labels).set(self.budget.budget() as f64);
     }
-}
-
-/// Resolves `candidate`, whose sender was read at `state_block`, and records how far it is still open.
-fn resolve_candidate(
-    candidate: &mut Candidate,
-    state_block: Option<BlockSummary>,
-    window: &OutcomeWindow,
-) -> Resolution {
-    let Some(state_block) = state_block else {
-        return Resolution::Undecided;
-    };
-    let resolution = window.resolve_payment(
-        &candidate.payment,
-        &state_block,
-        candidate.next_sequence,
-        candidate.open_height,
-    );
-    if matches!(resolution, Resolution::Open { .. }) {
-        candidate.open_height = state_block.height.max(window.last_block().height);
-    }
-    resolution
 }
 
 fn has_room(answers: &Answers) -> bool {

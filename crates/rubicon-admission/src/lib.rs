@@ -11,6 +11,7 @@
 //! | `check` | Reads the senders' final state, and verifies signatures in batches |
 //! | `pool` | Orders each sender's payments, and remembers who waits for them |
 //! | `window` | Knows the outcomes of recent final blocks, fed by `follower` |
+//! | `evidence` | Proves outcomes, accounts and settlement, with the trees in `outcome_cache` |
 //! | `settlement` | Waits until the destinations have executed a payment's credits |
 //!
 //! `docs/overload.md` describes the behaviour under load.
@@ -19,10 +20,12 @@ mod actor;
 mod answers;
 mod capacity;
 mod check;
+mod evidence;
 mod follower;
 mod handle;
 mod hash_chain;
 mod intake;
+mod outcome_cache;
 mod pool;
 mod queue;
 mod service;
@@ -32,7 +35,8 @@ mod settlement;
 mod test_payments;
 mod window;
 
+pub use evidence::{EvidenceError, EvidenceRequest};
 pub use handle::{Admission, PaymentQuery};
 pub use service::{CollatorService, describe_chain};
-pub use session::{AdmissionError, SessionReceiver, SessionSender};
+pub use session::{AdmissionError, ResultBatch, SessionReceiver, SessionSender};
 pub use window::OUTCOME_WINDOW_MS;

@@ -26,8 +26,6 @@ const MAX_COPIES: usize = 1 << 20;
 pub(crate) struct Tickets {
     first: Ticket,
     copies: Vec<Ticket>,
-    /// See [`Candidate::open_height`].
-    pub open_height: u64,
 }
 
 impl Tickets {
@@ -137,7 +135,6 @@ impl Pool {
         vacant.insert(Tickets {
             first: candidate.ticket,
             copies: Vec::new(),
-            open_height: candidate.open_height,
         });
         sender.pending_count += 1;
         let has_gap = sequence > sender.next_sequence;
@@ -226,7 +223,10 @@ impl Pool {
             }
             let candidate = sender.remove_held(0);
             self.held_bytes -= candidate.payment.as_bytes().len();
-            if !has_gap || candidate.payment.allow_gaps() {
+            if !has_gap
+                || (candidate.payment.allow_gaps()
+                    && sender.next_sequence >= candidate.min_next_sequence)
+            {
                 self.released.push(sender.release_payment(candidate));
             } else if let Some(tickets) = self.tickets.remove(candidate.payment.id()) {
                 sender.pending_count -= 1;

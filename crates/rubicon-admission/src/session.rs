@@ -8,14 +8,16 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_client::proto::{PaymentResult, Reason, WaitLevel};
-use rubicon_types::{ShardId, SignedPayment, TICK_MS};
+use rubicon_types::{RuleError, ShardId, SignedPayment, TICK_MS};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::{
     actor::Command,
     check::{Candidate, OVERLOADED, Refusal},
+    evidence::EvidenceRequest,
     handle::Admission,
     queue::{Chunk, FullFlag},
+    window::Resolution,
 };
 
 /// A session's submissions without a delivered result. At this count `submit` waits.
@@ -55,9 +57,18 @@ pub enum AdmissionError {
     Closed,
 }
 
+/// Results that became known together.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ResultBatch {
+    /// In no particular order.
+    pub results: Vec<PaymentResult>,
+    /// The argument of [`Admission::prove_results`].
+    pub evidence_request: EvidenceRequest,
+}
+
 #[derive(Default)]
 struct OutboxState {
-    messages: VecDeque<Vec<PaymentResult>>,
+    messages: VecDeque<ResultBatch>,
     unread_count: usize,
     is_input_closed: bool,
     error: Option<AdmissionError>,
@@ -117,16 +128,19 @@ impl SessionSender {
         wait_level: WaitLevel,
         payments: Vec<Bytes>,
     ) -> Result<(), AdmissionError> {
-        self.submit_or_refuse(wait_level, payments, None).await
+        self.submit_or_refuse(wait_level, payments, &[], None).await
     }
 
     /// Like [`Self::submit_payments`], but answers every payment with `refusal`, if given.
+    /// `min_next_sequences` has the [`Candidate::min_next_sequence`] of each payment, or of none.
     pub(crate) async fn submit_or_refuse(
         &mut self,
         wait_level: WaitLevel,
         payments: Vec<Bytes>,
+        min_next_sequences: &[u64],
         refusal: Option<Refusal>,
     ) -> Result<(), AdmissionError> {
+        let request_index = self.next_index;
         for payments in payments.chunks(CHUNK_PAYMENTS) {
             let permits = self
                 .outbox
@@ -142,13 +156,17 @@ impl SessionSender {
                 waits_for_settlement: wait_level == WaitLevel::Settled,
             });
             let refusal = refusal.or(self.is_full.load(Ordering::Relaxed).then_some(OVERLOADED));
-            let (chunk, refused) = match refusal {
+            let (mut chunk, refused) = match refusal {
                 Some(refusal) => (
                     Chunk::default(),
                     tickets.map(|ticket| (ticket, refusal)).collect(),
                 ),
                 None => self.decode_chunk(payments, tickets),
             };
+            for candidate in &mut chunk.candidates {
+                let offset = (candidate.ticket.index - request_index) as usize;
+                candidate.min_next_sequence = min_next_sequences.get(offset).copied().unwrap_or(0);
+            }
             let command = Command::Submit {
                 session,
                 chunk,
@@ -203,8 +221,13 @@ impl SessionSender {
                 excess_ms.clamp(TICK_MS, u32::MAX.into()),
             )
         });
+        // A block of protocol version 1 may have executed such a payment, and then decides it.
+        let broken_rule = payment.check_rules().err().map(|error| match error {
+            RuleError::SequenceJump(_) => Refusal::new(Reason::SequenceTooHigh, 0),
+            RuleError::UnsafeAddress(_) => Refusal::new(Reason::UnsafeAddress, 0),
+        });
         Ok(Candidate {
-            refusal,
+            refusal: broken_rule.or(refusal),
             ..Candidate::new(payment, ticket, work)
         })
     }
@@ -223,14 +246,14 @@ pub struct SessionReceiver(pub(crate) Arc<Outbox>);
 impl SessionReceiver {
     /// Returns the next results, or `None` when the sender was dropped and every payment has had
     /// its one result. It is cancel-safe.
-    pub async fn receive_results(&mut self) -> Result<Option<Vec<PaymentResult>>, AdmissionError> {
+    pub async fn receive_results(&mut self) -> Result<Option<ResultBatch>, AdmissionError> {
         loop {
             {
                 let mut state = self.0.state.lock();
-                if let Some(results) = state.messages.pop_front() {
-                    state.unread_count -= results.len();
-                    self.0.permits.add_permits(results.len());
-                    return Ok(Some(results));
+                if let Some(batch) = state.messages.pop_front() {
+                    state.unread_count -= batch.results.len();
+                    self.0.permits.add_permits(batch.results.len());
+                    return Ok(Some(batch));
                 }
                 if let Some(error) = state.error {
                     return Err(error);
@@ -253,19 +276,19 @@ impl Drop for SessionReceiver {
 struct Session {
     connection: ConnectionId,
     outbox: Arc<Outbox>,
-    staged: Vec<PaymentResult>,
+    staged: ResultBatch,
 }
 
 impl Session {
     fn publish_staged(&mut self) {
-        if self.staged.is_empty() {
+        if self.staged.results.is_empty() {
             return;
         }
-        let results = std::mem::take(&mut self.staged);
+        let batch = std::mem::take(&mut self.staged);
         self.outbox.update_state(|state| {
             if state.error.is_none() {
-                state.unread_count += results.len();
-                state.messages.push_back(results);
+                state.unread_count += batch.results.len();
+                state.messages.push_back(batch);
             }
         });
     }
@@ -287,7 +310,7 @@ impl Sessions {
             Session {
                 connection,
                 outbox,
-                staged: Vec::new(),
+                staged: ResultBatch::default(),
             },
         );
         self.next_id
@@ -304,16 +327,31 @@ impl Sessions {
             .map(|session| session.connection)
     }
 
+    /// Records what proves the next result of `ticket`.
+    pub fn request_evidence(
+        &mut self,
+        ticket: Ticket,
+        payment: &SignedPayment,
+        resolution: Resolution,
+    ) {
+        if let Some(session) = self.sessions.get_mut(&ticket.session) {
+            session
+                .staged
+                .evidence_request
+                .add_resolution(payment, resolution);
+        }
+    }
+
     /// Buffers the result of `ticket` until [`Self::publish_results`].
     pub fn stage_result(&mut self, ticket: Ticket, result: PaymentResult) {
         let Some(session) = self.sessions.get_mut(&ticket.session) else {
             return;
         };
-        session.staged.push(PaymentResult {
+        session.staged.results.push(PaymentResult {
             index: ticket.index,
             ..result
         });
-        match session.staged.len() {
+        match session.staged.results.len() {
             1 => self.with_staged.push(ticket.session),
             RESULTS_PER_MESSAGE => session.publish_staged(),
             _ => {}
@@ -391,8 +429,8 @@ mod tests {
         );
         sessions.close_all(AdmissionError::NotOwner(ShardId(0)));
         assert_eq!(
-            fast.receive_results().await,
-            Ok(Some(vec![PaymentResult::default()]))
+            fast.receive_results().await.unwrap().unwrap().results,
+            [PaymentResult::default()]
         );
         assert_eq!(
             fast.receive_results().await,

@@ -6,13 +6,18 @@ use std::{
 };
 
 use foldhash::{HashMap, HashMapExt, quality::FixedState};
-use rubicon_types::{Address, Hash, Outcome, ShardSet, SignedPayment};
+use rubicon_types::{
+    Address, Hash, Outcome, OutcomeLeaf, ShardSet, SignedPayment, TICK_MS, Verdict,
+    decide_displaced, is_expired_unused,
+};
 
 use crate::hash_chain::HashChain;
 
-/// The chain time for which a collator knows outcomes by id.
+/// The least chain time for which a collator knows outcomes by id.
 pub const OUTCOME_WINDOW_MS: u64 = 90_000;
-/// Above this count the window is shorter than [`OUTCOME_WINDOW_MS`]. A payment takes 16 to 40 bytes.
+/// The window is counted in blocks, so that an outage cannot age it before clients have resent.
+pub(crate) const WINDOW_BLOCKS: u64 = OUTCOME_WINDOW_MS / TICK_MS;
+/// Above this count the window is shorter than [`OUTCOME_WINDOW_MS`]. A payment takes 16 to 44 bytes.
 const MAX_PAYMENTS: u64 = 24 << 20;
 
 /// A final block of this shard.
@@ -41,21 +46,22 @@ pub(crate) enum Resolution {
         next_sequence: Option<u64>,
     },
     Executed(Execution),
+    /// Final chain time has passed the expiry, and the sequence number is unused.
     Expired,
-    Superseded,
+    /// Another payment used the sequence number in this block.
+    Displaced(BlockSummary, Verdict),
     /// The sequence number was consumed before the window.
     Pruned,
     /// The window is still loading the blocks that decide it.
     Undecided,
 }
 
-/// The sequence numbers that one sender consumed in one block.
+/// The sequence numbers that one sender took or skipped in one block.
 #[derive(Clone, Copy)]
 #[repr(C, packed(4))]
 struct SequenceRange {
+    first: u64,
     last: u64,
-    /// `last` minus the first. It saturates, which only narrows the range.
-    span: u32,
 }
 
 /// One block's entries in the two tables.
@@ -119,7 +125,7 @@ impl OutcomeWindow {
     pub fn insert_block<'a>(
         &mut self,
         block: BlockSummary,
-        externals: impl ExactSizeIterator<Item = (&'a SignedPayment, Outcome)>,
+        externals: impl ExactSizeIterator<Item = (&'a SignedPayment, OutcomeLeaf)>,
     ) {
         if block.height == self.last_block.height + 1 {
             self.last_block = block;
@@ -130,19 +136,22 @@ impl OutcomeWindow {
             return;
         }
         let mut sequences = HashMap::with_capacity(externals.len());
-        for (index, (payment, outcome)) in externals.enumerate() {
-            if outcome.consumes_sequence() {
+        for (index, (payment, leaf)) in externals.enumerate() {
+            if let Ok(outcome) = Outcome::try_from(leaf.outcome)
+                && outcome.consumes_sequence()
+            {
                 let value = (index as u32) << 1 | u32::from(outcome != Outcome::Executed);
                 self.ids.insert(self.hasher.hash_one(payment.id()), value);
                 let sequence = payment.sequence();
                 let sender = self.hasher.hash_one(payment.sender());
-                sequences.entry(sender).or_insert((sequence, sequence)).1 = sequence;
+                // A leaf of protocol version 1 has no sequence numbers.
+                let first = sequence + 1 - leaf.to_charge().sequence_count.max(1);
+                sequences.entry(sender).or_insert((first, sequence)).1 = sequence;
             }
         }
         // No lookup depends on the order of one block's senders.
         for (sender, (first, last)) in sequences {
-            let span = u32::try_from(last - first).unwrap_or(u32::MAX);
-            self.senders.insert(sender, SequenceRange { last, span });
+            self.senders.insert(sender, SequenceRange { first, last });
         }
         self.blocks.insert(block.height, block);
         self.segments.push_back(Segment {
@@ -154,9 +163,8 @@ impl OutcomeWindow {
     }
 
     fn evict_old_blocks(&mut self) {
-        while let Some((&height, oldest)) = self.blocks.first_key_value()
-            && (oldest.chain_time_ms + OUTCOME_WINDOW_MS < self.last_block.chain_time_ms
-                || self.ids.len() > MAX_PAYMENTS)
+        while let Some((&height, _)) = self.blocks.first_key_value()
+            && (height + WINDOW_BLOCKS < self.last_block.height || self.ids.len() > MAX_PAYMENTS)
         {
             self.blocks.remove(&height);
             self.floor_height = height;
@@ -198,7 +206,6 @@ impl OutcomeWindow {
 
     /// Decides `payment`, given its sender's `next_sequence` in the final state after `state_block`.
     ///
-    /// `open_height` is a height up to which it is known not to have been executed, or 0.
     /// A payment that can never run is expired or superseded by whichever happened first on the
     /// chain, so the answer does not depend on when it is asked.
     pub fn resolve_payment(
@@ -206,7 +213,6 @@ impl OutcomeWindow {
         payment: &SignedPayment,
         state_block: &BlockSummary,
         mut next_sequence: Option<u64>,
-        open_height: u64,
     ) -> Resolution {
         if state_block.height < self.floor_height {
             return Resolution::Undecided;
@@ -217,7 +223,7 @@ impl OutcomeWindow {
         }
         if next_sequence.is_none_or(|next| payment.sequence() >= next) {
             let chain_time_ms = state_block.chain_time_ms.max(self.last_block.chain_time_ms);
-            return match payment.expires_at_ms() < chain_time_ms {
+            return match is_expired_unused(payment, chain_time_ms, next_sequence.unwrap_or(0)) {
                 true => Resolution::Expired,
                 false => Resolution::Open { next_sequence },
             };
@@ -225,9 +231,10 @@ impl OutcomeWindow {
         if let Some(execution) = self.find_execution(payment.id()) {
             return Resolution::Executed(execution);
         }
-        match self.find_consuming_block(payment, open_height) {
-            Some(block) if payment.expires_at_ms() < block.chain_time_ms => Resolution::Expired,
-            Some(_) => Resolution::Superseded,
+        match self.find_consuming_block(payment) {
+            Some(&block) => {
+                Resolution::Displaced(block, decide_displaced(payment, block.chain_time_ms))
+            }
             None if self.is_backfilling || state_block.height > self.last_block.height => {
                 Resolution::Undecided
             }
@@ -235,22 +242,12 @@ impl OutcomeWindow {
         }
     }
 
-    /// The block that moved the sender past the payment's sequence number, if that is provably in the window.
-    fn find_consuming_block(
-        &self,
-        payment: &SignedPayment,
-        open_height: u64,
-    ) -> Option<&BlockSummary> {
-        let sequence = payment.sequence();
-        let mut is_covered = self.floor_height <= open_height;
-        let mut consuming_height = u64::MAX;
-        for (height, range) in self.list_ranges(payment.sender()) {
-            is_covered |= range.last - u64::from(range.span) <= sequence;
-            if range.last >= sequence {
-                consuming_height = consuming_height.min(height);
-            }
-        }
-        self.blocks.get(&consuming_height).filter(|_| is_covered)
+    /// The block that took or skipped the payment's sequence number, if it is in the window.
+    fn find_consuming_block(&self, payment: &SignedPayment) -> Option<&BlockSummary> {
+        let mut ranges = self.list_ranges(payment.sender());
+        let (height, _) =
+            ranges.find(|(_, range)| (range.first..=range.last).contains(&payment.sequence()))?;
+        self.blocks.get(&height)
     }
 }
 
@@ -259,8 +256,30 @@ mod tests {
     use super::*;
     use crate::test_payments::{create_payment, sign_content, summarize_block};
 
+    /// Each payment that uses its sequence number skips those after its sender's previous one.
     fn insert(window: &mut OutcomeWindow, height: u64, payments: &[(&SignedPayment, Outcome)]) {
-        window.insert_block(summarize_block(height), payments.iter().copied());
+        let create_leaf = |payment: &SignedPayment, outcome: Outcome| {
+            let ranges = window.list_ranges(payment.sender());
+            let lowest_sequence = if window.floor_height == 0 {
+                0
+            } else {
+                payment.sequence()
+            };
+            OutcomeLeaf {
+                first_sequence: ranges
+                    .map(|(_, range)| range.last + 1)
+                    .max()
+                    .unwrap_or(lowest_sequence),
+                next_sequence: payment.sequence() + 1,
+                outcome: outcome.into(),
+                ..OutcomeLeaf::default()
+            }
+        };
+        let leaves: Vec<_> = payments
+            .iter()
+            .map(|&(payment, outcome)| (payment, create_leaf(payment, outcome)))
+            .collect();
+        window.insert_block(summarize_block(height), leaves.into_iter());
     }
 
     fn create_expiring(sequence: u64, expires_at_ms: u64) -> SignedPayment {
@@ -288,7 +307,7 @@ mod tests {
             has_failed: true,
         };
         assert_eq!(
-            window.resolve_payment(&second, &summarize_block(2), Some(2), 0),
+            window.resolve_payment(&second, &summarize_block(2), Some(2)),
             Resolution::Executed(expected)
         );
     }
@@ -310,10 +329,16 @@ mod tests {
                 &[(&create_payment(1, 5 + height), Outcome::Executed)],
             );
             let resolve = |payment| {
-                window.resolve_payment(payment, &summarize_block(height), Some(6 + height), 0)
+                window.resolve_payment(payment, &summarize_block(height), Some(6 + height))
             };
-            assert_eq!(resolve(&expired), Resolution::Expired);
-            assert_eq!(resolve(&superseded), Resolution::Superseded);
+            assert_eq!(
+                resolve(&expired),
+                Resolution::Displaced(summarize_block(2), Verdict::Expired)
+            );
+            assert_eq!(
+                resolve(&superseded),
+                Resolution::Displaced(summarize_block(2), Verdict::Superseded)
+            );
         }
     }
 
@@ -329,15 +354,35 @@ mod tests {
                 &[(&create_payment(1, 2 * height), Outcome::Executed)],
             );
         }
-        let resolve =
-            |payment| window.resolve_payment(&payment, &summarize_block(200), Some(401), 0);
+        let resolve = |payment| window.resolve_payment(&payment, &summarize_block(200), Some(401));
         assert_eq!(resolve(old), Resolution::Pruned);
-        assert_eq!(resolve(create_payment(1, 99)), Resolution::Pruned);
-        assert_eq!(resolve(create_payment(1, 101)), Resolution::Superseded);
-        let pooled =
-            window.resolve_payment(&create_payment(1, 99), &summarize_block(200), Some(401), 49);
-        assert_eq!(pooled, Resolution::Superseded);
+        assert_eq!(resolve(create_payment(1, 98)), Resolution::Pruned);
+        assert_eq!(
+            resolve(create_payment(1, 99)),
+            Resolution::Displaced(summarize_block(50), Verdict::Superseded)
+        );
         assert_eq!(window.payment_count(), 151);
+    }
+
+    #[test]
+    fn outage_does_not_evict_the_payments_before_it() {
+        let mut window = OutcomeWindow::new(7, 16, summarize_block(0));
+        let payment = create_payment(1, 0);
+        insert(&mut window, 1, &[(&payment, Outcome::Executed)]);
+        let resumed = BlockSummary {
+            chain_time_ms: 10 * OUTCOME_WINDOW_MS,
+            ..summarize_block(2)
+        };
+        window.insert_block(resumed, std::iter::empty());
+        let expected = Execution {
+            block: summarize_block(1),
+            index: 0,
+            has_failed: false,
+        };
+        assert_eq!(
+            window.resolve_payment(&payment, &resumed, Some(1)),
+            Resolution::Executed(expected)
+        );
     }
 
     #[test]
@@ -345,7 +390,7 @@ mod tests {
         let mut window = OutcomeWindow::new(7, 16, summarize_block(10));
         let payment = create_payment(1, 3);
         let resolve = |window: &OutcomeWindow| {
-            window.resolve_payment(&payment, &summarize_block(11), Some(5), 0)
+            window.resolve_payment(&payment, &summarize_block(11), Some(5))
         };
         insert(
             &mut window,
@@ -366,12 +411,12 @@ mod tests {
         let mut window = OutcomeWindow::new(7, 16, summarize_block(0));
         let payment = create_expiring(0, 700);
         assert_eq!(
-            window.resolve_payment(&payment, &summarize_block(2), Some(1), 0),
+            window.resolve_payment(&payment, &summarize_block(2), Some(1)),
             Resolution::Undecided
         );
         insert(&mut window, 1, &[(&payment, Outcome::Executed)]);
         insert(&mut window, 2, &[]);
-        let resolution = window.resolve_payment(&payment, &summarize_block(0), Some(0), 0);
+        let resolution = window.resolve_payment(&payment, &summarize_block(0), Some(0));
         assert!(
             matches!(resolution, Resolution::Executed(_)),
             "{resolution:?}"

@@ -87,7 +87,12 @@ impl PaymentResult {
         self.status() == PaymentStatus::Refused
             && !matches!(
                 self.reason(),
-                Reason::Malformed | Reason::WrongChain | Reason::WrongShard | Reason::BadSignature
+                Reason::Malformed
+                    | Reason::WrongChain
+                    | Reason::WrongShard
+                    | Reason::BadSignature
+                    | Reason::SequenceTooHigh
+                    | Reason::UnsafeAddress
             )
     }
 

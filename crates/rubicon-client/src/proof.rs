@@ -10,7 +10,7 @@ use rubicon_master::{FinalMasterBlock, FinalityProof, FinalityVerifier, HeaderPr
 use rubicon_payments::Account;
 use rubicon_types::{
     Address, DecodeError, Genesis, Hash, Header, Outcome, QueueKey, ShardId, SignedPayment, decode,
-    encode, merkle, state_tree::AccountProof, verify_payments,
+    encode, state_tree::AccountProof, verify_payments,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -115,7 +115,7 @@ enum Evidence {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct OutcomeEvidence {
     index: u32,
-    code: u8,
+    leaf: rubicon_types::OutcomeLeaf,
     siblings: Vec<Hash>,
 }
 
@@ -261,12 +261,13 @@ impl Verifier {
         })?;
         let OutcomeEvidence {
             index,
-            code,
+            leaf,
             siblings,
         } = outcome;
         check(
             source.header.shard == self.get_shard(&payment.sender())
-                && merkle::verify_outcome(&source.header, *index, id, *code, siblings),
+                && leaf.id == *id
+                && rubicon_types::verify_outcomes(&source.header, &[(*index, *leaf)], siblings),
             || format!("the block does not contain this outcome of payment {id}"),
         )?;
         for destination in destinations {
@@ -285,7 +286,7 @@ impl Verifier {
                     && header.progress.is_executed(&address, &last_key)
             })
         };
-        let status = match Outcome::try_from(*code)? {
+        let status = match Outcome::try_from(leaf.outcome)? {
             Outcome::Executed
                 if payment
                     .recipients()

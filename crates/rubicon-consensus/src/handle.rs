@@ -9,12 +9,15 @@ use rubicon_master::{
 use rubicon_types::Epoch;
 use tokio::sync::watch;
 
-use crate::{chain::Chain, history, submission::Submitter, validator::Validator};
+use crate::{
+    chain::Chain, history, refresh::Refresher, submission::Submitter, validator::Validator,
+};
 
 /// A handle to the master chain. Cheap to clone.
 #[derive(Clone)]
 pub struct MasterChain {
     chain: Arc<Chain>,
+    refresher: Arc<Refresher>,
     submitter: Submitter,
     validator: Option<Arc<Validator>>,
 }
@@ -22,6 +25,7 @@ pub struct MasterChain {
 impl MasterChain {
     pub(crate) fn new(chain: Arc<Chain>, validator: Option<Arc<Validator>>) -> Self {
         Self {
+            refresher: Arc::default(),
             submitter: Submitter::start(&chain),
             chain,
             validator,
@@ -47,6 +51,13 @@ impl MasterChain {
     /// Returns the latest final state.
     pub fn get_state(&self) -> Arc<MasterState> {
         self.chain.get_head().state
+    }
+
+    /// Returns a final state that is at least as new as a synced validator's at the time of the
+    /// call. It takes a round trip, and waits for as long as no validator answers.
+    pub async fn refresh_state(&self) -> Arc<MasterState> {
+        self.refresher.refresh_chain(&self.chain).await;
+        self.get_state()
     }
 
     /// Returns the latest final state with its proof, which is `None` at height 0.

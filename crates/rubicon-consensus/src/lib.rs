@@ -13,6 +13,7 @@ mod message;
 mod node;
 mod provider;
 mod record;
+mod refresh;
 mod schedule;
 mod submission;
 mod validator;

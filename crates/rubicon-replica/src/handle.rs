@@ -86,6 +86,15 @@ impl ShardHandle {
         OwnedRwLockReadGuard::try_map(guard, |chain| chain.as_ref().map(|chain| &chain.state)).ok()
     }
 
+    /// Calls `read` with the locked state and the master height that made its final block final.
+    /// Returns `None` until a snapshot is loaded.
+    pub async fn read_state<R>(&self, read: impl FnOnce(&PaymentsState, u64) -> R) -> Option<R> {
+        let guard = self.0.chain.read().await;
+        guard
+            .as_ref()
+            .map(|chain| read(&chain.state, chain.final_master_height))
+    }
+
     /// Streams `payments`, whose signatures the caller has verified, to the verifiers and pools them.
     ///
     /// Payments enter blocks in the order of submission. Those of an abandoned block return to the

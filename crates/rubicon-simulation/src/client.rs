@@ -256,7 +256,12 @@ impl Cluster {
                     receiver.receive_results(),
                 )
                 .await;
-            let results = results.transpose().ok()?.flatten().unwrap_or_default();
+            let results = results
+                .transpose()
+                .ok()?
+                .flatten()
+                .unwrap_or_default()
+                .results;
             if in_flight.is_empty() || !results.is_empty() {
                 last_progress_ms = runtime.now_ms();
             }

@@ -131,6 +131,7 @@ impl CollatorService {
     async fn locate_payment(
         &self,
         locator: Option<proto::PaymentLocator>,
+        include_evidence: bool,
     ) -> Result<(&Admission, PaymentQuery, proto::PaymentResult), Status> {
         let locator = locator.unwrap_or_default();
         let parse_id = || parse_hash_field("id", &locator.id).map(|id| PaymentQuery::Id(Hash(id)));
@@ -156,7 +157,10 @@ impl CollatorService {
             "this collator follows no shard",
         ));
         for admission in candidates {
-            let result = admission.get_status(&query).await?;
+            let result = match include_evidence {
+                true => admission.prove_status(&query).await?,
+                false => admission.get_status(&query).await?,
+            };
             let is_known = result.status() != proto::PaymentStatus::Unknown;
             located = Ok((admission, query.clone(), result));
             if is_known {
@@ -214,8 +218,20 @@ impl Rubicon for CollatorService {
         request: Request<proto::GetStatusRequest>,
     ) -> Reply<proto::PaymentResult> {
         let _permit = self.reads.acquire_permit()?;
-        let (_, _, result) = self.locate_payment(request.into_inner().locator).await?;
+        let request = request.into_inner();
+        let (_, _, result) = self
+            .locate_payment(request.locator, request.include_evidence)
+            .await?;
         Ok(Response::new(result))
+    }
+
+    async fn get_settlement(
+        &self,
+        request: Request<proto::GetSettlementRequest>,
+    ) -> Reply<proto::GetSettlementResponse> {
+        self.read_settlement(request.into_inner())
+            .await
+            .map(Response::new)
     }
 
     async fn get_account(

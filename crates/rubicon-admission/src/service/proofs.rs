@@ -3,8 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use rubicon_client::evidence::AccountEntry;
 use rubicon_client::proto::{self, PaymentStatus};
 use rubicon_master::FinalMasterBlock;
+use rubicon_payments::Account;
 use rubicon_replica::{FinalBlock, ShardHandle};
 use rubicon_runtime::Priority;
 use rubicon_types::{Address, Header, encode};
@@ -12,7 +14,7 @@ use tonic::Status;
 
 use super::{CollatorService, describe_read_error, parse_hash_field};
 use crate::{
-    AdmissionError,
+    EvidenceError,
     answers::describe_execution,
     settlement::{get_last_key, is_settled},
     window::Resolution,
@@ -23,6 +25,16 @@ const MASTER_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 async fn read_block(shard: &ShardHandle, height: u64) -> Result<Arc<FinalBlock>, Status> {
     let block = shard.read_final_block(height).await;
     block.map_err(|error| describe_read_error(shard.shard(), height, &error))
+}
+
+impl From<EvidenceError> for Status {
+    fn from(error: EvidenceError) -> Self {
+        match error {
+            EvidenceError::Incomplete(_) => Self::not_found(error.to_string()),
+            EvidenceError::Pruned(_) => Self::out_of_range(error.to_string()),
+            EvidenceError::Unavailable(message) => Self::unavailable(message),
+        }
+    }
 }
 
 impl CollatorService {
@@ -68,68 +80,55 @@ impl CollatorService {
         &self,
         request: proto::GetAccountRequest,
     ) -> Result<proto::GetAccountResponse, Status> {
-        let limit = if request.include_proof {
-            &self.proofs
-        } else {
-            &self.reads
-        };
-        let _permit = limit.acquire_permit()?;
+        let _permit = self.reads.acquire_permit()?;
         let address = Address(parse_hash_field("address", &request.address)?);
-        let shard_number = self.get_shard_number(&address);
-        let shard = self.find_synced_shard(shard_number)?.shard();
-
-        // A client that was told of a settlement must find the credit in the balance.
-        let known_height = self.master.get_state().shards[shard.shard().index()]
-            .header
-            .height;
-        let mut statuses = shard.watch_status();
-        let caught_up = async {
-            statuses
-                .wait_for(|status| status.final_height >= known_height)
-                .await
-                .is_ok()
-        };
-        let not_synced = AdmissionError::NotSynced(shard.shard());
-        tokio::time::timeout(MASTER_BLOCK_TIMEOUT, caught_up)
-            .await
-            .map_err(|_| not_synced)?;
-
-        let state = shard.lock_state().await.ok_or(not_synced)?;
-        let account = state.get_final_account(&address).cloned();
-        let proof = request.include_proof.then(|| {
-            (
-                state.final_header().clone(),
-                state.prove_final_account(&address),
-            )
-        });
-        let height = state.final_header().height;
-        drop(state);
-        let status = statuses.borrow().clone();
-        let master_height = match status.final_height == height {
-            true => status.final_master_height,
-            false if height == 0 => 0,
-            false => read_block(shard, height).await?.finality.master_height,
-        };
+        let shard = self.get_shard_number(&address);
+        let mut evidence = self
+            .find_synced_shard(shard)?
+            .prove_current_account(address)
+            .await?;
         let mut response = proto::GetAccountResponse {
-            shard: shard_number,
-            height,
-            master_height,
+            shard,
             ..Default::default()
         };
-        if let Some(account) = account {
-            response.exists = true;
-            response.balance = account.balance;
-            response.next_sequence = account.next_sequence;
-            response.is_closed = account.is_closed();
-            response.account = account.to_bytes().into();
+        if let Some(block) = &evidence.block {
+            (response.height, response.master_height) =
+                (block.header.height, block.master_height());
         }
-        if let Some((header, proof)) = proof {
-            response.proof = proof.map(|proof| encode(&proof).into()).unwrap_or_default();
-            if height > 0 {
-                response.header = Some(self.prove_header(&header, master_height).await?);
+        let proof = match evidence.accounts.remove(0).1 {
+            AccountEntry::Absent(proof) => encode(&proof),
+            AccountEntry::Present(bytes, proof) => {
+                let account = Account::from_bytes(&bytes).expect("the state encoded the account");
+                response.exists = true;
+                response.balance = account.balance;
+                response.next_sequence = account.next_sequence;
+                response.is_closed = account.is_closed();
+                response.account = bytes.into();
+                encode(&proof)
             }
+        };
+        if request.include_proof {
+            response.proof = proof.into();
+            response.header = evidence.block.as_ref().map(Into::into);
         }
         Ok(response)
+    }
+
+    pub(super) async fn read_settlement(
+        &self,
+        request: proto::GetSettlementRequest,
+    ) -> Result<proto::GetSettlementResponse, Status> {
+        let _permit = self.reads.acquire_permit()?;
+        let (_, credits) = request
+            .parse(self.shard_count)
+            .map_err(|error| Status::invalid_argument(error.to_string()))?;
+        let evidence = self
+            .find_synced_shard(request.shard)?
+            .prove_settlement(credits)
+            .await?;
+        Ok(proto::GetSettlementResponse {
+            evidence: encode(&evidence).into(),
+        })
     }
 
     pub(super) async fn build_receipt(
@@ -137,7 +136,7 @@ impl CollatorService {
         locator: Option<proto::PaymentLocator>,
     ) -> Result<proto::Receipt, Status> {
         let _permit = self.proofs.acquire_permit()?;
-        let (admission, query, _) = self.locate_payment(locator).await?;
+        let (admission, query, _) = self.locate_payment(locator, false).await?;
         let shard = admission.shard();
         let execution = match admission.look_up_payment(&query).await?.resolution {
             Resolution::Executed(execution) => execution,
@@ -181,7 +180,7 @@ impl CollatorService {
             .0
             .runtime
             .compute(Priority::Background, move || {
-                block.prove_outcome(execution.index)
+                block.prove_outcomes(&[execution.index as u32])
             })
             .await;
         Ok(proto::Receipt {
@@ -189,7 +188,7 @@ impl CollatorService {
             payment: payment.as_bytes().clone(),
             outcome_proof: encode(&(
                 execution.index as u32,
-                source.block.outcomes[execution.index],
+                source.block.get_outcome_leaf(execution.index),
                 siblings,
             ))
             .into(),

@@ -1,15 +1,15 @@
 //! Submit and SubmitPayment over sessions.
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rubicon_client::proto::{self, Reason};
 use rubicon_listener::{Caller, UnansweredPayments};
-use rubicon_types::SignedPayment;
+use rubicon_types::{SignedPayment, encode};
 use tokio::sync::oneshot;
 use tonic::{Request, Status, Streaming, codegen::BoxStream};
 
 use super::CollatorService;
-use crate::{AdmissionError, SessionSender, check::Refusal};
+use crate::{Admission, AdmissionError, ResultBatch, SessionSender, check::Refusal};
 
 impl CollatorService {
     pub(super) async fn open_submit_stream(
@@ -22,10 +22,9 @@ impl CollatorService {
         let Some(first) = requests.message().await? else {
             return Ok(stream::empty().boxed());
         };
-        let (sender, receiver) = self
-            .find_shard(self.select_shard(&first)?)?
-            .open_session(connection)
-            .await?;
+        let admission = self.find_shard(self.select_shard(&first)?)?;
+        let (sender, receiver) = admission.open_session(connection).await?;
+        let prover = first.include_evidence.then(|| admission.clone());
 
         // Requests are read by their own task, so that sending results never delays them.
         let (mut failure_sender, failure) = oneshot::channel();
@@ -48,18 +47,14 @@ impl CollatorService {
                 Ok(status) = &mut state.1, if !state.1.is_terminated() => return Err(status),
                 results = state.0.receive_results() => results?,
             };
-            Ok(results.map(|results| {
-                state.2.remove_payments(results.len());
-                (
-                    proto::SubmitResponse {
-                        results,
-                        ..Default::default()
-                    },
-                    state,
-                )
+            Ok(results.map(|batch| {
+                state.2.remove_payments(batch.results.len());
+                (batch, state)
             }))
         });
-        Ok(responses.boxed())
+        Ok(responses
+            .and_then(move |batch| create_response(batch, prover.clone()).map(Ok))
+            .boxed())
     }
 
     fn select_shard(&self, first: &proto::SubmitRequest) -> Result<u32, Status> {
@@ -100,12 +95,24 @@ impl CollatorService {
         let result = receiver
             .receive_results()
             .await?
-            .and_then(|mut results| results.pop());
+            .and_then(|mut batch| batch.results.pop());
         let result = result.ok_or(AdmissionError::Closed)?;
         Ok(proto::PaymentResult {
             id: Bytes::copy_from_slice(&payment.id().0),
             ..result
         })
+    }
+}
+
+/// The response with the results of `batch`, and their evidence if there is a `prover`.
+async fn create_response(batch: ResultBatch, prover: Option<Admission>) -> proto::SubmitResponse {
+    let evidence = match prover {
+        Some(prover) => encode(&prover.prove_results(batch.evidence_request).await).into(),
+        None => Bytes::new(),
+    };
+    proto::SubmitResponse {
+        results: batch.results,
+        evidence,
     }
 }
 
@@ -126,7 +133,12 @@ async fn forward_requests(
         unanswered.add_request(&request, 0).await?;
         let refusal = (!is_this_chain).then_some(Refusal::new(Reason::WrongChain, 0));
         if sender
-            .submit_or_refuse(request.wait_level(), request.payments, refusal)
+            .submit_or_refuse(
+                request.wait_level(),
+                request.payments,
+                &request.min_next_sequences,
+                refusal,
+            )
             .await
             .is_err()
         {

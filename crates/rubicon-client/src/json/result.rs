@@ -102,6 +102,10 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::Malformed => "the payment is not well formed",
         Reason::WrongChain => "chain_id names another chain",
         Reason::WrongShard => "the sender belongs to another shard",
+        Reason::SequenceTooHigh => "with allow_gaps, sequence must be below 2^63",
+        Reason::UnsafeAddress => {
+            "a recipient or the forwarding target is a key of small order, so anyone could take the money"
+        }
         Reason::BadSignature => "the signature does not match the sender and the signed fields",
         Reason::UnknownSender => "the sender's account does not exist",
         Reason::LifetimeTooLong => "expires_at_ms is more than max_payment_lifetime_ms ahead",

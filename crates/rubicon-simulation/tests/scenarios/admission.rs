@@ -70,7 +70,7 @@ impl Session {
         let collected = results.clone();
         cluster.runtime.spawn("collect_results", async move {
             while let Ok(Some(batch)) = receiver.receive_results().await {
-                for result in batch {
+                for result in batch.results {
                     assert_eq!(collected.lock().insert(result.index, result), None);
                 }
             }

@@ -1,0 +1,336 @@
+//! Builds the evidence from which a client derives results. It runs outside the actor.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{FutureExt, future::join_all};
+use rubicon_client::evidence::{
+    AccountEntry, AccountEvidence, Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence,
+};
+use rubicon_master::MasterState;
+use rubicon_payments::PaymentsState;
+use rubicon_replica::{FinalBlock, ReadError};
+use rubicon_runtime::Priority;
+use rubicon_types::{
+    Address, BounceList, CreditSet, Header, ProcessingPosition, SearchStep, SettlementSearch,
+    ShardId, SignedPayment,
+};
+
+use crate::{
+    Admission, AdmissionError,
+    follower::spawn_with_result,
+    outcome_cache::{LeafSelection, ProvableBlock},
+    window::{Resolution, WINDOW_BLOCKS},
+};
+
+/// The limit on waiting for a master block, for the master chain's height, and for the replica.
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a stream's results wait for the evidence of resent payments from older blocks.
+const OLD_BLOCK_TIMEOUT: Duration = Duration::from_millis(25);
+/// A block is older if more blocks than this have followed it.
+const MAX_RECENT_AGE: u64 = 8;
+/// The limit on the encoded evidence of one response, within gRPC's default of 4 MiB per message.
+const MAX_EVIDENCE_BYTES: usize = 3 << 20;
+/// The accounts that one response proves while it holds the state's lock.
+const MAX_PROVED_ACCOUNTS: usize = 1024;
+
+/// Evidence cannot be served.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvidenceError {
+    /// The credits have not all been executed.
+    #[error("shard {0} has not executed all of these credits")]
+    Incomplete(ShardId),
+    /// The blocks are too old for a collator.
+    #[error("this collator no longer serves these blocks of shard {0}; ask an indexer")]
+    Pruned(ShardId),
+    /// Another server, or a later request, may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// What proves some results.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EvidenceRequest {
+    /// By height.
+    leaves: BTreeMap<u64, LeafSelection>,
+    accounts: BTreeSet<Address>,
+}
+
+impl EvidenceRequest {
+    /// Adds what proves that `payment` has `resolution`.
+    pub(crate) fn add_resolution(&mut self, payment: &SignedPayment, resolution: Resolution) {
+        match resolution {
+            Resolution::Executed(execution) => {
+                let selection = self.leaves.entry(execution.block.height).or_default();
+                selection.indexes.push(execution.index as u32);
+            }
+            Resolution::Displaced(block, _) => {
+                let selection = self.leaves.entry(block.height).or_default();
+                selection
+                    .sequences
+                    .push((payment.sender(), payment.sequence()));
+            }
+            Resolution::Expired => drop(self.accounts.insert(payment.sender())),
+            Resolution::Open { .. } | Resolution::Pruned | Resolution::Undecided => {}
+        }
+    }
+}
+
+/// What is left of [`MAX_EVIDENCE_BYTES`].
+struct ByteBudget(usize);
+
+impl ByteBudget {
+    /// Subtracts the encoded size of `item` if it fits, and returns whether it does.
+    fn reserve_item(&mut self, item: &impl borsh::BorshSerialize) -> bool {
+        let remaining_bytes = borsh::object_length(item)
+            .ok()
+            .and_then(|length| self.0.checked_sub(length));
+        remaining_bytes.inspect(|&bytes| self.0 = bytes).is_some()
+    }
+}
+
+impl Admission {
+    /// Builds the evidence for a stream's results. It leaves out what is unavailable, too large or
+    /// slow to read; the client gets that through [`prove_status`](Self::prove_status).
+    pub async fn prove_results(&self, request: EvidenceRequest) -> Evidence {
+        let newest_height = self.get_final_height();
+        let (mut recent, mut older) = (Vec::new(), Vec::new());
+        for (height, selection) in request.leaves.into_iter().rev() {
+            let proof = self.prove_outcomes(height, selection);
+            match height + MAX_RECENT_AGE >= newest_height {
+                true => recent.push(proof),
+                false => older.push(self.0.runtime.timeout(OLD_BLOCK_TIMEOUT, proof)),
+            }
+        }
+        let (recent, older) = futures::join!(join_all(recent), join_all(older));
+        let mut budget = ByteBudget(MAX_EVIDENCE_BYTES);
+        let outcomes = recent
+            .into_iter()
+            .chain(older.into_iter().flatten())
+            .flatten();
+        let outcomes = outcomes
+            .filter(|proof| !proof.leaves.is_empty() && budget.reserve_item(proof))
+            .collect();
+        let mut accounts = Vec::new();
+        if !request.accounts.is_empty() {
+            accounts.extend(self.prove_accounts(request.accounts, budget).await);
+        }
+        Evidence {
+            payment: Vec::new(),
+            outcomes,
+            accounts,
+        }
+    }
+
+    /// Builds the evidence that `payment` has `resolution`.
+    pub(crate) async fn prove_resolution(
+        &self,
+        payment: &SignedPayment,
+        resolution: Resolution,
+    ) -> Result<Evidence, EvidenceError> {
+        let (mut request, mut evidence) = (EvidenceRequest::default(), Evidence::default());
+        request.add_resolution(payment, resolution);
+        for (height, selection) in request.leaves {
+            // No leaf of protocol version 1 names a sequence number.
+            let proof = self.prove_outcomes(height, selection).await?;
+            evidence
+                .outcomes
+                .extend((!proof.leaves.is_empty()).then_some(proof));
+        }
+        if !request.accounts.is_empty() {
+            let budget = ByteBudget(MAX_EVIDENCE_BYTES);
+            evidence
+                .accounts
+                .push(self.prove_accounts(request.accounts, budget).await?);
+        }
+        Ok(evidence)
+    }
+
+    /// Proves the account `address`, or its absence, in a state that includes every block that a
+    /// validator knew to be final when the call began. A collator that was paused or cut off
+    /// therefore catches up first, or fails.
+    pub async fn prove_current_account(
+        &self,
+        address: Address,
+    ) -> Result<AccountEvidence, EvidenceError> {
+        self.wait_for_replica(self.0.master.refresh_state()).await?;
+        self.prove_accounts([address].into(), ByteBudget(usize::MAX))
+            .await
+    }
+
+    /// Proves which of `credits`, whose recipients must be in this shard, bounced.
+    pub async fn prove_settlement(
+        &self,
+        credits: CreditSet,
+    ) -> Result<SettlementEvidence, EvidenceError> {
+        self.wait_for_replica(async { self.0.master.get_state() })
+            .await?;
+        let (shard, newest_height) = (self.0.shard.shard(), self.get_final_height());
+        // A credit runs after its debit, so this covers the windows of the senders' shards.
+        let lowest_height = newest_height.saturating_sub(2 * WINDOW_BLOCKS);
+        let mut search = SettlementSearch::new(credits, lowest_height, newest_height);
+        let mut master_heights = BTreeMap::new();
+        let proof = loop {
+            let step = match search.next_height() {
+                0 => search.add_block(
+                    &self.0.genesis.get_header(shard),
+                    &ProcessingPosition::default(),
+                    &BounceList::default(),
+                ),
+                height => {
+                    let FinalBlock { block, finality } = &*self.read_block(height).await?;
+                    master_heights.insert(height, finality.master_height);
+                    search.add_block(&block.header, &block.position, &block.bounces)
+                }
+            };
+            match step {
+                SearchStep::Continue => {}
+                SearchStep::Found(proof) => break proof,
+                SearchStep::Incomplete => return Err(EvidenceError::Incomplete(shard)),
+                SearchStep::Pruned => return Err(EvidenceError::Pruned(shard)),
+            }
+        };
+        let header = &proof.blocks.last().expect("a proof has a block").header;
+        let block = self
+            .prove_header(header, master_heights[&header.height])
+            .await?;
+        Ok(SettlementEvidence { block, proof })
+    }
+
+    /// Waits until the replica has every block that the master state from `read_master` lists.
+    async fn wait_for_replica(
+        &self,
+        read_master: impl Future<Output = Arc<MasterState>>,
+    ) -> Result<(), EvidenceError> {
+        let (shard, mut statuses) = (self.0.shard.shard(), self.0.shard.watch_status());
+        let catch_up = async {
+            let height = read_master.await.shards[shard.index()].header.height;
+            statuses
+                .wait_for(|status| status.final_height >= height)
+                .await
+                .ok()
+                .map(drop)
+        };
+        self.0
+            .runtime
+            .timeout(READ_TIMEOUT, catch_up)
+            .await
+            .flatten()
+            .ok_or_else(|| self.describe_lag())
+    }
+
+    /// Starts loading the block at `height` at once, and does not stop if the future is dropped.
+    fn prove_outcomes(
+        &self,
+        height: u64,
+        selection: LeafSelection,
+    ) -> impl Future<Output = Result<OutcomeEvidence, EvidenceError>> + use<> {
+        let start_load = || {
+            spawn_with_result(
+                &self.0.runtime,
+                "admission_prove",
+                self.clone().load_block(height),
+            )
+        };
+        let load =
+            self.0
+                .outcome_cache
+                .lock()
+                .get_block(height, self.get_final_height(), start_load);
+        load.map(|block| Ok(block?.prove_leaves(selection)))
+    }
+
+    async fn load_block(self, height: u64) -> Result<Arc<ProvableBlock>, EvidenceError> {
+        let source = self.read_block(height).await?;
+        let evidence = self
+            .prove_header(&source.block.header, source.finality.master_height)
+            .await?;
+        let build_tree = move || Arc::new(ProvableBlock::new(evidence, &source.block));
+        Ok(self.0.runtime.compute(Priority::Critical, build_tree).await)
+    }
+
+    /// Proves the first of `addresses` that fit `budget`, in the newest final state.
+    async fn prove_accounts(
+        &self,
+        addresses: BTreeSet<Address>,
+        mut budget: ByteBudget,
+    ) -> Result<AccountEvidence, EvidenceError> {
+        let read_accounts = |state: &PaymentsState, master_height| {
+            let entries = addresses
+                .into_iter()
+                .take(MAX_PROVED_ACCOUNTS)
+                .map(|address| (address, prove_entry(state, &address)));
+            let accounts = entries
+                .take_while(|entry| budget.reserve_item(entry))
+                .collect();
+            (accounts, state.final_header().clone(), master_height)
+        };
+        let (accounts, header, master_height) = self
+            .0
+            .shard
+            .read_state(read_accounts)
+            .await
+            .ok_or_else(|| self.describe_lag())?;
+        let block = match header.height {
+            0 => None,
+            _ => Some(self.prove_header(&header, master_height).await?),
+        };
+        Ok(AccountEvidence { block, accounts })
+    }
+
+    async fn prove_header(
+        &self,
+        header: &Header,
+        master_height: u64,
+    ) -> Result<HeaderEvidence, EvidenceError> {
+        let master = self.0.master.fetch_block(master_height, READ_TIMEOUT).await;
+        master
+            .and_then(|master| HeaderEvidence::prove(&master, header))
+            .ok_or_else(|| {
+                EvidenceError::Unavailable(format!(
+                    "no reachable node has master block {master_height}"
+                ))
+            })
+    }
+
+    pub(crate) async fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, EvidenceError> {
+        let shard = self.0.shard.shard();
+        self.0
+            .shard
+            .read_final_block(height)
+            .await
+            .map_err(|error| match error {
+                ReadError::Pruned => EvidenceError::Pruned(shard),
+                _ => EvidenceError::Unavailable(format!(
+                    "cannot read shard {shard} at height {height}: {error}"
+                )),
+            })
+    }
+
+    fn get_final_height(&self) -> u64 {
+        self.0.shard.watch_status().borrow().final_height
+    }
+
+    fn describe_lag(&self) -> EvidenceError {
+        AdmissionError::NotSynced(self.0.shard.shard()).into()
+    }
+}
+
+impl From<AdmissionError> for EvidenceError {
+    fn from(error: AdmissionError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+fn prove_entry(state: &PaymentsState, address: &Address) -> AccountEntry {
+    match state
+        .get_final_account(address)
+        .zip(state.prove_final_account(address))
+    {
+        Some((account, proof)) => AccountEntry::Present(account.to_bytes(), proof),
+        None => AccountEntry::Absent(state.prove_final_absence(address)),
+    }
+}
