@@ -83,6 +83,7 @@ pub(crate) struct Chain {
     blocks: Mutex<Blocks>,
     state_sender: watch::Sender<Arc<MasterState>>,
     is_synced: AtomicBool,
+    is_clock_set: AtomicBool,
     change: Notify,
 }
 
@@ -158,6 +159,7 @@ impl Chain {
             state_sender: watch::Sender::new(Arc::clone(&blocks.head.state)),
             blocks: Mutex::new(blocks),
             is_synced: AtomicBool::new(false),
+            is_clock_set: AtomicBool::new(false),
             change: Notify::new(),
         });
         start_fork_handling(&chain, store.clone());
@@ -188,7 +190,17 @@ impl Chain {
     }
 
     pub fn is_synced(&self) -> bool {
-        self.is_synced.load(Ordering::Acquire) && !self.is_halted()
+        self.is_synced.load(Ordering::Acquire) && self.is_clock_set() && !self.is_halted()
+    }
+
+    pub fn is_clock_set(&self) -> bool {
+        self.is_clock_set.load(Ordering::Acquire)
+    }
+
+    pub fn mark_clock_set(&self) {
+        self.is_clock_set.store(true, Ordering::Release);
+        self.state_sender.send_modify(|_| {});
+        self.notify_change();
     }
 
     /// Whether the process holds the evidence of a fork.

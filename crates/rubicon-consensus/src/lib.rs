@@ -5,6 +5,7 @@
 //! [`MasterChain`]. `docs/consensus.md` describes the protocol.
 
 mod chain;
+mod clock;
 mod follower;
 mod fork;
 mod handle;
@@ -47,7 +48,8 @@ pub async fn start_follower(
     topology: Arc<Topology>,
 ) -> MasterChain {
     let node = Node::new(runtime, network, genesis, &topology);
-    let chain = Chain::start(node, store, records).await;
+    let chain = Chain::start(node, store.clone(), records).await;
+    clock::start_clock(&chain, store, records).await;
     follower::start_following(&chain, &topology);
     MasterChain::new(chain, None)
 }
@@ -72,6 +74,7 @@ pub async fn start_validator(
     let vote_pruner = store.register_pruner("master_votes");
     let chain = Chain::start(node, Some(store.clone()), records).await;
     provider::start_providing(&chain);
+    clock::start_clock(&chain, Some(store.clone()), records).await;
     history::start_backfill(&chain);
     let validator = validator::start_validator(&chain, store, vote_pruner, records, key).await;
     MasterChain::new(chain, Some(validator))

@@ -25,6 +25,8 @@ pub(crate) enum RecordKind {
     VotingStatus = 5,
     /// The `ForkEvidence` with which the process has halted.
     ForkEvidence = 13,
+    /// The `ClockRecord` of the process. The last one in the log applies.
+    Clock = 15,
 }
 
 impl RecordKind {

@@ -5,6 +5,7 @@
 
 mod admin;
 mod api;
+mod clock_fault;
 mod confirmation;
 mod disk_space;
 mod lifecycle;

@@ -45,6 +45,9 @@ pub fn run_process(config_path: &Path, role: RoleKind) -> Result<()> {
     let metrics = telemetry::install_telemetry(setup.config.log_format)?;
     crate::confirmation::consume_first_start(config_path, &setup.config.data_directory)?;
     rubicon_runtime::run(runtime_config, async |runtime| {
+        if setup.config.enable_fault_hooks {
+            crate::clock_fault::watch_clock_offset(&runtime, config_path);
+        }
         let start = async {
             match role {
                 RoleKind::Collator | RoleKind::Verifier => start_node(&runtime, &setup).await,

@@ -100,7 +100,7 @@ impl ShardHandle {
     /// Payments enter blocks in the order of submission. Those of an abandoned block return to the
     /// head of the pool. The pool is dropped when `term` ends. The caller bounds it by `pool_work`.
     pub fn submit_batch(&self, term: u64, payments: Vec<SignedPayment>) {
-        self.0.owner.submit_payments(term, payments);
+        (self.0.owner).submit_payments(term, self.0.process.runtime.now_ms(), payments);
     }
 
     /// Returns the final block at `height` (from 1), waiting for it if necessary. It comes from

@@ -4,6 +4,7 @@
 //! ([`run`]), in a `#[tokio::test]` ([`Runtime::for_tokio`]) and in the
 //! seeded simulator ([`simulate`], [`SimulatedProcess`]).
 
+mod clock;
 mod executor;
 mod pool;
 mod production;
@@ -11,9 +12,9 @@ mod simulated;
 
 use std::future::Future;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use production::TokioBackend;
@@ -39,6 +40,10 @@ pub enum Priority {
 #[derive(Clone)]
 pub struct Runtime {
     backend: Backend,
+    /// The chain clock minus the boot clock.
+    clock_offset_us: Arc<AtomicI64>,
+    /// The error that a fault hook adds to the wall clock.
+    wall_clock_offset_us: Arc<AtomicI64>,
 }
 
 #[derive(Clone)]
@@ -54,30 +59,19 @@ impl Runtime {
     ///
     /// Panics if called outside a tokio runtime.
     pub fn for_tokio(compute_thread_count: usize) -> Self {
-        Self {
-            backend: Backend::Tokio(Arc::new(TokioBackend::new(compute_thread_count))),
-        }
+        Self::new(Backend::Tokio(Arc::new(TokioBackend::new(
+            compute_thread_count,
+        ))))
     }
 
-    /// Returns the wall clock in milliseconds since the Unix epoch.
-    pub fn now_ms(&self) -> u64 {
-        self.now_us() / 1000
-    }
-
-    /// Returns the wall clock in microseconds since the Unix epoch.
-    pub fn now_us(&self) -> u64 {
-        match &self.backend {
-            Backend::Tokio(_) => production::read_wall_clock_us(),
-            Backend::Simulated(backend) => backend.read_wall_clock_us(),
-        }
-    }
-
-    /// Returns a monotonic clock in microseconds. Only differences between values are meaningful.
-    pub fn monotonic_us(&self) -> u64 {
-        match &self.backend {
-            Backend::Tokio(_) => production::read_monotonic_clock_us(),
-            Backend::Simulated(backend) => backend.read_monotonic_clock_us(),
-        }
+    fn new(backend: Backend) -> Self {
+        let runtime = Self {
+            backend,
+            clock_offset_us: Arc::default(),
+            wall_clock_offset_us: Arc::default(),
+        };
+        runtime.adjust_clock(runtime.read_wall_clock_us() as i64 - runtime.now_us() as i64);
+        runtime
     }
 
     /// Returns a future that completes `duration` after this call.
@@ -86,21 +80,6 @@ impl Runtime {
             Backend::Tokio(backend) => backend.sleep(duration),
             Backend::Simulated(backend) => backend.sleep(duration),
         }
-    }
-
-    /// Returns a future that completes once [`Self::now_ms`] is at least `deadline_ms`.
-    pub fn sleep_until_ms(&self, deadline_ms: u64) -> BoxFuture<'static, ()> {
-        // Bounds the time for which a step of the wall clock goes unnoticed.
-        const MAX_SLEEP_US: u64 = 10_000_000;
-        let runtime = self.clone();
-        let deadline_us = deadline_ms.saturating_mul(1000);
-        async move {
-            while let remaining_us @ 1.. = deadline_us.saturating_sub(runtime.now_us()) {
-                let duration = Duration::from_micros(remaining_us.min(MAX_SLEEP_US));
-                runtime.sleep(duration).await;
-            }
-        }
-        .boxed()
     }
 
     /// Returns the output of `future`, or `None` if `duration` elapses first.

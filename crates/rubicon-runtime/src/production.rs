@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::pool::{Pool, lower_thread_priority};
 use crate::{Priority, Runtime};
@@ -126,4 +127,17 @@ pub(crate) fn read_monotonic_clock_us() -> u64 {
 pub(crate) fn read_wall_clock_us() -> u64 {
     let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH);
     since_epoch.unwrap_or_default().as_micros() as u64
+}
+
+pub(crate) fn read_boot_clock_us() -> u64 {
+    #[cfg(target_os = "linux")]
+    let time = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
+}
+
+pub(crate) fn read_boot_id() -> Option<u128> {
+    let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
 }

@@ -2,7 +2,7 @@
 
 use std::future::Future;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -38,6 +38,7 @@ pub fn simulate<F: Future>(seed: u64, main: impl FnOnce(SimulatedContext) -> F) 
 #[derive(Clone)]
 pub struct SimulatedProcess {
     backend: Arc<SimulatedBackend>,
+    runtime: Runtime,
 }
 
 impl SimulatedProcess {
@@ -50,24 +51,26 @@ impl SimulatedProcess {
             executor: Arc::clone(&context.executor),
             process: context.executor.add_process(),
             span: Span::current(),
-            clock_offset_us: AtomicI64::new(0),
+            boot_id: AtomicU64::new(0),
             max_work_delay_us: AtomicU64::new(Self::DEFAULT_MAX_WORK_DELAY.as_micros() as u64),
         });
-        Self { backend }
+        let runtime = Runtime::new(Backend::Simulated(Arc::clone(&backend)));
+        Self { backend, runtime }
     }
 
     /// Returns the runtime of this process.
     pub fn runtime(&self) -> Runtime {
-        Runtime {
-            backend: Backend::Simulated(Arc::clone(&self.backend)),
-        }
+        self.runtime.clone()
     }
 
     /// Sets the difference between this process's wall clock and simulated time.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
-        self.backend
-            .clock_offset_us
-            .store(offset_ms.saturating_mul(1000), Ordering::Relaxed);
+        self.runtime.set_wall_clock_offset_ms(offset_ms);
+    }
+
+    /// Sets what [`Runtime::read_boot_id`] returns. It is initially 0.
+    pub fn set_boot_id(&self, boot_id: u64) {
+        self.backend.boot_id.store(boot_id, Ordering::Relaxed);
     }
 
     /// Sets the maximum latency of [`Runtime::compute`] and [`Runtime::run_blocking`].
@@ -102,7 +105,7 @@ pub(crate) struct SimulatedBackend {
     executor: Arc<Executor>,
     process: ProcessId,
     span: Span,
-    clock_offset_us: AtomicI64,
+    boot_id: AtomicU64,
     max_work_delay_us: AtomicU64,
 }
 
@@ -112,8 +115,11 @@ impl SimulatedBackend {
     }
 
     pub(crate) fn read_wall_clock_us(&self) -> u64 {
-        let time_us = SIMULATION_START_MS * 1000 + self.executor.get_elapsed_us();
-        time_us.saturating_add_signed(self.clock_offset_us.load(Ordering::Relaxed))
+        SIMULATION_START_MS * 1000 + self.executor.get_elapsed_us()
+    }
+
+    pub(crate) fn read_boot_id(&self) -> u128 {
+        self.boot_id.load(Ordering::Relaxed).into()
     }
 
     pub(crate) fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

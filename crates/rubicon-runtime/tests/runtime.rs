@@ -45,11 +45,12 @@ fn pause_and_kill_affect_only_their_process() {
 }
 
 #[test]
-fn sleep_until_follows_the_skewed_clock() {
+fn sleep_until_follows_the_chain_clock_and_ignores_the_wall_clock() {
     simulate(1, |context| async move {
         let observer = SimulatedProcess::start(&context).runtime();
         let process = SimulatedProcess::start(&context);
-        process.set_clock_offset_ms(-300);
+        process.set_clock_offset_ms(86_400_000);
+        process.runtime().adjust_clock(-300_000);
         let deadline_ms = observer.now_ms() + 1000;
         process.runtime().sleep_until_ms(deadline_ms).await;
         assert_eq!(observer.now_ms(), deadline_ms + 300);

@@ -33,6 +33,7 @@ pub(crate) struct Machine {
     /// `None` until the process has opened its disk.
     pub(crate) node: Option<Node>,
     pub(crate) clock_offset_ms: i64,
+    boot_id: u64,
     /// Whether a fault makes the disk return errors, so that the node is expected to exit.
     pub(crate) has_failing_disk: bool,
     /// Whether a fault is in progress, which excludes others on this machine.
@@ -83,6 +84,7 @@ impl Cluster {
                 process: None,
                 node: None,
                 clock_offset_ms: 0,
+                boot_id: 0,
                 has_failing_disk: false,
                 has_fault: false,
             })
@@ -150,6 +152,7 @@ impl Cluster {
         let runtime = process.runtime();
         let mut machine = self.lock_machine(id);
         process.set_clock_offset_ms(machine.clock_offset_ms);
+        process.set_boot_id(machine.boot_id);
         machine.process = Some(process);
         (runtime.clone(), self.fabric.start_node(&runtime, id))
     }
@@ -207,15 +210,24 @@ impl Cluster {
         }
     }
 
-    /// Kills node `id`, and drops or tears its unsynced writes.
+    /// Kills node `id`, drops or tears its unsynced writes, and reboots its machine.
     pub fn crash_node(&self, id: NodeId) {
         self.kill_node(id);
         self.get_disk(id).crash();
+        self.lock_machine(id).boot_id += 1;
     }
 
     /// Returns the disk of node `id`.
     pub fn get_disk(&self, id: NodeId) -> MemoryDisk {
         self.lock_machine(id).disk.clone()
+    }
+
+    /// Returns the runtime of node `id`, if it is running.
+    pub fn get_runtime(&self, id: NodeId) -> Option<Runtime> {
+        self.lock_machine(id)
+            .process
+            .as_ref()
+            .map(SimulatedProcess::runtime)
     }
 
     /// Returns node `id`, if it is running.

@@ -109,7 +109,7 @@ impl Cluster {
     }
 
     /// Adds `step_ms` to the wall clock of node `id`, across restarts.
-    pub(crate) fn step_clock(&self, id: NodeId, step_ms: i64) {
+    pub fn step_clock(&self, id: NodeId, step_ms: i64) {
         let mut machine = self.lock_machine(id);
         machine.clock_offset_ms += step_ms;
         machine

@@ -91,10 +91,17 @@ async fn wait_for_catch_up(cluster: &Cluster) {
 
     // A verifier waits for the tick on its own clock. If that is behind, blocks are final before
     // it votes, so the clock skew is suspended for this check alone.
-    let get_offset = |id: &NodeId| (*id, cluster.lock_machine(*id).clock_offset_ms);
-    let offsets: Vec<_> = nodes.iter().map(get_offset).collect();
-    for &(id, offset_ms) in &offsets {
-        cluster.step_clock(id, -offset_ms);
+    let runtimes = nodes.iter().filter_map(|id| cluster.get_runtime(*id));
+    let offsets: Vec<_> = runtimes
+        .map(|runtime| {
+            (
+                runtime.now_us() as i64 - cluster.runtime.now_us() as i64,
+                runtime,
+            )
+        })
+        .collect();
+    for (offset_us, runtime) in &offsets {
+        runtime.adjust_clock(-offset_us);
     }
     nodes.retain(|id| cluster.chain.get_validator(*id).is_some());
     let have_voted = || {
@@ -106,8 +113,8 @@ async fn wait_for_catch_up(cluster: &Cluster) {
     cluster
         .wait_until("every verifier votes", timeout_ms, have_voted)
         .await;
-    for (id, offset_ms) in offsets {
-        cluster.step_clock(id, offset_ms);
+    for (offset_us, runtime) in offsets {
+        runtime.adjust_clock(offset_us);
     }
 }
 

@@ -17,7 +17,7 @@ impl Validator {
     /// Waits until a block is due, builds it, and returns its hash.
     pub(super) async fn propose_block(self: &Arc<Self>, view: u64, parent_hash: Hash) -> Hash {
         self.chain
-            .wait_until(|| self.is_voting().then_some(()))
+            .wait_until(|| (self.is_voting() && self.chain.is_clock_set()).then_some(()))
             .await;
         let parent = self.obtain_state(parent_hash).await;
         // A term's first block is due at once: it shows everyone that the new leader is live.
@@ -58,6 +58,10 @@ impl Validator {
     ) -> bool {
         let find_block = || self.proposals.lock().get_block(&block_hash);
         let block = self.chain.wait_until(find_block).await;
+        (self
+            .chain
+            .wait_until(|| self.chain.is_clock_set().then_some(())))
+        .await;
         let parent = self.obtain_state(parent_hash).await;
         match self.check_block(view, parent, Arc::clone(&block)).await {
             Ok(state) => {

@@ -234,10 +234,18 @@ fn leader_with_a_wrong_clock_is_replaced() {
         simulate(1, |context| async move {
             let cluster = Cluster::start(context, 4).await;
             let leader = cluster.get_leader();
-            cluster
-                .get_process(leader)
-                .simulated
-                .set_clock_offset_ms(offset_ms);
+            // The error returns after every correction by the other validators.
+            let (observer, runtime) = (
+                cluster.runtime.clone(),
+                cluster.get_process(leader).simulated.runtime(),
+            );
+            cluster.runtime.spawn("wrong_clock", async move {
+                loop {
+                    let error_ms = runtime.now_ms() as i64 - observer.now_ms() as i64;
+                    runtime.adjust_clock((offset_ms - error_ms) * 1000);
+                    observer.sleep(std::time::Duration::from_millis(1)).await;
+                }
+            });
             cluster.wait_for_headers(3_000).await;
             assert_ne!(cluster.get_leader(), leader);
             let time_ms = cluster.get_chain(cluster.get_gateway()).get_state().time_ms;

@@ -75,7 +75,10 @@ fn corrupted_data_from_one_validator_is_refused() {
             cluster.sleep_ms(6_000).await;
             cluster.observations.lock().filter = Some(Box::new(move |delivery| {
                 let mut payload = delivery.payload.to_vec();
-                if delivery.origin.index() == faulty && delivery.recipient != delivery.origin {
+                if delivery.origin.index() == faulty
+                    && delivery.recipient != delivery.origin
+                    && !payload.is_empty()
+                {
                     let bit = runtime.random_u64() as usize % (payload.len() * 8);
                     payload[bit / 8] ^= 1 << (bit % 8);
                 }

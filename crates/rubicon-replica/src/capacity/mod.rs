@@ -95,8 +95,10 @@ impl Drop for MeteredJob {
 pub(crate) async fn run(process: Arc<Process>) {
     let runtime = &process.runtime;
     loop {
-        let update_at_ms =
-            (runtime.now_ms() - UPDATE_OFFSET_MS + 1).next_multiple_of(TICK_MS) + UPDATE_OFFSET_MS;
+        let update_at_ms = (runtime.now_ms() + 1)
+            .saturating_sub(UPDATE_OFFSET_MS)
+            .next_multiple_of(TICK_MS)
+            + UPDATE_OFFSET_MS;
         runtime.sleep_until_ms(update_at_ms).await;
         {
             let mut meter = process.capacity.meter.lock();

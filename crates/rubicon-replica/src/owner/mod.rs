@@ -13,15 +13,22 @@ use crate::{protocol::VoteMessage, recovery, shard::Shard};
 
 const MAX_QUEUED_VOTES: usize = 4096;
 
+/// Payments that admission has released.
+struct Submission {
+    term: u64,
+    submitted_at_ms: u64,
+    payments: Vec<SignedPayment>,
+}
+
 /// The sending side of the owner's mailbox.
 pub(crate) struct Address {
     /// Admission bounds this queue, through its budget for each tick.
-    payments: mpsc::UnboundedSender<(u64, Vec<SignedPayment>)>,
+    payments: mpsc::UnboundedSender<Submission>,
     votes: mpsc::Sender<(u16, VoteMessage)>,
 }
 
 pub(crate) struct Mailbox {
-    payments: mpsc::UnboundedReceiver<(u64, Vec<SignedPayment>)>,
+    payments: mpsc::UnboundedReceiver<Submission>,
     votes: mpsc::Receiver<(u16, VoteMessage)>,
 }
 
@@ -38,8 +45,12 @@ pub(crate) fn create_mailbox() -> (Address, Mailbox) {
 }
 
 impl Address {
-    pub fn submit_payments(&self, term: u64, payments: Vec<SignedPayment>) {
-        let _ = self.payments.send((term, payments));
+    pub fn submit_payments(&self, term: u64, submitted_at_ms: u64, payments: Vec<SignedPayment>) {
+        let _ = self.payments.send(Submission {
+            term,
+            submitted_at_ms,
+            payments,
+        });
     }
 
     /// A vote that does not fit is dropped; the owner asks for it again.

@@ -13,10 +13,14 @@ use crate::{
 /// A batch ends at this total work, because a block can exceed its limit by one batch.
 const BATCH_TOTAL_WORK: u64 = 200_000;
 
-pub(super) type PooledBatch = (Arc<Batch>, Work);
+pub(super) struct PooledBatch {
+    pub batch: Arc<Batch>,
+    pub work: Work,
+    pub submitted_at_ms: u64,
+}
 
 fn sum_work<'a>(batches: impl IntoIterator<Item = &'a PooledBatch>) -> Work {
-    batches.into_iter().map(|(_, work)| *work).sum()
+    batches.into_iter().map(|pooled| pooled.work).sum()
 }
 
 #[derive(Default)]
@@ -68,10 +72,18 @@ impl Pool {
             .map(|_| scaled_work);
     }
 
-    /// Removes the batches of the next block.
-    pub fn take_block(&mut self, limits: &Limits, max_total_work: Option<u64>) -> Vec<PooledBatch> {
+    /// Removes the batches of the block of `tick_ms`. Those submitted after that time stay, even if
+    /// the block is late, so that no payment executes at a chain time before it was sent.
+    pub fn take_block(
+        &mut self,
+        tick_ms: u64,
+        limits: &Limits,
+        max_total_work: Option<u64>,
+    ) -> Vec<PooledBatch> {
         let max_total_work = max_total_work.into_iter().chain(self.recovery_work).min();
-        let batches = self.batches.iter().map(|(batch, work)| (&**batch, *work));
+        let batches = (self.batches.iter())
+            .take_while(|pooled| pooled.submitted_at_ms <= tick_ms)
+            .map(|pooled| (&*pooled.batch, pooled.work));
         let count = count_block_batches(batches, limits, max_total_work);
         self.last_block_work = sum_work(self.batches.range(..count));
         self.batches.drain(..count).collect()

@@ -8,10 +8,10 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use rubicon_master::{Certificate, CertifiedHeader, VoteCollector};
-use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, NodeId, SignedPayment, TICK_MS, encode};
+use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, NodeId, TICK_MS, encode};
 
 use super::{
-    Mailbox,
+    Mailbox, Submission,
     pool::{Pool, PooledBatch, measure_batch},
 };
 use crate::{
@@ -83,7 +83,7 @@ pub(super) async fn run(shard: &Arc<Shard>, number: u64, mailbox: &mut Mailbox) 
                 .payments
                 .try_recv()
                 .into_iter()
-                .for_each(|(number, payments)| term.pool_payments(number, &payments));
+                .for_each(|submission| term.pool_payments(&submission));
         }
         let tick_ms = runtime.now_ms() / TICK_MS * TICK_MS;
         term.try_propose(tick_ms).await;
@@ -96,7 +96,7 @@ pub(super) async fn run(shard: &Arc<Shard>, number: u64, mailbox: &mut Mailbox) 
             biased;
             Some(Some(certified)) = term.commits.next() => term.submit_certificate(certified),
             Some((validator, message)) = mailbox.votes.recv() => term.handle_vote(validator, message),
-            Some((number, payments)) = mailbox.payments.recv() => term.pool_payments(number, payments.as_slice()),
+            Some(submission) = mailbox.payments.recv() => term.pool_payments(&submission),
             Ok(()) = master_state.changed() => {}
             Ok(()) = inbound_view.changed() => {}
             () = shard.wait_for_status(|status| status.final_height > final_height) => {}
@@ -112,9 +112,10 @@ impl Term<'_> {
         self.attempts.back()?.voting.as_ref()
     }
 
-    fn pool_payments(&mut self, term: u64, mut payments: &[SignedPayment]) {
+    fn pool_payments(&mut self, submission: &Submission) {
+        let mut payments = submission.payments.as_slice();
         let (shard, process) = (self.shard, &self.shard.process);
-        while term == self.number && !payments.is_empty() {
+        while submission.term == self.number && !payments.is_empty() {
             let (length, work) = measure_batch(payments, &process.epoch.config.limits, |payment| {
                 shard.sum_work([payment])
             });
@@ -129,7 +130,11 @@ impl Term<'_> {
                 .network
                 .multicast(&shard.peers.providers, BATCH_CHANNEL, message);
             shard.accept_batch(&batch);
-            self.pool.push((batch, work));
+            self.pool.push(PooledBatch {
+                batch,
+                work,
+                submitted_at_ms: submission.submitted_at_ms,
+            });
             payments = &payments[length..];
         }
     }
@@ -250,7 +255,11 @@ impl Term<'_> {
             // The attempt with the newest master block cannot run. One with the newest complete block follows.
             self.log_abort(tick_ms, height, "missing_slice", &missing);
         }
-        let batches = (self.pool).take_block(&process.epoch.config.limits, shard.get_work_limit());
+        let batches = (self.pool).take_block(
+            tick_ms,
+            &process.epoch.config.limits,
+            shard.get_work_limit(),
+        );
         let proposal = Arc::new(Proposal {
             shard: shard.id,
             term: self.number,
@@ -258,7 +267,7 @@ impl Term<'_> {
             parent_hash,
             chain_time_ms: tick_ms,
             master_ref: view.complete_master_height.max(parent.master_ref),
-            batch_hashes: batches.iter().map(|(batch, _)| batch.hash).collect(),
+            batch_hashes: batches.iter().map(|pooled| pooled.batch.hash).collect(),
         });
         let encoded_proposal = Bytes::from(encode(&*proposal));
         // When the build cannot lack a slice, the verifiers build at the same time as the owner.
@@ -268,7 +277,7 @@ impl Term<'_> {
         match shard
             .build_proposal(
                 proposal,
-                batches.iter().map(|(batch, _)| batch.clone()).collect(),
+                batches.iter().map(|pooled| pooled.batch.clone()).collect(),
                 view.queue,
             )
             .await

@@ -3,6 +3,7 @@
 mod admission;
 mod byzantine;
 mod capacity;
+mod clocks;
 mod crashes;
 mod failover;
 mod mock_collator;

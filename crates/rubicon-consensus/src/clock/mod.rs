@@ -1,0 +1,330 @@
+//! Sets the process's chain clock from the validators', and keeps it near theirs.
+//!
+//! Until it is set, the clock counts from the last final block's time, so setting it never moves
+//! it far backward, and the process neither proposes nor votes for a block. `docs/clocks.md`
+//! describes the rules.
+
+mod rules;
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rubicon_master::compute_quorum;
+use rubicon_network::{Channel, Lane, Requests};
+use rubicon_runtime::Runtime;
+use rubicon_store::{Location, RecordKey, Store};
+use rubicon_types::encode;
+
+use crate::{
+    chain::Chain,
+    record::{RecordKind, encode_record, read_record},
+};
+use rules::{LocalTimes, Sample, TOLERANCE_US};
+
+/// Serves an `Option<Reading>` for an empty request.
+const CLOCK_CHANNEL: Channel = Channel {
+    id: 15,
+    lane: Lane::Control,
+};
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const START_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a follower waits for one validator before it asks all of them.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a survey waits for the remaining validators once a quorum has responded.
+const GRACE_PERIOD: Duration = Duration::from_millis(100);
+
+/// A validator's chain clock if `is_set`, and otherwise the time that it proposes to start at.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Reading {
+    is_set: bool,
+    time_us: u64,
+}
+
+/// The log record from which a later run in the same boot of the host continues the chain clock.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct ClockRecord {
+    boot_id: u128,
+    /// The chain clock minus the boot clock.
+    boot_time_us: i64,
+}
+
+struct Clock {
+    chain: Arc<Chain>,
+    runtime: Runtime,
+    store: Option<Store>,
+    boot_id: Option<u128>,
+    /// The record of the previous run, if that was in this boot.
+    previous_record: Option<ClockRecord>,
+}
+
+/// Rewinds the chain clock to the head's time, and starts the tasks that set and serve it.
+pub(crate) async fn start_clock(
+    chain: &Arc<Chain>,
+    store: Option<Store>,
+    records: &[(RecordKey, Location)],
+) {
+    let runtime = chain.node.runtime.clone();
+    runtime.adjust_clock(subtract_us(get_head_time_us(chain), runtime.now_us()));
+    let record: Option<ClockRecord> =
+        match (&store, RecordKind::Clock.select_records(records).last()) {
+            (Some(store), Some((_, location))) => read_record(store, location).await,
+            _ => None,
+        };
+    let boot_id = runtime.read_boot_id();
+    let clock = Arc::new(Clock {
+        chain: Arc::clone(chain),
+        runtime: runtime.clone(),
+        store,
+        boot_id,
+        previous_record: record.filter(|record| Some(record.boot_id) == boot_id),
+    });
+    if clock.is_validator() {
+        let requests = chain.node.network.serve(CLOCK_CHANNEL);
+        runtime.spawn("clock_serve", Arc::clone(&clock).serve_requests(requests));
+    }
+    runtime.spawn("clock", async move {
+        clock.set_from_validators().await;
+        clock.track_validators().await;
+    });
+}
+
+fn subtract_us(left_us: u64, right_us: u64) -> i64 {
+    let convert = |time_us| i64::try_from(time_us).unwrap_or(i64::MAX);
+    convert(left_us) - convert(right_us)
+}
+
+fn get_head_time_us(chain: &Chain) -> u64 {
+    chain.get_head().state.time_ms.saturating_mul(1000)
+}
+
+impl Clock {
+    fn is_validator(&self) -> bool {
+        let node = &self.chain.node;
+        node.find_validator(node.network.local_id()).is_some()
+    }
+
+    fn count_validators(&self) -> usize {
+        self.chain.node.validator_nodes.len()
+    }
+
+    fn read_local_times(&self) -> LocalTimes {
+        let (runtime, now_us) = (&self.runtime, self.runtime.now_us());
+        let head_time_us = get_head_time_us(&self.chain);
+        LocalTimes {
+            wall_clock_us: subtract_us(runtime.read_wall_clock_us(), now_us),
+            previous_clock_us: (self.previous_record)
+                .map(|record| record.boot_time_us.saturating_sub(self.get_boot_time_us())),
+            last_block_us: (head_time_us > 0).then(|| subtract_us(head_time_us, now_us)),
+            is_confirmed: self.store.as_ref().is_some_and(Store::is_start_confirmed),
+        }
+    }
+
+    fn get_boot_time_us(&self) -> i64 {
+        subtract_us(self.runtime.now_us(), self.runtime.read_boot_clock_us())
+    }
+
+    async fn serve_requests(self: Arc<Self>, mut requests: Requests) {
+        while let Some((_, _, responder)) = requests.recv().await {
+            let (is_set, now_us) = (self.chain.is_clock_set(), self.runtime.now_us());
+            let offset_us = match is_set {
+                true => Some(0),
+                false => self.read_local_times().propose_offset_us(),
+            };
+            let reading = offset_us.map(|offset_us| Reading {
+                is_set,
+                time_us: now_us.saturating_add_signed(offset_us),
+            });
+            responder.respond(encode(&reading).into());
+        }
+    }
+
+    async fn request_sample(&self, validator: u16) -> Option<Sample> {
+        let (node, sent_at_us) = (&self.chain.node, self.runtime.now_us());
+        let response =
+            node.request::<Option<Reading>>(validator, CLOCK_CHANNEL, (), REQUEST_TIMEOUT);
+        let (reading, now_us) = (response.await??, self.runtime.now_us());
+        Some(Sample {
+            is_set: reading.is_set,
+            offset_us: subtract_us(reading.time_us, now_us),
+            round_trip_us: subtract_us(now_us, sent_at_us).max(0),
+        })
+    }
+
+    /// Calls `request` for every validator, until a quorum has responded or all have failed.
+    async fn collect_samples<F: Future<Output = Option<Sample>>>(
+        &self,
+        request: impl Fn(u16) -> F,
+    ) -> Vec<Sample> {
+        let validators = 0..self.count_validators() as u16;
+        let mut requests: FuturesUnordered<_> = validators.map(request).collect();
+        let mut samples = Vec::new();
+        while samples.len() < compute_quorum(self.count_validators())
+            && let Some(sample) = requests.next().await
+        {
+            samples.extend(sample);
+        }
+        let collect_remaining = async {
+            while let Some(sample) = requests.next().await {
+                samples.extend(sample);
+            }
+        };
+        self.runtime.timeout(GRACE_PERIOD, collect_remaining).await;
+        samples
+    }
+
+    /// Like [`Self::request_sample`], but retries until [`REQUEST_TIMEOUT`] has elapsed.
+    async fn poll_sample(&self, validator: u16) -> Option<Sample> {
+        let retry = async {
+            loop {
+                match self.request_sample(validator).await {
+                    Some(sample) => return sample,
+                    None => self.runtime.sleep(START_RETRY_INTERVAL).await,
+                }
+            }
+        };
+        self.runtime.timeout(REQUEST_TIMEOUT, retry).await
+    }
+
+    /// Waits for any validator whose clock is set, and returns the local estimate if they agree.
+    /// It saves a follower a connection to every validator.
+    async fn confirm_estimate(&self) -> Option<i64> {
+        loop {
+            self.update_gauges();
+            let request = self.request_sample(self.chain.node.select_peer());
+            let sample = self.runtime.timeout(CONFIRMATION_TIMEOUT, request).await?;
+            if let Some(sample) = sample.filter(|sample| sample.is_set) {
+                let estimate_us = self.read_local_times().estimate_offset_us();
+                return sample.confirms_offset(estimate_us).then_some(estimate_us);
+            }
+            self.runtime.sleep(START_RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Asks every validator, until their responses decide the offset at which to start.
+    async fn survey_validators(&self) -> i64 {
+        loop {
+            self.update_gauges();
+            let samples = (self.collect_samples(|validator| self.poll_sample(validator))).await;
+            let times = self.read_local_times();
+            let estimate_us = times.estimate_offset_us();
+            if let Some(offset_us) =
+                rules::choose_start_us(&samples, self.count_validators(), estimate_us)
+            {
+                return offset_us;
+            }
+            if self.is_validator() && times.propose_offset_us().is_none() {
+                tracing::warn!(
+                    gap_s =
+                        estimate_us.saturating_sub(times.last_block_us.unwrap_or(0)) / 1_000_000,
+                    "the time since the last final block is not within 0 to 3600 s; \
+                     correct this host's clock, or run `rubicon confirm-start` if it is right"
+                );
+            }
+        }
+    }
+
+    async fn set_from_validators(&self) {
+        let offset_us = if !self.is_validator()
+            && let Some(estimate_us) = self.confirm_estimate().await
+        {
+            estimate_us
+        } else {
+            self.survey_validators().await
+        };
+        self.runtime.adjust_clock(self.limit_step_us(offset_us));
+        self.chain.mark_clock_set();
+        let wall_clock_offset_ms = self.read_local_times().wall_clock_us / 1000;
+        tracing::info!(wall_clock_offset_ms, "chain clock set");
+    }
+
+    /// Compares the clock with one validator's each interval, and with all if that one disagrees.
+    async fn track_validators(&self) {
+        let (mut peer, mut stored) = (self.chain.node.select_peer(), None);
+        loop {
+            self.update_gauges();
+            self.store_record(&mut stored);
+            self.runtime.sleep(CHECK_INTERVAL).await;
+            let slew_us = rules::compute_slew_us(self.read_local_times().wall_clock_us);
+            self.runtime.adjust_clock(slew_us);
+            match self.request_sample(peer).await {
+                Some(sample) if sample.confirms_offset(0) => {
+                    peer = self.select_next_peer(peer);
+                    continue;
+                }
+                Some(sample) if sample.is_set => self.step_to_quorum().await,
+                _ => {}
+            }
+            peer = self.chain.node.select_peer();
+        }
+    }
+
+    /// Prefers the leader, which rotates, so that two wrong clocks cannot keep confirming each other.
+    fn select_next_peer(&self, peer: u16) -> u16 {
+        let (node, leader) = (&self.chain.node, self.chain.get_leader());
+        let is_usable =
+            node.get_node(leader) != node.network.local_id() && node.is_reachable(leader);
+        if is_usable { leader } else { peer }
+    }
+
+    async fn step_to_quorum(&self) {
+        let samples = (self.collect_samples(|validator| self.request_sample(validator))).await;
+        let step_us = rules::choose_step_us(&samples, self.count_validators());
+        if step_us != 0 {
+            let step_us = self.limit_step_us(step_us);
+            tracing::warn!(
+                step_ms = step_us / 1000,
+                "chain clock stepped to the validators'"
+            );
+            self.runtime.adjust_clock(step_us);
+        }
+    }
+
+    /// Keeps the clock from going back to before the last final block, by more than the tolerance.
+    fn limit_step_us(&self, step_us: i64) -> i64 {
+        let last_block_us = subtract_us(get_head_time_us(&self.chain), self.runtime.now_us());
+        step_us.max(last_block_us - TOLERANCE_US)
+    }
+
+    /// Appends a record to each new log segment, so that pruning leaves one, and whenever the
+    /// clock has moved. `stored` is the segment and `boot_time_us` of the last one.
+    fn store_record(&self, stored: &mut Option<(u64, i64)>) {
+        const MAX_ERROR_US: u64 = 10_000;
+        let (Some(store), Some(boot_id)) = (&self.store, self.boot_id) else {
+            return;
+        };
+        let boot_time_us = self.get_boot_time_us();
+        if stored.is_none_or(|(segment, stored_us)| {
+            segment != store.current_segment() || stored_us.abs_diff(boot_time_us) > MAX_ERROR_US
+        }) {
+            let record = encode_record(&ClockRecord {
+                boot_id,
+                boot_time_us,
+            });
+            let location = store.append(RecordKind::Clock.create_key(0), record);
+            *stored = Some((location.segment, boot_time_us));
+        }
+    }
+
+    fn update_gauges(&self) {
+        let offset_us = self.read_local_times().wall_clock_us;
+        metrics::gauge!("rubicon_clock_offset_seconds").set(offset_us as f64 / 1e6);
+        metrics::gauge!("rubicon_clock_is_set").set(u8::from(self.chain.is_clock_set()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clock_record_matches_golden_bytes() {
+        let record = ClockRecord {
+            boot_id: 0x0201,
+            boot_time_us: -2,
+        };
+        let expected = [&[1, 2][..], &[0; 14], &[254], &[255; 7]];
+        assert_eq!(encode(&record), expected.concat());
+    }
+}

@@ -1,0 +1,212 @@
+//! Chooses the value of a chain clock. This module has no I/O.
+//!
+//! Every time here is an offset from the local chain clock, in microseconds.
+
+use rubicon_master::compute_quorum;
+
+/// A clock that is this close to the validators' needs no correction.
+pub(super) const TOLERANCE_US: i64 = 250_000;
+/// The longest time since the last final block that needs no confirmation by the operators.
+const MAX_UNCONFIRMED_GAP_US: i64 = 3_600_000_000;
+/// The chain clock converges to a wall clock that is this close, and ignores any other.
+const MAX_SLEWED_OFFSET_US: i64 = 5_000_000;
+/// The largest slew in one interval of a second: 0.1%.
+const MAX_SLEW_US: i64 = 1_000;
+
+/// One validator's time.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sample {
+    /// Whether this is a running chain clock, rather than a proposal for a restart of the chain.
+    pub is_set: bool,
+    /// The offset if the response took no time.
+    pub offset_us: i64,
+    pub round_trip_us: i64,
+}
+
+impl Sample {
+    /// The value nearest to `reference_us` that the round trip allows.
+    fn estimate_offset_us(&self, reference_us: i64) -> i64 {
+        reference_us.clamp(
+            self.offset_us,
+            self.offset_us.saturating_add(self.round_trip_us),
+        )
+    }
+
+    /// Whether this is a running clock that agrees with `reference_us`.
+    pub fn confirms_offset(&self, reference_us: i64) -> bool {
+        self.is_set && is_within_tolerance(self.estimate_offset_us(reference_us), reference_us)
+    }
+}
+
+fn is_within_tolerance(left_us: i64, right_us: i64) -> bool {
+    left_us.abs_diff(right_us) <= TOLERANCE_US as u64
+}
+
+/// What a starting process knows about the time.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LocalTimes {
+    pub wall_clock_us: i64,
+    /// The chain clock of the previous run, if the host has not rebooted since.
+    pub previous_clock_us: Option<i64>,
+    /// The time of the last final block, if there is one.
+    pub last_block_us: Option<i64>,
+    /// Whether the operators have confirmed this start.
+    pub is_confirmed: bool,
+}
+
+impl LocalTimes {
+    /// The best estimate of the time that needs no peer.
+    pub fn estimate_offset_us(&self) -> i64 {
+        match self.is_confirmed {
+            true => (self.wall_clock_us).max(self.last_block_us.unwrap_or(i64::MIN)),
+            false => self.previous_clock_us.unwrap_or(self.wall_clock_us),
+        }
+    }
+
+    /// The time at which this validator would restart the chain, if it has a plausible one.
+    pub fn propose_offset_us(&self) -> Option<i64> {
+        let offset_us = self.estimate_offset_us();
+        let gap_us = offset_us.saturating_sub(self.last_block_us.unwrap_or(offset_us));
+        (self.is_confirmed || (0..=MAX_UNCONFIRMED_GAP_US).contains(&gap_us)).then_some(offset_us)
+    }
+}
+
+/// The offset at which a starting process sets its clock, if `samples` suffice to choose one.
+/// Running clocks take precedence once they must include an honest one.
+pub(super) fn choose_start_us(
+    samples: &[Sample],
+    validator_count: usize,
+    local_estimate_us: i64,
+) -> Option<i64> {
+    let quorum = compute_quorum(validator_count);
+    let faulty_count = validator_count - quorum;
+    let running = samples.iter().filter(|sample| sample.is_set);
+    select_offset_us(running, faulty_count, local_estimate_us).or_else(|| {
+        select_offset_us(samples.iter(), faulty_count, local_estimate_us)
+            .filter(|_| samples.len() >= quorum)
+    })
+}
+
+/// The step that returns a running clock to those of a quorum, or 0.
+pub(super) fn choose_step_us(samples: &[Sample], validator_count: usize) -> i64 {
+    let quorum = compute_quorum(validator_count);
+    let running = samples.iter().filter(|sample| sample.is_set);
+    select_offset_us(running.clone(), validator_count - quorum, 0)
+        .filter(|_| running.count() >= quorum)
+        .unwrap_or(0)
+}
+
+/// One interval's adjustment toward the wall clock.
+pub(super) fn compute_slew_us(wall_clock_us: i64) -> i64 {
+    match wall_clock_us.unsigned_abs() <= MAX_SLEWED_OFFSET_US as u64 {
+        true => wall_clock_us.clamp(-MAX_SLEW_US, MAX_SLEW_US),
+        false => 0,
+    }
+}
+
+/// The lower median of `samples`, but none of the highest `faulty_count`. `reference_us` replaces
+/// it if the two agree, because a local clock is more precise than a measurement over the network.
+fn select_offset_us<'a>(
+    samples: impl Iterator<Item = &'a Sample>,
+    faulty_count: usize,
+    reference_us: i64,
+) -> Option<i64> {
+    let estimates = samples.map(|sample| sample.estimate_offset_us(reference_us));
+    let mut offsets_us: Vec<_> = estimates.collect();
+    offsets_us.sort_unstable();
+    let max_index = offsets_us.len().checked_sub(faulty_count + 1)?;
+    let offset_us = offsets_us[max_index.min((offsets_us.len() - 1) / 2)];
+    match is_within_tolerance(offset_us, reference_us) {
+        true => Some(reference_us),
+        false => Some(offset_us),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY_US: i64 = 86_400_000_000;
+
+    fn create_samples(running_us: &[i64], proposed_us: &[i64]) -> Vec<Sample> {
+        let running = running_us.iter().map(|offset_us| (true, offset_us));
+        let proposed = proposed_us.iter().map(|offset_us| (false, offset_us));
+        let create_sample = |(is_set, &offset_us)| Sample {
+            is_set,
+            offset_us,
+            round_trip_us: 0,
+        };
+        running.chain(proposed).map(create_sample).collect()
+    }
+
+    #[test]
+    fn start_needs_an_honest_running_clock_or_a_quorum() {
+        let cases: [(usize, &[i64], &[i64], _); 7] = [
+            (4, &[5], &[DAY_US], None),
+            (4, &[5, 7], &[DAY_US, DAY_US], Some(5)),
+            (4, &[5, i64::MAX], &[], Some(5)),
+            (4, &[i64::MIN, 5, 7], &[], Some(5)),
+            (4, &[], &[5, 7, DAY_US], Some(7)),
+            (7, &[5, i64::MAX, i64::MAX], &[], Some(5)),
+            (4, &[DAY_US - 9, DAY_US + 9], &[], Some(DAY_US)),
+        ];
+        for (validator_count, running_us, proposed_us, expected) in cases {
+            let samples = create_samples(running_us, proposed_us);
+            let start_us = choose_start_us(&samples, validator_count, DAY_US);
+            assert_eq!(start_us, expected, "{samples:?}");
+        }
+    }
+
+    #[test]
+    fn running_clock_steps_only_to_a_running_quorum() {
+        let cases: [(&[i64], &[i64], _); 4] = [
+            (&[0, -DAY_US], &[-DAY_US, -DAY_US], 0),
+            (&[0, 9, DAY_US], &[], 0),
+            (&[0, 9, -DAY_US], &[], 0),
+            (&[0, 300_000, 300_001, 300_002], &[], 300_000),
+        ];
+        for (running_us, proposed_us, expected) in cases {
+            let samples = create_samples(running_us, proposed_us);
+            assert_eq!(choose_step_us(&samples, 4), expected, "{samples:?}");
+        }
+    }
+
+    #[test]
+    fn slow_responses_cause_no_step() {
+        let sample = Sample {
+            is_set: true,
+            offset_us: -800_000,
+            round_trip_us: 900_000,
+        };
+        assert!(sample.confirms_offset(0));
+        assert_eq!(choose_step_us(&[sample; 4], 4), 0);
+    }
+
+    #[test]
+    fn implausible_gap_needs_confirmation() {
+        const HOUR_US: i64 = MAX_UNCONFIRMED_GAP_US;
+        for (wall_clock_us, previous_clock_us, is_confirmed, expected) in [
+            (HOUR_US, None, false, Some(HOUR_US)),
+            (HOUR_US + 1, None, false, None),
+            (-1, None, false, None),
+            (DAY_US, Some(5), false, Some(5)),
+            (DAY_US, Some(DAY_US), false, None),
+            (DAY_US, Some(5), true, Some(DAY_US)),
+            (-DAY_US, None, true, Some(0)),
+        ] {
+            let times = LocalTimes {
+                wall_clock_us,
+                previous_clock_us,
+                last_block_us: Some(0),
+                is_confirmed,
+            };
+            assert_eq!(times.propose_offset_us(), expected, "{times:?}");
+        }
+    }
+
+    #[test]
+    fn slew_is_bounded_and_ignores_large_offsets() {
+        let offsets_us = [300, -1_000_000, 5_000_000, 5_000_001, i64::MIN];
+        assert_eq!(offsets_us.map(compute_slew_us), [300, -1_000, 1_000, 0, 0]);
+    }
+}

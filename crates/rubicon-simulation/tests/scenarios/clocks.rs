@@ -1,0 +1,158 @@
+//! Steps and drift of the nodes' clocks.
+
+use rubicon_client::proto::PaymentStatus;
+use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
+use rubicon_types::{NodeId, TICK_MS};
+
+use crate::{DESTINATION, SOURCE, assert_event, wait_for_answer, warm_up};
+
+const DAY_MS: i64 = 86_400_000;
+const STEPS_MS: [i64; 5] = [DAY_MS, 600_000, 4_000, -30_000, -DAY_MS];
+/// A payment's longest latency on a healthy chain.
+const NORMAL_TIMEOUT_MS: u64 = 1_500;
+const RESUME_TIMEOUT_MS: u64 = 5_000;
+
+async fn settle_payment(cluster: &Cluster, timeout_ms: u64) {
+    let recipient = cluster.chain.get_address(DESTINATION, 0);
+    let payment = cluster.submit_payment(SOURCE, &[recipient], 1);
+    wait_for_answer(cluster, payment, PaymentStatus::Settled, timeout_ms).await;
+    let (state, now_ms) = (cluster.get_master_state(), cluster.runtime.now_ms());
+    let shard_times_ms = state.shards.iter().map(|entry| entry.header.chain_time_ms);
+    let time_ms = shard_times_ms.fold(state.time_ms, u64::max);
+    assert!(
+        (now_ms - 2 * TICK_MS..now_ms + 50).contains(&time_ms),
+        "chain time is {time_ms} at {now_ms}"
+    );
+}
+
+fn step_clocks(cluster: &Cluster, nodes: &[NodeId], step_ms: i64) {
+    nodes.iter().for_each(|id| cluster.step_clock(*id, step_ms));
+}
+
+#[test]
+fn wall_clock_steps_delay_no_payment() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let (all_nodes, verifiers) = (
+            cluster.chain.list_nodes(),
+            cluster.chain.list_verifiers(SOURCE),
+        );
+        for nodes in [
+            &all_nodes[..],
+            &verifiers[..3],
+            &[cluster.get_owner(SOURCE)],
+        ] {
+            for step_ms in STEPS_MS.into_iter().flat_map(|step_ms| [step_ms, -step_ms]) {
+                step_clocks(cluster, nodes, step_ms);
+                for _ in 0..3 {
+                    settle_payment(cluster, NORMAL_TIMEOUT_MS).await;
+                }
+            }
+        }
+        assert_eq!(cluster.clients.count_answers(PaymentStatus::Expired), 0);
+    });
+}
+
+#[test]
+fn nodes_that_boot_with_a_wrong_clock_adopt_the_running_validators_time() {
+    for step_ms in STEPS_MS {
+        run_scenario(2, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let mut nodes = cluster.chain.list_nodes();
+            nodes.retain(|id| cluster.chain.get_validator(*id) < Some(2));
+            step_clocks(cluster, &cluster.chain.list_nodes(), step_ms);
+            cluster.inject_fault(&nodes, Fault::PowerLoss, 1_000).await;
+            settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+            step_clocks(cluster, &cluster.chain.list_nodes(), -step_ms);
+            settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+        });
+    }
+}
+
+#[test]
+fn restart_of_every_process_continues_the_clock_of_the_same_boot() {
+    for step_ms in STEPS_MS {
+        run_scenario(3, crate::create_pruning_parameters(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            cluster.sleep_ms(20_000).await;
+            cluster.stop_traffic();
+            let nodes = cluster.chain.list_nodes();
+            step_clocks(cluster, &nodes, step_ms);
+            cluster.sleep_ms(3_000).await;
+            cluster.inject_fault(&nodes, Fault::Kill, 8_000).await;
+            settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+        });
+    }
+}
+
+#[test]
+fn reboot_of_every_host_with_an_implausible_clock_waits_for_the_correction() {
+    // Over 13 validators multicast through relays, which check timestamps.
+    for (validator_count, step_ms) in [(1, DAY_MS), (4, DAY_MS), (4, -30_000), (16, DAY_MS)] {
+        let parameters = ChainParameters {
+            validator_count,
+            committee_size: validator_count,
+            ..ChainParameters::default()
+        };
+        run_scenario(4, parameters, async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let nodes = cluster.chain.list_nodes();
+            step_clocks(cluster, &nodes, step_ms);
+            cluster.inject_fault(&nodes, Fault::PowerLoss, 1_000).await;
+            let restarted_at_ms = cluster.runtime.now_ms();
+            cluster.sleep_ms(20_000).await;
+            assert!(cluster.get_master_state().time_ms < restarted_at_ms);
+            assert!(
+                nodes
+                    .iter()
+                    .all(|id| !cluster.get_node(*id).unwrap().master.is_synced())
+            );
+            step_clocks(cluster, &nodes, -step_ms);
+            settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+        });
+    }
+}
+
+#[test]
+fn drifting_clock_returns_to_the_quorum() {
+    for drift_us in [20_000, -20_000] {
+        run_scenario(5, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let nodes = [
+                cluster.get_owner(SOURCE),
+                cluster.chain.list_verifiers(SOURCE)[0],
+            ];
+            for id in nodes {
+                let runtime = cluster.get_runtime(id).unwrap();
+                for _ in 0..60 {
+                    runtime.adjust_clock(drift_us);
+                    cluster.sleep_ms(250).await;
+                    assert!(runtime.now_ms().abs_diff(cluster.runtime.now_ms()) < 400);
+                }
+            }
+            assert_event(cluster, "chain clock stepped to the validators'");
+            settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+        });
+    }
+}
+
+#[test]
+fn late_block_holds_no_payment_that_was_sent_after_its_time() {
+    run_scenario(6, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS) + TICK_MS;
+        cluster.runtime.sleep_until_ms(tick_ms - 10).await;
+        // The block of `tick_ms` is certified late, so the next one is proposed 500 ms after its tick.
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        cluster.start_fault(&verifiers, Fault::Pause, TICK_MS + 510);
+        let sent_at_ms = tick_ms + TICK_MS + 10;
+        cluster.runtime.sleep_until_ms(sent_at_ms).await;
+        settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+        let blocks = cluster.history.list_blocks(SOURCE);
+        let external_counts: Vec<_> = (blocks.iter().map(|block| &block.block.header))
+            .filter(|header| header.chain_time_ms > tick_ms)
+            .map(|header| (header.chain_time_ms - tick_ms, header.external_count))
+            .collect();
+        assert_eq!(external_counts[..2], [(TICK_MS, 0), (2 * TICK_MS, 1)]);
+    });
+}
