@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rubicon_client::Client;
 use rubicon_deploy::{
-    AdminClient, ChainSpec, LocalCluster, LocalOptions, OpeningAccounts, ProcessUsage, Supervisor,
-    SupervisorOptions, measure_directory_bytes,
+    AdminClient, ChainSpec, LocalCluster, LocalOptions, NodeConfig, OpeningAccounts, ProcessUsage,
+    Supervisor, SupervisorOptions, measure_directory_bytes,
 };
 use rubicon_types::{NodeId, Topology};
 
@@ -27,7 +27,7 @@ pub(crate) struct Cluster {
 }
 
 impl Workload {
-    /// Describes the chain that this workload runs on, with one gateway and one indexer.
+    /// Describes the chain that this workload runs on, with one gateway, indexer and archiver.
     pub fn to_chain_spec(&self) -> ChainSpec {
         ChainSpec {
             name: self.name.clone(),
@@ -46,6 +46,7 @@ impl Cluster {
         let spec = ChainSpec {
             gateway_count: 0,
             indexer_count: options.indexer.into(),
+            archiver_count: options.archiver.into(),
             ..workload.to_chain_spec()
         };
         let opening_accounts = OpeningAccounts::from(&spec);
@@ -111,8 +112,11 @@ impl Cluster {
     pub fn read_usage(&self, node: NodeId) -> Result<(ProcessUsage, u64)> {
         match self.get_local() {
             Some((supervisor, _)) => {
-                let disk_bytes = measure_directory_bytes(&supervisor.get_data_directory(node)?);
-                Ok((supervisor.get_usage(node), disk_bytes))
+                let config = NodeConfig::load(&supervisor.deployment().get_config_path(node))?;
+                Ok((
+                    supervisor.get_usage(node),
+                    measure_directory_bytes(config.get_storage_directory()),
+                ))
             }
             None => {
                 let status = self.admin_client.get_status(self.get_admin_address(node))?;

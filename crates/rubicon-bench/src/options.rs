@@ -50,6 +50,9 @@ pub struct RunOptions {
     /// Also run an indexer.
     #[arg(long, conflicts_with = "api", help_heading = "Local cluster")]
     pub indexer: bool,
+    /// Also run an archiver, with an archive in the data directory.
+    #[arg(long, conflicts_with = "api", help_heading = "Local cluster")]
+    pub archiver: bool,
 
     /// Use the running test chain with this gateway or collator. May be repeated.
     #[arg(long, value_name = "URL", help_heading = "Running cluster")]

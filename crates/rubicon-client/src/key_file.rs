@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{self, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -73,8 +73,35 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, KeyFileError> {
     }
 }
 
-/// Whether users other than the owner have access to the file at `path`.
+/// Whether users other than the owner have access to the file at `path`. The group of a file that
+/// root owns may read it, since that is how a secret mount gives a key to a service.
 pub fn is_key_file_exposed(path: &Path) -> bool {
     path.metadata()
-        .is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0)
+        .is_ok_and(|metadata| is_mode_exposed(metadata.mode(), metadata.uid()))
+}
+
+fn is_mode_exposed(mode: u32, owner_id: u32) -> bool {
+    mode & if owner_id == 0 { 0o037 } else { 0o077 } != 0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_mode_exposed;
+
+    #[test]
+    fn only_root_may_share_a_key_with_its_group() {
+        for (mode, owner_id, expected) in [
+            (0o600, 1000, false),
+            (0o440, 0, false),
+            (0o440, 1000, true),
+            (0o460, 0, true),
+            (0o444, 0, true),
+        ] {
+            assert_eq!(
+                is_mode_exposed(mode, owner_id),
+                expected,
+                "{mode:o} {owner_id}"
+            );
+        }
+    }
 }

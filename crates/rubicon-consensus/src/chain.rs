@@ -288,6 +288,11 @@ impl Chain {
         self.blocks.lock().locations.contains_key(&height)
     }
 
+    /// The lowest height from `height` at which the log has a block.
+    pub fn find_stored_height(&self, height: u64) -> Option<u64> {
+        Some(*self.blocks.lock().locations.range(height..).next()?.0)
+    }
+
     /// Reads a block from memory or disk. A damaged record is forgotten, so that it is refetched.
     pub async fn read_block(&self, height: u64) -> Option<Arc<FinalMasterBlock>> {
         if let Some(block) = self.get_cached_block(height) {

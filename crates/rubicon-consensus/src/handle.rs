@@ -99,6 +99,16 @@ impl MasterChain {
         self.chain.get_cached_block(height)
     }
 
+    /// Returns a final block from memory or disk.
+    pub async fn read_block(&self, height: u64) -> Option<Arc<FinalMasterBlock>> {
+        self.chain.read_block(height).await
+    }
+
+    /// Returns the lowest height from `height` at which the disk has a block.
+    pub fn find_stored_height(&self, height: u64) -> Option<u64> {
+        self.chain.find_stored_height(height)
+    }
+
     /// Returns a final block from memory, disk or peers, after waiting for it to become final.
     /// Returns `None` for height 0, and after `timeout`.
     pub fn fetch_block(

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use rubicon_archive::ArchiveConfig;
 use rubicon_types::{Genesis, NodeEntry, NodeId, Role, SecretKey, ShardId, Topology};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ pub enum RoleKind {
     Gateway,
     /// [`Role::Indexer`].
     Indexer,
+    /// [`Role::Archiver`].
+    Archiver,
 }
 
 impl From<Role> for RoleKind {
@@ -33,7 +36,8 @@ impl From<Role> for RoleKind {
             Role::Collator { .. } => Self::Collator,
             Role::Verifier { .. } => Self::Verifier,
             Role::Gateway => Self::Gateway,
-            Role::Indexer => Self::Indexer,
+            Role::Indexer { .. } => Self::Indexer,
+            Role::Archiver { .. } => Self::Archiver,
         }
     }
 }
@@ -45,6 +49,7 @@ impl fmt::Display for RoleKind {
             Self::Verifier => "verifier",
             Self::Gateway => "gateway",
             Self::Indexer => "indexer",
+            Self::Archiver => "archiver",
         })
     }
 }
@@ -82,7 +87,7 @@ pub struct NodeConfig {
     pub genesis_file: PathBuf,
     /// The deployment's topology.
     pub topology_file: PathBuf,
-    /// This process's secret key. It must have mode 0600.
+    /// This process's secret key. Other users must have no access to it.
     pub key_file: PathBuf,
     /// A verifier's validator key. Defaults to `key_file`.
     pub validator_key_file: Option<PathBuf>,
@@ -105,6 +110,8 @@ pub struct NodeConfig {
     pub min_resident_mib: u64,
     /// The size to which the log is pruned. See [`disk_budget_bytes`](Self::disk_budget_bytes).
     pub disk_budget_mib: Option<NonZeroU64>,
+    /// How long an indexer keeps the history. By default it keeps all of it.
+    pub retention_hours: Option<u64>,
     /// The log format.
     #[serde(default)]
     pub log_format: LogFormat,
@@ -113,12 +120,42 @@ pub struct NodeConfig {
     pub enable_fault_hooks: bool,
     /// Serves the client API over TLS.
     pub api_tls: Option<TlsFiles>,
+    /// Where the archive is. An archiver needs it; an indexer without it reads through the archivers.
+    pub archive: Option<ArchiveConfig>,
     /// The gateway's limits, which the gateway parses.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub gateway: toml::Table,
 }
 
 impl NodeConfig {
+    /// The default configuration of the process `name` in a deployment directory.
+    pub(crate) fn new(name: String, role: RoleKind) -> Self {
+        let root = Path::new("../..");
+        Self {
+            name,
+            role,
+            genesis_file: root.join(deployment::GENESIS_FILE),
+            topology_file: root.join(deployment::TOPOLOGY_FILE),
+            key_file: "key".into(),
+            validator_key_file: None,
+            data_directory: "data".into(),
+            genesis_state_directory: Some(root.join(deployment::GENESIS_STATE_DIRECTORY)),
+            peer_listen_address: None,
+            admin_listen_address: None,
+            api_listen_address: None,
+            worker_thread_count: None,
+            compute_thread_count: None,
+            min_resident_mib: 0,
+            disk_budget_mib: None,
+            retention_hours: None,
+            log_format: LogFormat::Text,
+            enable_fault_hooks: false,
+            api_tls: None,
+            archive: None,
+            gateway: toml::Table::new(),
+        }
+    }
+
     /// Reads the file at `path` and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = files::read_toml(path)?;
@@ -131,7 +168,8 @@ impl NodeConfig {
         let optional = config
             .validator_key_file
             .iter_mut()
-            .chain(&mut config.genesis_state_directory);
+            .chain(&mut config.genesis_state_directory)
+            .chain(config.archive.as_mut().map(ArchiveConfig::get_path_mut));
         let tls = config
             .api_tls
             .iter_mut()
@@ -152,6 +190,14 @@ impl NodeConfig {
         self.disk_budget_mib
             .map_or(default_mib, u64::from)
             .saturating_mul(1 << 20)
+    }
+
+    /// The directory that this process fills: its data directory, or an archiver's archive.
+    pub fn get_storage_directory(&self) -> &Path {
+        match (self.role, &self.archive) {
+            (RoleKind::Archiver, Some(ArchiveConfig::Directory(directory))) => directory,
+            _ => &self.data_directory,
+        }
     }
 
     /// Reads `shard`'s opening snapshot, if this machine has it. The caller verifies it.
@@ -229,6 +275,10 @@ impl NodeSetup {
         ensure!(
             genesis.is_test_chain || !config.enable_fault_hooks,
             "enable_fault_hooks is true, but the genesis is not that of a test chain"
+        );
+        ensure!(
+            role != RoleKind::Archiver || config.archive.is_some(),
+            "archive: an archiver needs this table"
         );
         let key = keys::read_node_key(&config.key_file, &entry.public_key).context("key_file")?;
         let validator_key = match entry.role {

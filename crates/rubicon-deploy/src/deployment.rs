@@ -5,6 +5,8 @@
 //! opening.json, accounts/N.key    a test chain's funded accounts
 //! genesis_state/shard-N.snapshot
 //! hosts/HOST.toml                 the processes of one host
+//! hosts/HOST/                     a deployment directory with only that host's keys
+//! archive/                        the default archive
 //! nodes/NAME/{config.toml, key, validator_key, first_start, data/, log}
 //! ```
 
@@ -180,7 +182,16 @@ pub(crate) fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<(
                     "{name} names an unknown shard"
                 );
             }
-            Role::Gateway | Role::Indexer => {}
+            Role::Indexer {
+                shards: Some(shards),
+            }
+            | Role::Archiver {
+                shards: Some(shards),
+            } => ensure!(
+                !shards.is_empty() && shards.iter().all(|shard| shard.0 < genesis.shard_count()),
+                "{name} names an unknown shard, or none"
+            ),
+            Role::Gateway | Role::Indexer { .. } | Role::Archiver { .. } => {}
         }
     }
     for (validator, count) in consensus_counts.into_iter().enumerate() {
@@ -195,7 +206,17 @@ pub(crate) fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<(
             "collator {index} has no process"
         );
     }
+    let archivers = topology.list_archivers();
     for shard in ShardSet::all(genesis.shard_count()).iter() {
+        let has_shard = |node: &NodeId| {
+            topology
+                .list_archived_shards(*node, genesis.shard_count())
+                .contains(shard)
+        };
+        ensure!(
+            archivers.is_empty() || archivers.iter().any(has_shard),
+            "no archiver has shard {shard}"
+        );
         let mut validators: Vec<_> = topology
             .list_verifiers(shard)
             .into_iter()

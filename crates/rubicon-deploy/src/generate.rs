@@ -1,7 +1,7 @@
 //! Generates a deployment directory.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -16,7 +16,7 @@ use rubicon_types::{
 };
 
 use crate::{
-    ChainSpec, Deployment, Host, HostList, KeySource, LogFormat, NodeConfig, RoleKind, committees,
+    ChainSpec, Deployment, Host, HostList, KeySource, NodeConfig, RoleKind, archivers, committees,
     deployment::{
         self, GENESIS_FILE, GENESIS_STATE_DIRECTORY, HostFile, OPENING_FILE, TOPOLOGY_FILE,
     },
@@ -87,7 +87,8 @@ pub fn create_deployment(
         directory.display()
     );
     let committees = committees::draw_committees(spec);
-    let nodes = plan_nodes(spec, hosts, &committees)?;
+    let nodes = plan_nodes(spec, hosts, options, &committees)?;
+    check_archivers(hosts, &nodes)?;
     check_ports(hosts, &nodes)?;
     let mut deployment = Deployment {
         directory: directory.to_owned(),
@@ -120,7 +121,7 @@ pub fn create_deployment(
     Ok(deployment)
 }
 
-/// Lists collators in index order, then each validator's verifiers, then gateways and indexers.
+/// Lists collators in index order, then each validator's verifiers, then gateways, indexers and archivers.
 fn list_roles(spec: &ChainSpec, committees: &[Vec<u16>]) -> Vec<(String, Role)> {
     let collators = (0..spec.get_collator_count())
         .map(|index| (format!("collator-{index}"), Role::Collator { index }));
@@ -138,17 +139,34 @@ fn list_roles(spec: &ChainSpec, committees: &[Vec<u16>]) -> Vec<(String, Role)> 
         })
     });
     let gateways = (0..spec.gateway_count).map(|index| (format!("gateway-{index}"), Role::Gateway));
-    let indexers = (0..spec.indexer_count).map(|index| (format!("indexer-{index}"), Role::Indexer));
+    let indexers = (0..spec.indexer_count).map(|index| {
+        let shards = select_shards(spec, spec.indexer_group_count, index);
+        (format!("indexer-{index}"), Role::Indexer { shards })
+    });
+    let archivers = (0..spec.archiver_count).map(|index| {
+        let shards = select_shards(spec, spec.archiver_group_count, index);
+        (format!("archiver-{index}"), Role::Archiver { shards })
+    });
     collators
         .chain(verifiers)
         .chain(gateways)
         .chain(indexers)
+        .chain(archivers)
         .collect()
+}
+
+/// The shards of process `index` among processes that form `group_count` groups. `None` is all.
+fn select_shards(spec: &ChainSpec, group_count: u8, index: u16) -> Option<ShardSet> {
+    let shards = ShardSet::all(spec.shard_count).iter();
+    let group =
+        shards.filter(|shard| u16::from(shard.0 % group_count) == index % u16::from(group_count));
+    (group_count > 1).then(|| group.collect())
 }
 
 fn plan_nodes(
     spec: &ChainSpec,
     hosts: &HostList,
+    options: &OutputOptions,
     committees: &[Vec<u16>],
 ) -> Result<Vec<PlannedNode>> {
     let roles = list_roles(spec, committees);
@@ -160,7 +178,11 @@ fn plan_nodes(
         .collect();
     let keys: Vec<_> = roles
         .par_iter()
-        .map(|(name, _)| spec.keys.obtain_key(spec.seed, name))
+        .map(|(name, role)| {
+            // The genesis does not hold an archiver's key, and the key lists of 0.3.0 have none.
+            let can_generate = matches!(role, Role::Archiver { .. }) && options.only_host.is_none();
+            spec.keys.obtain_key(spec.seed, name, can_generate)
+        })
         .collect();
     let plan_node =
         |(((name, role), host_index), key): (((String, Role), usize), Result<NodeKey>)| {
@@ -185,6 +207,22 @@ fn plan_nodes(
         .zip(keys)
         .map(plan_node)
         .collect()
+}
+
+fn list_archiver_hosts(nodes: &[PlannedNode]) -> BTreeSet<usize> {
+    let archivers = nodes
+        .iter()
+        .filter(|node| matches!(node.role, Role::Archiver { .. }));
+    archivers.map(|node| node.host_index).collect()
+}
+
+/// Checks that all archivers write to one archive, since replicas prune what any of them has.
+fn check_archivers(hosts: &HostList, nodes: &[PlannedNode]) -> Result<()> {
+    ensure!(
+        hosts.archive.is_some() || list_archiver_hosts(nodes).len() <= 1,
+        "archivers on several hosts need a shared archive; add an [archive] table to the host list"
+    );
+    Ok(())
 }
 
 /// Checks that hosts with the same address, such as two on one machine, have separate ports.
@@ -278,20 +316,15 @@ fn add_opening_states(
     options: &OutputOptions,
     selected: &[NodeId],
 ) -> Result<()> {
+    let written_shards = deployment.list_opening_shards(selected);
     let Deployment {
-        directory,
-        genesis,
-        topology,
+        directory, genesis, ..
     } = deployment;
     let expected = options
         .expected_genesis_file
         .as_deref()
         .map(deployment::read_genesis)
         .transpose()?;
-    let written_shards: ShardSet = selected
-        .iter()
-        .flat_map(|&id| topology.list_shards(&genesis.config, id).iter())
-        .collect();
     let built_shards = if expected.is_some() {
         written_shards
     } else {
@@ -354,16 +387,13 @@ fn write_node(
     let is_sibling = |other: &&PlannedNode| {
         other.host_index == node.host_index && RoleKind::from(other.role) == role
     };
-    let root = Path::new("../..");
+    let is_beside_archivers = list_archiver_hosts(nodes).contains(&node.host_index);
+    let archive = hosts
+        .archive
+        .clone()
+        .or(is_beside_archivers.then(archivers::get_default_archive));
     let mut config = NodeConfig {
-        name: node.name.clone(),
-        role,
-        genesis_file: root.join(GENESIS_FILE),
-        topology_file: root.join(TOPOLOGY_FILE),
-        key_file: "key".into(),
         validator_key_file: validator_node.map(|_| "validator_key".into()),
-        data_directory: "data".into(),
-        genesis_state_directory: Some(root.join(GENESIS_STATE_DIRECTORY)),
         peer_listen_address: Some(SocketAddr::new(host.get_listen_ip(), node.ports.peer)),
         admin_listen_address: Some(SocketAddr::new(
             host.get_admin_listen_ip(),
@@ -373,14 +403,10 @@ fn write_node(
             .ports
             .api
             .map(|port| SocketAddr::new(host.get_listen_ip(), port)),
-        worker_thread_count: None,
-        compute_thread_count: None,
-        min_resident_mib: 0,
         disk_budget_mib: host.disk_budget_mib,
-        log_format: LogFormat::Text,
         enable_fault_hooks: options.enable_fault_hooks,
-        api_tls: None,
-        gateway: toml::Table::new(),
+        archive: archive.filter(|_| matches!(role, RoleKind::Archiver | RoleKind::Indexer)),
+        ..NodeConfig::new(node.name.clone(), role)
     };
     if let Some(core_count) = host.cores {
         let sibling_count = nodes.iter().filter(is_sibling).count();
@@ -423,7 +449,7 @@ fn size_resident_memory(
         _ if account_count < MIN_ACCOUNT_COUNT => 0,
         RoleKind::Collator => 384,
         RoleKind::Verifier => 768,
-        RoleKind::Gateway | RoleKind::Indexer => 0,
+        _ => 0,
     };
     (MIB_PER_CORE * core_count / sibling_count).min(max_mib) as u64
 }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rubicon_archive::ArchiveConfig;
 use rubicon_types::Role;
 use serde::Deserialize;
 
@@ -20,6 +21,8 @@ pub struct HostList {
     /// The hosts.
     #[serde(rename = "host")]
     pub hosts: Vec<Host>,
+    /// An archive that every host can open. By default it is a directory on the archivers' host.
+    pub archive: Option<ArchiveConfig>,
 }
 
 /// One machine.
@@ -88,7 +91,7 @@ impl HostList {
     pub(crate) fn place_nodes(&self, nodes: &[(String, Role)]) -> Result<Vec<usize>> {
         self.check_hosts()?;
         let mut placement = vec![None; nodes.len()];
-        let mut role_counts = vec![[0u64; 4]; self.hosts.len()];
+        let mut role_counts = vec![[0u64; 5]; self.hosts.len()];
         for (host_index, host) in self.hosts.iter().enumerate() {
             for name in &host.nodes {
                 let index = nodes.iter().position(|(node_name, _)| node_name == name);
@@ -102,10 +105,12 @@ impl HostList {
                 role_counts[host_index][RoleKind::from(nodes[index].1) as usize] += 1;
             }
         }
-        // Consensus processes go first; interleaved with other verifiers, they could all share a host.
-        let mut unlisted: Vec<_> = (0..nodes.len())
+        let (archivers, mut unlisted): (Vec<_>, Vec<_>) = (0..nodes.len())
             .filter(|&index| placement[index].is_none())
-            .collect();
+            .partition(|&index| {
+                RoleKind::from(nodes[index].1) == RoleKind::Archiver && !self.can_spread_archivers()
+            });
+        // Consensus processes go first; interleaved with other verifiers, they could all share a host.
         unlisted.sort_by_key(|&index| {
             matches!(
                 nodes[index].1,
@@ -130,7 +135,35 @@ impl HostList {
             role_counts[host_index][role as usize] += 1;
             placement[node_index] = Some(host_index);
         }
+        for node_index in archivers {
+            placement[node_index] = Some(self.choose_archive_host(nodes, &placement));
+        }
         Ok(placement.into_iter().flatten().collect())
+    }
+
+    fn can_spread_archivers(&self) -> bool {
+        self.archive.is_some()
+            && self
+                .hosts
+                .iter()
+                .any(|host| host.accepts_role(RoleKind::Archiver))
+    }
+
+    /// The host of another archiver, else the first one that lists the role, else that of an
+    /// indexer, which can then read the directory itself.
+    fn choose_archive_host(&self, nodes: &[(String, Role)], placement: &[Option<usize>]) -> usize {
+        let find_host = |kind| {
+            let mut placed = nodes.iter().zip(placement);
+            placed.find_map(|((_, role), host_index)| {
+                host_index.filter(|_| RoleKind::from(*role) == kind)
+            })
+        };
+        let lists_role =
+            |host: &Host| host.roles.is_some() && host.accepts_role(RoleKind::Archiver);
+        find_host(RoleKind::Archiver)
+            .or_else(|| self.hosts.iter().position(lists_role))
+            .or_else(|| find_host(RoleKind::Indexer))
+            .unwrap_or(0)
     }
 
     fn check_hosts(&self) -> Result<()> {

@@ -28,14 +28,21 @@ pub(crate) struct NodeKey {
 }
 
 impl KeySource {
-    pub(crate) fn obtain_key(&self, seed: u64, name: &str) -> Result<NodeKey> {
+    /// With `can_generate`, a process that a directory of public keys lacks gets a new key.
+    pub(crate) fn obtain_key(&self, seed: u64, name: &str, can_generate: bool) -> Result<NodeKey> {
+        let get_path = |directory: &Path| directory.join(format!("{name}.json"));
         let secret = match self {
             Self::Seed => {
                 SecretKey::from_seed(&Hash::of_value("rubicon/test-node", &(seed, name)).0)
             }
             Self::Random => SecretKey::generate(),
+            Self::PublicKeyDirectory(directory)
+                if can_generate && !get_path(directory).exists() =>
+            {
+                SecretKey::generate()
+            }
             Self::PublicKeyDirectory(directory) => {
-                let public = files::read_json(&directory.join(format!("{name}.json")))?;
+                let public = files::read_json(&get_path(directory))?;
                 return Ok(NodeKey {
                     public,
                     secret: None,

@@ -5,12 +5,14 @@
 //! loopback ports.
 
 mod admin;
+mod archivers;
 mod block_size;
 mod committees;
 mod config;
 mod deployment;
 mod files;
 mod generate;
+mod host_directory;
 mod hosts;
 mod keys;
 mod local;

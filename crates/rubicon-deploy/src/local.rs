@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use rubicon_types::v1;
 
 use crate::{
     ChainSpec, Deployment, Host, HostList, NodeConfig, OutputOptions, Supervisor,
@@ -53,15 +54,31 @@ impl LocalCluster {
             enable_fault_hooks: options.enable_fault_hooks,
             ..OutputOptions::default()
         };
-        let deployment =
-            create_deployment(spec, &HostList { hosts: vec![host] }, &output, directory)?;
+        let deployment = create_deployment(
+            spec,
+            &HostList {
+                hosts: vec![host],
+                archive: None,
+            },
+            &output,
+            directory,
+        )?;
         Self::assemble(deployment, lock, options)
     }
 
     /// Opens the chain that [`create`](Self::create) left in `directory`, on newly chosen ports.
+    /// A chain of version 0.3.0 gains an archiver.
     pub fn resume(directory: &Path, options: LocalOptions) -> Result<Self> {
         let lock = lock_directory(directory)?;
-        Self::assemble(Deployment::open(directory)?, lock, options)
+        let mut deployment = Deployment::open(directory)?;
+        let host = create_loopback_host();
+        if deployment.genesis.config.epoch == v1::EPOCH
+            && deployment.topology.list_archivers().is_empty()
+            && deployment.get_host_path(&host.name).exists()
+        {
+            deployment.add_archiver(&host.name)?;
+        }
+        Self::assemble(deployment, lock, options)
     }
 
     fn assemble(mut deployment: Deployment, lock: File, options: LocalOptions) -> Result<Self> {

@@ -31,7 +31,7 @@ impl NodePorts {
         mut next_port: impl FnMut() -> Option<u16>,
     ) -> Option<Self> {
         let api = match role {
-            RoleKind::Verifier => None,
+            RoleKind::Verifier | RoleKind::Archiver => None,
             RoleKind::Gateway => Some(gateway_port.take().or_else(&mut next_port)?),
             RoleKind::Collator | RoleKind::Indexer => Some(next_port()?),
         };

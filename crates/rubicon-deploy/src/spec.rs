@@ -35,6 +35,12 @@ pub struct ChainSpec {
     pub gateway_count: u16,
     /// The number of indexers.
     pub indexer_count: u16,
+    /// The number of groups into which the indexers split the shards.
+    pub indexer_group_count: u8,
+    /// The number of archivers.
+    pub archiver_count: u16,
+    /// The number of groups into which the archivers split the shards.
+    pub archiver_group_count: u8,
     /// Each shard's relative load, for spreading shards over verifiers. Empty means equal.
     pub shard_weights: Vec<u64>,
     /// `None` selects Ed25519 for committees of up to 32, and BLS above.
@@ -56,7 +62,7 @@ pub struct ChainSpec {
 }
 
 impl ChainSpec {
-    /// A test chain with seed-derived keys, one gateway, one indexer and no accounts.
+    /// A test chain with seed-derived keys, one gateway, indexer and archiver, and no accounts.
     pub fn for_test_chain(seed: u64, shard_count: u8, validator_count: u16) -> Self {
         Self {
             name: "test".into(),
@@ -67,6 +73,9 @@ impl ChainSpec {
             verifiers_per_validator: 1,
             gateway_count: 1,
             indexer_count: 1,
+            indexer_group_count: 1,
+            archiver_count: 1,
+            archiver_group_count: 1,
             shard_weights: Vec::new(),
             vote_scheme: None,
             fee: 1,
@@ -126,7 +135,18 @@ impl ChainSpec {
         let process_count = usize::from(validator_count) * usize::from(verifiers_per_validator)
             + usize::from(self.get_collator_count())
             + usize::from(self.gateway_count)
-            + usize::from(self.indexer_count);
+            + usize::from(self.indexer_count)
+            + usize::from(self.archiver_count);
+        for (role, count, group_count) in [
+            ("indexer", self.indexer_count, self.indexer_group_count),
+            ("archiver", self.archiver_count, self.archiver_group_count),
+        ] {
+            let max_count = count.clamp(1, shard_count.into());
+            ensure!(
+                (1..=max_count).contains(&group_count.into()),
+                "{role}_shard_groups is {group_count}; expected 1 to {max_count}, since each group needs a shard and an {role}"
+            );
+        }
         ensure!(
             process_count <= MAX_PROCESS_COUNT,
             "the chain has {process_count} processes; the limit is {MAX_PROCESS_COUNT}"

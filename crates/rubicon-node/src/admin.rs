@@ -58,7 +58,7 @@ impl Admin {
     pub fn check_disk_space(&self) -> Result<(), String> {
         match self.setup.config.role {
             RoleKind::Gateway => Ok(()),
-            _ => check_disk_space(&self.setup.config.data_directory),
+            _ => check_disk_space(self.setup.config.get_storage_directory()),
         }
     }
 
@@ -139,7 +139,7 @@ async fn get_readiness(admin: AdminState) -> (StatusCode, String) {
 }
 
 async fn collect_status(admin: &Admin) -> NodeStatus {
-    let data_directory = admin.setup.config.data_directory.clone();
+    let data_directory = admin.setup.config.get_storage_directory().to_owned();
     let readiness = admin.check_readiness();
     let mut status = NodeStatus {
         name: admin.setup.config.name.clone(),

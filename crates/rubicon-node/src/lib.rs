@@ -8,6 +8,7 @@ mod api;
 mod clock_fault;
 mod confirmation;
 mod disk_space;
+mod history;
 mod lifecycle;
 mod memory;
 mod node;

@@ -4,6 +4,7 @@ use std::{env, os::unix::process::CommandExt, process::Command, sync::Arc, time:
 
 use anyhow::Result;
 use futures::future::BoxFuture;
+use rubicon_archive::Archiver;
 use rubicon_listener::Acceptor;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -21,6 +22,7 @@ pub(crate) type ReadinessCheck = Arc<dyn Fn() -> Result<(), String> + Send + Syn
 
 /// A started role.
 pub(crate) struct Service {
+    pub archiver: Option<Archiver>,
     pub node: Option<Node>,
     pub api: Option<Acceptor>,
     pub check_readiness: ReadinessCheck,
@@ -115,6 +117,7 @@ async fn serve_until_stopped(
     mut signals: Signals,
 ) -> Result<Option<Node>> {
     let Service {
+        archiver,
         node,
         api,
         check_readiness,
@@ -132,6 +135,9 @@ async fn serve_until_stopped(
         if let Some(api) = &api {
             tracing::info!("answering open requests before stopping");
             api.drain_requests().await;
+        }
+        if let Some(archiver) = &archiver {
+            archiver.stop().await;
         }
     };
     tokio::select! {

@@ -69,6 +69,10 @@ impl Node {
             genesis.compute_chain_id(),
             parts.store_config,
         )?;
+        if !topology.list_archivers().is_empty() {
+            // Nothing may be pruned before an archiver's first acknowledgement.
+            store.retain_segments(0);
+        }
         let pruner = store.register_pruner("replicas");
         let master = if matches!(
             role,
@@ -106,7 +110,7 @@ impl Node {
             Role::Verifier { .. } => Duty::Verifier {
                 signer: VoteSigner::new(master.epoch(), &signing_key),
             },
-            Role::Gateway | Role::Indexer => bail!("the role {role:?} holds no shards"),
+            _ => bail!("the role {role:?} holds no shards"),
         };
         let config = ReplicaConfig {
             epoch: master.epoch().clone(),

@@ -53,10 +53,22 @@ pub fn run_process(config_path: &Path, role: RoleKind) -> Result<()> {
                 RoleKind::Collator | RoleKind::Verifier => start_node(&runtime, &setup).await,
                 RoleKind::Gateway => start_gateway(&setup, config_path),
                 RoleKind::Indexer => start_indexer(&setup).await,
+                RoleKind::Archiver => crate::history::start_archiver(&runtime, &setup),
             }
         };
         lifecycle::run_service(Admin::new(runtime.clone(), setup.clone(), metrics), start).await
     })?
+}
+
+pub(crate) fn bind_network(runtime: &Runtime, setup: &NodeSetup) -> Result<Network> {
+    let identity = Identity {
+        chain_id: setup.genesis.compute_chain_id(),
+        local_id: setup.node_id,
+        secret_key: setup.key.clone(),
+    };
+    let peer_address = setup.peer_listen_address;
+    Network::bind(runtime, identity, &setup.topology, peer_address)
+        .with_context(|| format!("peer_listen_address: cannot listen on {peer_address}"))
 }
 
 pub(crate) fn create_genesis_loader(config: NodeConfig) -> GenesisStateLoader {
@@ -74,14 +86,7 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         Committees::verify_possession(&genesis.config)?;
     }
     let disk = FileDisk::open(&config.data_directory)?;
-    let identity = Identity {
-        chain_id: genesis.compute_chain_id(),
-        local_id: setup.node_id,
-        secret_key: setup.key.clone(),
-    };
-    let peer_address = setup.peer_listen_address;
-    let network = Network::bind(runtime, identity, topology, peer_address)
-        .with_context(|| format!("peer_listen_address: cannot listen on {peer_address}"))?;
+    let network = bind_network(runtime, setup)?;
     let node = Node::start(NodeParts {
         runtime: runtime.clone(),
         network,
@@ -123,6 +128,7 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         }
     };
     Ok(Service {
+        archiver: None,
         node: Some(node),
         api,
         check_readiness: Arc::new(move || {
@@ -154,6 +160,7 @@ fn start_gateway(setup: &NodeSetup, config_path: &Path) -> Result<Service> {
         Ok(())
     };
     Ok(Service {
+        archiver: None,
         node: None,
         api: Some(ready_gateway.acceptor().clone()),
         check_readiness: Arc::new(move || ready_gateway.check_readiness()),
@@ -174,6 +181,7 @@ async fn start_indexer(setup: &NodeSetup) -> Result<Service> {
         }
     };
     Ok(Service {
+        archiver: None,
         node: None,
         api: Some(api),
         check_readiness: Arc::new(move || {

@@ -40,7 +40,7 @@ pub(crate) fn install_telemetry(format: LogFormat) -> Result<PrometheusHandle> {
 pub(crate) fn update_process_gauges(admin: &Admin, status: &NodeStatus) {
     gauge!("rubicon_ready").set(u8::from(status.is_ready));
     gauge!("rubicon_disk_bytes").set(status.disk_bytes as f64);
-    if let Some(space) = measure_disk_space(&admin.setup.config.data_directory) {
+    if let Some(space) = measure_disk_space(admin.setup.config.get_storage_directory()) {
         gauge!("rubicon_disk_free_bytes").set(space.free_bytes as f64);
         gauge!("rubicon_disk_size_bytes").set(space.total_bytes as f64);
     }

@@ -51,6 +51,9 @@ struct Index {
     locations: BTreeMap<Key, Location>,
     /// Records below this segment are about to be pruned, and do not count as stored.
     first_kept_segment: u64,
+    /// For each block that no archiver has acknowledged, by height and hash: the oldest segment
+    /// with a part of it. `None` if the topology has no archiver.
+    unarchived: Option<BTreeMap<(u64, Hash), u64>>,
 }
 
 pub(crate) struct Archive {
@@ -73,9 +76,37 @@ impl Archive {
             shard,
             index: Mutex::new(Index {
                 locations,
-                first_kept_segment: 0,
+                ..Index::default()
             }),
         }
+    }
+
+    /// Starts to track the unarchived blocks. The batches of a stored one may be in any segment.
+    pub fn track_unarchived_blocks(&self) {
+        let blocks = self.list_blocks_from(0).into_iter().map(|block| (block, 0));
+        self.index.lock().unarchived = Some(blocks.collect());
+    }
+
+    /// Stops tracking the blocks up to `height`.
+    pub fn release_blocks(&self, height: u64) {
+        if let Some(unarchived) = &mut self.index.lock().unarchived {
+            *unarchived = unarchived.split_off(&(height.saturating_add(1), Hash::ZERO));
+        }
+    }
+
+    /// The oldest segment with a part of an unarchived block up to `height`.
+    pub fn find_unarchived_segment(&self, height: u64) -> Option<u64> {
+        let index = self.index.lock();
+        let blocks = index.unarchived.as_ref()?.range(..(height + 1, Hash::ZERO));
+        blocks.map(|(_, segment)| *segment).min()
+    }
+
+    /// The lowest height of an unarchived block with a part below `segment`.
+    pub fn find_unarchived_height(&self, segment: u64) -> Option<u64> {
+        let index = self.index.lock();
+        let mut blocks = index.unarchived.as_ref()?.iter();
+        blocks
+            .find_map(|((height, _), first_segment)| (*first_segment < segment).then_some(*height))
     }
 
     pub fn store_batch(&self, batch: &Batch) {
@@ -88,10 +119,24 @@ impl Archive {
             .batches
             .iter()
             .for_each(|batch| self.store_batch(batch));
-        self.append_once(
-            (BLOCK_KIND, prepared.block.header.height, prepared.hash),
-            || encode(&prepared.to_body()).into(),
-        );
+        let (height, hash) = (prepared.block.header.height, prepared.hash);
+        self.append_once((BLOCK_KIND, height, hash), || {
+            encode(&prepared.to_body()).into()
+        });
+        let Index {
+            locations,
+            unarchived,
+            ..
+        } = &mut *self.index.lock();
+        if let Some(unarchived) = unarchived {
+            let batch_keys = prepared
+                .batches
+                .iter()
+                .map(|batch| (BATCH_KIND, 0, batch.hash));
+            let keys = batch_keys.chain([(BLOCK_KIND, height, hash)]);
+            let segments = keys.filter_map(|key| Some(locations.get(&key)?.segment));
+            unarchived.insert((height, hash), segments.min().unwrap_or(0));
+        }
     }
 
     /// Stores the block and starts to sync it, so that a later [`Self::sync_block`] has little to wait for.
@@ -215,6 +260,7 @@ impl Archive {
         let Index {
             locations,
             first_kept_segment,
+            ..
         } = &mut *self.index.lock();
         locations.retain(|_, location| location.segment >= *first_kept_segment);
     }

@@ -48,6 +48,8 @@ pub struct ShardStatus {
     pub certification_ms: u64,
     /// Until this time no payments should be submitted, because the verifiers are behind with signatures.
     pub paused_until_ms: u64,
+    /// Whether no payments may be submitted, because too many verifiers' disks are filling with unarchived blocks.
+    pub is_storage_full: bool,
     /// The height of the last block that this verifier voted for since it started.
     pub voted_height: u64,
 }

@@ -12,11 +12,13 @@
 //! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments |
 //!
 //! `router` feeds them from the network, and `server` answers peers' requests. `flow_control` and
-//! `capacity` slow an owner to what its verifiers can check and execute.
+//! `capacity` slow an owner to what its verifiers can check and execute. `archival` serves archivers
+//! and indexers, and keeps what is not archived yet.
 //!
 //! All I/O and time go through `Runtime`, `Network` and `Store`, so the same code runs in the seeded
 //! simulator.
 
+mod archival;
 mod archive;
 mod batch;
 mod blocks;

@@ -18,7 +18,7 @@ use rubicon_types::{Epoch, Genesis, Hash, SecretKey, ShardId, ShardSet, Topology
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    ShardHandle, SliceFault,
+    ShardHandle, SliceFault, archival,
     capacity::{self, Capacity},
     finality, inbound, owner,
     peers::{ShardPeers, Suspects},
@@ -155,6 +155,7 @@ impl Replicas {
         });
         router::start(&process);
         server::start(&process);
+        archival::start(&process);
         (process.runtime).spawn("capacity", capacity::run(process.clone()));
         for (shard, mailbox) in shards.iter().cloned().zip(mailboxes) {
             process

@@ -2,6 +2,7 @@
 //! `shard:u8` followed by concatenated payments.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_master::Vote;
 use rubicon_network::{Channel, Lane};
 use rubicon_types::{Hash, ShardId, SliceProof};
@@ -29,6 +30,11 @@ pub const FLOW_CHANNEL: Channel = Channel {
 /// Limits on the next block's work, from a verifier to the owner.
 pub const WORK_LIMIT_CHANNEL: Channel = Channel {
     id: 21,
+    lane: Lane::Control,
+};
+/// Whether a verifier's disk is filling with unarchived blocks, as a `bool`, to the other replicas.
+pub const STORAGE_CHANNEL: Channel = Channel {
+    id: 35,
     lane: Lane::Control,
 };
 /// [`Request`]s and their responses.
@@ -131,16 +137,5 @@ pub struct ProvenSlice {
     /// The path to the header's `diff_root`.
     pub proof: SliceProof,
     /// The encoded slice.
-    pub bytes: Vec<u8>,
-}
-
-/// The response to [`Request::Snapshot`].
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct SnapshotChunk {
-    /// The height of the snapshot.
-    pub height: u64,
-    /// The size of the whole snapshot.
-    pub total_bytes: u64,
-    /// The bytes at the requested offset.
     pub bytes: Vec<u8>,
 }

@@ -6,7 +6,8 @@
 //! their destinations may still read.
 //!
 //! All shards of a process share the log, so pruning never waits for a shard to sync or for a peer
-//! to send a slice. It copies only what the log holds.
+//! to send a slice. It copies only what the log holds. `archival` keeps the store from requesting
+//! segments with unarchived final blocks.
 
 use std::sync::Arc;
 
@@ -99,9 +100,14 @@ async fn prepare_pruning(shard: &Arc<Shard>, segment: u64) -> Result<(), StoreEr
     // The snapshot that is being downloaded replaces these blocks, which failed attempts logged.
     let replaced_heights = shard.final_height() + MAX_VOTE_LEAD_BLOCKS
         ..shard.download_start_height.lock().saturating_sub(1);
+    // A block that became final after the request may have been stored before it.
+    let unarchived_height = shard
+        .archive
+        .find_unarchived_height(segment)
+        .unwrap_or(u64::MAX);
     let mut blocks = shard
         .archive
-        .list_blocks_from(snapshot_height.saturating_sub(1));
+        .list_blocks_from(unarchived_height.min(snapshot_height.saturating_sub(1)));
     blocks.retain(|(height, _)| !replaced_heights.contains(height));
     for (height, hash) in blocks {
         let is_final_height = height <= shard.final_height();

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A requester can learn of finality before this process does. Its request waits this long.
-const FINALITY_TIMEOUT_MS: u64 = 400;
+pub(crate) const FINALITY_TIMEOUT_MS: u64 = 400;
 const MAX_REQUESTS_PER_PEER: usize = 256;
 /// Each read of batches holds up to `max_external_bytes` in memory. A peer's further ones wait.
 const MAX_BATCH_READS_PER_PEER: usize = 8;

@@ -6,6 +6,7 @@
 use std::{convert::Infallible, io::Write, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use rubicon_archive::protocol::compute_max_snapshot_bytes;
 use rubicon_payments::PaymentsState;
 use rubicon_runtime::Priority;
 use rubicon_store::StoreError;
@@ -19,13 +20,10 @@ use crate::{
 
 /// The newest, and one to fall back on if it is damaged.
 const KEPT_SNAPSHOTS: usize = 2;
-const CHUNK_BYTES: usize = 2 << 20;
+const CHUNK_BYTES: usize = SnapshotChunk::FULL_BYTES;
 /// A snapshot is served until no chunk has been requested for this long, and for at most this long
 /// per chunk, so that a peer cannot keep an outdated one in service.
 const SERVED_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// An upper bound on a snapshot's size per account, which bounds what a peer can make this process download.
-const MAX_BYTES_PER_ACCOUNT: u64 = 256;
-const MAX_SNAPSHOT_OVERHEAD_BYTES: u64 = 16 << 20;
 
 /// The snapshot that peers are downloading. It is in memory, so rotation on disk cannot cut a download short.
 pub(crate) struct ServedSnapshot {
@@ -210,9 +208,8 @@ fn is_useful(shard: &Shard, height: u64) -> bool {
 }
 
 async fn download_snapshot(shard: &Shard, peer: NodeId) -> Option<Vec<u8>> {
-    let max_bytes = shard.read_master_entry(|entry| entry.header.account_count)
-        * MAX_BYTES_PER_ACCOUNT
-        + MAX_SNAPSHOT_OVERHEAD_BYTES;
+    let max_bytes =
+        compute_max_snapshot_bytes(shard.read_master_entry(|entry| entry.header.account_count));
     let (mut bytes, mut height) = (Vec::new(), None);
     loop {
         let request = Request::Snapshot {

@@ -221,7 +221,7 @@ fn derive_role_key(role: Role) -> SecretKey {
     match role {
         Role::Collator { index } => derive_key("collator", index.into()),
         Role::Verifier { validator, .. } => derive_key("validator", validator.into()),
-        Role::Gateway | Role::Indexer => unreachable!("a simulated chain has no {role:?}"),
+        _ => unreachable!("a simulated chain has no {role:?}"),
     }
 }
 

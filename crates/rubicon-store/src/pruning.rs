@@ -7,7 +7,7 @@ use rubicon_runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    Result, completeness::remove_markers, error::IoContext, recovery::Segment, store::Shared,
+    Result, Store, completeness::remove_markers, error::IoContext, recovery::Segment, store::Shared,
 };
 
 /// A request is made at a random share of the budget from this range, in percent, so that
@@ -63,6 +63,10 @@ struct PruningState {
     trigger_percent: u64,
     /// The log's size once the latest request was released.
     released_bytes: Option<u64>,
+    /// No request is for this segment or a later one.
+    retained_segment: u64,
+    /// The size of the segments that the latest request left.
+    kept_bytes: u64,
 }
 
 /// The requests and releases of one store.
@@ -70,6 +74,40 @@ pub(crate) struct Pruning {
     state: Mutex<PruningState>,
     budget_bytes: u64,
     pub deleter_wakeup: Notify,
+}
+
+fn count_bytes_from(segments: &BTreeMap<u64, Segment>, first_segment: u64) -> u64 {
+    segments
+        .range(first_segment..)
+        .map(|(_, segment)| segment.length_bytes)
+        .sum()
+}
+
+impl Store {
+    /// Keeps `first_segment` and all later segments out of new requests, beyond the budget if
+    /// necessary. It replaces the previous value.
+    pub fn retain_segments(&self, first_segment: u64) {
+        let pruning = &self.shared.pruning;
+        if pruning.set_retained_segment(first_segment) {
+            pruning.handle_rotation(&self.shared.queue.lock().segments, first_segment);
+        }
+    }
+
+    /// Returns the size of `first_segment` and all later segments.
+    pub fn count_bytes_from(&self, first_segment: u64) -> u64 {
+        count_bytes_from(&self.shared.queue.lock().segments, first_segment)
+    }
+
+    /// Returns the size that pruning keeps the log below.
+    pub fn budget_bytes(&self) -> u64 {
+        self.shared.config.budget_bytes
+    }
+
+    /// Returns the free space of the log's disk, or `u64::MAX` if it is unknown.
+    pub async fn read_free_bytes(&self) -> u64 {
+        let read = self.shared.run_io(|shared| shared.disk.read_free_bytes());
+        read.await.unwrap_or(u64::MAX)
+    }
 }
 
 fn select_trigger_percent(random_value: u64) -> u64 {
@@ -83,6 +121,8 @@ impl Pruning {
             requested_segment: 0,
             written_segment: 0,
             released_bytes: Some(0),
+            retained_segment: u64::MAX,
+            kept_bytes: 0,
             trigger_percent: select_trigger_percent(random_value),
         };
         Self {
@@ -115,6 +155,11 @@ impl Pruning {
         self.deleter_wakeup.notify_one();
     }
 
+    /// Returns whether `segment` is above the previous value.
+    pub fn set_retained_segment(&self, segment: u64) -> bool {
+        std::mem::replace(&mut self.state.lock().retained_segment, segment) < segment
+    }
+
     /// Makes a request if the previous one is released and the segments that it left have reached
     /// the trigger. The log must also have grown by half of what was copied forward: otherwise,
     /// with more live data than the budget, each round of copies would trigger the next one.
@@ -138,11 +183,19 @@ impl Pruning {
             return;
         }
         let released_bytes = *state.released_bytes.get_or_insert(total_bytes);
-        let copied_bytes = released_bytes.saturating_sub(self.budget_bytes / 100 * TARGET_PERCENT);
+        let copied_bytes = released_bytes.saturating_sub(
+            state
+                .kept_bytes
+                .max(self.budget_bytes / 100 * TARGET_PERCENT),
+        );
         let trigger_bytes = self.budget_bytes / 100 * state.trigger_percent;
-        if total_bytes <= trigger_bytes.max(released_bytes + copied_bytes / 2) {
+        if total_bytes <= trigger_bytes.max(released_bytes + copied_bytes / 2)
+            || state.retained_segment <= previous_request
+        {
             return;
         }
+        let first_kept_segment = first_kept_segment.min(state.retained_segment);
+        state.kept_bytes = count_bytes_from(segments, first_kept_segment);
         state.requested_segment = first_kept_segment;
         state.released_bytes = None;
         state.trigger_percent = select_trigger_percent(random_value);

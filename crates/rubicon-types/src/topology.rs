@@ -57,8 +57,18 @@ pub enum Role {
     },
     /// Serves the client API for all shards.
     Gateway,
-    /// Keeps and serves the history.
-    Indexer,
+    /// Answers questions about the history.
+    Indexer {
+        /// The indexed shards. `None` is all of them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        shards: Option<ShardSet>,
+    },
+    /// Copies final blocks to the archive.
+    Archiver {
+        /// The archived shards. `None` is all of them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        shards: Option<ShardSet>,
+    },
 }
 
 /// One process.
@@ -129,7 +139,30 @@ impl Topology {
         match self.nodes[node.index()].role {
             Role::Collator { index } => config.list_collator_shards(index),
             Role::Verifier { shards, .. } => shards,
-            Role::Gateway | Role::Indexer => ShardSet::default(),
+            _ => ShardSet::default(),
         }
+    }
+
+    /// The shards that `node` indexes, of a chain with `shard_count` shards.
+    pub fn list_indexed_shards(&self, node: NodeId, shard_count: u8) -> ShardSet {
+        match self.nodes[node.index()].role {
+            Role::Indexer { shards } => shards.unwrap_or(ShardSet::all(shard_count)),
+            _ => ShardSet::default(),
+        }
+    }
+
+    /// The shards that `node` archives, of a chain with `shard_count` shards.
+    pub fn list_archived_shards(&self, node: NodeId, shard_count: u8) -> ShardSet {
+        match self.nodes[node.index()].role {
+            Role::Archiver { shards } => shards.unwrap_or(ShardSet::all(shard_count)),
+            _ => ShardSet::default(),
+        }
+    }
+
+    /// The archiver processes.
+    pub fn list_archivers(&self) -> Vec<NodeId> {
+        let archivers =
+            (self.iter()).filter(|(_, node)| matches!(node.role, Role::Archiver { .. }));
+        archivers.map(|(id, _)| id).collect()
     }
 }

@@ -27,6 +27,8 @@ enum Command {
     Genesis(commands::genesis::Arguments),
     /// Create a process's key and print its public keys.
     NodeKey(commands::node_key::Arguments),
+    /// Add an archiver to a deployment that has none.
+    AddArchiver(commands::add_archiver::Arguments),
     /// Run and supervise all of one host's processes.
     Host(commands::host::Arguments),
     /// Confirm that a host's validators have their newest data and the right time.
@@ -71,6 +73,8 @@ enum Command {
     Gateway(commands::node::Arguments),
     /// Run an indexer from its configuration file.
     Indexer(commands::node::Arguments),
+    /// Run an archiver from its configuration file.
+    Archiver(commands::node::Arguments),
     /// Check a benchmark's record against the chain's promises.
     Audit(commands::audit::Arguments),
 }
@@ -80,6 +84,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Devnet(arguments) => commands::devnet::run(arguments),
         Command::Genesis(arguments) => commands::genesis::run(arguments),
         Command::NodeKey(arguments) => commands::node_key::run(arguments),
+        Command::AddArchiver(arguments) => commands::add_archiver::run(arguments),
         Command::Host(arguments) => commands::host::run(arguments),
         Command::ConfirmStart(arguments) => commands::confirm_start::run(arguments),
         Command::Keygen(arguments) => commands::keygen::run(arguments),
@@ -102,6 +107,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Verifier(arguments) => commands::node::run(arguments, RoleKind::Verifier),
         Command::Gateway(arguments) => commands::node::run(arguments, RoleKind::Gateway),
         Command::Indexer(arguments) => commands::node::run(arguments, RoleKind::Indexer),
+        Command::Archiver(arguments) => commands::node::run(arguments, RoleKind::Archiver),
         Command::Audit(arguments) => commands::audit::run(arguments),
     }
 }

@@ -61,7 +61,14 @@ pub fn describe_chain(genesis: &Genesis, topology: &Topology) -> proto::ChainInf
             })
             .collect(),
         gateway_urls: list_urls(Role::Gateway).collect(),
-        indexer_urls: list_urls(Role::Indexer).collect(),
+        indexer_urls: (topology.nodes.iter())
+            .filter(|node| matches!(node.role, Role::Indexer { .. }))
+            .filter_map(|node| node.api_url.clone())
+            .collect(),
+        indexer_shards: (topology.iter().filter(|(_, node)| node.api_url.is_some()))
+            .map(|(id, _)| topology.list_indexed_shards(id, genesis.shard_count()).0)
+            .filter(|shards| *shards != 0)
+            .collect(),
         outcome_window_ms: OUTCOME_WINDOW_MS,
         test_topology_json: match genesis.is_test_chain {
             true => serde_json::to_string(topology).expect("a topology has only string keys"),

@@ -95,6 +95,7 @@ fn main() -> Result<()> {
     let spec = ChainSpec {
         gateway_count: 0,
         indexer_count: 0,
+        archiver_count: 0,
         execution_rounds: EXECUTION_ROUNDS,
         test_account_count: ACCOUNT_COUNT,
         limits: Limits {

@@ -264,7 +264,7 @@ impl Injector {
     /// Combines the faults in force on `node`. Returns `None` if it is down or paused, or has no peers.
     fn compute_settings(&self, node: NodeId) -> Option<FaultSettings> {
         let role = self.cluster.topology.nodes[node.index()].role;
-        if matches!(role.into(), RoleKind::Gateway | RoleKind::Indexer) {
+        if !matches!(role.into(), RoleKind::Collator | RoleKind::Verifier) {
             return None;
         }
         let shard_count = self.cluster.client.shard_count();

@@ -160,6 +160,12 @@ impl Report {
                 start_unix_ms.map(|time_ms| time_ms.saturating_sub(run.start_unix_ms) as i64),
             )
         };
+        let settled_count = run
+            .load
+            .seconds
+            .iter()
+            .map(|second| second.settled_count)
+            .sum();
         Ok(Self {
             name: run.workload.name.clone(),
             start_unix_ms: run.start_unix_ms,
@@ -175,7 +181,7 @@ impl Report {
                 .unwrap_or(0),
             audit: rubicon_audit::merge_summaries(&run.genesis, &run.audit),
             roles: (run.usage.iter())
-                .map(|(role, usage)| (role.clone(), usage.summarize()))
+                .map(|(role, usage)| (role.clone(), usage.summarize(settled_count)))
                 .collect(),
             finality_gaps: history.list_gaps(),
             seconds: summarize_seconds(&run, &history),
@@ -212,7 +218,7 @@ fn summarize_class(counts: &PaymentCounts, latency_ms: &Histogram) -> ClassRepor
 }
 
 fn measure_server_cpu_s(usage: &UsageByRole, start_s: f64, end_s: f64) -> f64 {
-    let servers = usage.iter().filter(|(role, _)| *role != GENERATOR_ROLE);
+    let servers = usage.iter().filter(|(role, _)| usage::is_server_role(role));
     round_figure(
         servers
             .map(|(_, usage)| usage.measure_cpu_s(start_s, end_s))
@@ -297,7 +303,11 @@ fn summarize_seconds(run: &PartialReport, history: &BlockHistory) -> Vec<SecondR
     let mut seconds = Vec::new();
     for (index, load) in run.load.seconds.iter().enumerate() {
         let mut servers = UsageSample::default();
-        for (_, usage) in run.usage.iter().filter(|(role, _)| *role != GENERATOR_ROLE) {
+        for (_, usage) in run
+            .usage
+            .iter()
+            .filter(|(role, _)| usage::is_server_role(role))
+        {
             servers.add(&usage.get_sample(index));
         }
         seconds.push(SecondReport {

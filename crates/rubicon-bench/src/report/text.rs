@@ -84,8 +84,8 @@ impl Display for Report {
             let (rss_mib, disk_mib) = (usage.peak_rss_bytes >> 20, usage.peak_disk_bytes >> 20);
             writeln!(
                 output,
-                "{} x {role}: peak RSS {rss_mib} MiB each, {disk_mib} MiB on disk in all",
-                usage.processes
+                "{} x {role}: peak RSS {rss_mib} MiB each, {disk_mib} MiB on disk in all; per payment {:.1} µs, {:.0} bytes",
+                usage.processes, usage.cpu_us_per_payment, usage.disk_bytes_per_payment
             )?;
         }
         for fault in &self.faults {

@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 /// The role under which the bench process reports itself. It is not a server.
 pub(crate) const GENERATOR_ROLE: &str = "generator";
 
+/// Whether `role` counts as a server. The roles that keep the history are reported apart.
+pub(crate) fn is_server_role(role: &str) -> bool {
+    ![GENERATOR_ROLE, "archiver", "indexer"].contains(&role)
+}
+
 /// The use of all processes of one role at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct UsageSample {
@@ -45,6 +50,12 @@ pub struct RoleReport {
     pub peak_rss_bytes: u64,
     /// The peak of their total disk use.
     pub peak_disk_bytes: u64,
+    /// `cpu_s` per settled payment, in microseconds.
+    #[serde(default)]
+    pub cpu_us_per_payment: f64,
+    /// The growth of their disk use from the first phase's start, per settled payment.
+    #[serde(default)]
+    pub disk_bytes_per_payment: f64,
 }
 
 impl RoleUsage {
@@ -75,13 +86,20 @@ impl RoleUsage {
         interpolate(end_s) - interpolate(start_s)
     }
 
-    pub fn summarize(&self) -> RoleReport {
+    pub fn summarize(&self, settled_count: u64) -> RoleReport {
+        let (first, last) = (self.get_sample(0), self.get_sample(usize::MAX));
+        let divide_by_payments =
+            |total: f64| super::round_figure(total / settled_count.max(1) as f64);
         let find_peak = |get_value: fn(&UsageSample) -> u64| {
             self.samples.iter().map(get_value).max().unwrap_or(0)
         };
         RoleReport {
             processes: self.process_count,
-            cpu_s: super::round_figure(self.get_sample(usize::MAX).cpu_s),
+            cpu_s: super::round_figure(last.cpu_s),
+            cpu_us_per_payment: divide_by_payments(last.cpu_s * 1e6),
+            disk_bytes_per_payment: divide_by_payments(
+                last.disk_bytes.saturating_sub(first.disk_bytes) as f64,
+            ),
             peak_rss_bytes: find_peak(|sample| sample.peak_rss_bytes),
             peak_disk_bytes: find_peak(|sample| sample.disk_bytes),
         }

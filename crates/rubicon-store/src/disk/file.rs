@@ -116,6 +116,11 @@ impl Disk for FileDisk {
         self.directory.sync_all()
     }
 
+    fn read_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     fn is_blocking(&self) -> bool {
         true
     }

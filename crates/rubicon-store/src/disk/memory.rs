@@ -275,6 +275,18 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn read_free_bytes(&self) -> io::Result<u64> {
+        let state = self.state.lock();
+        let lengths = state
+            .directory
+            .values()
+            .map(|inode| inode.lock().content.len() as u64);
+        Ok(state
+            .capacity_bytes
+            .unwrap_or(u64::MAX)
+            .saturating_sub(lengths.sum()))
+    }
+
     fn is_blocking(&self) -> bool {
         false
     }

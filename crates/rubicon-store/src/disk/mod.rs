@@ -28,6 +28,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Makes all earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
 
+    /// Returns the number of bytes that can still be written.
+    fn read_free_bytes(&self) -> io::Result<u64>;
+
     /// Returns whether operations block the calling thread. If not, the store starts no thread.
     fn is_blocking(&self) -> bool;
 

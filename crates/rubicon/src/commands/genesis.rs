@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anstream::println;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rubicon_bench::Workload;
 use rubicon_deploy::{
     ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, OutputOptions, create_deployment,
@@ -49,6 +49,15 @@ pub struct Arguments {
     /// The number of indexers.
     #[arg(long, value_name = "N", default_value_t = 1)]
     indexers: u16,
+    /// Split the shards into this many groups. Indexer I has group I modulo N.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    indexer_shard_groups: u8,
+    /// The number of archivers. With none, pruned blocks are lost [default: 1; with --workload, 0].
+    #[arg(long, value_name = "N")]
+    archivers: Option<u16>,
+    /// Split the shards into this many groups. Archiver I has group I modulo N.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    archiver_shard_groups: u8,
     /// Each shard's relative load, for spreading shards over a validator's processes.
     #[arg(long, value_name = "W,W,...", value_delimiter = ',')]
     shard_weights: Vec<u64>,
@@ -70,9 +79,9 @@ pub struct Arguments {
     /// A directory with each process's NAME.json from `rubicon node-key` [default: generate the keys].
     #[arg(long, value_name = "DIR", conflicts_with = "test_chain")]
     public_keys: Option<PathBuf>,
-    /// Selects the committees, and a test chain's keys and accounts.
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    seed: u64,
+    /// Selects the committees, and a test chain's keys and accounts [default: random; 0 for a test chain].
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
     /// Derive every key from --seed. Anyone can then sign as any process or test account.
     #[arg(long, group = "test")]
     test_chain: bool,
@@ -102,8 +111,23 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let deployment = create_deployment(&spec, &hosts, &options, &arguments.output)?;
     print_summary(&deployment);
     print_risks(&spec);
-    println!("\nCopy the directory to each host, and run there:");
-    println!("  rubicon host {} --name HOST", arguments.output.display());
+    if options.only_host.is_some() || hosts.hosts.len() == 1 {
+        let name = options.only_host.as_ref().unwrap_or(&hosts.hosts[0].name);
+        println!(
+            "\nRun on the host:\n  rubicon host {} --name {name}",
+            arguments.output.display()
+        );
+        return Ok(());
+    }
+    println!("\nCopy each directory to its host only, and run there:");
+    for host in &hosts.hosts {
+        let directory = deployment.write_host_directory(&host.name)?;
+        println!(
+            "  rubicon host {} --name {}",
+            directory.display(),
+            host.name
+        );
+    }
     Ok(())
 }
 
@@ -117,6 +141,18 @@ fn describe_chain(arguments: &Arguments) -> Result<ChainSpec> {
         None if arguments.test_chain => KeySource::Seed,
         None => KeySource::Random,
     };
+    let seed = match arguments.seed {
+        Some(seed) => seed,
+        None if arguments.test_chain => 0,
+        None => {
+            let is_repeated = arguments.only_host.is_some() || arguments.expected_genesis.is_some();
+            ensure!(
+                !is_repeated || arguments.committee_size.is_none(),
+                "each run would draw other committees; pass the same random --seed to all of them"
+            );
+            rand::random()
+        }
+    };
     Ok(ChainSpec {
         name: arguments.name.clone(),
         committee_size: arguments.committee_size,
@@ -124,7 +160,7 @@ fn describe_chain(arguments: &Arguments) -> Result<ChainSpec> {
         execution_rounds: arguments.execution_rounds,
         keys,
         test_account_count: arguments.accounts,
-        ..ChainSpec::for_test_chain(arguments.seed, shard_count, validator_count)
+        ..ChainSpec::for_test_chain(seed, shard_count, validator_count)
     })
 }
 
@@ -136,6 +172,11 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
     let mut spec = ChainSpec {
         gateway_count: arguments.gateways,
         indexer_count: arguments.indexers,
+        indexer_group_count: arguments.indexer_shard_groups,
+        archiver_count: arguments
+            .archivers
+            .unwrap_or(arguments.workload.is_none().into()),
+        archiver_group_count: arguments.archiver_shard_groups,
         shard_weights: arguments.shard_weights.clone(),
         vote_scheme: arguments.vote_scheme,
         fee: arguments.fee,

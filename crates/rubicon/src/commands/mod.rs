@@ -1,4 +1,5 @@
 //! One module per subcommand, each with an `Arguments` struct and a `run` function.
+pub mod add_archiver;
 pub mod address;
 pub mod audit;
 pub mod balance;

@@ -1,0 +1,265 @@
+//! The archiver's work while one epoch is the newest: follow, buffer, write, acknowledge.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
+use rubicon_master::MasterState;
+use rubicon_payments::PaymentsState;
+use rubicon_runtime::Priority;
+use rubicon_types::{Header, ShardId};
+
+use super::{
+    Archiver, POLL_INTERVAL,
+    buffer::{Buffer, FetchedBlocks},
+};
+use crate::{
+    ArchivedMasterBlock, History, Result, is_idle,
+    master_blocks::{MASTER_STREAM, MasterObject},
+    progress::ArchiveProgress,
+    shard_blocks::{ShardObject, format_block_stream},
+    snapshots::SnapshotId,
+    stream::{Stream, StreamWriter},
+};
+
+const MAX_CONCURRENT_WRITES: usize = 16;
+
+/// After an error it is dropped, and a new one resumes from the archive, as after a crash.
+pub(super) struct EpochWriter<'a> {
+    archiver: &'a Archiver,
+    buffer: Buffer,
+    master_writer: StreamWriter,
+    shard_writers: BTreeMap<ShardId, StreamWriter>,
+    /// The state after the last buffered master block, or after a later one.
+    state: Option<Arc<MasterState>>,
+}
+
+impl<'a> EpochWriter<'a> {
+    /// Resumes where the archive ends for the archiver's shards.
+    pub async fn resume(archiver: &'a Archiver) -> Result<Self> {
+        let reader = archiver.history.reader();
+        let progress = reader.merge_markers(archiver.shards).await?;
+        reader.write_epoch_starts().await?;
+        let create_writer =
+            |name: &str| StreamWriter::new(Stream::new(reader.archive(), progress.epoch, name));
+        let mut writer = Self {
+            archiver,
+            master_writer: create_writer(MASTER_STREAM),
+            shard_writers: archiver
+                .shards
+                .iter()
+                .map(|shard| (shard, create_writer(&format_block_stream(shard))))
+                .collect(),
+            state: None,
+            buffer: Buffer::new(progress, false, archiver.runtime.monotonic_us()),
+        };
+        if writer.buffer.progress.master_height == 0 {
+            writer.state = Some(Arc::new(MasterState::genesis(reader.genesis())));
+            writer.write_opening_states().await?;
+        }
+        writer.commit_progress().await?;
+        Ok(writer)
+    }
+
+    /// Archives blocks until another epoch starts, or the archiver is told to stop.
+    pub async fn follow_chain(mut self) -> Result<()> {
+        let Archiver {
+            runtime,
+            history,
+            status,
+            ..
+        } = self.archiver;
+        let start = &self.buffer.progress.clone();
+        let mut fetches = stream::unfold(start.master_height, |height| async move {
+            let fetched = fetch_blocks(history, start, height + 1).await;
+            let height = fetched.master_block.summary.height;
+            Some((fetched, height))
+        })
+        .boxed();
+        while !status.borrow().should_stop {
+            let fetched = runtime.timeout(POLL_INTERVAL, fetches.next()).await;
+            if history.verifier().latest_epoch().number() > start.epoch {
+                return Ok(());
+            }
+            if let Some(Some(fetched)) = fetched {
+                let master_block = fetched.master_block.clone();
+                self.buffer.push_blocks(fetched, runtime.monotonic_us())?;
+                self.advance_state(&master_block).await;
+                status.send_modify(|status| status.fetched_height = master_block.summary.height);
+            }
+            if self.buffer.is_due(runtime.monotonic_us()) {
+                self.write_blocks().await?;
+                self.write_snapshots().await?;
+            }
+        }
+        self.write_blocks().await
+    }
+
+    async fn advance_state(&mut self, block: &ArchivedMasterBlock) {
+        let history = &self.archiver.history;
+        let advance = |state: Arc<MasterState>| {
+            if state.height >= block.summary.height {
+                return Some(state);
+            }
+            let config = &history.verifier().get_epoch(block.summary.epoch)?.config;
+            state
+                .apply(config, &block.full.as_ref()?.block)
+                .ok()
+                .map(Arc::new)
+        };
+        self.state = match self.state.take().and_then(advance) {
+            Some(state) => Some(state),
+            None => history.fetch_master_state().await,
+        };
+    }
+
+    /// Writes the shard blocks before the master blocks that list them, and the marker last.
+    async fn write_blocks(&mut self) -> Result<()> {
+        if let Some(state) = &self.state {
+            self.buffer.attach_state(state.clone());
+        }
+        let mut writes = Vec::new();
+        for (shard, writer) in &mut self.shard_writers {
+            let entries = self.buffer.shard_entries.get(shard);
+            writes.extend(
+                entries.map(|entries| writer.append_entries::<ShardObject>(entries).boxed()),
+            );
+        }
+        stream::iter(writes)
+            .buffer_unordered(MAX_CONCURRENT_WRITES)
+            .try_collect::<()>()
+            .await?;
+        self.master_writer
+            .append_entries::<MasterObject>(&self.buffer.master_entries)
+            .await?;
+        self.commit_progress().await
+    }
+
+    /// Stores and acknowledges the progress, and empties the buffer.
+    async fn commit_progress(&mut self) -> Result<()> {
+        let (archiver, progress) = (self.archiver, self.buffer.progress.clone());
+        archiver
+            .history
+            .archive()
+            .write_progress(archiver.get_name(), &progress)
+            .await?;
+        archiver.publish_progress(&progress);
+        let has_failed = archiver.status.borrow().failure.is_some();
+        self.buffer = Buffer::new(progress, has_failed, archiver.runtime.monotonic_us());
+        Ok(())
+    }
+
+    /// Writes the snapshots that are due. One that no replica serves stays due.
+    async fn write_snapshots(&mut self) -> Result<()> {
+        let (history, progress) = (&self.archiver.history, &self.buffer.progress);
+        let (epoch, master_height) = (progress.epoch, progress.master_height);
+        let state = self
+            .state
+            .clone()
+            .filter(|state| (state.config.epoch, state.height) == (epoch, master_height));
+        for entry in state.as_ref().map_or(&[][..], |state| &state.shards) {
+            let shard = entry.header.shard;
+            if self.buffer.needs_snapshot(&entry.header)
+                && let Some(snapshot) = history.fetch_snapshot(&entry.header).await
+            {
+                let id = SnapshotId {
+                    epoch,
+                    shard,
+                    height: snapshot.height,
+                    master_height: snapshot.master_height,
+                };
+                history
+                    .archive()
+                    .write_snapshot(id, &snapshot.bytes)
+                    .await?;
+                self.buffer.record_snapshot(shard);
+                self.commit_progress().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_opening_states(&mut self) -> Result<()> {
+        let Archiver {
+            runtime,
+            history,
+            shards,
+            load_opening_state,
+            ..
+        } = self.archiver;
+        for shard in Vec::from(*shards) {
+            let (load, header) = (
+                load_opening_state.clone(),
+                history.reader().genesis().get_header(shard),
+            );
+            let is_valid = move |bytes: &[u8]| {
+                PaymentsState::from_snapshot(bytes)
+                    .is_ok_and(|state| *state.final_header() == header)
+            };
+            let Some(bytes) = runtime
+                .compute(Priority::Background, move || {
+                    load(shard).filter(|bytes| is_valid(bytes))
+                })
+                .await
+            else {
+                tracing::warn!(
+                    shard = shard.0,
+                    "genesis_state_directory has no valid opening state to archive"
+                );
+                continue;
+            };
+            let id = SnapshotId {
+                epoch: self.buffer.progress.epoch,
+                shard,
+                height: 0,
+                master_height: 0,
+            };
+            history.archive().write_snapshot(id, &bytes).await?;
+            // A migrated or recovered chain also gets a snapshot of its current epoch.
+            if id.epoch == history.reader().genesis().config.epoch {
+                self.buffer.record_snapshot(shard);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Fetches the first master block from `height`, with the shard blocks that `start` lacks.
+async fn fetch_blocks(history: &History, start: &ArchiveProgress, height: u64) -> FetchedBlocks {
+    let master_block = history.wait_for_next_master_block(height).await;
+    let is_needed = |header: &&Header| {
+        start
+            .shards
+            .get(&header.shard)
+            .is_some_and(|shard| shard.height < header.height)
+            && !is_idle(header)
+    };
+    let headers: Vec<&Header> = master_block.headers.iter().filter(is_needed).collect();
+    let blocks = join_all(
+        headers
+            .iter()
+            .map(|header| history.fetch_encoded_block(header)),
+    )
+    .await;
+    let entries = headers.iter().zip(blocks);
+    let shard_blocks: Vec<_> = entries
+        .map(|(header, block)| (header.shard, header.height, block.map(|(bytes, _)| bytes)))
+        .collect();
+    let lost_shard_count = shard_blocks
+        .iter()
+        .filter(|(.., bytes)| bytes.is_none())
+        .count();
+    let lost_count = master_block.summary.height - height + lost_shard_count as u64;
+    // Protocol version 1 pruned without an archive, so its losses are no fault.
+    if lost_count > 0 && !history.is_v1_height(master_block.summary.height) {
+        metrics::counter!("rubicon_archiver_lost_blocks_total").increment(lost_count);
+        tracing::error!(
+            master_height = height,
+            lost_count,
+            "no replica has these blocks; the archive skips them"
+        );
+    }
+    FetchedBlocks {
+        master_block,
+        shard_blocks,
+    }
+}

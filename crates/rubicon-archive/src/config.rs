@@ -1,0 +1,127 @@
+//! Where an archive is stored.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use object_store::{
+    ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider,
+    aws::{AmazonS3Builder, AwsCredential},
+    local::LocalFileSystem,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{ArchiveError, Result};
+
+/// Callers retry without limit and report each failure, so the client gives up early.
+const MAX_RETRY_COUNT: usize = 2;
+/// Allows for a snapshot of 1 GiB at 4 MiB/s.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(256);
+
+/// The `[archive]` table of a configuration file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum ArchiveConfig {
+    /// A directory, which is created if it is missing.
+    Directory(PathBuf),
+    /// An S3-compatible bucket.
+    S3(S3Config),
+}
+
+/// An existing bucket. No setting comes from `AWS_*` variables or an instance metadata service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct S3Config {
+    /// The server's URL, without the bucket.
+    pub endpoint: String,
+    /// The region that requests are signed for.
+    pub region: String,
+    /// The bucket's name.
+    pub bucket: String,
+    /// A TOML file with `access_key_id` and `secret_access_key`.
+    pub credentials_file: PathBuf,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credentials {
+    access_key_id: String,
+    secret_access_key: String,
+}
+
+impl ArchiveConfig {
+    /// The directory or the credentials file.
+    pub fn get_path_mut(&mut self) -> &mut PathBuf {
+        match self {
+            Self::Directory(directory) => directory,
+            Self::S3(config) => &mut config.credentials_file,
+        }
+    }
+
+    pub(crate) fn create_store(&self) -> Result<Arc<dyn ObjectStore>> {
+        match self {
+            Self::Directory(directory) => {
+                fs::create_dir_all(directory)
+                    .map_err(|error| describe_io_error(directory, &error))?;
+                Ok(Arc::new(
+                    LocalFileSystem::new_with_prefix(directory)?.with_fsync(true),
+                ))
+            }
+            Self::S3(config) => config.create_store(),
+        }
+    }
+}
+
+impl S3Config {
+    fn create_store(&self) -> Result<Arc<dyn ObjectStore>> {
+        let endpoint = &self.endpoint;
+        let is_plain_http = endpoint.starts_with("http://");
+        if !is_plain_http && !endpoint.starts_with("https://") {
+            let name = format!("endpoint {endpoint:?}");
+            return Err(ArchiveError::new_invalid(
+                name,
+                "expected an http or https URL",
+            ));
+        }
+        let options = ClientOptions::new()
+            .with_allow_http(is_plain_http)
+            .with_timeout(REQUEST_TIMEOUT);
+        // Without a provider, the builder would fall back to the instance metadata service.
+        let provider = StaticCredentialProvider::new(self.read_credential()?);
+        let builder = AmazonS3Builder::new()
+            .with_credentials(Arc::new(provider))
+            .with_endpoint(endpoint)
+            .with_region(&self.region)
+            .with_bucket_name(&self.bucket)
+            .with_client_options(options)
+            .with_retry(RetryConfig {
+                max_retries: MAX_RETRY_COUNT,
+                ..RetryConfig::default()
+            });
+        Ok(Arc::new(builder.build()?))
+    }
+
+    fn read_credential(&self) -> Result<AwsCredential> {
+        let path = &self.credentials_file;
+        let text = fs::read_to_string(path).map_err(|error| describe_io_error(path, &error))?;
+        // The parser's own message would quote the secret.
+        let credentials: Credentials = toml::from_str(&text).map_err(|_| {
+            ArchiveError::new_invalid(
+                path.display(),
+                "expected the TOML strings access_key_id and secret_access_key",
+            )
+        })?;
+        Ok(AwsCredential {
+            key_id: credentials.access_key_id,
+            secret_key: credentials.secret_access_key,
+            token: None,
+        })
+    }
+}
+
+fn describe_io_error(path: &Path, error: &std::io::Error) -> ArchiveError {
+    ArchiveError::Unavailable(format!("{}: {error}", path.display()))
+}

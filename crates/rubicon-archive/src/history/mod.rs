@@ -1,0 +1,383 @@
+//! Final blocks of any age: recent ones from the replicas, and older ones from the archive.
+//!
+//! Replicas keep a block until it is archived, so a reader that asks the replicas and then the
+//! archive always finds it. A block is *lost* only if it was pruned while the topology had no
+//! archiver, or if every copy was destroyed.
+
+mod peers;
+mod states;
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rubicon_collator::Block;
+use rubicon_master::FinalityVerifier;
+use rubicon_network::Network;
+use rubicon_payments::Payments;
+use rubicon_runtime::{Priority, Runtime};
+use rubicon_types::{Genesis, Header, Topology};
+
+use crate::{
+    Archive, ArchiveError, ArchiveReader, ArchivedMasterBlock, Result,
+    import::IMPORT_EPOCH,
+    is_idle,
+    protocol::{Answer, HistoryRequest, MasterBlocks},
+    remote::RemoteArchive,
+    storage::Backend,
+};
+use peers::{Holders, Peers};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Bounds the delay that a silent archive adds to data that a replica may have by then.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a failing replica keeps data that all others lack from counting as lost.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same for epoch 0, in which replicas pruned without an archive.
+const V1_LOSS_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Reads and verifies final blocks, retrying until it has them. Cloning is cheap.
+#[derive(Clone)]
+pub struct History(Arc<Shared>);
+
+struct Shared {
+    runtime: Runtime,
+    topology: Arc<Topology>,
+    reader: ArchiveReader,
+    peers: Peers,
+    /// The blocks of the last response from a replica.
+    master_blocks: Mutex<BTreeMap<u64, Arc<ArchivedMasterBlock>>>,
+    /// The last range of master heights that the replicas were found to lack.
+    unheld_heights: Mutex<Range<u64>>,
+    /// Whether the last master block came from the archive, which is then asked first.
+    is_master_archived: AtomicBool,
+    /// The same for each shard.
+    is_shard_archived: Vec<AtomicBool>,
+}
+
+/// One search of the replicas and the archive.
+struct Search<'a> {
+    request: HistoryRequest,
+    is_archived: &'a AtomicBool,
+    is_v1: bool,
+}
+
+impl History {
+    /// Creates the history of the local process of `network`, an archiver or indexer. Without an
+    /// `archive`, it reads the archive through the archivers.
+    pub fn new(
+        runtime: Runtime,
+        network: Network,
+        genesis: Arc<Genesis>,
+        topology: Arc<Topology>,
+        archive: Option<Archive>,
+    ) -> Self {
+        let archive = archive.unwrap_or_else(|| {
+            let (network, archivers) = (network.clone(), topology.list_archivers());
+            Archive(Backend::Archivers(Arc::new(RemoteArchive {
+                network,
+                archivers,
+            })))
+        });
+        let is_shard_archived = genesis
+            .shards
+            .iter()
+            .map(|_| AtomicBool::new(false))
+            .collect();
+        let reader = ArchiveReader::new(archive, genesis);
+        Self(Arc::new(Shared {
+            peers: Peers::new(runtime.clone(), network, reader.verifier().clone()),
+            runtime,
+            topology,
+            reader,
+            master_blocks: Mutex::default(),
+            unheld_heights: Mutex::default(),
+            is_master_archived: AtomicBool::new(false),
+            is_shard_archived,
+        }))
+    }
+
+    /// The reader of the archive alone. Its calls do not retry.
+    pub fn reader(&self) -> &ArchiveReader {
+        &self.0.reader
+    }
+
+    /// The archive.
+    pub fn archive(&self) -> &Archive {
+        self.reader().archive()
+    }
+
+    /// The verifier, which learns each epoch start from the replicas and the archive.
+    pub fn verifier(&self) -> &FinalityVerifier {
+        self.reader().verifier()
+    }
+
+    /// The master block at `height`, from 1, once it is final. `None` if it is lost.
+    pub async fn wait_for_master_block(&self, height: u64) -> Option<Arc<ArchivedMasterBlock>> {
+        let cached = self.0.master_blocks.lock().get(&height).cloned();
+        if let Some(block) = cached.filter(|block| !self.verifier().is_dropped(&block.summary)) {
+            return Some(block);
+        }
+        let read_archive = || self.reader().read_master_block(height);
+        if self.0.unheld_heights.lock().contains(&height) {
+            return self.retry_archive(read_archive).await;
+        }
+        let search = Search {
+            request: HistoryRequest::MasterBlocks { height },
+            is_archived: &self.0.is_master_archived,
+            is_v1: self.is_v1_height(height),
+        };
+        let list_holders = || self.0.peers.list_master_holders(&self.0.topology);
+        let verify = |blocks| self.verify_master_blocks(height, blocks);
+        let result = self
+            .search_sources(search, list_holders, verify, read_archive)
+            .await;
+        result
+            .inspect_err(|end_height| *self.0.unheld_heights.lock() = height..*end_height)
+            .ok()
+    }
+
+    /// The first master block from `height` that is not lost, once it is final.
+    pub async fn wait_for_next_master_block(&self, mut height: u64) -> Arc<ArchivedMasterBlock> {
+        loop {
+            if let Some(block) = self.wait_for_master_block(height).await {
+                return block;
+            }
+            let unheld = self.0.unheld_heights.lock().clone();
+            let end_height = if unheld.contains(&height) {
+                unheld.end
+            } else {
+                height + 1
+            };
+            let find_next = || {
+                self.reader()
+                    .find_next_master_height(height + 1, end_height)
+            };
+            height = self.retry_archive(find_next).await.unwrap_or(end_height);
+        }
+    }
+
+    /// The block with the final `header`. `None` if it is lost.
+    pub async fn fetch_shard_block(&self, header: &Header) -> Option<Arc<Block<Payments>>> {
+        Some(self.fetch_encoded_block(header).await?.1)
+    }
+
+    /// Like [`fetch_shard_block`](Self::fetch_shard_block), with the block's encoding.
+    pub(crate) async fn fetch_encoded_block(
+        &self,
+        header: &Header,
+    ) -> Option<(Bytes, Arc<Block<Payments>>)> {
+        let read_archive = || async {
+            match self.reader().read_encoded_block(header).await? {
+                Some(bytes) => self.verify_shard_block(header, bytes).await.map(Some),
+                None => Ok(None),
+            }
+        };
+        if is_idle(header) {
+            return self.retry_archive(read_archive).await;
+        }
+        let (shard, height) = (header.shard, header.height);
+        let search = Search {
+            request: HistoryRequest::Block {
+                shard,
+                height,
+                hash: header.hash(),
+            },
+            is_archived: &self.0.is_shard_archived[shard.index()],
+            is_v1: header.epoch == IMPORT_EPOCH,
+        };
+        let list_holders = || self.0.peers.list_shard_holders(&self.0.topology, shard);
+        let verify = |bytes: Vec<u8>| self.verify_shard_block(header, bytes.into());
+        self.search_sources(search, list_holders, verify, read_archive)
+            .await
+            .ok()
+    }
+
+    /// Whether master block `height` belongs to protocol version 1.
+    pub(crate) fn is_v1_height(&self, height: u64) -> bool {
+        self.reader().genesis().config.epoch == IMPORT_EPOCH
+            && (self.verifier().get_epoch(IMPORT_EPOCH + 1))
+                .is_none_or(|epoch| height <= epoch.parent_height)
+    }
+
+    /// Returns the requested data, or if it is lost, the lowest height above it that a replica has.
+    async fn search_sources<R: BorshDeserialize, T, V, A>(
+        &self,
+        search: Search<'_>,
+        list_holders: impl Fn() -> Holders,
+        verify: impl Fn(R) -> V,
+        read_archive: impl Fn() -> A,
+    ) -> Result<T, u64>
+    where
+        V: Future<Output = Result<T>>,
+        A: Future<Output = Result<Option<T>>>,
+    {
+        let runtime = &self.0.runtime;
+        let mut should_read_archive = search.is_archived.load(Ordering::Relaxed);
+        let (value, is_archived) = loop {
+            if should_read_archive
+                && let Some(Ok(Some(value))) =
+                    runtime.timeout(ARCHIVE_TIMEOUT, read_archive()).await
+            {
+                break (value, true);
+            }
+            match self.ask_replicas(&search, &list_holders(), &verify).await {
+                Round::Found(value) => break (value, false),
+                Round::Lost { next_height } => {
+                    break (
+                        self.retry_archive(&read_archive).await.ok_or(next_height)?,
+                        true,
+                    );
+                }
+                Round::Pruned => {
+                    if let Ok(Some(value)) = read_archive().await {
+                        break (value, true);
+                    }
+                }
+                Round::Pending => should_read_archive = false,
+                Round::Failed => should_read_archive = true,
+            }
+            runtime.sleep(RETRY_DELAY).await;
+        };
+        search.is_archived.store(is_archived, Ordering::Relaxed);
+        Ok(value)
+    }
+
+    /// Asks each of `holders` in turn, until one sends data that `verify` accepts.
+    async fn ask_replicas<R: BorshDeserialize, T, V: Future<Output = Result<T>>>(
+        &self,
+        search: &Search<'_>,
+        holders: &Holders,
+        verify: impl Fn(R) -> V,
+    ) -> Round<T> {
+        let peers = &self.0.peers;
+        let (mut lacking, mut lowest_height, mut is_pending) = (Vec::new(), u64::MAX, false);
+        for &peer in &holders.nodes {
+            match peers.send_request(peer, &search.request).await {
+                Some(Answer::Found(response)) => match verify(response).await {
+                    Ok(value) => {
+                        peers.record_success(peer);
+                        return Round::Found(value);
+                    }
+                    Err(error) => {
+                        metrics::counter!("rubicon_history_invalid_responses_total").increment(1);
+                        tracing::warn!(peer = peer.0, %error, "refused a replica's response");
+                    }
+                },
+                Some(Answer::Absent { next_height }) => {
+                    peers.record_success(peer);
+                    lacking.push(peer);
+                    lowest_height = lowest_height.min(next_height);
+                    continue;
+                }
+                Some(Answer::Pending) => is_pending = true,
+                None => {}
+            }
+            peers.record_failure(peer);
+        }
+        let timeout = if search.is_v1 {
+            V1_LOSS_TIMEOUT
+        } else {
+            LOSS_TIMEOUT
+        };
+        match () {
+            () if peers.is_lost(holders, &lacking, timeout) => Round::Lost {
+                next_height: lowest_height,
+            },
+            () if !lacking.is_empty() => Round::Pruned,
+            () if is_pending => Round::Pending,
+            () => Round::Failed,
+        }
+    }
+
+    async fn retry_archive<T, A: Future<Output = Result<T>>>(&self, read: impl Fn() -> A) -> T {
+        loop {
+            match read().await {
+                Ok(value) => return value,
+                Err(error) => report_failure(&error),
+            }
+            self.0.runtime.sleep(FAILURE_DELAY).await;
+        }
+    }
+
+    /// Verifies and caches `blocks`, and returns the one at `height`.
+    async fn verify_master_blocks(
+        &self,
+        height: u64,
+        blocks: MasterBlocks,
+    ) -> Result<Arc<ArchivedMasterBlock>> {
+        let verifier = self.verifier().clone();
+        let verify = move |full| {
+            let block = ArchivedMasterBlock::from(full);
+            verifier
+                .verify_proof(&block.summary, &block.proof)
+                .map(|()| (block.summary.height, Arc::new(block)))
+        };
+        let verify_all = move || {
+            blocks
+                .into_iter()
+                .map(verify)
+                .collect::<Result<BTreeMap<_, _>, _>>()
+        };
+        let fail =
+            |reason: String| ArchiveError::new_invalid(format!("master block {height}"), reason);
+        let blocks = self
+            .0
+            .runtime
+            .compute(Priority::Critical, verify_all)
+            .await
+            .map_err(|error| fail(error.to_string()))?;
+        let block = blocks
+            .get(&height)
+            .cloned()
+            .ok_or_else(|| fail("the response lacks it".into()))?;
+        *self.0.master_blocks.lock() = blocks;
+        Ok(block)
+    }
+
+    async fn verify_shard_block(
+        &self,
+        header: &Header,
+        bytes: Bytes,
+    ) -> Result<(Bytes, Arc<Block<Payments>>)> {
+        let (reader, header) = (self.reader().clone(), header.clone());
+        let decode = move || {
+            reader
+                .decode_block(&header, &bytes)
+                .map(|block| (bytes, block))
+        };
+        self.0.runtime.compute(Priority::Background, decode).await
+    }
+}
+
+/// The result of asking every holder once.
+enum Round<T> {
+    Found(T),
+    /// No replica has the data.
+    Lost {
+        next_height: u64,
+    },
+    /// Some replicas lack the data, and the others failed or are behind.
+    Pruned,
+    /// The replicas that answered have not reached the data.
+    Pending,
+    /// No replica gave a valid answer.
+    Failed,
+}
+
+/// The pause after a failed archive operation.
+pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) fn report_failure(error: &ArchiveError) {
+    metrics::counter!("rubicon_archive_failures_total").increment(1);
+    tracing::warn!(%error, "an archive operation failed; retrying");
+}

@@ -1,0 +1,174 @@
+//! Requests to replicas, and the rule by which data counts as lost.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use borsh::BorshDeserialize;
+use parking_lot::Mutex;
+use rubicon_master::{FinalityVerifier, compute_quorum};
+use rubicon_network::Network;
+use rubicon_runtime::Runtime;
+use rubicon_types::{ApprovedEpochStart, Hash, NodeId, ShardId, Topology, decode, encode};
+
+use crate::protocol::{Answer, HISTORY_CHANNEL, HistoryRequest, HistoryResponse};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A replica that takes longer for a valid answer is asked last afterwards. It exceeds a tick,
+/// for which a request for the next master block waits.
+const SLOW_RESPONSE_US: u64 = 1_200_000;
+
+/// The replicas that store one shard, or the master chain.
+pub(super) struct Holders {
+    /// In the order in which to ask them.
+    pub nodes: Vec<NodeId>,
+    /// Those that vote. A quorum of them stored each final block.
+    voters: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct PeerHealth {
+    /// When the peer last failed or was slow.
+    demoted_at_us: u64,
+    /// When the current run of failures began.
+    failing_since_us: Option<u64>,
+}
+
+pub(super) struct Peers {
+    runtime: Runtime,
+    network: Network,
+    verifier: FinalityVerifier,
+    health: Mutex<BTreeMap<NodeId, PeerHealth>>,
+}
+
+impl Peers {
+    pub fn new(runtime: Runtime, network: Network, verifier: FinalityVerifier) -> Self {
+        Self {
+            runtime,
+            network,
+            verifier,
+            health: Mutex::default(),
+        }
+    }
+
+    pub fn list_master_holders(&self, topology: &Topology) -> Holders {
+        let validator_count = self.verifier.latest_epoch().config.validators.len();
+        let validators = (0..).take(validator_count);
+        self.rank_holders(
+            Vec::new(),
+            validators
+                .filter_map(|index| topology.find_consensus_node(index))
+                .collect(),
+        )
+    }
+
+    /// Collators come first, the standby before the owner, because verifiers are the busier ones.
+    pub fn list_shard_holders(&self, topology: &Topology, shard: ShardId) -> Holders {
+        let collators = self.verifier.latest_epoch().config.shards[shard.index()]
+            .collators
+            .iter()
+            .rev();
+        let verifiers = topology
+            .list_verifiers(shard)
+            .into_iter()
+            .map(|(node, _)| node);
+        self.rank_holders(
+            collators
+                .filter_map(|index| topology.find_collator(*index))
+                .collect(),
+            verifiers.collect(),
+        )
+    }
+
+    fn rank_holders(&self, mut nodes: Vec<NodeId>, mut voters: Vec<NodeId>) -> Holders {
+        let local_id = self.network.local_id();
+        voters.sort_by_cached_key(|voter| {
+            Hash::of_value("rubicon/history-provider", &(local_id, voter))
+        });
+        nodes.extend(&voters);
+        let health = self.health.lock();
+        nodes.sort_by_key(|node| health.get(node).map_or(0, |health| health.demoted_at_us));
+        Holders { nodes, voters }
+    }
+
+    /// Sends one request, and learns the epochs that `peer` knows. `None` if the request fails.
+    pub async fn send_request<T: BorshDeserialize>(
+        &self,
+        peer: NodeId,
+        request: &HistoryRequest,
+    ) -> Option<Answer<T>> {
+        let sent_at_us = self.runtime.monotonic_us();
+        let (epoch, answer) = self.exchange_messages(peer, request).await?;
+        if self.runtime.monotonic_us() > sent_at_us + SLOW_RESPONSE_US {
+            self.demote_peer(peer);
+        }
+        if epoch > self.verifier.latest_epoch().number() {
+            let response = self
+                .exchange_messages::<Vec<ApprovedEpochStart>>(peer, &HistoryRequest::EpochStarts)
+                .await?;
+            if let (_, Answer::Found(starts)) = response
+                && let Err(error) = self.verifier.add_epoch_starts(&starts)
+            {
+                tracing::warn!(peer = peer.0, %error, "refused an epoch start");
+                return None;
+            }
+        }
+        // A replica that is in an earlier epoch may have other blocks at the same heights.
+        let is_outdated = epoch < self.verifier.latest_epoch().number();
+        Some(match answer {
+            Answer::Absent { .. } if is_outdated => Answer::Pending,
+            answer => answer,
+        })
+    }
+
+    async fn exchange_messages<T: BorshDeserialize>(
+        &self,
+        peer: NodeId,
+        request: &HistoryRequest,
+    ) -> Option<HistoryResponse<T>> {
+        let response = self.network.request(
+            peer,
+            HISTORY_CHANNEL,
+            encode(request).into(),
+            REQUEST_TIMEOUT,
+        );
+        decode(&response.await.ok()?).ok()
+    }
+
+    /// Moves `peer` to the end of the order.
+    pub fn demote_peer(&self, peer: NodeId) {
+        self.health.lock().entry(peer).or_default().demoted_at_us = self.runtime.monotonic_us();
+    }
+
+    pub fn record_failure(&self, peer: NodeId) {
+        self.demote_peer(peer);
+        self.health
+            .lock()
+            .entry(peer)
+            .or_default()
+            .failing_since_us
+            .get_or_insert(self.runtime.monotonic_us());
+    }
+
+    pub fn record_success(&self, peer: NodeId) {
+        self.health.lock().entry(peer).or_default().failing_since_us = None;
+    }
+
+    /// Whether no replica has data that those in `lacking` have denied. They must include a quorum
+    /// of the voters, and every other holder must have been failing for `timeout`.
+    pub fn is_lost(&self, holders: &Holders, lacking: &[NodeId], timeout: Duration) -> bool {
+        let (health, now_us) = (self.health.lock(), self.runtime.monotonic_us());
+        let is_gone = |node: &NodeId| {
+            let since_us = health.get(node).and_then(|health| health.failing_since_us);
+            since_us.is_some_and(|since_us| Duration::from_micros(now_us - since_us) >= timeout)
+        };
+        let lacking_voter_count = holders
+            .voters
+            .iter()
+            .filter(|voter| lacking.contains(voter))
+            .count();
+        lacking_voter_count >= compute_quorum(holders.voters.len())
+            && holders
+                .nodes
+                .iter()
+                .all(|node| lacking.contains(node) || is_gone(node))
+    }
+}

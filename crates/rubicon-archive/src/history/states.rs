@@ -1,0 +1,111 @@
+//! Current master and shard states from the replicas, for checkpoints and snapshots.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rubicon_master::{MasterState, StateProof};
+use rubicon_payments::PaymentsState;
+use rubicon_runtime::Priority;
+use rubicon_types::{Header, NodeId};
+
+use super::History;
+use crate::protocol::{Answer, HistoryRequest, SnapshotChunk, compute_max_snapshot_bytes};
+
+/// How long a snapshot's master block may take, since a Byzantine replica can name a future one.
+const FINALITY_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
+/// A verified snapshot of a final state.
+pub(crate) struct FetchedSnapshot {
+    pub height: u64,
+    pub master_height: u64,
+    pub bytes: Bytes,
+}
+
+impl History {
+    /// The verified height of one validator's latest master block, if it answers.
+    pub async fn fetch_master_height(&self) -> Option<u64> {
+        Some(self.fetch_master_state().await?.height)
+    }
+
+    /// The latest master state of one validator, if it sends a valid one.
+    pub(crate) async fn fetch_master_state(&self) -> Option<Arc<MasterState>> {
+        let peers = &self.0.peers;
+        let peer = *peers.list_master_holders(&self.0.topology).nodes.first()?;
+        let state = match peers
+            .send_request::<StateProof>(peer, &HistoryRequest::MasterState)
+            .await
+        {
+            Some(Answer::Found(proof)) => proof.verify_state(self.verifier()).ok(),
+            _ => None,
+        };
+        if state.is_none() {
+            peers.demote_peer(peer);
+        }
+        state
+    }
+
+    /// A snapshot at or after the block with the final `header`. Asks each replica once.
+    pub(crate) async fn fetch_snapshot(&self, header: &Header) -> Option<FetchedSnapshot> {
+        for peer in self
+            .0
+            .peers
+            .list_shard_holders(&self.0.topology, header.shard)
+            .nodes
+        {
+            if let Some(bytes) = self.download_snapshot(peer, header).await
+                && let Some(snapshot) = self.verify_snapshot(header, bytes).await
+            {
+                return Some(snapshot);
+            }
+            self.0.peers.demote_peer(peer);
+        }
+        None
+    }
+
+    async fn download_snapshot(&self, peer: NodeId, header: &Header) -> Option<Bytes> {
+        let (mut bytes, mut height) = (Vec::new(), None);
+        loop {
+            let request = HistoryRequest::Snapshot {
+                shard: header.shard,
+                height,
+                offset: bytes.len() as u64,
+            };
+            let Answer::Found(chunk) = self
+                .0
+                .peers
+                .send_request::<SnapshotChunk>(peer, &request)
+                .await?
+            else {
+                return None;
+            };
+            bytes.extend_from_slice(&chunk.bytes);
+            let total_bytes = chunk
+                .total_bytes
+                .min(compute_max_snapshot_bytes(header.account_count));
+            if bytes.len() as u64 >= total_bytes || chunk.bytes.len() < SnapshotChunk::FULL_BYTES {
+                return Some(bytes.into());
+            }
+            height = Some(chunk.height);
+        }
+    }
+
+    async fn verify_snapshot(&self, oldest: &Header, mut bytes: Bytes) -> Option<FetchedSnapshot> {
+        let master_height = bytes::Buf::try_get_u64_le(&mut bytes).ok()?;
+        let (runtime, snapshot) = (&self.0.runtime, bytes.clone());
+        let decode = move || {
+            PaymentsState::from_snapshot(&snapshot).map(|state| state.final_header().clone())
+        };
+        let header = runtime.compute(Priority::Background, decode).await.ok()?;
+        let master_block = runtime
+            .timeout(FINALITY_TIMEOUT, self.wait_for_master_block(master_height))
+            .await??;
+        let is_valid = header.shard == oldest.shard
+            && header.height >= oldest.height
+            && master_block.headers.contains(&header);
+        is_valid.then_some(FetchedSnapshot {
+            height: header.height,
+            master_height,
+            bytes,
+        })
+    }
+}

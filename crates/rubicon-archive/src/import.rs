@@ -1,0 +1,65 @@
+//! The history of protocol version 1 that only a 0.3.0 indexer holds. It has traces in place of
+//! commit records, and may have gaps.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rubicon_master::FinalMasterBlock;
+use rubicon_types::{Header, ShardId};
+
+use crate::{
+    Archive, ArchiveReader, Result,
+    master_blocks::{FullEntry, MASTER_STREAM, MasterObject},
+    shard_blocks::ShardObject,
+    stream::{Stream, StreamWriter},
+};
+
+/// No archiver runs in this epoch, so its directory holds only imported history.
+pub(crate) const IMPORT_EPOCH: u32 = 0;
+
+fn format_trace_stream(shard: ShardId) -> String {
+    format!("shard-{shard}/traces")
+}
+
+impl Archive {
+    /// Durably stores verified master blocks of epoch 0, in ascending order. Idempotent. Through
+    /// the archivers, one call takes up to 60 MiB.
+    pub async fn import_master_blocks(&self, blocks: &[Arc<FinalMasterBlock>]) -> Result<()> {
+        for run in blocks.chunk_by(|parent, child| parent.block.height + 1 == child.block.height) {
+            let entries: Vec<_> = run
+                .iter()
+                .cloned()
+                .map(|block| FullEntry { block, state: None })
+                .collect();
+            let mut writer = StreamWriter::new(Stream::new(self, IMPORT_EPOCH, MASTER_STREAM));
+            writer.append_entries::<MasterObject>(&entries).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`import_master_blocks`](Self::import_master_blocks), for the heights and traces of
+    /// blocks of `shard`. Idle blocks may be left out, but one call must not span a gap.
+    pub async fn import_traces(&self, shard: ShardId, traces: &[(u64, Bytes)]) -> Result<()> {
+        let stream = Stream::new(self, IMPORT_EPOCH, &format_trace_stream(shard));
+        StreamWriter::new(stream)
+            .append_entries::<ShardObject>(traces)
+            .await
+    }
+}
+
+impl ArchiveReader {
+    /// The imported trace of the block with `header`. The caller checks it against `header`.
+    pub async fn read_imported_trace(&self, header: &Header) -> Result<Option<Bytes>> {
+        match header.epoch {
+            IMPORT_EPOCH => {
+                self.read_shard_entry(
+                    IMPORT_EPOCH,
+                    format_trace_stream(header.shard),
+                    header.height,
+                )
+                .await
+            }
+            _ => Ok(None),
+        }
+    }
+}

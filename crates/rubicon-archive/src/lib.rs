@@ -1,0 +1,33 @@
+//! The chain's history in object storage. `docs/archive.md` specifies the objects.
+//!
+//! | Type | Job |
+//! |---|---|
+//! | [`Archive`] | One chain's objects, in a directory, in S3 or behind the archivers |
+//! | [`ArchiveReader`] | Reads blocks and states, and verifies them against the genesis |
+//! | [`History`] | Reads a final block of any age, from the replicas or the archive |
+//! | [`Archiver`] | Copies final blocks to the archive, and acknowledges them to the replicas |
+
+mod archiver;
+mod config;
+mod error;
+mod history;
+mod import;
+mod master_blocks;
+mod object;
+mod progress;
+pub mod protocol;
+mod reader;
+mod remote;
+mod shard_blocks;
+mod snapshots;
+mod storage;
+mod stream;
+
+pub use archiver::{Archiver, OpeningStateLoader};
+pub use config::{ArchiveConfig, S3Config};
+pub use error::{ArchiveError, Result};
+pub use history::History;
+pub use master_blocks::ArchivedMasterBlock;
+pub use reader::ArchiveReader;
+pub use shard_blocks::is_idle;
+pub use storage::Archive;

@@ -1,0 +1,101 @@
+//! The Borsh-encoded messages between replicas, archivers and indexers.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_master::FinalMasterBlock;
+use rubicon_network::{Channel, Lane};
+use rubicon_types::{Hash, ShardId};
+
+pub use crate::progress::{ArchiveProgress, ShardProgress};
+
+/// [`HistoryRequest`]s, from an archiver or indexer to a replica.
+pub const HISTORY_CHANNEL: Channel = Channel {
+    id: 32,
+    lane: Lane::Bulk,
+};
+/// [`ArchiveProgress`], from an archiver to the replicas.
+pub const ACKNOWLEDGEMENT_CHANNEL: Channel = Channel {
+    id: 33,
+    lane: Lane::Control,
+};
+/// Requests for objects, from an indexer to an archiver.
+pub(crate) const OBJECT_CHANNEL: Channel = Channel {
+    id: 34,
+    lane: Lane::Bulk,
+};
+
+/// A request for final data. The response is a [`HistoryResponse`] of the type that each variant names.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum HistoryRequest {
+    /// Every known epoch start: `Vec<ApprovedEpochStart>`.
+    EpochStarts,
+    /// Consecutive master blocks: [`MasterBlocks`].
+    MasterBlocks {
+        /// The height of the first one.
+        height: u64,
+    },
+    /// The latest master state: `StateProof`.
+    MasterState,
+    /// A shard block: `Vec<u8>` with `record_length:u32 record payment*`.
+    Block {
+        /// The shard.
+        shard: ShardId,
+        /// The height.
+        height: u64,
+        /// The hash of the header.
+        hash: Hash,
+    },
+    /// Part of a snapshot: [`SnapshotChunk`].
+    Snapshot {
+        /// The shard.
+        shard: ShardId,
+        /// The snapshot of an earlier chunk, or `None` to start a download.
+        height: Option<u64>,
+        /// The offset of the chunk.
+        offset: u64,
+    },
+}
+
+/// A replica's newest known epoch, and its answer.
+pub type HistoryResponse<T> = (u32, Answer<T>);
+
+/// The value of [`HistoryRequest::MasterBlocks`].
+pub type MasterBlocks = Vec<Arc<FinalMasterBlock>>;
+
+/// Whether a replica has the requested data.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer<T> {
+    /// It has the data.
+    Found(T),
+    /// It has not reached the requested height.
+    Pending,
+    /// It is past the requested height, and lacks the data.
+    Absent {
+        /// It has nothing from the requested height to just below this one.
+        next_height: u64,
+    },
+}
+
+/// Part of `master_height:u64` followed by a shard's state snapshot.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotChunk {
+    /// The height of the snapshot.
+    pub height: u64,
+    /// The size of the whole snapshot.
+    pub total_bytes: u64,
+    /// The bytes at the requested offset.
+    pub bytes: Vec<u8>,
+}
+
+impl SnapshotChunk {
+    /// The size of every chunk but the last.
+    pub const FULL_BYTES: usize = 2 << 20;
+}
+
+/// An upper bound on the size of a snapshot, which bounds what a peer can make a process download.
+pub fn compute_max_snapshot_bytes(account_count: u64) -> u64 {
+    const MAX_BYTES_PER_ACCOUNT: u64 = 256;
+    const MAX_OVERHEAD_BYTES: u64 = 16 << 20;
+    account_count * MAX_BYTES_PER_ACCOUNT + MAX_OVERHEAD_BYTES
+}

@@ -1,0 +1,350 @@
+//! Reads blocks from the archive, and verifies them against the genesis.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rubicon_collator::Block;
+use rubicon_master::{FinalMasterBlock, FinalityVerifier, MasterState, StateProof};
+use rubicon_payments::Payments;
+use rubicon_types::{ApprovedEpochStart, Genesis, Hash, Header, ShardId};
+use tokio::sync::OnceCell;
+
+use crate::{
+    Archive, ArchiveError, ArchivedMasterBlock, Result,
+    master_blocks::{MASTER_STREAM, MasterObject},
+    object::encode_object,
+    shard_blocks::{ShardObject, decode_block, encode_idle_block, format_block_stream, is_idle},
+    stream::{DIRECTORY_HEIGHTS, Stream, StreamObject, StreamReader, format_epoch_directory},
+};
+
+/// The readers of streams, by epoch and name.
+type StreamReaders<T> = Mutex<BTreeMap<(u32, String), Arc<StreamReader<T>>>>;
+
+/// Verifies everything that it returns. Clones share their epochs and their cache of objects.
+#[derive(Clone)]
+pub struct ArchiveReader(Arc<Shared>);
+
+struct Shared {
+    archive: Archive,
+    genesis: Arc<Genesis>,
+    chain_id: Hash,
+    verifier: FinalityVerifier,
+    /// Set once the epoch starts have been read.
+    epochs_read: OnceCell<()>,
+    master_streams: StreamReaders<MasterObject>,
+    shard_streams: StreamReaders<ShardObject>,
+}
+
+fn format_epoch_start_name(epoch: u32) -> String {
+    format!("{}/start", format_epoch_directory(epoch))
+}
+
+impl ArchiveReader {
+    /// Creates a reader. It sends no request.
+    pub fn new(archive: Archive, genesis: Arc<Genesis>) -> Self {
+        Self(Arc::new(Shared {
+            archive,
+            chain_id: genesis.compute_chain_id(),
+            verifier: FinalityVerifier::new(&genesis),
+            genesis,
+            epochs_read: OnceCell::new(),
+            master_streams: Mutex::default(),
+            shard_streams: Mutex::default(),
+        }))
+    }
+
+    /// The archive.
+    pub fn archive(&self) -> &Archive {
+        &self.0.archive
+    }
+
+    /// The genesis.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.0.genesis
+    }
+
+    /// The verifier, which knows the epoch starts that have been read.
+    pub fn verifier(&self) -> &FinalityVerifier {
+        &self.0.verifier
+    }
+
+    /// Adds the archive's epoch starts to the verifier, and returns all that it knows.
+    pub async fn read_epoch_starts(&self) -> Result<Vec<ApprovedEpochStart>> {
+        for epoch in self.verifier().latest_epoch().number() + 1.. {
+            let name = format_epoch_start_name(epoch);
+            let Some(start) = self.archive().read_value(&name).await? else {
+                break;
+            };
+            self.verifier()
+                .add_epoch_starts(&[start])
+                .map_err(|error| ArchiveError::new_invalid(name, error))?;
+        }
+        Ok(self.verifier().list_epoch_starts())
+    }
+
+    /// Stores the epoch starts that the verifier knows, unless the archive has others.
+    pub(crate) async fn write_epoch_starts(&self) -> Result<()> {
+        for approved in self.verifier().list_epoch_starts() {
+            let name = format_epoch_start_name(approved.start.config.epoch);
+            self.archive()
+                .create_object(&name, encode_object(&approved))
+                .await?;
+            let stored: Option<ApprovedEpochStart> = self.archive().read_value(&name).await?;
+            if stored.is_some_and(|stored| stored.start != approved.start) {
+                return Err(ArchiveError::Conflict(format!(
+                    "{name} is another epoch start"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The final master block at `height`, if the archive has it.
+    pub async fn read_master_block(&self, height: u64) -> Result<Option<Arc<ArchivedMasterBlock>>> {
+        Ok(self
+            .find_master_block(height)
+            .await?
+            .map(|(block, _)| Arc::new(block)))
+    }
+
+    /// The lowest height in `from_height..end_height` at which the archive may have a master block.
+    pub async fn find_next_master_height(
+        &self,
+        from_height: u64,
+        end_height: u64,
+    ) -> Result<Option<u64>> {
+        if self.read_master_block(from_height).await?.is_some() {
+            return Ok(Some(from_height).filter(|height| *height < end_height));
+        }
+        for directory in from_height / DIRECTORY_HEIGHTS..end_height.div_ceil(DIRECTORY_HEIGHTS) {
+            let mut heights = Vec::new();
+            for epoch in self.order_epochs(end_height) {
+                let stream = Stream::new(self.archive(), epoch, MASTER_STREAM);
+                heights.extend(
+                    stream
+                        .list_first_heights(directory * DIRECTORY_HEIGHTS)
+                        .await?,
+                );
+            }
+            heights.retain(|height| (from_height + 1..end_height).contains(height));
+            if let Some(height) = heights.into_iter().min() {
+                return Ok(Some(height));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The newest master block up to `max_height` whose state the archive determines, and that
+    /// state. Every master block from the state's `retain_from_master_height` is archived in full.
+    pub async fn read_checkpoint(
+        &self,
+        max_height: u64,
+    ) -> Result<Option<(Arc<FinalMasterBlock>, Arc<MasterState>)>> {
+        let tip_height = self.read_progress().await?.into_iter().max().unwrap_or(0);
+        // The consecutive full blocks above the current height, newest first.
+        let mut descendants: Vec<Arc<FinalMasterBlock>> = Vec::new();
+        for height in (1..=max_height.min(tip_height)).rev() {
+            let found = self.find_master_block(height).await?;
+            let Some((Some(block), state)) =
+                found.map(|(block, object)| (block.full, object.get_state(height)))
+            else {
+                descendants.clear();
+                continue;
+            };
+            let Some(state) = state else {
+                descendants.push(block);
+                continue;
+            };
+            let fail =
+                |reason: String| ArchiveError::new_invalid(format!("checkpoint {height}"), reason);
+            let mut state = StateProof::new(state, &block)
+                .verify_state(self.verifier())
+                .map_err(|error| fail(error.to_string()))?;
+            for child in descendants.iter().rev() {
+                let epoch = self
+                    .verifier()
+                    .get_epoch(child.block.epoch)
+                    .expect("the block was verified");
+                state = Arc::new(
+                    state
+                        .apply(&epoch.config, &child.block)
+                        .map_err(|error| fail(error.to_string()))?,
+                );
+            }
+            return Ok(Some((
+                descendants.into_iter().next().unwrap_or(block),
+                state,
+            )));
+        }
+        Ok(None)
+    }
+
+    /// The master block that lists block `height` of `shard`, and the index of that header.
+    pub async fn find_header(
+        &self,
+        shard: ShardId,
+        height: u64,
+    ) -> Result<Option<(Arc<ArchivedMasterBlock>, usize)>> {
+        let tip_height = self.read_progress().await?.into_iter().max().unwrap_or(0);
+        let (mut low, mut high) = (1, tip_height + 1);
+        while low < high {
+            let middle = low.midpoint(high);
+            let Some(block) = self.find_block_listing(shard, middle, high).await? else {
+                high = middle;
+                continue;
+            };
+            let key = (shard, height);
+            match block
+                .headers
+                .binary_search_by_key(&key, |header| (header.shard, header.height))
+            {
+                Ok(index) => return Ok(Some((block, index))),
+                Err(index)
+                    if block
+                        .headers
+                        .get(index)
+                        .is_some_and(|next| next.shard == shard) =>
+                {
+                    high = middle
+                }
+                Err(_) => low = block.summary.height + 1,
+            }
+        }
+        Ok(None)
+    }
+
+    /// The block with the final `header`, if it is idle or the archive has it.
+    pub async fn read_shard_block(&self, header: &Header) -> Result<Option<Arc<Block<Payments>>>> {
+        let bytes = self.read_encoded_block(header).await?;
+        bytes
+            .map(|bytes| self.decode_block(header, &bytes))
+            .transpose()
+    }
+
+    /// The unverified encoding of the block with `header`.
+    pub(crate) async fn read_encoded_block(&self, header: &Header) -> Result<Option<Bytes>> {
+        if is_idle(header) {
+            return Ok(Some(encode_idle_block(header)));
+        }
+        self.read_epochs_once().await?;
+        let encoded_header = rubicon_types::encode(header);
+        for epoch in header.epoch..=self.verifier().latest_epoch().number() {
+            let entry = self
+                .read_shard_entry(epoch, format_block_stream(header.shard), header.height)
+                .await?;
+            // An entry with another header belongs to a branch that an epoch start dropped.
+            const HEADER_OFFSET: usize = 5;
+            let has_header = |bytes: &Bytes| {
+                bytes
+                    .get(HEADER_OFFSET..)
+                    .is_some_and(|rest| rest.starts_with(&encoded_header))
+            };
+            if let Some(bytes) = entry.filter(has_header) {
+                return Ok(Some(bytes));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) fn decode_block(
+        &self,
+        header: &Header,
+        bytes: &Bytes,
+    ) -> Result<Arc<Block<Payments>>> {
+        let epoch = self
+            .verifier()
+            .get_epoch(header.epoch)
+            .unwrap_or(self.verifier().latest_epoch());
+        decode_block(&self.0.chain_id, &epoch.config, header, bytes).map(Arc::new)
+    }
+
+    pub(crate) async fn read_shard_entry(
+        &self,
+        epoch: u32,
+        stream: String,
+        height: u64,
+    ) -> Result<Option<Bytes>> {
+        let object = self
+            .get_stream(&self.0.shard_streams, epoch, stream)
+            .find_object(height)
+            .await?;
+        Ok(object.and_then(|object| object.get_entry(height).cloned()))
+    }
+
+    async fn find_master_block(
+        &self,
+        height: u64,
+    ) -> Result<Option<(ArchivedMasterBlock, Arc<MasterObject>)>> {
+        self.read_epochs_once().await?;
+        for epoch in self.order_epochs(height) {
+            let stream = self.get_stream(&self.0.master_streams, epoch, MASTER_STREAM.to_owned());
+            if let Some(object) = stream.find_object(height).await?
+                && let Some(block) = object.get_block(height)
+                && !self.verifier().is_dropped(&block.summary)
+            {
+                return match self.verifier().verify_proof(&block.summary, &block.proof) {
+                    Ok(()) => Ok(Some((block, object))),
+                    Err(error) => Err(ArchiveError::new_invalid(
+                        format!("archived master block {height}"),
+                        error,
+                    )),
+                };
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first master block in `height..end_height` that lists a block of `shard`.
+    async fn find_block_listing(
+        &self,
+        shard: ShardId,
+        mut height: u64,
+        end_height: u64,
+    ) -> Result<Option<Arc<ArchivedMasterBlock>>> {
+        while height < end_height {
+            height = match self.read_master_block(height).await? {
+                Some(block) if block.headers.iter().any(|header| header.shard == shard) => {
+                    return Ok(Some(block));
+                }
+                Some(_) => height + 1,
+                None => self
+                    .find_next_master_height(height, end_height)
+                    .await?
+                    .unwrap_or(end_height),
+            };
+        }
+        Ok(None)
+    }
+
+    /// The epochs whose directories may hold master block `height`: its own, then every other one.
+    fn order_epochs(&self, height: u64) -> Vec<u32> {
+        let mut epochs: Vec<_> = self.verifier().iter_epochs().collect();
+        let own_index = epochs
+            .iter()
+            .rposition(|epoch| epoch.parent_height < height);
+        epochs.rotate_left(own_index.unwrap_or(0));
+        epochs.iter().map(|epoch| epoch.number()).collect()
+    }
+
+    async fn read_epochs_once(&self) -> Result<()> {
+        let read = || async { self.read_epoch_starts().await.map(drop) };
+        self.0.epochs_read.get_or_try_init(read).await.copied()
+    }
+
+    fn get_stream<T: StreamObject>(
+        &self,
+        streams: &StreamReaders<T>,
+        epoch: u32,
+        name: String,
+    ) -> Arc<StreamReader<T>> {
+        let create = |(_, name): &(u32, String)| {
+            Arc::new(StreamReader::new(Stream::new(self.archive(), epoch, name)))
+        };
+        streams
+            .lock()
+            .entry((epoch, name))
+            .or_insert_with_key(create)
+            .clone()
+    }
+}

@@ -1,0 +1,121 @@
+//! Shard blocks as they are sent and archived: `record_length:u32 record payment*`.
+//!
+//! An *idle* block executes nothing and leaves no open range. Its header determines all of it, so
+//! it is neither sent nor archived.
+
+use bytes::Bytes;
+use rubicon_collator::Block;
+use rubicon_payments::{Payments, PaymentsEngine};
+use rubicon_types::{
+    ByteReader, EpochConfig, Hash, Header, ProcessingPosition, ShardId, decode_payments,
+};
+
+use crate::{ArchiveError, Result, stream::StreamObject};
+
+/// The body of a commit record with no emitted message and no changed account.
+const IDLE_BODY: [u8; 2] = [0, 0];
+
+pub(crate) fn format_block_stream(shard: ShardId) -> String {
+    format!("shard-{shard}/blocks")
+}
+
+/// Whether `header` determines its whole block, which then needs no storage.
+pub fn is_idle(header: &Header) -> bool {
+    header.external_count == 0
+        && header.internal_count == 0
+        && header.record_hash == Hash::of(&IDLE_BODY)
+        && header.position_hash == derive_idle_position(header).hash()
+}
+
+/// The position after the block with `header`, if it leaves no open range.
+pub(crate) fn derive_idle_position(header: &Header) -> ProcessingPosition {
+    ProcessingPosition {
+        read_to: header.progress.executed_to,
+        ..ProcessingPosition::default()
+    }
+}
+
+/// The encoding of the idle block with `header`.
+pub(crate) fn encode_idle_block(header: &Header) -> Bytes {
+    let mut record = header.encode_prefix(&derive_idle_position(header));
+    record.extend(IDLE_BODY);
+    rubicon_types::encode(&record).into()
+}
+
+/// Decodes untrusted `bytes`, and checks that they are the block with `header`.
+pub(crate) fn decode_block(
+    chain_id: &Hash,
+    config: &EpochConfig,
+    header: &Header,
+    bytes: &Bytes,
+) -> Result<Block<Payments>> {
+    let decode = || -> Result<_, Box<dyn std::error::Error>> {
+        let mut reader = ByteReader::new(bytes);
+        let record_length = reader.read_u32()?;
+        let record = bytes.slice_ref(reader.read_bytes(record_length as usize)?);
+        let payments = decode_payments(chain_id, bytes.slice_ref(reader.remaining()))?;
+        let block = create_engine(config, header.shard).decode_block(record, payments)?;
+        match block.header == *header {
+            true => Ok(block),
+            false => Err(format!(
+                "its hash is {}; expected {}",
+                block.header.hash(),
+                header.hash()
+            )
+            .into()),
+        }
+    };
+    decode().map_err(|error| ArchiveError::new_invalid(describe_block(header), error))
+}
+
+pub(crate) fn create_engine(config: &EpochConfig, shard: ShardId) -> PaymentsEngine {
+    PaymentsEngine::new(Payments::new(config), shard, config)
+}
+
+pub(crate) fn describe_block(header: &Header) -> String {
+    format!("block {} of shard {}", header.height, header.shard)
+}
+
+/// The encoded blocks or traces of one object, each with its height, ascending.
+pub(crate) struct ShardObject(Vec<(u64, Bytes)>);
+
+impl ShardObject {
+    pub fn get_entry(&self, height: u64) -> Option<&Bytes> {
+        let index = self.0.binary_search_by_key(&height, |entry| entry.0).ok()?;
+        Some(&self.0[index].1)
+    }
+}
+
+impl StreamObject for ShardObject {
+    type Entry = (u64, Bytes);
+    type Stored = Vec<(u64, Vec<u8>)>;
+
+    fn get_height(entry: &Self::Entry) -> u64 {
+        entry.0
+    }
+
+    fn pack_entries(entries: &[Self::Entry]) -> Self::Stored {
+        entries
+            .iter()
+            .map(|(height, bytes)| (*height, bytes.to_vec()))
+            .collect()
+    }
+
+    fn unpack_entries(stored: Self::Stored) -> Self {
+        Self(
+            stored
+                .into_iter()
+                .map(|(height, bytes)| (height, bytes.into()))
+                .collect(),
+        )
+    }
+
+    fn get_last_height(&self) -> u64 {
+        self.0.last().map_or(0, Self::get_height)
+    }
+
+    fn contains_entry(&self, (height, bytes): &Self::Entry) -> bool {
+        // The object's writer may have found the block lost, which is no conflict.
+        self.get_entry(*height).is_none_or(|stored| stored == bytes)
+    }
+}

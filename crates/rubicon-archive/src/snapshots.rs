@@ -1,0 +1,173 @@
+//! Shard snapshots in the archive, and states restored from them.
+
+use std::cmp::Reverse;
+
+use rubicon_payments::PaymentsState;
+use rubicon_types::{Header, ShardId};
+
+use crate::{
+    Archive, ArchiveError, ArchiveReader, Result,
+    object::encode_object,
+    shard_blocks::{create_engine, describe_block},
+    stream::format_epoch_directory,
+};
+
+/// Names a snapshot object.
+#[derive(Clone, Copy)]
+pub(crate) struct SnapshotId {
+    pub epoch: u32,
+    pub shard: ShardId,
+    pub height: u64,
+    /// The master block that made block `height` final; 0 for the opening state.
+    pub master_height: u64,
+}
+
+impl SnapshotId {
+    fn format_name(self) -> String {
+        let directory = format_directory(self.epoch, self.shard);
+        format!("{directory}/{:012}-{:012}", self.height, self.master_height)
+    }
+
+    fn parse_name(epoch: u32, shard: ShardId, name: &str) -> Option<Self> {
+        let (height, master_height) = name.split_once('-')?;
+        Some(Self {
+            epoch,
+            shard,
+            height: height.parse().ok()?,
+            master_height: master_height.parse().ok()?,
+        })
+    }
+}
+
+fn format_directory(epoch: u32, shard: ShardId) -> String {
+    format!("{}/shard-{shard}/snapshots", format_epoch_directory(epoch))
+}
+
+impl Archive {
+    /// Stores a verified state `snapshot`, unless it exists.
+    pub(crate) async fn write_snapshot(&self, id: SnapshotId, snapshot: &[u8]) -> Result<()> {
+        self.create_object(&id.format_name(), encode_object(snapshot))
+            .await
+            .map(drop)
+    }
+}
+
+impl ArchiveReader {
+    /// The heights of the snapshots of `shard`, ascending. The opening state has height 0.
+    pub async fn list_snapshots(&self, shard: ShardId) -> Result<Vec<u64>> {
+        let mut heights: Vec<_> = self
+            .list_snapshot_ids(shard)
+            .await?
+            .iter()
+            .rev()
+            .map(|id| id.height)
+            .collect();
+        heights.dedup();
+        Ok(heights)
+    }
+
+    /// The state of `shard` after its final block at `height`, if that has a snapshot.
+    pub async fn read_snapshot(
+        &self,
+        shard: ShardId,
+        height: u64,
+    ) -> Result<Option<PaymentsState>> {
+        for id in self.list_snapshot_ids(shard).await? {
+            if id.height == height
+                && let Some(state) = self.load_snapshot(id).await?
+            {
+                return Ok(Some(state));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The state after the block with the final `header`: the newest intact snapshot up to it, with
+    /// the account changes of the later blocks. `None` if the archive lacks any of these.
+    pub async fn restore_state(&self, header: &Header) -> Result<Option<PaymentsState>> {
+        let mut result = Ok(None);
+        for id in self.list_snapshot_ids(header.shard).await? {
+            if id.height <= header.height {
+                match self.load_snapshot(id).await {
+                    Ok(Some(state)) => {
+                        return self
+                            .apply_blocks(state, id.master_height.max(1), header)
+                            .await;
+                    }
+                    Ok(None) => {}
+                    Err(error @ ArchiveError::Invalid { .. }) => result = Err(error),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        result
+    }
+
+    /// Advances `state` to `target` with the blocks that the master blocks from `master_height` list.
+    async fn apply_blocks(
+        &self,
+        mut state: PaymentsState,
+        mut master_height: u64,
+        target: &Header,
+    ) -> Result<Option<PaymentsState>> {
+        let engine = create_engine(&self.verifier().latest_epoch().config, target.shard);
+        while state.final_header().height < target.height {
+            let Some(master_block) = self.read_master_block(master_height).await? else {
+                return Ok(None);
+            };
+            let heights = state.final_header().height + 1..=target.height;
+            for header in &master_block.headers {
+                if header.shard == target.shard && heights.contains(&header.height) {
+                    let Some(block) = self.read_shard_block(header).await? else {
+                        return Ok(None);
+                    };
+                    engine.apply_block(&mut state, &block).map_err(|error| {
+                        ArchiveError::new_invalid(describe_block(header), error)
+                    })?;
+                    state.finalize_oldest();
+                }
+            }
+            master_height += 1;
+        }
+        Ok((state.final_header() == target).then_some(state))
+    }
+
+    /// Returns `None` if the snapshot's block is not in the archived master chain.
+    async fn load_snapshot(&self, id: SnapshotId) -> Result<Option<PaymentsState>> {
+        let name = id.format_name();
+        let Some(bytes) = self.archive().read_value::<Vec<u8>>(&name).await? else {
+            return Ok(None);
+        };
+        let state = PaymentsState::from_snapshot(&bytes)
+            .map_err(|error| ArchiveError::new_invalid(name, error))?;
+        let header = state.final_header();
+        let is_final = match id.height {
+            0 => *header == self.genesis().get_header(id.shard),
+            _ => self
+                .read_master_block(id.master_height)
+                .await?
+                .is_some_and(|block| block.headers.contains(header)),
+        };
+        Ok((is_final && (header.shard, header.height) == (id.shard, id.height)).then_some(state))
+    }
+
+    /// Lists the snapshots of `shard` that no epoch start has cut off, newest first.
+    async fn list_snapshot_ids(&self, shard: ShardId) -> Result<Vec<SnapshotId>> {
+        self.read_epoch_starts().await?;
+        let mut ids: Vec<SnapshotId> = Vec::new();
+        for epoch in self.verifier().iter_epochs().collect::<Vec<_>>() {
+            ids.retain(|id| id.master_height <= epoch.parent_height);
+            let names = self
+                .archive()
+                .list_objects(&format_directory(epoch.number(), shard))
+                .await?;
+            ids.extend(
+                names
+                    .iter()
+                    .filter_map(|name| SnapshotId::parse_name(epoch.number(), shard, name)),
+            );
+        }
+        ids.sort_by_key(|id| Reverse(id.height));
+        Ok(ids)
+    }
+}

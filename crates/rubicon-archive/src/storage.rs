@@ -1,0 +1,111 @@
+//! The operations on one chain's objects. Names are relative to the chain's prefix.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path, prefix::PrefixStore};
+use rubicon_types::Hash;
+
+use crate::{ArchiveConfig, ArchiveError, Result, remote::RemoteArchive};
+
+/// One chain's objects. Cloning is cheap.
+#[derive(Clone)]
+pub struct Archive(pub(crate) Backend);
+
+#[derive(Clone)]
+pub(crate) enum Backend {
+    Store(Arc<dyn ObjectStore>),
+    Archivers(Arc<RemoteArchive>),
+}
+
+impl Archive {
+    /// Opens the archive of the chain `chain_id`. It sends no request.
+    pub fn open(config: &ArchiveConfig, chain_id: Hash) -> Result<Self> {
+        Ok(Self::from_store(config.create_store()?, chain_id))
+    }
+
+    /// Uses the objects of the chain `chain_id` in `store`.
+    pub fn from_store(store: Arc<dyn ObjectStore>, chain_id: Hash) -> Self {
+        Self(Backend::Store(Arc::new(PrefixStore::new(
+            store,
+            chain_id.to_string(),
+        ))))
+    }
+
+    /// Returns `None` if the object does not exist.
+    pub(crate) async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
+        match &self.0 {
+            Backend::Store(store) => match ignore_missing(store.get(&Path::from(name)).await)? {
+                Some(response) => Ok(Some(response.bytes().await?)),
+                None => Ok(None),
+            },
+            Backend::Archivers(remote) => remote.get_object(name).await,
+        }
+    }
+
+    /// Lists the last name component of each object in `directory`, in ascending order.
+    pub(crate) async fn list_objects(&self, directory: &str) -> Result<Vec<String>> {
+        let mut names = match &self.0 {
+            Backend::Store(store) => {
+                let listing = store
+                    .list_with_delimiter(Some(&Path::from(directory)))
+                    .await?;
+                let names = listing
+                    .objects
+                    .iter()
+                    .filter_map(|object| object.location.filename());
+                names.map(str::to_owned).collect()
+            }
+            Backend::Archivers(remote) => remote.list_objects(directory).await?,
+        };
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// Durably creates an object. Returns `false`, and changes nothing, if it exists.
+    pub(crate) async fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        match &self.0 {
+            Backend::Store(_) => self.put_object(name, bytes, PutMode::Create).await,
+            Backend::Archivers(remote) => remote.create_object(name, bytes).await,
+        }
+    }
+
+    /// Durably creates or replaces an object.
+    pub(crate) async fn replace_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.put_object(name, bytes, PutMode::Overwrite)
+            .await
+            .map(drop)
+    }
+
+    pub(crate) fn get_store(&self) -> Result<&dyn ObjectStore> {
+        match &self.0 {
+            Backend::Store(store) => Ok(&**store),
+            Backend::Archivers(_) => Err(ArchiveError::Unavailable(
+                "the configuration has no [archive] table".into(),
+            )),
+        }
+    }
+
+    async fn put_object(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool> {
+        let (path, byte_count) = (Path::from(name), bytes.len() as u64);
+        match self
+            .get_store()?
+            .put_opts(&path, bytes.into(), mode.into())
+            .await
+        {
+            Ok(_) => {
+                metrics::counter!("rubicon_archive_written_bytes_total").increment(byte_count);
+                Ok(true)
+            }
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+pub(crate) fn ignore_missing<T>(result: object_store::Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}

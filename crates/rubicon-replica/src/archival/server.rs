@@ -1,0 +1,145 @@
+//! Answers archivers and indexers. Each has its own limits, which no client or replica can use up.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use rubicon_archive::protocol::{Answer, HISTORY_CHANNEL, HistoryRequest, MasterBlocks};
+use rubicon_types::{Hash, Role, ShardId, decode, encode};
+use tokio::sync::Semaphore;
+
+use crate::{process::Process, server::FINALITY_TIMEOUT_MS, snapshot};
+
+const MAX_REQUESTS_PER_PEER: usize = 1024;
+/// Each read holds a block in memory. A peer's further ones wait.
+const MAX_READS_PER_PEER: usize = 8;
+/// How long a request for the next master block waits. It exceeds a tick.
+const MASTER_TIMEOUT: Duration = Duration::from_millis(900);
+const MAX_MASTER_BLOCKS: u64 = 64;
+/// A response takes no further master block once it is this large.
+const MASTER_RESPONSE_BYTES: usize = 2 << 20;
+
+pub(super) fn start(process: &Arc<Process>) {
+    let (mut requests, process) = (process.network.serve(HISTORY_CHANNEL), process.clone());
+    let create_permits = |role| {
+        let is_reader = matches!(role, Role::Archiver { .. } | Role::Indexer { .. });
+        is_reader.then(|| {
+            [MAX_REQUESTS_PER_PEER, MAX_READS_PER_PEER].map(|count| Arc::new(Semaphore::new(count)))
+        })
+    };
+    let permits: Vec<_> = process
+        .topology
+        .nodes
+        .iter()
+        .map(|node| create_permits(node.role))
+        .collect();
+    if permits.iter().all(Option::is_none) {
+        return;
+    }
+    process.runtime.clone().spawn("history_server", async move {
+        while let Some((peer, bytes, responder)) = requests.recv().await {
+            if let Some([request_permits, read_permits]) = permits[peer.index()].clone()
+                && let Ok(request) = decode(&bytes)
+                && let Ok(request_permit) = request_permits.try_acquire_owned()
+            {
+                let task_process = process.clone();
+                process.runtime.spawn("history_request", async move {
+                    let _permits = (request_permit, read_permits.acquire().await);
+                    responder.respond(answer_request(&task_process, request).await);
+                });
+            }
+        }
+    });
+}
+
+async fn answer_request(process: &Process, request: HistoryRequest) -> Bytes {
+    let master = &process.master;
+    match request {
+        HistoryRequest::EpochStarts => encode_response(
+            process,
+            Some(Answer::Found(master.finality().list_epoch_starts())),
+        ),
+        HistoryRequest::MasterBlocks { height } => {
+            encode_response(process, read_master_blocks(process, height).await)
+        }
+        HistoryRequest::MasterState => {
+            encode_response(process, master.prove_state().1.map(Answer::Found))
+        }
+        HistoryRequest::Block {
+            shard,
+            height,
+            hash,
+        } => encode_response(process, read_block(process, shard, height, hash).await),
+        HistoryRequest::Snapshot {
+            shard,
+            height,
+            offset,
+        } => {
+            let read_chunk =
+                async { snapshot::serve_chunk(&process.get_shard(shard)?, height, offset).await };
+            encode_response(process, read_chunk.await.map(Answer::Found))
+        }
+    }
+}
+
+/// Encodes `answer`, or [`Answer::Pending`] if there is none.
+fn encode_response(process: &Process, answer: Option<Answer<impl BorshSerialize>>) -> Bytes {
+    let epoch = process.master.finality().latest_epoch().number();
+    encode(&(epoch, answer.unwrap_or(Answer::Pending))).into()
+}
+
+async fn read_master_blocks(process: &Process, first_height: u64) -> Option<Answer<MasterBlocks>> {
+    let master = &process.master;
+    let wait = async {
+        master
+            .watch_state()
+            .wait_for(|state| state.height >= first_height)
+            .await
+            .ok()
+            .map(drop)
+    };
+    process.runtime.timeout(MASTER_TIMEOUT, wait).await??;
+    let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    let mut heights = first_height..first_height + MAX_MASTER_BLOCKS;
+    while byte_count < MASTER_RESPONSE_BYTES
+        && let Some(height) = heights.next()
+        && let Some(block) = master.read_block(height).await
+    {
+        byte_count += borsh::object_length(&block).ok()?;
+        blocks.push(block);
+    }
+    Some(match blocks.is_empty() {
+        true => Answer::Absent {
+            next_height: master
+                .find_stored_height(first_height + 1)
+                .unwrap_or(first_height + 1),
+        },
+        false => Answer::Found(blocks),
+    })
+}
+
+/// Reads the block without decoding it: the requester verifies it.
+async fn read_block(
+    process: &Process,
+    shard: ShardId,
+    height: u64,
+    hash: Hash,
+) -> Option<Answer<Vec<u8>>> {
+    let shard = process.get_shard(shard)?;
+    let is_final = shard
+        .wait_if_next(height, Duration::from_millis(FINALITY_TIMEOUT_MS))
+        .await;
+    let read_log = async {
+        let body = shard.archive.read_body(height, hash).await?;
+        let mut parts = vec![Bytes::from(encode(&body.record))];
+        for hash in &body.batch_hashes {
+            parts.push(shard.archive.read_encoded_batch(hash).await?);
+        }
+        Some(Answer::Found(parts.concat()))
+    };
+    read_log.await.or_else(|| {
+        is_final.then(|| Answer::Absent {
+            next_height: height + 1,
+        })
+    })
+}
