@@ -12,9 +12,11 @@ use std::{
 use parking_lot::Mutex;
 use rubicon_master::{FinalMasterBlock, Finality, MasterState, ProvenBlock};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
+use rubicon_types::Epoch;
 use tokio::sync::{Notify, watch};
 
 use crate::{
+    epochs,
     fork::{ForkGuard, read_fork_evidence, start_fork_handling},
     message::Checkpoint,
     node::Node,
@@ -33,14 +35,31 @@ pub(crate) struct Head {
     /// `None` at height 0.
     pub block: Option<Arc<FinalMasterBlock>>,
     pub state: Arc<MasterState>,
-    /// The view of the finalization in the block's proof; 0 at height 0.
+    /// The view of the finalization in the block's proof; 0 before the epoch's first block.
     pub view: u64,
     /// The height of the block that was finalized in `view`: this block or a descendant.
     finalized_height: u64,
 }
 
 impl Head {
-    fn new(Checkpoint { block, state }: Checkpoint) -> Self {
+    /// A head at or below the parent of `epoch`.
+    fn before_epoch(
+        epoch: &Epoch,
+        block: Option<Arc<FinalMasterBlock>>,
+        state: Arc<MasterState>,
+    ) -> Self {
+        Self {
+            block,
+            state,
+            view: 0,
+            finalized_height: epoch.parent_height,
+        }
+    }
+
+    fn new(epoch: &Epoch, Checkpoint { block, state }: Checkpoint) -> Self {
+        if block.block.epoch != epoch.number() {
+            return Self::before_epoch(epoch, Some(block), state);
+        }
         let (view, descendant_count) = Finality::decode(&block.proof).map_or((0, 0), |finality| {
             (
                 finality.finalization.subject.view(),
@@ -79,7 +98,7 @@ impl Head {
 pub(crate) struct Chain {
     pub node: Node,
     pub fork_guard: ForkGuard,
-    store: Option<Store>,
+    pub store: Option<Store>,
     blocks: Mutex<Blocks>,
     state_sender: watch::Sender<Arc<MasterState>>,
     is_synced: AtomicBool,
@@ -109,7 +128,7 @@ impl Blocks {
         while let Some((_, location)) = checkpoints.pop() {
             if let Some(checkpoint) = read_record::<Checkpoint>(store, location).await {
                 self.cache_block(Arc::clone(&checkpoint.block));
-                self.head = Head::new(checkpoint);
+                self.head = Head::new(&node.epoch, checkpoint);
                 break;
             }
         }
@@ -119,7 +138,7 @@ impl Blocks {
         {
             self.cache_block(Arc::clone(&block));
             let state = Arc::new(state);
-            self.head = Head::new(Checkpoint { block, state });
+            self.head = Head::new(&node.epoch, Checkpoint { block, state });
         }
     }
 }
@@ -132,12 +151,11 @@ impl Chain {
         records: &[(RecordKey, Location)],
     ) -> Arc<Self> {
         let mut blocks = Blocks {
-            head: Head {
-                block: None,
-                state: Arc::new(MasterState::genesis(&node.genesis)),
-                view: 0,
-                finalized_height: 0,
-            },
+            head: Head::before_epoch(
+                &node.epoch,
+                None,
+                Arc::new(MasterState::genesis(&node.genesis)),
+            ),
             cache: BTreeMap::new(),
             locations: BTreeMap::new(),
         };
@@ -163,6 +181,7 @@ impl Chain {
             change: Notify::new(),
         });
         start_fork_handling(&chain, store.clone());
+        epochs::start_exchanging(&chain);
         if let Some(store) = store {
             let pruner = store.register_pruner("master_chain");
             let task = Arc::clone(&chain).run_pruning(store, pruner);
@@ -222,8 +241,11 @@ impl Chain {
         self.notify_change();
     }
 
+    /// Has no effect until the head belongs to the epoch, so that shards see only its configuration.
     pub fn mark_synced(&self) {
-        if !self.is_synced.swap(true, Ordering::AcqRel) {
+        if self.get_head().state.config.epoch == self.node.epoch.number()
+            && !self.is_synced.swap(true, Ordering::AcqRel)
+        {
             tracing::info!(height = self.get_height(), "master chain synced");
             self.state_sender.send_modify(|_| {});
         }
@@ -268,7 +290,7 @@ impl Chain {
         }
         self.state_sender
             .send_replace(Arc::clone(&checkpoint.state));
-        blocks.head = Head::new(checkpoint);
+        blocks.head = Head::new(&self.node.epoch, checkpoint);
         drop(blocks);
         self.notify_change();
         metrics::gauge!("rubicon_master_height").set(height as f64);

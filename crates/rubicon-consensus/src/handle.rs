@@ -37,6 +37,13 @@ impl MasterChain {
         &self.chain.node.epoch
     }
 
+    /// Returns once the log holds the start of a later epoch. The caller then starts the service
+    /// again from that log.
+    pub async fn wait_for_epoch_end(&self) {
+        let mut receiver = self.chain.node.has_epoch_ended.subscribe();
+        drop(receiver.wait_for(|has_ended| *has_ended).await);
+    }
+
     /// Knows every epoch up to [`epoch`](Self::epoch).
     pub fn finality(&self) -> &FinalityVerifier {
         &self.chain.node.finality

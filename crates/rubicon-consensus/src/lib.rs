@@ -6,6 +6,7 @@
 
 mod chain;
 mod clock;
+mod epochs;
 mod follower;
 mod fork;
 mod handle;
@@ -21,12 +22,14 @@ mod validator;
 
 use std::sync::Arc;
 
+use rubicon_master::FinalityVerifier;
 use rubicon_network::Network;
 use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Genesis, SecretKey, Topology};
 
 use chain::Chain;
+pub use epochs::{EPOCH_CHANNEL, StoredEpochs, append_epoch_starts, read_epoch_starts};
 pub use fork::read_fork_evidence;
 pub use handle::MasterChain;
 pub use history::{StoredHeights, read_stored_blocks};
@@ -47,7 +50,11 @@ pub async fn start_follower(
     genesis: Arc<Genesis>,
     topology: Arc<Topology>,
 ) -> MasterChain {
-    let node = Node::new(runtime, network, genesis, &topology);
+    let finality = match &store {
+        Some(store) => read_epoch_starts(store, records, &genesis).await.finality,
+        None => FinalityVerifier::new(&genesis),
+    };
+    let node = Node::new(runtime, network, genesis, finality, &topology);
     let chain = Chain::start(node, store.clone(), records).await;
     clock::start_clock(&chain, store, records).await;
     follower::start_following(&chain, &topology);
@@ -70,7 +77,8 @@ pub async fn start_validator(
     topology: Arc<Topology>,
     key: SecretKey,
 ) -> MasterChain {
-    let node = Node::new(runtime, network, genesis, &topology);
+    let finality = read_epoch_starts(&store, records, &genesis).await.finality;
+    let node = Node::new(runtime, network, genesis, finality, &topology);
     let vote_pruner = store.register_pruner("master_votes");
     let chain = Chain::start(node, Some(store.clone()), records).await;
     provider::start_providing(&chain);

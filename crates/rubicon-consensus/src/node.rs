@@ -9,7 +9,7 @@ use rubicon_master::{
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Epoch, Genesis, NodeId, Topology, decode, encode};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::schedule::Schedule;
 
@@ -26,6 +26,10 @@ pub(crate) struct Node {
     pub verifier: ConsensusVerifier,
     /// Verifies the final blocks of `epoch` and of those before it.
     pub finality: FinalityVerifier,
+    /// Also holds the epochs after `epoch`, whose blocks this process does not accept.
+    pub known_epochs: FinalityVerifier,
+    /// Set once the start of a later epoch is durable.
+    pub has_epoch_ended: watch::Sender<bool>,
     pub schedule: Schedule,
     /// The consensus process of each validator, by validator index.
     pub validator_nodes: Vec<NodeId>,
@@ -36,6 +40,7 @@ impl Node {
         runtime: Runtime,
         network: Network,
         genesis: Arc<Genesis>,
+        finality: FinalityVerifier,
         topology: &Topology,
     ) -> Self {
         let find_node = |index| {
@@ -43,7 +48,10 @@ impl Node {
                 .find_consensus_node(index)
                 .unwrap_or_else(|| panic!("validator {index} has no consensus process"))
         };
-        let finality = FinalityVerifier::new(&genesis);
+        let known_epochs = FinalityVerifier::new(&genesis);
+        known_epochs
+            .add_epoch_starts(&finality.list_epoch_starts())
+            .expect("finality has verified these starts");
         let epoch = finality.latest_epoch().clone();
         let validator_count = epoch.config.validators.len();
         Self {
@@ -55,6 +63,8 @@ impl Node {
             genesis,
             epoch,
             finality,
+            known_epochs,
+            has_epoch_ended: watch::Sender::new(false),
         }
     }
 

@@ -23,6 +23,8 @@ pub(crate) enum RecordKind {
     Vote = 4,
     /// The validator's `VotingStatus`. The last one in the log applies.
     VotingStatus = 5,
+    /// Every known `ApprovedEpochStart`, keyed by the epoch in which the other records are valid.
+    EpochStarts = 12,
     /// The `ForkEvidence` with which the process has halted.
     ForkEvidence = 13,
     /// The `ClockRecord` of the process. The last one in the log applies.

@@ -17,6 +17,6 @@ mod replay;
 mod telemetry;
 
 pub use confirmation::{confirm_local_start, confirm_start};
-pub use node::{Node, NodeParts};
+pub use node::{EpochEnded, Node, NodeParts};
 pub use process::run_process;
 pub use replay::replay_block;

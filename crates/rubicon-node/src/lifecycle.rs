@@ -10,7 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::{
-    Node,
+    EpochEnded, Node,
     admin::{Admin, serve_admin},
     api::reload_certificate,
 };
@@ -90,6 +90,10 @@ pub(crate) async fn run_service(
         }
     }
     let result = async { serve_until_stopped(start.await?, admin.clone(), signals).await }.await;
+    if result.as_ref().is_err_and(|error| error.is::<EpochEnded>()) {
+        tracing::info!("restarting in the new epoch");
+        return Err(restart_process());
+    }
     if let (Err(error), Err(reason)) = (&result, admin.check_disk_space()) {
         tracing::error!(error = format!("{error:#}"), reason, "restarting");
         return Err(restart_process());

@@ -9,7 +9,7 @@ use rubicon_master::VoteSigner;
 use rubicon_network::Network;
 use rubicon_replica::{Duty, GenesisStateLoader, ReplicaConfig, Replicas};
 use rubicon_runtime::Runtime;
-use rubicon_store::{Disk, Store, StoreConfig};
+use rubicon_store::{Disk, Location, RecordKey, Store, StoreConfig};
 use rubicon_types::{Genesis, Role, SecretKey, Topology};
 
 /// What a [`Node`] runs on.
@@ -35,6 +35,11 @@ pub struct NodeParts {
     /// The size of each shard's cache of inbound slices, beyond those that its next blocks read.
     pub inbound_cache_bytes: usize,
 }
+
+/// The node has logged the start of a later epoch, and enters that epoch when it is started again.
+#[derive(Debug, thiserror::Error)]
+#[error("a later epoch has started")]
+pub struct EpochEnded;
 
 /// A running collator or verifier.
 #[derive(Clone)]
@@ -63,12 +68,8 @@ impl Node {
             ..
         } = parts;
         let role = topology.nodes[network.local_id().index()].role;
-        let (store, records) = Store::open(
-            runtime.clone(),
-            parts.disk,
-            genesis.compute_chain_id(),
-            parts.store_config,
-        )?;
+        let (store, records) =
+            open_store(&runtime, parts.disk, &genesis, parts.store_config).await?;
         if !topology.list_archivers().is_empty() {
             // Nothing may be pruned before an archiver's first acknowledgement.
             store.retain_segments(0);
@@ -160,7 +161,8 @@ impl Node {
                 .all(|shard| shard.watch_status().borrow().is_synced)
     }
 
-    /// Returns once the disk or an internal check has failed. The caller must stop the process.
+    /// Returns once the disk or an internal check has failed, or with [`EpochEnded`]. The caller
+    /// must stop the process.
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         let mut store_failure = self.store.watch_failure();
         let store_failed = async {
@@ -174,6 +176,34 @@ impl Node {
             biased;
             Some(error) = store_failed => anyhow!(error).context("the store failed"),
             reason = self.replicas.wait_for_failure() => anyhow!(reason),
+            () = self.master.wait_for_epoch_end() => anyhow!(EpochEnded),
         }
     }
+}
+
+/// Opens the store. One that precedes a recovery is retired, and the node syncs from its peers.
+async fn open_store(
+    runtime: &Runtime,
+    disk: Arc<dyn Disk>,
+    genesis: &Genesis,
+    config: StoreConfig,
+) -> Result<(Store, Vec<(RecordKey, Location)>)> {
+    let chain_id = genesis.compute_chain_id();
+    let open = || Store::open(runtime.clone(), disk.clone(), chain_id, config.clone());
+    let (store, records) = open()?;
+    let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
+    if !epochs.is_log_obsolete {
+        return Ok((store, records));
+    }
+    let (starts, epoch) = (
+        epochs.finality.list_epoch_starts(),
+        epochs.finality.latest_epoch().number(),
+    );
+    tracing::warn!(epoch, "retiring the data from before a recovery");
+    store.close().await?;
+    rubicon_store::retire_files(&*disk, runtime.read_wall_clock_us() / 1000)?;
+    let (store, _) = open()?;
+    let record = rubicon_consensus::append_epoch_starts(&store, &starts, epoch);
+    store.sync().await?;
+    Ok((store, vec![record]))
 }

@@ -193,6 +193,9 @@ impl Cluster {
             }
             Err(error) => error,
         };
+        if error.is::<rubicon_node::EpochEnded>() {
+            return self.start_node(id);
+        }
         let is_expected =
             self.lock_machine(id).has_failing_disk && error.is::<rubicon_store::StoreError>();
         assert!(is_expected, "node {id} failed: {error:#}");

@@ -79,6 +79,7 @@ fn create_directory_durably(path: &Path) -> io::Result<()> {
 impl Disk for FileDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
         fs::read_dir(&self.path)?
+            .filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.path().is_dir()))
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     }
@@ -102,6 +103,10 @@ impl Disk for FileDisk {
                 .write(self.is_writable)
                 .open(path)?,
         ))
+    }
+
+    fn create_subdirectory(&self, name: &str) -> io::Result<()> {
+        create_directory_durably(&self.get_writable_path(name)?)
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {

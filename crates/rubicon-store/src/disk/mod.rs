@@ -22,6 +22,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Renames a file atomically, replacing any file named `new_name`.
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
 
+    /// Lets [`Disk::rename_file`] move files to `name/FILE`. A simulated disk accepts any name.
+    fn create_subdirectory(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Removes a file.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
