@@ -1,20 +1,17 @@
 //! Connecting to a chain, and choosing the server for each call.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use rubicon_types::{EpochConfig, Genesis, Hash, ShardId};
+use rubicon_master::MasterState;
+use rubicon_types::{Genesis, Hash, ShardId};
+use tokio::sync::Semaphore;
 use tonic::Code;
 
 use crate::{
     ClientError, RoutingReceiver, Verifier,
-    confirmation::ConfirmationLimits,
-    get_unix_time_ms,
+    evidence::MasterPosition,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
-    reported_heights::ReportedHeights,
-    routing::{Routing, wait_for_summary},
+    routing::{Routing, StateWatch},
     server::Server,
 };
 
@@ -42,9 +39,25 @@ struct Shared {
     gateway: Option<Arc<Server>>,
     collators: Vec<Arc<Server>>,
     indexers: Vec<Arc<Server>>,
-    routing: OnceLock<Routing>,
-    reported_heights: ReportedHeights,
-    confirmation_limits: ConfirmationLimits,
+    routing: Routing,
+    /// By shard, so that a stalled shard delays no other.
+    call_limits: Vec<CallLimits>,
+}
+
+/// Bounds the calls in flight that fetch one shard's evidence for submitted payments.
+#[derive(Debug)]
+pub(crate) struct CallLimits {
+    pub lookups: Semaphore,
+    pub settlements: Semaphore,
+}
+
+impl Default for CallLimits {
+    fn default() -> Self {
+        Self {
+            lookups: Semaphore::new(16),
+            settlements: Semaphore::new(16),
+        }
+    }
 }
 
 /// Where a shard's payments go during one ownership term.
@@ -63,7 +76,7 @@ impl Client {
     }
 
     /// Learns the deployment from whichever of `urls` (gateways or collators) answers first, and
-    /// then talks straight to the collators and indexers.
+    /// then talks straight to the collators and indexers. False URLs can delay results, but not change them.
     pub async fn connect_direct(urls: &[impl AsRef<str>]) -> Result<Self, ClientError> {
         if urls.is_empty() {
             return Err(ClientError::new(Code::InvalidArgument, "urls is empty"));
@@ -98,17 +111,22 @@ impl Client {
             ),
         };
         let genesis = Arc::new(genesis);
+        let verifier = Verifier::new(genesis.clone());
+        let master_sources = gateway.iter().chain(&collators).cloned().collect();
         Ok(Self(Arc::new(Shared {
             chain_id: genesis.compute_chain_id(),
-            verifier: Verifier::new(genesis.clone()),
-            reported_heights: ReportedHeights::new(genesis.shard_count()),
+            routing: Routing::new(master_sources, verifier.clone()),
+            verifier,
+            call_limits: genesis
+                .shards
+                .iter()
+                .map(|_| CallLimits::default())
+                .collect(),
             genesis,
             chain_info,
             gateway,
             collators,
             indexers,
-            routing: OnceLock::new(),
-            confirmation_limits: ConfirmationLimits::default(),
         })))
     }
 
@@ -128,11 +146,6 @@ impl Client {
     /// The genesis that the server reported; see [`pin_chain`](Self::pin_chain).
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.0.genesis
-    }
-
-    /// The configuration of the newest epoch that this client has verified.
-    pub fn get_config(&self) -> &Arc<EpochConfig> {
-        &self.0.verifier.finality().latest_epoch().config
     }
 
     /// The hash of the genesis.
@@ -155,32 +168,49 @@ impl Client {
         self.0.genesis.shard_count()
     }
 
-    /// Subscribes to the final master state: each shard's owner, height and backlog. A direct
-    /// client has verified every summary against the genesis.
+    /// Subscribes to the verified final master state: each shard's owner, height and backlog.
     pub fn watch_routing(&self) -> RoutingReceiver {
-        let routing = self.0.routing.get_or_init(|| {
-            Routing::start(self.list_master_sources(), self.genesis(), self.is_direct())
-        });
-        routing.receiver.clone()
+        self.0.routing.watch_summaries()
     }
 
     /// The newest master summary. It covers every result that this client has returned.
     pub async fn get_summary(&self) -> Result<Arc<MasterSummary>, ClientError> {
-        let reports = self.0.reported_heights.list_reports();
-        let mut receiver = self.watch_routing();
-        let summary = wait_for_summary(&mut receiver, |summary| {
-            reports.iter().all(|report| report.is_decided_by(summary))
-        });
-        let Ok(summary) = tokio::time::timeout(READ_TIMEOUT, summary).await else {
-            let heights = reports.iter().map(|report| report.master_height);
+        self.watch_routing();
+        Ok(Arc::new(MasterSummary::from_state(
+            &*self.get_state().await?,
+            false,
+        )))
+    }
+
+    /// A master state at least as new as every block that this client has verified.
+    pub(crate) async fn get_state(&self) -> Result<Arc<MasterState>, ClientError> {
+        self.verifier().check_fork()?;
+        let position = self.verifier().get_newest_position();
+        let state = tokio::time::timeout(READ_TIMEOUT, self.wait_for_state(position)).await;
+        state.map_err(|_| {
             let message = format!(
-                "no collator reported master height {} or later within {READ_TIMEOUT:?}",
-                heights.max().unwrap_or(0)
+                "no server proved master height {} or later within {READ_TIMEOUT:?}",
+                position.height
             );
-            return Err(ClientError::new(Code::Unavailable, message));
-        };
-        (self.0.reported_heights).ignore_refuted(&reports, &summary, get_unix_time_ms());
-        Ok(summary)
+            ClientError::new(Code::Unavailable, message)
+        })
+    }
+
+    /// Waits without limit for a master state at or after `position`.
+    pub(crate) async fn wait_for_state(&self, position: MasterPosition) -> Arc<MasterState> {
+        let is_current = |state: &MasterState| MasterPosition::from(state) >= position;
+        match self.0.routing.get_state().filter(|state| is_current(state)) {
+            Some(state) => state,
+            None => self.watch_states().wait_for_state(is_current).await,
+        }
+    }
+
+    /// Subscribes to master states. A gateway's client follows them only while it needs them.
+    pub(crate) fn watch_states(&self) -> StateWatch {
+        if self.is_direct() {
+            self.watch_routing();
+        }
+        self.0.routing.watch_states()
     }
 
     /// Converts a shard index from a request, checking its range.
@@ -198,13 +228,12 @@ impl Client {
         self.0.gateway.is_none()
     }
 
-    pub(crate) fn confirmation_limits(&self) -> &ConfirmationLimits {
-        &self.0.confirmation_limits
+    pub(crate) fn routing(&self) -> &Routing {
+        &self.0.routing
     }
 
-    /// Makes later reads wait for `master_height`, from a result about a sender in `shard`.
-    pub(crate) fn observe_master_height(&self, shard: ShardId, master_height: u64) {
-        (self.0.reported_heights).record_height(shard, master_height, get_unix_time_ms());
+    pub(crate) fn get_call_limits(&self, shard: ShardId) -> &CallLimits {
+        &self.0.call_limits[shard.index()]
     }
 
     pub(crate) fn list_master_sources(&self) -> &[Arc<Server>] {
@@ -235,7 +264,7 @@ impl Client {
         collators.sort_by_key(|&index| Some(u32::from(index)) != owner);
         collators
             .into_iter()
-            .map(|index| self.0.collators[usize::from(index)].clone())
+            .filter_map(|index| self.0.collators.get(usize::from(index)).cloned())
             .collect()
     }
 
@@ -247,11 +276,18 @@ impl Client {
                 term: None,
             };
         }
-        let summary = wait_for_summary(&mut self.watch_routing(), |_| true).await;
-        let entry = &summary.shards[shard.index()];
+        let find_owner = |state: &MasterState| {
+            self.0
+                .collators
+                .get(usize::from(state.shards[shard.index()].owner))
+        };
+        let state = self
+            .watch_states()
+            .wait_for_state(|state| find_owner(state).is_some())
+            .await;
         Route {
-            server: self.0.collators[entry.owner as usize].clone(),
-            term: Some((shard, entry.term)),
+            server: find_owner(&state).expect("the owner has a URL").clone(),
+            term: Some((shard, get_term(&state, shard))),
         }
     }
 
@@ -260,11 +296,14 @@ impl Client {
         let Some((shard, term)) = route.term else {
             return std::future::pending().await;
         };
-        wait_for_summary(&mut self.watch_routing(), |summary| {
-            summary.shards[shard.index()].term != term
-        })
-        .await;
+        self.watch_states()
+            .wait_for_state(|state| get_term(state, shard) != term)
+            .await;
     }
+}
+
+fn get_term(state: &MasterState, shard: ShardId) -> u64 {
+    state.shards[shard.index()].term
 }
 
 fn create_servers(urls: &[String]) -> Result<Vec<Arc<Server>>, ClientError> {

@@ -3,6 +3,8 @@
 use rubicon_types::DecodeError;
 use tonic::{Code, Status};
 
+use crate::ProofError;
+
 /// A call did not produce an answer. It says nothing about whether a payment was executed.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{message}")]
@@ -56,6 +58,12 @@ impl From<Status> for ClientError {
 impl From<DecodeError> for ClientError {
     fn from(error: DecodeError) -> Self {
         Self::new(Code::InvalidArgument, error.0)
+    }
+}
+
+impl From<ProofError> for ClientError {
+    fn from(error: ProofError) -> Self {
+        Self::new(Code::DataLoss, error.to_string())
     }
 }
 

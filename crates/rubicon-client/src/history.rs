@@ -8,13 +8,14 @@ use tokio::time::timeout;
 use tonic::Code;
 
 use crate::{
-    Client, ClientError, Subscription, parse_field,
+    Client, ClientError, Subscription,
+    hedging::call_any,
+    parse_field,
     proto::{
         EntryKind, GetIndexerStatusRequest, GetStatementRequest, GetTraceRequest, IndexerStatus,
         LedgerEntry, PaymentLocator, PaymentTrace, PendingMessage, StatementPage,
         WatchAccountRequest, payment_locator::Hint,
     },
-    reads::call_any,
     server::{Backoff, Server},
     subscription::Output,
 };

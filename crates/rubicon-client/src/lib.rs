@@ -10,13 +10,17 @@
 //! # }
 //! ```
 //!
+//! Every final result and balance is checked against a final master block; see [`evidence`] and
+//! [`Client::pin_chain`].
 //! For high rates, use [`Client::connect_direct`] and [`Client::open_stream`].
 
 mod client;
-mod confirmation;
+mod clock;
 pub mod credential;
+mod epochs;
 mod error;
 pub mod evidence;
+mod hedging;
 mod history;
 pub mod json;
 mod key_file;
@@ -25,20 +29,22 @@ mod pay;
 mod proof;
 pub mod proto;
 mod reads;
-mod reported_heights;
-mod reviewer;
 mod routing;
 mod server;
+mod settlement;
+mod status;
 mod stream;
 mod subscription;
 mod summary;
 
 pub use client::{Client, DEFAULT_API_URL, READ_TIMEOUT};
+pub use clock::get_unix_time_ms;
 pub use error::ClientError;
+pub use evidence::{ClaimedBlock, ProofError, Verifier};
 pub use key_file::{KeyFileError, is_key_file_exposed, read_key_file, write_key_file};
 pub use locator::parse_field;
-pub use pay::{PayOptions, SentPayment, get_unix_time_ms};
-pub use proof::{Claim, ClaimedBlock, Proof, ProofError, Verifier};
+pub use pay::{PayOptions, SentPayment};
+pub use proof::{Claim, Proof};
 pub use routing::RoutingReceiver;
 pub use stream::{PaymentSender, ResultReceiver, StreamOptions, Submission};
 pub use subscription::Subscription;

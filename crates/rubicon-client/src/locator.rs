@@ -9,6 +9,8 @@ use crate::{
     proto::{PaymentLocator, PaymentResult, PaymentStatus, Reason, payment_locator::Hint},
 };
 
+const UNPROVED_RETRY_AFTER_MS: u32 = 1000;
+
 impl PaymentLocator {
     /// Names a payment by id. With `sender`, only one shard has to be asked.
     pub fn from_id(id: &Hash, sender: Option<&Address>) -> Self {
@@ -49,6 +51,11 @@ impl PaymentStatus {
     /// Whether this status says that the amounts left the sender.
     pub fn is_debited(self) -> bool {
         matches!(self, Self::Debited | Self::Settled | Self::Bounced)
+    }
+
+    /// Whether this status says that a block executed the payment.
+    pub fn is_executed(self) -> bool {
+        self.is_debited() || self == Self::Failed
     }
 
     /// Whether this status says that the amounts will never move, so a replacement is safe.
@@ -96,22 +103,49 @@ impl PaymentResult {
             )
     }
 
-    /// Turns an unpaid result that nothing has confirmed into `UNKNOWN`.
-    pub(crate) fn withhold_unpaid(self) -> Self {
-        if !self.status().is_unpaid() {
-            return self;
+    /// This result with its `id` set.
+    #[must_use]
+    pub fn with_id(self, id: &Hash) -> Self {
+        Self {
+            id: Bytes::copy_from_slice(&id.0),
+            ..self
         }
+    }
+
+    /// Counts a submission whose reported result has no evidence, and returns its result.
+    pub(crate) fn report_unproved() -> Self {
         metrics::counter!("rubicon_unconfirmed_results_total").increment(1);
         Self {
-            index: self.index,
-            id: self.id,
-            shard: self.shard,
+            reason: Reason::Unavailable.into(),
+            retry_after_ms: UNPROVED_RETRY_AFTER_MS,
             ..Self::default()
         }
     }
 
-    pub(crate) fn get_latest_master_height(&self) -> u64 {
-        self.master_height.max(self.settled_master_height)
+    pub(crate) fn to_refusal(&self) -> Option<Refusal> {
+        (self.status() == PaymentStatus::Refused).then(|| Refusal {
+            reason: self.reason(),
+            retry_after_ms: self.retry_after_ms,
+            shard: self.shard,
+        })
+    }
+}
+
+/// The only part of a server's answer that is passed on without evidence. It decides nothing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Refusal {
+    reason: Reason,
+    retry_after_ms: u32,
+    shard: u32,
+}
+
+impl From<Refusal> for PaymentResult {
+    fn from(refusal: Refusal) -> Self {
+        Self {
+            retry_after_ms: refusal.retry_after_ms,
+            shard: refusal.shard,
+            ..Self::from_refusal(refusal.reason)
+        }
     }
 }
 

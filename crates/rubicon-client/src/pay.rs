@@ -1,6 +1,6 @@
 //! Sending one payment and waiting for its result.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rubicon_types::{Action, Address, PaymentContent, Recipient, SecretKey, SignedPayment};
@@ -8,17 +8,13 @@ use tonic::Code;
 
 use crate::{
     Client, ClientError,
-    proto::{PaymentLocator, PaymentResult, PaymentStatus, SubmitPaymentRequest, WaitLevel},
+    proto::{PaymentResult, PaymentStatus, Reason, SubmitPaymentRequest, WaitLevel},
     server::Backoff,
+    status::Lookup,
 };
 
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(50);
-
-/// The wall clock, in the unit of `expires_at_ms`.
-pub fn get_unix_time_ms() -> u64 {
-    let elapsed = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    elapsed.as_millis() as u64
-}
+const MAX_RESEND_DELAY: Duration = Duration::from_secs(5);
 
 /// The settings of [`Client::execute_action`].
 #[derive(Clone, Debug)]
@@ -63,22 +59,22 @@ impl Client {
             address: recipient,
             amount,
         }]);
-        self.execute_action(key, action, &PayOptions::default(), |_| {})
+        self.execute_action(key, action, &PayOptions::default(), |_| Ok(()))
             .await
     }
 
     /// Signs `action` with the account's next sequence number, sends it and waits for the result.
     ///
     /// If a concurrent payment takes the sequence number, a replacement is signed, but only after
-    /// a final block has superseded the original and an indexer, if any, has confirmed that.
-    /// `on_signed` sees each payment before it is sent.
+    /// evidence has shown that the original is superseded. `on_signed` sees each payment before it
+    /// is sent, and can store it or fail.
     /// An error means that nothing was executed or can be.
     pub async fn execute_action(
         &self,
         key: &SecretKey,
         action: Action,
         options: &PayOptions,
-        mut on_signed: impl FnMut(&SignedPayment),
+        mut on_signed: impl FnMut(&SignedPayment) -> Result<(), ClientError>,
     ) -> Result<SentPayment, ClientError> {
         let deadline = tokio::time::Instant::now() + options.timeout;
         let mut content = PaymentContent {
@@ -97,11 +93,13 @@ impl Client {
             let timeout = deadline.saturating_duration_since(tokio::time::Instant::now());
             // The random expiry also separates equal payments that carry the same reference.
             let lifetime = timeout.mul_f64(rand::random_range(0.5..0.75));
-            let lifetime_ms =
-                (lifetime.as_millis() as u64).min(self.get_config().max_payment_lifetime_ms / 2);
-            content.expires_at_ms = get_unix_time_ms() + lifetime_ms;
+            let max_lifetime_ms = self.get_config().max_payment_lifetime_ms / 2;
+            content.expires_at_ms =
+                self.estimate_time_ms().await + max_lifetime_ms.min(lifetime.as_millis() as u64);
             let payment = content.sign(self.chain_id(), key)?;
-            on_signed(&payment);
+            (payment.check_rules())
+                .map_err(|error| ClientError::new(Code::InvalidArgument, error.to_string()))?;
+            on_signed(&payment)?;
             let result = self
                 .submit_until_final(&payment, options.wait_level, timeout)
                 .await;
@@ -114,9 +112,9 @@ impl Client {
         }
     }
 
-    /// The next sequence number of `sender`. Fails if the account does not exist.
+    /// The proved next sequence number of `sender`. Fails if the account does not exist.
     pub async fn get_next_sequence(&self, sender: &Address) -> Result<u64, ClientError> {
-        let account = self.get_account(sender, false).await?;
+        let account = self.get_account(sender).await?;
         if !account.exists {
             let message =
                 format!("account {sender} does not exist; it must receive a payment first");
@@ -125,42 +123,45 @@ impl Client {
         Ok(account.next_sequence)
     }
 
-    /// Sends `payment` until its result is final or a resend cannot help. After `timeout`, returns
-    /// the last answer, or the status `UNKNOWN`.
+    /// Sends `payment` until its result is final, or the refusal is one that waiting does not end.
+    /// A payment of any age gets its original result.
+    ///
+    /// After `timeout`, returns `DEBITED` if that is proved, or else the last refusal or `UNKNOWN`.
     pub async fn submit_until_final(
         &self,
         payment: &SignedPayment,
         wait_level: WaitLevel,
         timeout: Duration,
     ) -> PaymentResult {
-        let mut result = PaymentResult {
-            id: Bytes::copy_from_slice(&payment.id().0),
-            shard: payment.sender().shard(self.shard_count()).0.into(),
-            ..PaymentResult::default()
-        };
+        let mut result = PaymentResult::default();
         let resend = async {
             loop {
-                if let Ok(answer) = self.submit_payment(payment, wait_level).await {
+                if let Ok(answer) = self.submit_payment(payment, WaitLevel::Debited).await {
                     result = answer;
                 }
+                if wait_level == WaitLevel::Settled {
+                    result = self.wait_for_settlement(payment, result.clone()).await;
+                }
                 let is_finished = match result.status() {
-                    PaymentStatus::Refused => !result.is_retryable_refusal(),
-                    PaymentStatus::Debited => wait_level == WaitLevel::Debited,
+                    PaymentStatus::Refused => {
+                        !result.is_retryable_refusal()
+                            || result.reason() == Reason::InsufficientFunds
+                    }
                     status => status.is_final() || status == PaymentStatus::Pruned,
                 };
                 if is_finished {
                     break;
                 }
                 let delay = Duration::from_millis(result.retry_after_ms.into());
-                tokio::time::sleep(delay.max(MIN_RESEND_DELAY)).await;
+                tokio::time::sleep(delay.clamp(MIN_RESEND_DELAY, MAX_RESEND_DELAY)).await;
             }
         };
         let _ = tokio::time::timeout(timeout, resend).await;
-        result
+        result.shard = payment.sender().shard(self.shard_count()).0.into();
+        result.with_id(payment.id())
     }
 
-    /// Sends `payment` and returns its first result, which may be a refusal, after
-    /// [`review_result`](Self::review_result).
+    /// Sends `payment` and returns its first result: a proved final one, a refusal, or `PRUNED`.
     ///
     /// It follows owner changes and reconnects without limit, so call it under a timeout.
     pub async fn submit_payment(
@@ -168,31 +169,40 @@ impl Client {
         payment: &SignedPayment,
         wait_level: WaitLevel,
     ) -> Result<PaymentResult, ClientError> {
+        let result = match self.send_payment(payment).await?.to_refusal() {
+            Some(refusal) => refusal.into(),
+            None => match self.prove_submission(payment).await {
+                Lookup::Decided(decision) => decision.result,
+                Lookup::Undecided(undecided) => undecided,
+            },
+        };
+        Ok(match wait_level {
+            WaitLevel::Settled => self.wait_for_settlement(payment, result).await,
+            WaitLevel::Debited => result,
+        }
+        .with_id(payment.id()))
+    }
+
+    /// Returns the server's unproved answer.
+    async fn send_payment(&self, payment: &SignedPayment) -> Result<PaymentResult, ClientError> {
         let request = SubmitPaymentRequest {
             chain_id: Bytes::copy_from_slice(&self.chain_id().0),
-            wait_level: wait_level.into(),
+            wait_level: WaitLevel::Debited.into(),
             payment: payment.as_bytes().clone(),
         };
         let mut backoff = Backoff::default();
         loop {
-            let shard = payment.sender().shard(self.shard_count());
-            let route = self.resolve_route(shard).await;
+            let route = self
+                .resolve_route(payment.sender().shard(self.shard_count()))
+                .await;
             let mut stub = route.server.get_stream_stub();
             let response = tokio::select! {
                 response = stub.submit_payment(request.clone()) => response,
                 () = self.wait_for_route_change(&route) => continue,
             };
             match response.map_err(ClientError::from) {
-                Ok(response) => {
-                    let (locator, result) =
-                        (PaymentLocator::from_payment(payment), response.into_inner());
-                    self.observe_master_height(shard, result.get_latest_master_height());
-                    return Ok(self
-                        .review_result(&locator, result, tokio::time::Instant::now())
-                        .await);
-                }
                 Err(error) if error.is_retryable() => backoff.wait().await,
-                Err(error) => return Err(error),
+                outcome => return Ok(outcome?.into_inner()),
             }
         }
     }

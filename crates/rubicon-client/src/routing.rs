@@ -1,21 +1,27 @@
 //! Follows the final master state, which names each shard's owner.
 //!
-//! A collator may be Byzantine, so its summary is adopted only with a proof of finality. A paused
-//! or partitioned server reports no error and no change. So several servers are watched at once,
-//! the highest master height wins, and a silent or lagging source is replaced.
+//! Any server may lie, so a state is adopted only with a proof of finality. A paused or
+//! partitioned server reports no error and no change. So several servers are watched at once, the
+//! newest master block wins, and a silent or lagging source is replaced.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex, OnceLock, PoisonError, Weak},
+    time::Duration,
+};
 
-use rubicon_master::{FinalityVerifier, MasterState, StateProof};
-use rubicon_types::{Genesis, decode};
+use rubicon_master::MasterState;
+use rubicon_types::decode;
 use tokio::{
-    sync::{Mutex, watch},
+    sync::watch,
     task::JoinSet,
     time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
-    ClientError, get_unix_time_ms,
+    ClientError,
+    clock::TimeSample,
+    epochs::fetch_epoch_starts,
+    evidence::{MasterPosition, ProofError, Verifier, check_condition},
     proto::{MasterSummary, WatchRoutingRequest},
     server::{Backoff, Server},
 };
@@ -34,97 +40,156 @@ const INVALID_SUMMARY_DELAY: Duration = Duration::from_secs(1);
 /// The newest known master summary; `None` until a server has sent one.
 pub type RoutingReceiver = watch::Receiver<Option<Arc<MasterSummary>>>;
 
-/// Owns the watcher tasks, which end when it is dropped.
+/// The newest verified master state, and the tasks that follow it while anyone needs them.
 #[derive(Debug)]
 pub(crate) struct Routing {
-    pub receiver: RoutingReceiver,
-    _watchers: JoinSet<()>,
+    sources: Vec<Arc<Server>>,
+    publisher: Arc<Publisher>,
+    watchers: Mutex<Weak<JoinSet<()>>>,
+    permanent_watch: OnceLock<StateWatch>,
+}
+
+/// A subscription to verified master states. It keeps the watcher tasks running.
+#[derive(Debug)]
+pub(crate) struct StateWatch {
+    receiver: watch::Receiver<Option<Arc<MasterState>>>,
+    _watchers: Arc<JoinSet<()>>,
 }
 
 impl Routing {
-    /// Watches `sources`. Without `requires_proof`, they are trusted: a gateway verifies by itself.
-    pub fn start(sources: &[Arc<Server>], genesis: &Arc<Genesis>, requires_proof: bool) -> Self {
-        let (sender, receiver) = watch::channel(None);
-        let publisher = Arc::new(Publisher {
-            sender,
-            genesis: genesis.clone(),
-            verifier: requires_proof.then(|| FinalityVerifier::new(genesis)),
-            adoption: Mutex::new(()),
-        });
-        let mut sources = sources.to_vec();
+    pub fn new(sources: Vec<Arc<Server>>, verifier: Verifier) -> Self {
+        Self {
+            sources,
+            publisher: Arc::new(Publisher {
+                summaries: watch::Sender::new(None),
+                states: watch::Sender::new(None),
+                time_sample: watch::Sender::new(None),
+                verifier,
+                adoption: tokio::sync::Mutex::new(()),
+            }),
+            watchers: Mutex::default(),
+            permanent_watch: OnceLock::new(),
+        }
+    }
+
+    /// Subscribes to summaries, and keeps the watcher tasks running from now on.
+    pub fn watch_summaries(&self) -> RoutingReceiver {
+        self.permanent_watch.get_or_init(|| self.watch_states());
+        let mut receiver = self.publisher.summaries.subscribe();
+        if receiver.borrow().is_some() {
+            receiver.mark_changed();
+        }
+        receiver
+    }
+
+    pub fn watch_states(&self) -> StateWatch {
+        let mut running = self.watchers.lock().unwrap_or_else(PoisonError::into_inner);
+        let watchers = running
+            .upgrade()
+            .unwrap_or_else(|| Arc::new(self.start_watchers()));
+        *running = Arc::downgrade(&watchers);
+        StateWatch {
+            receiver: self.publisher.states.subscribe(),
+            _watchers: watchers,
+        }
+    }
+
+    pub fn get_state(&self) -> Option<Arc<MasterState>> {
+        self.publisher.states.borrow().clone()
+    }
+
+    pub fn get_time_sample(&self) -> Option<TimeSample> {
+        *self.publisher.time_sample.borrow()
+    }
+
+    fn start_watchers(&self) -> JoinSet<()> {
+        let mut sources = self.sources.clone();
         rand::seq::SliceRandom::shuffle(&mut sources[..], &mut rand::rng());
         let mut watchers = JoinSet::new();
         for index in 0..WATCHER_COUNT.min(sources.len()) {
             let share = sources.iter().skip(index).step_by(WATCHER_COUNT).cloned();
-            watchers.spawn(watch_sources(share.collect(), publisher.clone()));
+            watchers.spawn(watch_sources(share.collect(), self.publisher.clone()));
         }
-        Self {
-            receiver,
-            _watchers: watchers,
+        watchers
+    }
+}
+
+impl StateWatch {
+    /// Makes [`receive_state`](Self::receive_state) return the current state again.
+    pub fn mark_changed(&mut self) {
+        self.receiver.mark_changed();
+    }
+
+    /// Waits for a state that this subscription has not returned. Cancel-safe.
+    pub async fn receive_state(&mut self) -> Arc<MasterState> {
+        while self.receiver.changed().await.is_ok() {
+            if let Some(state) = self.receiver.borrow().clone() {
+                return state;
+            }
         }
+        std::future::pending().await
+    }
+
+    /// Waits until the newest state satisfies `condition`, and returns it.
+    pub async fn wait_for_state(
+        &mut self,
+        condition: impl Fn(&MasterState) -> bool,
+    ) -> Arc<MasterState> {
+        wait_for_value(&mut self.receiver, condition).await
     }
 }
 
 /// Checks the watchers' messages and publishes the newest.
+#[derive(Debug)]
 struct Publisher {
-    sender: watch::Sender<Option<Arc<MasterSummary>>>,
-    genesis: Arc<Genesis>,
-    /// `None` if the source is trusted.
-    verifier: Option<FinalityVerifier>,
+    /// Each summary keeps its `proof`, which a gateway passes on.
+    summaries: watch::Sender<Option<Arc<MasterSummary>>>,
+    states: watch::Sender<Option<Arc<MasterState>>>,
+    time_sample: watch::Sender<Option<TimeSample>>,
+    verifier: Verifier,
     /// Held during a check, so that each master height is verified once, not once per watcher.
-    adoption: Mutex<()>,
+    adoption: tokio::sync::Mutex<()>,
 }
 
 impl Publisher {
-    /// Publishes `message` if it is newer and valid. Returns the newest summary.
-    async fn adopt_message(&self, message: MasterSummary) -> Result<Arc<MasterSummary>, String> {
+    /// Publishes `message` if it is newer and valid, and returns the newest state. `is_update` says
+    /// that the source sent it after another, so that its block is new.
+    async fn adopt_message(
+        &self,
+        message: &MasterSummary,
+        is_update: bool,
+    ) -> Result<Arc<MasterState>, ProofError> {
         let _guard = self.adoption.lock().await;
-        let newest = self.sender.borrow().clone();
-        if let Some(newest) = newest.filter(|newest| newest.master_height >= message.master_height)
+        let epoch = self.verifier.finality().latest_epoch().number();
+        let newest = self.states.borrow().clone();
+        if let Some(newest) = newest
+            .as_ref()
+            .filter(|newest| newest.config.epoch == epoch && newest.height >= message.master_height)
+        {
+            return Ok(newest.clone());
+        }
+        let state = match message.master_height {
+            0 => Arc::new(MasterState::genesis(&self.verifier.genesis)),
+            _ => self.verifier.verify_state(decode(&message.proof)?)?,
+        };
+        check_condition(state.height == message.master_height, || {
+            format!("the proof is for master height {}", state.height)
+        })?;
+        if let Some(newest) =
+            newest.filter(|newest| MasterPosition::from(&**newest) >= (&*state).into())
         {
             return Ok(newest);
         }
-        let summary = Arc::new(match &self.verifier {
-            Some(verifier) => self.verify_message(verifier, &message)?,
-            None => message,
-        });
-        self.check_bounds(&summary)?;
-        self.sender.send_replace(Some(summary.clone()));
-        Ok(summary)
-    }
-
-    /// Derives the summary from the proof alone.
-    fn verify_message(
-        &self,
-        verifier: &FinalityVerifier,
-        message: &MasterSummary,
-    ) -> Result<MasterSummary, String> {
-        let state = match message.master_height {
-            0 => Arc::new(MasterState::genesis(&self.genesis)),
-            _ => decode::<StateProof>(&message.proof)
-                .map_err(|error| error.to_string())?
-                .verify_state(verifier)
-                .map_err(|error| error.to_string())?,
-        };
-        if state.height != message.master_height {
-            return Err(format!("the proof is for master height {}", state.height));
+        if is_update {
+            self.time_sample
+                .send_modify(|sample| *sample = Some(TimeSample::advance(*sample, state.time_ms)));
         }
-        Ok(MasterSummary::from_state(&state, false))
-    }
-
-    /// Checks the values that are used as indexes.
-    fn check_bounds(&self, summary: &MasterSummary) -> Result<(), String> {
-        let (shard_count, collator_count) = (
-            self.genesis.shards.len(),
-            self.genesis.config.collators.len(),
-        );
-        let mut owners = summary.shards.iter().map(|shard| shard.owner as usize);
-        if owners.len() != shard_count || owners.any(|owner| owner >= collator_count) {
-            return Err(format!(
-                "expected {shard_count} shards with owners below {collator_count}"
-            ));
-        }
-        Ok(())
+        self.states.send_replace(Some(state.clone()));
+        self.summaries.send_replace(Some(Arc::new(MasterSummary {
+            proof: message.proof.clone(),
+            ..MasterSummary::from_state(&state, false)
+        })));
+        Ok(state)
     }
 }
 
@@ -147,11 +212,16 @@ async fn watch_sources(sources: Vec<Arc<Server>>, publisher: Arc<Publisher>) {
 async fn watch_source(source: &Server, publisher: &Publisher) -> Result<(), ClientError> {
     let mut stub = (source.get_call_stub()).max_decoding_message_size(MAX_SUMMARY_BYTES);
     let request = WatchRoutingRequest {
-        proof_only: publisher.verifier.is_some(),
+        proof_only: true,
         ..WatchRoutingRequest::default()
     };
     let mut deadline = Instant::now() + SILENCE_TIMEOUT;
-    let Ok(response) = timeout_at(deadline, stub.watch_routing(request)).await else {
+    let subscribe = async {
+        // A recovery can restart at a lower master height, which only its epoch start shows.
+        let _ = fetch_epoch_starts(stub.clone(), &publisher.verifier).await;
+        Ok::<_, ClientError>(stub.watch_routing(request).await?)
+    };
+    let Ok(response) = timeout_at(deadline, subscribe).await else {
         return Ok(());
     };
     let mut messages = response?.into_inner();
@@ -165,13 +235,17 @@ async fn watch_source(source: &Server, publisher: &Publisher) -> Result<(), Clie
         if Some(master_height) <= previous_height {
             continue;
         }
-        let newest = match publisher.adopt_message(message).await {
+        let newest = match publisher
+            .adopt_message(&message, previous_height.is_some())
+            .await
+        {
             Ok(newest) => newest,
+            Err(ProofError::UnknownEpoch(_)) if previous_height.is_some() => break,
             Err(reason) => {
                 tracing::warn!(
                     url = source.url,
                     master_height,
-                    reason,
+                    %reason,
                     "master summary refused"
                 );
                 sleep(INVALID_SUMMARY_DELAY).await;
@@ -180,8 +254,10 @@ async fn watch_source(source: &Server, publisher: &Publisher) -> Result<(), Clie
         };
         // The first message is exempt, so that a stopped chain is polled once per silence timeout.
         let is_outdated = previous_height.is_some()
-            && get_unix_time_ms().saturating_sub(newest.time_ms) > MAX_SUMMARY_AGE_MS;
-        if is_outdated || newest.master_height - master_height > MAX_LAG_BLOCKS {
+            && (publisher.time_sample.borrow()).is_some_and(|sample| {
+                sample.extrapolate_ms() > newest.time_ms + MAX_SUMMARY_AGE_MS
+            });
+        if is_outdated || newest.height.saturating_sub(master_height) > MAX_LAG_BLOCKS {
             break;
         }
         (previous_height, deadline) = (Some(master_height), Instant::now() + SILENCE_TIMEOUT);
@@ -189,18 +265,18 @@ async fn watch_source(source: &Server, publisher: &Publisher) -> Result<(), Clie
     Ok(())
 }
 
-/// Waits until the newest summary satisfies `condition`, and returns it.
-pub(crate) async fn wait_for_summary(
-    receiver: &mut RoutingReceiver,
-    condition: impl Fn(&MasterSummary) -> bool,
-) -> Arc<MasterSummary> {
-    let summary = receiver
-        .wait_for(|summary| summary.as_deref().is_some_and(&condition))
+/// Waits until the newest value satisfies `condition`, and returns it.
+pub(crate) async fn wait_for_value<T>(
+    receiver: &mut watch::Receiver<Option<Arc<T>>>,
+    condition: impl Fn(&T) -> bool,
+) -> Arc<T> {
+    let value = receiver
+        .wait_for(|value| value.as_deref().is_some_and(&condition))
         .await
         .ok()
-        .and_then(|summary| summary.clone());
-    match summary {
-        Some(summary) => summary,
+        .and_then(|value| value.clone());
+    match value {
+        Some(value) => value,
         None => std::future::pending().await,
     }
 }

@@ -53,6 +53,12 @@ impl Server {
         {
             return Err(describe(&"expected a port from 0 to 65535"));
         }
+        // Calls would go to the host's root, where another chain may be served.
+        if uri.scheme().is_some() && (uri.path() != "/" || uri.query().is_some()) {
+            return Err(describe(
+                &"expected no path or query; give each chain its own host or port",
+            ));
+        }
         let endpoint = match uri.scheme_str() {
             Some("http") => endpoint,
             Some("https") => endpoint
@@ -118,6 +124,8 @@ mod tests {
             "127.0.0.1:7700",
             "http://127.0.0.1:7700x",
             "http://[::1]:99999",
+            "http://127.0.0.1:7700/sandbox",
+            "http://127.0.0.1:7700/?chain=sandbox",
             "",
         ] {
             assert_eq!(

@@ -11,7 +11,7 @@ use tonic::Code;
 use crate::{
     Client, ClientError, READ_TIMEOUT,
     proto::{ExportBlocksRequest, ExportedBlock},
-    routing::wait_for_summary,
+    routing::wait_for_value,
     server::{Backoff, Server},
 };
 
@@ -223,7 +223,7 @@ impl BlockFollower {
             // The gateway fails over by itself.
             return std::future::pending().await;
         }
-        wait_for_summary(&mut self.client.watch_routing(), |summary| {
+        wait_for_value(&mut self.client.watch_routing(), |summary| {
             summary.shards[self.shard.index()].height >= height
         })
         .await;

@@ -59,3 +59,51 @@ fn key_file_is_private_stable_and_never_overwritten() {
             .contains("seed does not match")
     );
 }
+
+/// Reads and writes `payment` as JavaScript does, with every number as a double.
+fn round_numbers(payment: &PaymentJson) -> PaymentJson {
+    let mut text = serde_json::to_string(payment).unwrap();
+    for number in [payment.sequence, payment.expires_at_ms] {
+        text = text.replace(&format!(":{number},"), &format!(":{},", number as f64));
+    }
+    serde_json::from_str(&text).unwrap()
+}
+
+#[test]
+fn large_integers_have_an_exact_json_form() {
+    let vectors: Vec<Vector> =
+        serde_json::from_str(include_str!("../../../docs/signing-vectors.json")).unwrap();
+    let mut content = vectors[0].payment.to_payment().unwrap().to_content();
+    (content.sequence, content.expires_at_ms) = (1_799_424_661_800_123_457, u64::MAX - 1);
+    let payment = content
+        .sign(&Hash::ZERO, &SecretKey::from_seed(&[1; 32]))
+        .unwrap();
+    let json = PaymentJson::new(&Hash::ZERO, &payment);
+    let rounded = round_numbers(&json);
+    assert_eq!(rounded.sequence, 1_799_424_661_800_123_400);
+    assert_eq!(rounded.to_payment().unwrap(), payment);
+
+    let mut value = serde_json::to_value(&json).unwrap();
+    assert_eq!(value["sequence"], content.sequence);
+    value["sequence"] = value
+        .as_object_mut()
+        .unwrap()
+        .remove("sequence_decimal")
+        .unwrap();
+    assert_eq!(value["sequence"], "1799424661800123457");
+    assert_eq!(
+        PaymentJson::deserialize(value)
+            .unwrap()
+            .to_payment()
+            .unwrap(),
+        payment
+    );
+    assert!(
+        PaymentJson {
+            sequence: 5,
+            ..json
+        }
+        .to_payment()
+        .is_err()
+    );
+}

@@ -168,7 +168,7 @@ async fn time_reads(arguments: &Arguments, addresses: &[Address]) -> Result<()> 
             let read_start = Instant::now();
             match locators.get(index) {
                 Some(locator) => drop(client.get_status(locator).await?),
-                None if index == 2 => drop(client.get_account(address, false).await?),
+                None if index == 2 => drop(client.get_account(address).await?),
                 None => drop(control_stub.get_account(GetAccountRequest::default()).await),
             }
             latencies.push(read_start.elapsed());

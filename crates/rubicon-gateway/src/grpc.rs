@@ -1,11 +1,9 @@
 //! The gRPC service.
 
-use std::time::Duration;
-
 use axum::Router;
 use futures::{TryStreamExt, stream};
 use rubicon_client::{
-    PaymentSender, ResultReceiver, StreamOptions, Submission, parse_field,
+    parse_field,
     proto::{
         self, ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
         GetChainInfoRequest, GetMasterBlockRequest, GetMasterBlockResponse, GetReceiptRequest,
@@ -15,16 +13,12 @@ use rubicon_client::{
         rubicon_server::{Rubicon, RubiconServer},
     },
 };
-use rubicon_types::{Address, Hash, SignedPayment};
-use tokio::sync::mpsc;
+use rubicon_types::{Address, SignedPayment};
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, service::Routes};
 
 use crate::Gateway;
 
 type Reply<T> = Result<Response<T>, Status>;
-
-/// Bounds the memory that one request's results and bookkeeping can take.
-const MAX_PAYMENTS_PER_REQUEST: usize = 65_536;
 
 pub(crate) fn create_router(gateway: Gateway) -> Router {
     let configure_reflection = || {
@@ -46,27 +40,7 @@ impl Rubicon for Gateway {
         request: Request<Streaming<SubmitRequest>>,
     ) -> Reply<BoxStream<SubmitResponse>> {
         let permit = self.0.limits.submit_streams.acquire_permit()?;
-        let (sender, results) = self.0.client.open_stream(StreamOptions {
-            max_unanswered_bytes: self.0.config.max_unanswered_bytes.get(),
-            min_request_interval: Duration::from_millis(self.0.config.forward_interval_ms.into()),
-            confirms_unpaid: true,
-        });
-        let (local_sender, mut local_responses) = mpsc::channel(1);
-        let chain_id = *self.0.client.chain_id();
-        let requests = request.into_inner();
-        tokio::spawn(async move {
-            let outcome = tokio::select! {
-                outcome = forward_requests(chain_id, requests, sender, &local_sender) => outcome,
-                () = local_sender.closed() => Ok(()),
-            };
-            if let Err(status) = outcome {
-                let _ = local_sender.send(Err(status)).await;
-            }
-        });
-        let responses = stream::select(
-            stream::poll_fn(move |context| local_responses.poll_recv(context)),
-            stream::unfold(results, receive_results),
-        );
+        let responses = self.open_submit_stream(request.into_inner())?;
         Ok(Response::new(permit.attach(responses)))
     }
 
@@ -88,8 +62,8 @@ impl Rubicon for Gateway {
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<PaymentResult> {
         let request = request.into_inner();
         let locator = request.locator.unwrap_or_default();
-        Ok(Response::new(match request.from_indexer {
-            true => self.0.client.get_indexed_status(&locator).await?,
+        Ok(Response::new(match request.include_evidence {
+            true => self.0.client.get_status_with_evidence(&locator).await?,
             false => self.0.client.get_status(&locator).await?,
         }))
     }
@@ -97,8 +71,30 @@ impl Rubicon for Gateway {
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
         let request = request.into_inner();
         let address = Address(parse_field("address", &request.address)?);
-        let account = self.0.client.get_account(&address, request.include_proof);
-        Ok(Response::new(account.await?))
+        let mut account = self.0.client.get_account(&address).await?;
+        if !request.include_proof {
+            (account.proof, account.header) = Default::default();
+        }
+        Ok(Response::new(account))
+    }
+
+    async fn get_settlement(
+        &self,
+        request: Request<proto::GetSettlementRequest>,
+    ) -> Reply<proto::GetSettlementResponse> {
+        Ok(Response::new(
+            self.0.client.get_settlement(request.get_ref()).await?,
+        ))
+    }
+
+    async fn get_epoch_starts(
+        &self,
+        _: Request<proto::GetEpochStartsRequest>,
+    ) -> Reply<proto::GetEpochStartsResponse> {
+        let starts = self.0.client.verifier().finality().list_epoch_starts();
+        Ok(Response::new(proto::GetEpochStartsResponse {
+            starts: rubicon_types::encode(&starts).into(),
+        }))
     }
 
     async fn get_receipt(&self, request: Request<GetReceiptRequest>) -> Reply<Receipt> {
@@ -120,12 +116,11 @@ impl Rubicon for Gateway {
                 "a gateway does not serve include_headers; use ExportBlocks with headers_only",
             ));
         }
-        if request.proof_only {
-            return Err(Status::unimplemented(
-                "a gateway does not serve proof_only; ask a collator",
-            ));
-        }
-        let permit = self.0.limits.subscriptions.acquire_subscription()?;
+        let permit = match request.proof_only {
+            // An SDK client waits for a settlement, so it takes precedence over mere watchers.
+            true => self.0.limits.subscriptions.acquire_permit()?,
+            false => self.0.limits.subscriptions.acquire_subscription()?,
+        };
         let state = (self.0.client.watch_routing(), None);
         let summaries = stream::unfold(state, move |(mut receiver, previous)| async move {
             let get_version = |summary: &MasterSummary| match request.owner_changes_only {
@@ -141,7 +136,12 @@ impl Rubicon for Gateway {
                 .ok()?
                 .clone()?;
             let version = Some(get_version(&summary));
-            Some((Ok(MasterSummary::clone(&summary)), (receiver, version)))
+            let mut summary = MasterSummary::clone(&summary);
+            match request.proof_only {
+                true => summary.shards.clear(),
+                false => summary.proof.clear(),
+            }
+            Some((Ok(summary), (receiver, version)))
         });
         Ok(Response::new(permit.attach(summaries)))
     }
@@ -199,73 +199,4 @@ impl Rubicon for Gateway {
             .into_stream();
         Ok(Response::new(permit.attach(pages.err_into())))
     }
-}
-
-async fn receive_results(
-    mut receiver: ResultReceiver,
-) -> Option<(Result<SubmitResponse, Status>, ResultReceiver)> {
-    let results = receiver.recv().await?;
-    Some((
-        Ok(SubmitResponse {
-            results,
-            ..SubmitResponse::default()
-        }),
-        receiver,
-    ))
-}
-
-/// Tags each payment with its stream index and forwards it. Only `WRONG_CHAIN` is answered here.
-async fn forward_requests(
-    chain_id: Hash,
-    mut requests: Streaming<SubmitRequest>,
-    mut sender: PaymentSender,
-    local_responses: &mpsc::Sender<Result<SubmitResponse, Status>>,
-) -> Result<(), Status> {
-    let forwarded_payments = metrics::counter!("rubicon_gateway_payments_total");
-    let (mut next_index, mut is_same_chain) = (0, None);
-    while let Some(request) = requests.message().await? {
-        if !request.chain_id.is_empty() {
-            is_same_chain = Some(request.chain_id == chain_id.0[..]);
-        }
-        let (wait_level, payment_count) = (request.wait_level(), request.payments.len());
-        if payment_count > MAX_PAYMENTS_PER_REQUEST {
-            return Err(Status::invalid_argument(format!(
-                "payments has {payment_count} entries; the limit is {MAX_PAYMENTS_PER_REQUEST}"
-            )));
-        }
-        let indexes = next_index..next_index + payment_count as u64;
-        next_index = indexes.end;
-        match is_same_chain {
-            None => {
-                return Err(Status::invalid_argument(
-                    "the first request has no chain_id",
-                ));
-            }
-            Some(false) => {
-                let results = indexes.map(|index| PaymentResult {
-                    index,
-                    ..PaymentResult::from_refusal(Reason::WrongChain)
-                });
-                let results = results.collect();
-                let _ = local_responses
-                    .send(Ok(SubmitResponse {
-                        results,
-                        ..SubmitResponse::default()
-                    }))
-                    .await;
-            }
-            Some(true) => {
-                let submissions = indexes
-                    .zip(request.payments)
-                    .map(|(tag, payment)| Submission {
-                        tag,
-                        payment,
-                        wait_level,
-                    });
-                sender.send(submissions.collect()).await?;
-                forwarded_payments.increment(payment_count as u64);
-            }
-        }
-    }
-    Ok(())
 }

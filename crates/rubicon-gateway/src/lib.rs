@@ -1,7 +1,7 @@
 //! The gateway: the client API for all shards, as gRPC and HTTP/JSON on one port.
 //!
 //! It holds no state that matters. Every call is forwarded through a direct
-//! [`Client`], which follows owner changes and asks the indexer for history.
+//! [`Client`], which follows owner changes and proves every final result.
 
 mod activity;
 mod config;
@@ -10,16 +10,17 @@ mod http;
 mod limits;
 mod multiplexer;
 mod router;
+mod submit_stream;
 
 use std::{sync::Arc, time::Duration};
 
 use rubicon_client::{
     Client, ClientError,
-    proto::{ChainInfo, PaymentLocator, PaymentResult, PaymentStatus, WaitLevel},
+    proto::{ChainInfo, PaymentLocator, PaymentResult, WaitLevel},
 };
 use rubicon_listener::{Acceptor, Caller, PortConfig, TlsError};
 use rubicon_types::SignedPayment;
-use tokio::{net::TcpListener, time::Instant};
+use tokio::net::TcpListener;
 
 use crate::{activity::Activity, limits::Limits, multiplexer::Multiplexer};
 pub use config::GatewayConfig;
@@ -86,8 +87,11 @@ impl Gateway {
         &self.0.acceptor
     }
 
-    /// Fails, with the reason, unless the gateway sees the master chain and a shard advance.
+    /// Fails, with the reason, unless the gateway sees the master chain and a shard advance, without a fork.
     pub fn check_readiness(&self) -> Result<(), String> {
+        let fork = self.0.client.verifier().check_fork();
+        metrics::gauge!("rubicon_master_fork_detected").set(u8::from(fork.is_err()));
+        fork.map_err(|fork| fork.to_string())?;
         self.0.activity.check_progress()
     }
 
@@ -100,43 +104,32 @@ impl Gateway {
         let client = &self.0.client;
         metrics::counter!("rubicon_gateway_payments_total").increment(1);
         let timeout = Duration::from_millis(self.0.config.submit_timeout_ms);
-        let locator = PaymentLocator::from_payment(payment);
+        let (caller, mut answer) = (Caller::current(), None);
         let submission = async {
-            let reported = self
-                .0
-                .multiplexer
-                .submit_payment(payment, wait_level)
-                .await?;
-            Ok::<_, ClientError>(
-                client
-                    .review_result(&locator, reported, Instant::now())
-                    .await,
-            )
-        };
-        let caller = Caller::current();
-        let answer = tokio::select! {
-            answer = tokio::time::timeout(timeout, submission) => answer.ok(),
-            () = caller.wait_for_drain_deadline() => None,
-        };
-        let result = match answer {
-            Some(result) => result?,
-            None => {
-                let status =
-                    tokio::time::timeout(STATUS_AFTER_TIMEOUT, client.get_status(&locator));
-                status
-                    .await
-                    .ok()
-                    .and_then(Result::ok)
-                    .unwrap_or(PaymentResult {
-                        status: PaymentStatus::Unknown.into(),
-                        shard: payment.sender().shard(client.shard_count()).0.into(),
-                        ..PaymentResult::default()
-                    })
+            let result = answer.insert(
+                self.0
+                    .multiplexer
+                    .submit_payment(payment, caller.id())
+                    .await?,
+            );
+            if wait_level == WaitLevel::Settled {
+                *result = client.wait_for_settlement(payment, result.clone()).await;
             }
+            Ok::<_, ClientError>(())
         };
+        tokio::select! {
+            outcome = submission => outcome?,
+            () = tokio::time::sleep(timeout) => {}
+            () = caller.wait_for_drain_deadline() => {}
+        }
+        if answer.is_none() {
+            let locator = PaymentLocator::from_payment(payment);
+            let status = tokio::time::timeout(STATUS_AFTER_TIMEOUT, client.get_status(&locator));
+            answer = status.await.ok().and_then(Result::ok);
+        }
         Ok(PaymentResult {
-            id: locator.id,
-            ..result
+            shard: payment.sender().shard(client.shard_count()).0.into(),
+            ..answer.unwrap_or_default().with_id(payment.id())
         })
     }
 }

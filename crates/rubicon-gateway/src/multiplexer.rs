@@ -1,35 +1,52 @@
-//! Carries single payments of many clients on one stream per shard.
+//! Carries single payments of many clients on one stream per shard, until they are debited.
 //!
-//! A call per payment would hold one of a collator's limited HTTP/2 streams until settlement.
+//! A call per payment would hold one of a collator's limited HTTP/2 streams. Callers wait for
+//! settlement outside the stream, so a stalled recipient cannot use up its capacity.
 
 use std::{collections::HashMap, sync::Arc};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_client::{
     Client, ClientError, Code, PaymentSender, ResultReceiver, StreamOptions, Submission,
-    proto::{PaymentResult, WaitLevel},
+    proto::{PaymentResult, PaymentStatus, Reason, WaitLevel},
 };
 use rubicon_types::SignedPayment;
-use tokio::sync::oneshot;
+use tokio::sync::watch;
 
 const MAX_UNANSWERED_BYTES: u32 = 16 << 20;
 
-/// The callers that wait for a result, by tag.
+/// The payments on the streams. Callers that send the same bytes share one entry.
 #[derive(Default)]
-struct Waiters {
+struct Submissions {
     next_tag: u64,
-    senders: HashMap<u64, oneshot::Sender<PaymentResult>>,
+    payments: HashMap<u64, Bytes>,
+    results: HashMap<Bytes, watch::Sender<PaymentResult>>,
 }
 
-/// Removes a caller that stopped waiting.
-struct Registration<'a> {
-    waiters: &'a Mutex<Waiters>,
+impl Submissions {
+    fn add_payment(&mut self, payment: &Bytes) -> (u64, watch::Receiver<PaymentResult>) {
+        let (sender, receiver) = watch::channel(PaymentResult::default());
+        self.next_tag += 1;
+        self.payments.insert(self.next_tag, payment.clone());
+        self.results.insert(payment.clone(), sender);
+        (self.next_tag, receiver)
+    }
+
+    fn remove_payment(&mut self, tag: u64) -> Option<watch::Sender<PaymentResult>> {
+        self.results.remove(&self.payments.remove(&tag)?)
+    }
+}
+
+/// Removes a payment whose caller stopped waiting before it was on the stream.
+struct UnsentPayment<'a> {
+    submissions: &'a Mutex<Submissions>,
     tag: u64,
 }
 
-impl Drop for Registration<'_> {
+impl Drop for UnsentPayment<'_> {
     fn drop(&mut self) {
-        self.waiters.lock().senders.remove(&self.tag);
+        self.submissions.lock().remove_payment(self.tag);
     }
 }
 
@@ -37,7 +54,7 @@ pub(crate) struct Multiplexer {
     client: Client,
     /// One stream per shard, so that a stalled shard cannot use up the others' capacity.
     streams: Vec<tokio::sync::Mutex<Option<PaymentSender>>>,
-    waiters: Arc<Mutex<Waiters>>,
+    submissions: Arc<Mutex<Submissions>>,
 }
 
 impl Multiplexer {
@@ -45,61 +62,71 @@ impl Multiplexer {
         Self {
             client: client.clone(),
             streams: (0..client.shard_count()).map(|_| None.into()).collect(),
-            waiters: Arc::default(),
+            submissions: Arc::default(),
         }
     }
 
-    /// Returns the payment's first result, as its collator reports it. It waits without limit for an owner.
+    /// Returns the first result of the payment of `client_id`, at most `DEBITED`. It waits without
+    /// limit for an owner.
     pub async fn submit_payment(
         &self,
         payment: &SignedPayment,
-        wait_level: WaitLevel,
+        client_id: u64,
     ) -> Result<PaymentResult, ClientError> {
-        let (result_sender, result) = oneshot::channel();
-        let registration = self.register_waiter(result_sender);
-        let submission = Submission {
-            wait_level,
-            ..Submission::new(registration.tag, payment)
-        };
-        let shard = payment.sender().shard(self.client.shard_count());
-        (self.streams[shard.index()].lock().await)
-            .get_or_insert_with(|| self.open_stream())
-            .send_to_shard(shard, vec![submission])
-            .await?;
-        result
-            .await
-            .map_err(|error| ClientError::new(Code::Internal, error.to_string()))
+        let mut result = self.send_once(payment, client_id).await?;
+        (result.changed().await)
+            .map_err(|error| ClientError::new(Code::Internal, error.to_string()))?;
+        Ok(result.borrow().clone())
     }
 
-    fn register_waiter(&self, sender: oneshot::Sender<PaymentResult>) -> Registration<'_> {
-        let mut waiters = self.waiters.lock();
-        let tag = waiters.next_tag;
-        waiters.next_tag += 1;
-        waiters.senders.insert(tag, sender);
-        Registration {
-            waiters: &self.waiters,
-            tag,
+    async fn send_once(
+        &self,
+        payment: &SignedPayment,
+        client_id: u64,
+    ) -> Result<watch::Receiver<PaymentResult>, ClientError> {
+        let shard = payment.sender().shard(self.client.shard_count());
+        let mut stream = self.streams[shard.index()].lock().await;
+        if let Some(result) = self.submissions.lock().results.get(payment.as_bytes()) {
+            return Ok(result.subscribe());
         }
+        let (tag, result) = self.submissions.lock().add_payment(payment.as_bytes());
+        let unsent = UnsentPayment {
+            submissions: &self.submissions,
+            tag,
+        };
+        let submission = Submission {
+            wait_level: WaitLevel::Debited,
+            client: client_id,
+            ..Submission::new(tag, payment)
+        };
+        (stream.get_or_insert_with(|| self.open_stream()))
+            .send_to_shard(shard, vec![submission])
+            .await?;
+        std::mem::forget(unsent);
+        Ok(result)
     }
 
     fn open_stream(&self) -> PaymentSender {
         let (sender, receiver) = self.client.open_stream(StreamOptions {
             max_unanswered_bytes: MAX_UNANSWERED_BYTES,
-            // Results that wait for an indexer must not hold the capacity that all callers share.
-            confirms_unpaid: false,
+            resends_under_load: false,
             ..StreamOptions::default()
         });
-        tokio::spawn(dispatch_results(receiver, self.waiters.clone()));
+        tokio::spawn(dispatch_results(receiver, self.submissions.clone()));
         sender
     }
 }
 
-async fn dispatch_results(mut receiver: ResultReceiver, waiters: Arc<Mutex<Waiters>>) {
+async fn dispatch_results(mut receiver: ResultReceiver, submissions: Arc<Mutex<Submissions>>) {
     while let Some(results) = receiver.recv().await {
-        let mut waiters = waiters.lock();
-        for result in results {
-            if let Some(sender) = waiters.senders.remove(&result.index) {
-                let _ = sender.send(PaymentResult { index: 0, ..result });
+        let mut submissions = submissions.lock();
+        for mut result in results {
+            if result.reason() == Reason::Unavailable {
+                // Only a stream reports missing evidence as a refusal.
+                result.set_status(PaymentStatus::Unknown);
+            }
+            if let Some(sender) = submissions.remove_payment(result.index) {
+                sender.send_replace(PaymentResult { index: 0, ..result });
             }
         }
     }

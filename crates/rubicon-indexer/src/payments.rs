@@ -234,6 +234,7 @@ impl Reader<'_> {
             .build_outcome_tree(&debit.block)?
             .prove_leaf(debit.input_index as usize);
         Ok(proto::Receipt {
+            evidence: Default::default(),
             result: Some(result),
             payment: debit.payment.as_bytes().clone(),
             outcome_proof: encode(&(debit.input_index, debit.outcome, siblings)).into(),
@@ -267,7 +268,11 @@ impl Reader<'_> {
 
     fn prove_header(&self, block: &BlockRow) -> Result<proto::FinalHeader> {
         let (master, index) = self.get_master_block(block)?;
-        Ok(proto::FinalHeader::prove(&master, index).expect("the index is that of a header"))
+        let evidence = rubicon_client::evidence::HeaderEvidence::prove(
+            &master,
+            &master.block.headers[index].header,
+        );
+        Ok((&evidence.expect("the index is that of a header")).into())
     }
 
     /// Follows the payment `id`. It causes at most 255 chains of 10 messages.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use rubicon_client::{
-    Client, PayOptions, READ_TIMEOUT, SentPayment,
+    PayOptions,
     json::{Amount, PaymentJson, ResultJson},
     proto::{PaymentStatus, WaitLevel},
 };
@@ -56,9 +56,10 @@ impl SendArguments {
             let mut last_id = None;
             let execution = client.execute_action(&key, action, &options, |payment| {
                 last_id = Some(*payment.id());
+                Ok(())
             });
             let sent = tokio::select! {
-                sent = async { prove_execution(&client, execution.await?).await } => sent?,
+                sent = execution => sent?,
                 _ = tokio::signal::ctrl_c() => match last_id {
                     Some(id) => bail!("interrupted; the payment may still execute. Before paying again, run: rubicon status {id}"),
                     None => bail!("interrupted; nothing was sent"),
@@ -77,26 +78,6 @@ impl SendArguments {
             check_settled(sent.result.status(), &report.result).and(printed)
         })
     }
-}
-
-/// Replaces a result that reports an execution by what the payment's receipt proves.
-async fn prove_execution(client: &Client, mut sent: SentPayment) -> Result<SentPayment> {
-    let (id, status) = (sent.payment.id(), sent.result.status());
-    if matches!(
-        status,
-        PaymentStatus::Settled | PaymentStatus::Debited | PaymentStatus::Failed
-    ) {
-        let proved = client
-            .prove_result(&sent.payment, &sent.result, READ_TIMEOUT)
-            .await;
-        sent.result = proved.with_context(|| {
-            format!(
-                "the result {} has no valid receipt. Before paying again, run: rubicon receipt {id}",
-                status.to_name()
-            )
-        })?;
-    }
-    Ok(sent)
 }
 
 fn format_report(report: &Report) -> String {

@@ -67,7 +67,9 @@ impl CollatorService {
             .iter()
             .position(|certified| certified.header == *header);
         index
-            .and_then(|index| proto::FinalHeader::prove(&master, index))
+            .and_then(|_| {
+                Some((&rubicon_client::evidence::HeaderEvidence::prove(&master, header)?).into())
+            })
             .ok_or_else(|| {
                 Status::internal(format!(
                     "master block {master_height} does not list shard {} at height {}",
@@ -184,6 +186,7 @@ impl CollatorService {
             })
             .await;
         Ok(proto::Receipt {
+            evidence: Default::default(),
             result: Some(result),
             payment: payment.as_bytes().clone(),
             outcome_proof: encode(&(

@@ -256,7 +256,7 @@ impl ShardAuditor {
     /// Reads the probed accounts, and keeps the answers that are about the block at `height`.
     async fn probe_balances(&self, height: u64) -> Vec<(Address, u64)> {
         let reads = self.probed_accounts.iter().map(|address| async move {
-            let account = self.client.get_account(address, false).await.ok()?;
+            let account = self.client.get_account(address).await.ok()?;
             (account.height == height).then_some((*address, account.balance))
         });
         futures::future::join_all(reads)

@@ -62,7 +62,7 @@ impl Submitter {
         let shard = generator.shard;
         let options = StreamOptions {
             max_unanswered_bytes: MAX_UNANSWERED_BYTES / local_shard_count as u32,
-            confirms_unpaid: false,
+            resends_under_load: false,
             ..StreamOptions::default()
         };
         let class_connections: Vec<usize> = (classes.iter())
@@ -220,6 +220,7 @@ fn record_results(
 fn get_final_status(status: PaymentStatus) -> Option<AnswerStatus> {
     match status {
         PaymentStatus::Settled => Some(AnswerStatus::Settled),
+        PaymentStatus::Bounced => Some(AnswerStatus::Bounced),
         PaymentStatus::Failed => Some(AnswerStatus::Failed),
         PaymentStatus::Expired => Some(AnswerStatus::Expired),
         PaymentStatus::Superseded => Some(AnswerStatus::Superseded),

@@ -72,6 +72,8 @@ pub struct PhaseReport {
     pub server_cpu_s: f64,
     /// `server_cpu_s` per settled payment.
     pub server_cpu_us_per_payment: Option<f64>,
+    /// The generator's CPU time per settled payment: signing, verifying results, and the audit.
+    pub generator_cpu_us_per_payment: Option<f64>,
     /// CPU time by role, the generator included.
     pub cpu_s_by_role: BTreeMap<String, f64>,
     /// How long after its scheduled time a submission was handed to the SDK.
@@ -251,6 +253,9 @@ fn summarize_phase(
         .list_credit_delays()
         .filter(|(block, _)| is_in_phase(block));
     let server_cpu_s = measure_server_cpu_s(&run.usage, span.start_s, span.end_s);
+    let divide_cpu_time = |cpu_s: f64| {
+        (load.settled_count > 0).then(|| round_figure(cpu_s * 1e6 / load.settled_count as f64))
+    };
     let (mut total_counts, mut total_latency_ms) = (PaymentCounts::default(), Histogram::default());
     for class in &load.classes {
         total_counts.merge(&class.counts);
@@ -262,8 +267,9 @@ fn summarize_phase(
         settled_per_s: round_figure(load.settled_count as f64 / phase.duration_s),
         messages_per_s: round_figure(message_count / phase.duration_s),
         server_cpu_s,
-        server_cpu_us_per_payment: (load.settled_count > 0)
-            .then(|| round_figure(server_cpu_s * 1e6 / load.settled_count as f64)),
+        server_cpu_us_per_payment: divide_cpu_time(server_cpu_s),
+        generator_cpu_us_per_payment: (run.usage.get(GENERATOR_ROLE))
+            .and_then(|usage| divide_cpu_time(usage.measure_cpu_s(span.start_s, span.end_s))),
         cpu_s_by_role: (run.usage.iter())
             .map(|(role, usage)| {
                 (

@@ -68,6 +68,9 @@ impl Display for PhaseReport {
         if let Some(cpu_us) = self.server_cpu_us_per_payment {
             write!(output, " {cpu_us:.1} us of server CPU per payment;")?;
         }
+        if let Some(cpu_us) = self.generator_cpu_us_per_payment {
+            write!(output, " {cpu_us:.1} us in the generator;")?;
+        }
         writeln!(
             output,
             " generator lag p99 {} ms",

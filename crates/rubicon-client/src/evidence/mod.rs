@@ -1,7 +1,12 @@
 //! The evidence that servers send, and the rules that derive results from it. No I/O.
 //!
-//! Anyone may serve evidence. Every type here is encoded with [`rubicon_types::encode`];
-//! `docs/proofs.md` has the layouts.
+//! Anyone may serve evidence. A [`Verifier`] turns it into [`Facts`], which decide a payment in its
+//! sender's shard, and a [`CreditTracker`] then decides its credits. `docs/proofs.md` has the rules
+//! and the layouts.
+
+mod credits;
+mod facts;
+mod verifier;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -13,13 +18,19 @@ use rubicon_types::{
 
 use crate::proto::{FinalHeader, GetAccountResponse, GetSettlementRequest};
 
+pub use credits::{CreditQuery, CreditTracker};
+pub use facts::Facts;
+pub use verifier::{ClaimedBlock, ProofError, ProvedAccount, Verifier};
+pub(crate) use verifier::{MasterPosition, check_condition};
+
 /// The most recipients in a [`GetSettlementRequest`].
 pub const MAX_SETTLEMENT_RECIPIENTS: usize = 4096;
 
 /// What the senders' shards decided about some payments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Evidence {
-    /// In a status by id: the encoded payment. Otherwise empty.
+    /// The encoded payment of a leaf, in a status by id or if a leaf of protocol version 1
+    /// supersedes another payment. Otherwise empty.
     pub payment: Vec<u8>,
     /// For each payment, the leaf that took or skipped its sequence number.
     pub outcomes: Vec<OutcomeEvidence>,

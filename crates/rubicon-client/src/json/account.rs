@@ -5,7 +5,7 @@ use rubicon_types::Address;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Amount, ForwardingJson};
+use super::{Amount, ForwardingJson, integer};
 use crate::proto::GetAccountResponse;
 
 /// An account in the final state.
@@ -20,6 +20,9 @@ pub struct AccountJson {
     pub balance: Amount,
     /// The sequence number of the account's next payment.
     pub next_sequence: u64,
+    /// `next_sequence` as a string, if it is 2^53 or more.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_sequence_decimal: Option<Amount>,
     /// Whether credits bounce.
     pub is_closed: bool,
     /// The account's forwarding rule.
@@ -31,6 +34,8 @@ pub struct AccountJson {
     pub height: u64,
     /// The master block that made `height` final.
     pub master_height: u64,
+    /// The time of block `height`, in Unix milliseconds.
+    pub chain_time_ms: u64,
 }
 
 impl AccountJson {
@@ -44,6 +49,7 @@ impl AccountJson {
             exists: account.exists,
             balance: Amount(account.balance),
             next_sequence: account.next_sequence,
+            next_sequence_decimal: integer::to_decimal(account.next_sequence),
             is_closed: account.is_closed,
             forwarding: rule.map(|rule| ForwardingJson {
                 to: rule.target,
@@ -52,6 +58,7 @@ impl AccountJson {
             shard: account.shard,
             height: account.height,
             master_height: account.master_height,
+            chain_time_ms: account.chain_time_ms,
         }
     }
 }

@@ -4,6 +4,7 @@
 
 mod account;
 mod block;
+pub(crate) mod integer;
 mod payment;
 mod result;
 mod statement;

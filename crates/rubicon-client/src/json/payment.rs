@@ -8,6 +8,8 @@ use rubicon_types::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
+use super::integer;
+
 /// A whole number of the smallest unit, as a decimal string.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
 #[schema(value_type = String, pattern = "^[0-9]+$", example = "250")]
@@ -83,12 +85,20 @@ pub struct PaymentJson {
     #[schema(value_type = String)]
     pub from: Address,
     /// The sender's next sequence number; an account starts at 0.
+    #[serde(deserialize_with = "integer::deserialize")]
     pub sequence: u64,
+    /// `sequence` as a string, if it is 2^53 or more. In a request, `sequence` may be a string itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequence_decimal: Option<Amount>,
     /// Whether any sequence number from the sender's next upwards is accepted.
     #[serde(default)]
     pub allow_gaps: bool,
     /// The last chain time at which the payment may execute, in Unix milliseconds.
+    #[serde(deserialize_with = "integer::deserialize")]
     pub expires_at_ms: u64,
+    /// Like `sequence_decimal`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at_ms_decimal: Option<Amount>,
     /// The reference, if it is UTF-8 text; at most 32 bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
@@ -118,8 +128,10 @@ impl PaymentJson {
             id: Some(*payment.id()),
             from: payment.sender(),
             sequence: payment.sequence(),
+            sequence_decimal: integer::to_decimal(payment.sequence()),
             allow_gaps: payment.allow_gaps(),
             expires_at_ms: payment.expires_at_ms(),
+            expires_at_ms_decimal: integer::to_decimal(payment.expires_at_ms()),
             reference,
             reference_hex,
             transfers: None,
@@ -153,13 +165,27 @@ impl PaymentJson {
     pub fn to_payment(&self) -> Result<SignedPayment, DecodeError> {
         let content = PaymentContent {
             sender: self.from,
-            sequence: self.sequence,
+            sequence: integer::select_exact("sequence", self.sequence, self.sequence_decimal)?,
             allow_gaps: self.allow_gaps,
-            expires_at_ms: self.expires_at_ms,
+            expires_at_ms: integer::select_exact(
+                "expires_at_ms",
+                self.expires_at_ms,
+                self.expires_at_ms_decimal,
+            )?,
             reference: self.parse_reference()?,
             action: self.parse_action()?,
         };
         content.seal(&self.chain_id, |_| self.signature)
+    }
+
+    /// Restores the numbers that a JSON parser may have rounded, and adds their missing strings.
+    pub(crate) fn restore_integers(&mut self) -> Result<(), DecodeError> {
+        integer::restore_pair("sequence", &mut self.sequence, &mut self.sequence_decimal)?;
+        integer::restore_pair(
+            "expires_at_ms",
+            &mut self.expires_at_ms,
+            &mut self.expires_at_ms_decimal,
+        )
     }
 
     fn parse_reference(&self) -> Result<Vec<u8>, DecodeError> {

@@ -3,19 +3,22 @@
 use std::time::Duration;
 
 use rubicon_client::{
-    Client, Code, PayOptions, StreamOptions,
+    Client, Code, PayOptions,
     proto::{
-        GetAccountResponse, MasterSummary, PaymentLocator, PaymentResult, PaymentStatus, Receipt,
-        ShardSummary, SubmitResponse,
+        GetAccountResponse, GetMasterBlockResponse, MasterSummary, PaymentLocator, PaymentResult,
+        PaymentStatus::*, ShardSummary,
     },
 };
-use rubicon_types::{Action, Hash, SecretKey};
+use rubicon_types::{Action, Outcome, SecretKey, SignedPayment, encode};
+use tonic::Status;
 
 use crate::{
-    create_submissions,
+    connect_with_statuses,
     mock::{
-        Collator, answer_call, create_payment, create_result, create_state, create_summary,
-        finalize_state, get_validator_key, read_payments, start_collators, wait_for,
+        answer_call, answer_statuses, create_payment, create_result, create_state, create_summary,
+        create_transfers,
+        evidence::{LATER_MASTER_HEIGHT, prove_account, prove_outcome},
+        finalize_state, get_sender_key, get_validator_key, start_collators, wait_for,
     },
 };
 
@@ -81,122 +84,164 @@ async fn false_summary_is_never_adopted() {
     .await;
 }
 
-#[tokio::test]
-async fn false_height_in_a_result_delays_reads_until_it_is_refuted_once() {
-    let (chain_info, [byzantine, standby]) = start_collators();
-    let client = Client::from_chain_info(chain_info).unwrap();
-    let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
-    sender.send(create_submissions([1, 2])).await.unwrap();
-    let (mut requests, responder) = byzantine.submissions.accept_call().await;
-    read_payments(&mut requests, 2).await;
-    let mut report_height = async |index| {
-        let results = vec![PaymentResult {
-            index,
-            master_height: FALSE_HEIGHT + index,
-            ..create_result(PaymentStatus::Settled)
-        }];
-        responder
-            .send(Ok(SubmitResponse {
-                results,
-                ..SubmitResponse::default()
-            }))
-            .unwrap();
-        wait_for(receiver.recv()).await.unwrap();
+/// Pays through an owner that reports every payment as superseded, with the evidence that `prove`
+/// returns for it. Returns the result and the sequence numbers that were signed.
+async fn pay_as_superseded(
+    prove: impl Fn(&SignedPayment) -> PaymentResult,
+) -> (PaymentResult, Vec<u64>) {
+    let (chain_info, [owner, standby]) = start_collators();
+    answer_statuses(&standby, create_result(Pruned));
+    owner.publish_summary(LATER_MASTER_HEIGHT, 0, 0);
+    let (client, key) = (
+        Client::from_chain_info(chain_info).unwrap(),
+        get_sender_key(),
+    );
+    let answer_calls = async {
+        loop {
+            tokio::select! {
+                () = answer_call(&owner.accounts, prove_account(&key.address(), 9, LATER_MASTER_HEIGHT)) => {}
+                () = answer_call(&owner.payments, create_result(Superseded)) => {}
+                (request, responder) = owner.statuses.accept_call() => {
+                    let (_, payment) = request.locator.unwrap().parse(client.chain_id()).unwrap();
+                    let mut result = prove(&payment.unwrap());
+                    result.set_status(Superseded);
+                    let _ = responder.send(Ok(result));
+                }
+            }
+        }
     };
-    report_height(0).await;
-
-    // A block that may be older than the result refutes nothing.
-    standby.publish_summary(2, 0, 0);
-    wait_for_height(&client, 2).await;
-    assert!(futures::poll!(std::pin::pin!(client.get_summary())).is_pending());
-
-    let mut state = create_state(3, 0, 0);
-    state.time_ms += 4_000;
-    let block = finalize_state(&state, &get_validator_key());
-    standby.summary.send_replace(create_summary(state, &block));
-    assert_eq!(client.get_summary().await.unwrap().master_height, 3);
-
-    report_height(1).await;
-    standby.publish_summary(4, 0, 0);
-    wait_for_height(&client, 4).await;
-    assert_eq!(client.get_summary().await.unwrap().master_height, 4);
-}
-
-/// Answers the account read and the submission of one payment.
-async fn answer_payment(owner: &Collator, status: PaymentStatus) {
-    let account = GetAccountResponse {
-        exists: true,
-        height: 1,
-        ..GetAccountResponse::default()
+    let options = PayOptions {
+        timeout: Duration::from_secs(6),
+        ..PayOptions::default()
     };
-    answer_call(&owner.accounts, account).await;
-    answer_call(&owner.payments, create_result(status)).await;
+    let mut sequences = Vec::new();
+    let execution = client.execute_action(&key, Action::Close, &options, |payment| {
+        sequences.push(payment.sequence());
+        Ok(())
+    });
+    tokio::select! {
+        sent = execution => (sent.unwrap().result, sequences),
+        never = answer_calls => never,
+    }
 }
 
 #[tokio::test]
-async fn replacement_is_signed_only_after_the_indexer_confirms() {
-    use PaymentStatus::*;
-    let cases: [(_, &[_], _); 5] = [
-        (Superseded, &[Unknown, Settled], 1),
-        (Failed, &[Settled], 1),
-        (Expired, &[Settled], 1),
-        (Superseded, &[Unknown, Superseded], 2),
-        // An indexer with a gap cannot decide.
-        (Superseded, &[Pruned], 2),
-    ];
-    for (reported, indexed, expected_count) in cases {
-        let (mut chain_info, [owner, indexer]) = start_collators();
-        chain_info.indexer_urls = vec![chain_info.collator_urls[1].clone()];
-        let client = Client::from_chain_info(chain_info).unwrap();
-        let (key, options) = (SecretKey::from_seed(&[1; 32]), PayOptions::default());
-        let mut signed_count = 0;
-        let execution = client.execute_action(&key, Action::Close, &options, |_| signed_count += 1);
-        let answer_calls = async {
-            answer_payment(&owner, reported).await;
-            for &status in indexed {
-                answer_call(&indexer.statuses, create_result(status)).await;
-            }
-            if expected_count == 2 {
-                answer_payment(&owner, Settled).await;
-            }
-        };
-        let (sent, ()) = wait_for(async { tokio::join!(execution, answer_calls) }).await;
+async fn replacement_is_signed_only_for_the_leaf_of_another_payment() {
+    let outcomes = tokio::join!(
+        pay_as_superseded(|_| PaymentResult::default()),
+        // The leaf of a second copy of an executed payment.
+        pay_as_superseded(|payment| prove_outcome(payment, Outcome::StaleSequence)),
+        pay_as_superseded(|_| prove_outcome(&create_payment(1), Outcome::Executed)),
+        pay_as_superseded(|payment| prove_outcome(payment, Outcome::Executed)),
+        pay_as_superseded(|payment| match payment.sequence() {
+            0 => prove_outcome(&create_payment(0), Outcome::Executed),
+            _ => prove_outcome(payment, Outcome::Executed),
+        }),
+    );
+    assert_eq!(
+        <[_; 5]>::from(outcomes).map(|(result, sequences)| (result.status(), sequences)),
+        [
+            (Unknown, vec![0]),
+            (Unknown, vec![0]),
+            (Unknown, vec![0]),
+            (Settled, vec![0]),
+            (Settled, vec![0, 1])
+        ]
+    );
+}
+
+#[tokio::test]
+async fn account_is_read_from_its_proof() {
+    let address = get_sender_key().address();
+    let proved = prove_account(&address, 9, LATER_MASTER_HEIGHT);
+    for false_response in [
+        GetAccountResponse {
+            next_sequence: u64::MAX - 2,
+            balance: 1000,
+            ..proved.clone()
+        },
+        GetAccountResponse {
+            account: prove_account(&address, 1000, 1).account,
+            ..proved.clone()
+        },
+        GetAccountResponse {
+            exists: false,
+            ..proved.clone()
+        },
+        GetAccountResponse {
+            height: FALSE_HEIGHT,
+            ..GetAccountResponse::default()
+        },
+    ] {
+        let (chain_info, [owner, standby]) = start_collators();
+        let (client, true_response) =
+            (Client::from_chain_info(chain_info).unwrap(), proved.clone());
+        tokio::spawn(async move { answer_call(&standby.accounts, true_response).await });
+        let (account, ()) = tokio::join!(
+            client.get_account(&address),
+            answer_call(&owner.accounts, false_response)
+        );
+        let account = account.unwrap();
         assert_eq!(
-            (sent.unwrap().result.status(), signed_count),
-            (Settled, expected_count)
+            (account.exists, account.balance, account.next_sequence),
+            (true, 9, 0)
         );
     }
 }
 
 #[tokio::test]
-async fn second_indexer_decides_what_the_first_cannot() {
-    for undecided in [PaymentStatus::Pruned, PaymentStatus::Unknown] {
-        let ((mut chain_info, _), (indexer_info, indexers)) =
-            (start_collators(), start_collators());
-        chain_info.indexer_urls = indexer_info.collator_urls;
-        let client = Client::from_chain_info(chain_info).unwrap();
-        let locator = PaymentLocator::from_id(&Hash::ZERO, None);
-        let (result, (), ()) = tokio::join!(
-            client.get_indexed_status(&locator),
-            answer_call(&indexers[0].statuses, create_result(undecided)),
-            answer_call(&indexers[1].statuses, create_result(PaymentStatus::Settled)),
-        );
-        assert_eq!(result.unwrap().status(), PaymentStatus::Settled);
-    }
-}
-
-#[tokio::test]
-async fn result_without_a_valid_receipt_is_not_proved() {
-    let (chain_info, [byzantine, _]) = start_collators();
+async fn one_collator_cannot_declare_a_master_block_pruned() {
+    let (chain_info, [byzantine, slow]) = start_collators();
     let client = Client::from_chain_info(chain_info).unwrap();
-    let payment = create_payment(0);
-    let reported = create_result(PaymentStatus::Settled);
-    let receipt = Receipt {
-        result: Some(reported.clone()),
-        payment: payment.as_bytes().clone(),
-        ..Receipt::default()
+    let expected = GetMasterBlockResponse {
+        height: 1,
+        block: encode(&finalize_state(
+            &create_state(1, 0, 0),
+            &get_validator_key(),
+        ))
+        .into(),
     };
-    let proof = client.prove_result(&payment, &reported, Duration::from_secs(2));
-    let (outcome, ()) = tokio::join!(proof, answer_call(&byzantine.receipts, receipt));
-    assert_eq!(outcome.unwrap_err().code, Code::DataLoss);
+    let answer_calls = async {
+        let (_, responder) = byzantine.master_blocks.accept_call().await;
+        responder.send(Err(Status::out_of_range("pruned"))).unwrap();
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        answer_call(&slow.master_blocks, expected.clone()).await;
+    };
+    let (block, ()) = tokio::join!(client.get_master_block(Some(1)), answer_calls);
+    assert_eq!(block.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn conflicting_finalizations_end_all_final_answers() {
+    let (client, owner) = connect_with_statuses(&[]);
+    // Both have sequence number 0, so their master blocks have the same height.
+    let payments = [create_payment(0), create_transfers(0, 1), create_payment(0)];
+    let mut outcomes = Vec::new();
+    for payment in &payments {
+        let locator = PaymentLocator::from_payment(payment);
+        let (result, ()) = tokio::join!(
+            client.get_status(&locator),
+            answer_call(
+                &owner.statuses,
+                prove_outcome(payment, Outcome::InsufficientFunds)
+            ),
+        );
+        outcomes.push(
+            result
+                .map(|result| result.status())
+                .map_err(|error| error.code),
+        );
+    }
+    assert_eq!(
+        outcomes,
+        [Ok(Failed), Err(Code::DataLoss), Err(Code::DataLoss)]
+    );
+    assert_eq!(
+        client
+            .get_account(&payments[0].sender())
+            .await
+            .unwrap_err()
+            .code,
+        Code::DataLoss
+    );
 }

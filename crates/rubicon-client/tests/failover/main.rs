@@ -4,17 +4,23 @@ mod byzantine;
 #[path = "../mock/mod.rs"]
 mod mock;
 
+use std::{sync::Arc, time::Duration};
+
 use bytes::Bytes;
 use futures::FutureExt;
 use mock::{
-    answer_call, create_payment, create_result, read_payments, send_results, start_collators,
-    wait_for,
+    Collator, answer_call, answer_statuses, create_payment, create_result, create_transfers,
+    evidence::{LATER_MASTER_HEIGHT, prove_account, prove_outcome},
+    read_payments, refuse_then_execute, send_results, start_collators, wait_for,
 };
 use rubicon_client::{
     Client, Code, ResultReceiver, StreamOptions, Submission,
-    proto::{ExportBlocksRequest, ExportedBlock, GetAccountResponse, PaymentStatus, WaitLevel},
+    json::ResultJson,
+    proto::{
+        ExportBlocksRequest, ExportedBlock, PaymentLocator, PaymentResult, PaymentStatus, WaitLevel,
+    },
 };
-use rubicon_types::Address;
+use rubicon_types::{Address, Outcome};
 use tonic::Status;
 
 /// Submissions whose one payment byte is their tag.
@@ -22,7 +28,7 @@ fn create_submissions(tags: impl IntoIterator<Item = u8>) -> Vec<Submission> {
     let create = |tag| Submission {
         tag: u64::from(tag),
         payment: vec![tag].into(),
-        wait_level: WaitLevel::Settled,
+        ..Submission::default()
     };
     tags.into_iter().map(create).collect()
 }
@@ -58,14 +64,14 @@ async fn unanswered_payments_move_in_order_from_a_silent_owner() {
     assert_eq!(receive_tags(&mut receiver).await, [11]);
 
     // Only the standby reports the change; the old owner's stream stays open.
-    standby.publish_summary(2, 1, 1);
+    standby.publish_summary(3, 1, 1);
     let (mut requests, responder) = standby.submissions.accept_call().await;
     sender.send(create_submissions([14])).await.unwrap();
     assert_eq!(
         list_tags(read_payments(&mut requests, 4).await),
         [10, 12, 13, 14]
     );
-    send_results(&responder, &[3, 0, 2, 1], PaymentStatus::Settled);
+    send_results(&responder, &[3, 0, 2, 1], PaymentStatus::Refused);
     assert_eq!(receive_tags(&mut receiver).await, [14, 10, 13, 12]);
     drop(sender);
     assert_eq!(wait_for(receiver.recv()).await, None);
@@ -88,7 +94,7 @@ async fn failed_stream_is_reopened_and_stray_results_are_ignored() {
     send_results(
         &responder,
         &[1, 1, 2, u64::MAX, 0, 0],
-        PaymentStatus::Settled,
+        PaymentStatus::Refused,
     );
     assert_eq!(receive_tags(&mut receiver).await, [2, 1]);
     assert_eq!(wait_for(receiver.recv()).await, None);
@@ -173,69 +179,127 @@ async fn export_fails_once_every_collator_has_pruned_the_block() {
 
 #[tokio::test]
 async fn read_skips_a_silent_owner_and_a_stale_answer() {
-    let (chain_info, [_owner, standby]) = start_collators();
-    let client = Client::from_chain_info(chain_info).unwrap();
+    let (chain_info, [owner, standby]) = start_collators();
+    owner.publish_summary(LATER_MASTER_HEIGHT, 0, 0);
+    standby.publish_summary(LATER_MASTER_HEIGHT, 0, 0);
+    let (client, address) = (
+        Client::from_chain_info(chain_info).unwrap(),
+        Address::default(),
+    );
     let answer_twice = async {
-        for (height, balance) in [(0, 5), (1, 7)] {
-            let response = GetAccountResponse {
-                height,
-                balance,
-                ..GetAccountResponse::default()
-            };
-            standby
-                .accounts
-                .accept_call()
-                .await
-                .1
-                .send(Ok(response))
-                .unwrap();
+        for (height, balance) in [(LATER_MASTER_HEIGHT - 1, 5), (LATER_MASTER_HEIGHT, 7)] {
+            answer_call(&standby.accounts, prove_account(&address, balance, height)).await;
         }
     };
-    let address = Address::default();
-    let (account, ()) = tokio::join!(client.get_account(&address, false), answer_twice);
+    let (account, ()) = tokio::join!(client.get_account(&address), answer_twice);
     assert_eq!(account.unwrap().balance, 7);
 }
 
+/// A client whose owner, standby and indexer answer every status read with one of `results`.
+/// The indexer is down if there are only two.
+fn connect_with_statuses(results: &[PaymentResult]) -> (Client, Arc<Collator>) {
+    let ((mut chain_info, collators), (indexer_info, [indexer, _])) =
+        (start_collators(), start_collators());
+    chain_info.indexer_urls = indexer_info.collator_urls[..1].to_vec();
+    for (server, result) in collators.iter().chain([&indexer]).zip(results) {
+        answer_statuses(server, result.clone());
+    }
+    (
+        Client::from_chain_info(chain_info).unwrap(),
+        collators[0].clone(),
+    )
+}
+
 #[tokio::test]
-async fn pruned_result_is_replaced_by_the_indexers_final_one() {
-    let (mut chain_info, [owner, indexer]) = start_collators();
-    chain_info.indexer_urls = vec![chain_info.collator_urls[1].clone()];
-    let client = Client::from_chain_info(chain_info).unwrap();
-    let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
-    sender.send(create_submissions([10, 11])).await.unwrap();
-    let (mut requests, responder) = owner.submissions.accept_call().await;
-    read_payments(&mut requests, 2).await;
-    let cases = [
-        (0, PaymentStatus::Settled, PaymentStatus::Settled),
-        (1, PaymentStatus::Unknown, PaymentStatus::Pruned),
-    ];
-    for (index, indexed, expected) in cases {
-        send_results(&responder, &[index], PaymentStatus::Pruned);
-        answer_call(&indexer.statuses, create_result(PaymentStatus::Unknown)).await;
-        answer_call(&indexer.statuses, create_result(indexed)).await;
-        let results = wait_for(receiver.recv()).await.unwrap();
+async fn payment_older_than_the_owners_window_is_decided_by_any_server() {
+    let (payment, pruned) = (create_payment(0), || create_result(PaymentStatus::Pruned));
+    let proved = || prove_outcome(&payment, Outcome::Executed);
+    for (statuses, expected) in [
+        ([pruned(), proved(), pruned()], PaymentStatus::Settled),
+        ([pruned(), pruned(), proved()], PaymentStatus::Settled),
+        ([pruned(), pruned(), pruned()], PaymentStatus::Pruned),
+    ] {
+        let (client, owner) = connect_with_statuses(&statuses);
+        let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
+        sender
+            .send(vec![Submission::new(10, &payment)])
+            .await
+            .unwrap();
+        let (mut requests, responder) = owner.submissions.accept_call().await;
+        read_payments(&mut requests, 1).await;
+        send_results(&responder, &[0], PaymentStatus::Pruned);
+        let result = wait_for(receiver.recv()).await.unwrap().remove(0);
+        assert_eq!((result.index, result.status()), (10, expected));
+    }
+}
+
+#[tokio::test]
+async fn missing_history_is_not_reported_as_a_missing_payment() {
+    let (unknown, pruned) = (PaymentResult::default, create_result(PaymentStatus::Pruned));
+    let locator = PaymentLocator::from_id(create_payment(0).id(), None);
+    for (statuses, expected_message, expected_code) in [
+        (
+            vec![unknown(), unknown(), unknown()],
+            "no result is known",
+            Code::NotFound,
+        ),
+        (
+            vec![unknown(), unknown(), pruned],
+            "history unavailable",
+            Code::OutOfRange,
+        ),
+        (
+            vec![unknown(), unknown()],
+            "history unavailable",
+            Code::Unavailable,
+        ),
+    ] {
+        let (client, _) = connect_with_statuses(&statuses);
+        let (result, receipt) =
+            tokio::join!(client.get_status(&locator), client.get_receipt(&locator));
+        let result = ResultJson::from(&result.unwrap());
+        assert!(result.message.starts_with(expected_message), "{result:?}");
         assert_eq!(
-            (results[0].index, results[0].status()),
-            (10 + index, expected)
+            (result.is_debited, receipt.unwrap_err().code),
+            (None, expected_code)
         );
     }
 }
 
 #[tokio::test]
-async fn standby_decides_a_payment_that_is_older_than_the_owners_window() {
-    let (chain_info, [owner, standby]) = start_collators();
-    let client = Client::from_chain_info(chain_info).unwrap();
-    let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
-    let submission = Submission::new(10, &create_payment(0));
-    sender.send(vec![submission]).await.unwrap();
-    let (mut requests, responder) = owner.submissions.accept_call().await;
-    read_payments(&mut requests, 1).await;
-    send_results(&responder, &[0], PaymentStatus::Pruned);
-    answer_call(&owner.statuses, create_result(PaymentStatus::Pruned)).await;
-    answer_call(&standby.statuses, create_result(PaymentStatus::Settled)).await;
-    let result = wait_for(receiver.recv()).await.unwrap().remove(0);
-    assert_eq!(
-        (result.index, result.status()),
-        (10, PaymentStatus::Settled)
+async fn payment_into_a_stalled_shard_is_debited_at_the_timeout() {
+    let payment = create_transfers(0, 1);
+    let (client, owner) = connect_with_statuses(&[prove_outcome(&payment, Outcome::Executed)]);
+    let (result, ()) = tokio::join!(
+        client.submit_until_final(&payment, WaitLevel::Settled, Duration::from_secs(4)),
+        answer_call(&owner.payments, create_result(PaymentStatus::Settled)),
     );
+    assert_eq!(
+        (result.status(), result.height, result.fee),
+        (PaymentStatus::Debited, 1, 1)
+    );
+}
+
+#[tokio::test]
+async fn default_stream_resends_a_congested_payment_before_its_successor() {
+    let (client, owner) = connect_with_statuses(&[]);
+    let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
+    let payments = [5, 8].map(create_payment);
+    sender
+        .send(
+            payments
+                .iter()
+                .map(|payment| Submission::new(payment.sequence(), payment))
+                .collect(),
+        )
+        .await
+        .unwrap();
+    let (mut requests, responder) = owner.submissions.accept_call().await;
+    refuse_then_execute(&mut requests, &responder, &payments).await;
+    drop(sender);
+    let mut statuses = Vec::new();
+    while let Some(results) = wait_for(receiver.recv()).await {
+        statuses.extend(results.iter().map(|result| (result.index, result.status())));
+    }
+    assert_eq!(statuses, [5, 8].map(|tag| (tag, PaymentStatus::Settled)));
 }

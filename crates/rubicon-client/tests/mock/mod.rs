@@ -1,13 +1,22 @@
 //! Collators that a test controls call by call.
 
-use std::{sync::Arc, time::Duration};
+// Each test binary uses a different part.
+#![allow(dead_code)]
+
+pub mod evidence;
+
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::StreamExt;
 use rubicon_client::proto::{
     ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
-    GetReceiptRequest, GetStatusRequest, MasterSummary, PaymentResult, PaymentStatus, Receipt,
-    SubmitPaymentRequest, SubmitRequest, SubmitResponse, WatchRoutingRequest,
+    GetMasterBlockRequest, GetMasterBlockResponse, GetStatusRequest, MasterSummary, PaymentResult,
+    PaymentStatus, Reason, SubmitPaymentRequest, SubmitRequest, SubmitResponse,
+    WatchRoutingRequest,
     rubicon_server::{Rubicon, RubiconServer},
 };
 use rubicon_master::{FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState, StateProof};
@@ -68,6 +77,16 @@ pub async fn answer_call<Q, T: Send + 'static>(calls: &Calls<Q, T>, response: T)
     assert!(calls.accept_call().await.1.send(Ok(response)).is_ok());
 }
 
+/// Answers every status read of `server` with `result`, until the runtime ends.
+pub fn answer_statuses(server: &Arc<Collator>, result: PaymentResult) {
+    let server = server.clone();
+    tokio::spawn(async move {
+        while let Some((_, responder)) = server.statuses.1.lock().await.recv().await {
+            let _ = responder.send(Ok(result.clone()));
+        }
+    });
+}
+
 pub fn create_result(status: PaymentStatus) -> PaymentResult {
     PaymentResult {
         status: status.into(),
@@ -75,15 +94,33 @@ pub fn create_result(status: PaymentStatus) -> PaymentResult {
     }
 }
 
+pub fn get_sender_key() -> SecretKey {
+    SecretKey::from_seed(&[1; 32])
+}
+
+/// A payment without credits, which is settled once it is debited.
 pub fn create_payment(sequence: u64) -> SignedPayment {
-    let key = SecretKey::from_seed(&[1; 32]);
+    sign_action(sequence, Action::Close)
+}
+
+/// A payment of `transfer_count` transfers, whose credits the mock chain never executes.
+pub fn create_transfers(sequence: u64, transfer_count: usize) -> SignedPayment {
+    let recipient = rubicon_types::Recipient {
+        address: get_validator_key().address(),
+        amount: 1,
+    };
+    sign_action(sequence, Action::Transfers(vec![recipient; transfer_count]))
+}
+
+fn sign_action(sequence: u64, action: Action) -> SignedPayment {
+    let key = get_sender_key();
     let content = PaymentContent {
         sender: key.address(),
         sequence,
         allow_gaps: false,
         expires_at_ms: 1,
         reference: Vec::new(),
-        action: Action::Close,
+        action,
     };
     content
         .sign(&create_genesis().compute_chain_id(), &key)
@@ -94,7 +131,7 @@ pub struct Collator {
     pub summary: watch::Sender<MasterSummary>,
     pub submissions: Calls<Streaming<SubmitRequest>, SubmitResponse>,
     pub payments: Calls<SubmitPaymentRequest, PaymentResult>,
-    pub receipts: Calls<GetReceiptRequest, Receipt>,
+    pub master_blocks: Calls<GetMasterBlockRequest, GetMasterBlockResponse>,
     pub exports: Calls<ExportBlocksRequest, ExportedBlock>,
     pub accounts: Calls<GetAccountRequest, GetAccountResponse>,
     pub statuses: Calls<GetStatusRequest, PaymentResult>,
@@ -113,10 +150,16 @@ pub fn get_validator_key() -> SecretKey {
     SecretKey::from_seed(&[7; 32])
 }
 
-/// A master state at `height` and the current time, whose shard has `height`, `owner` and `term`.
+/// A time near the test's start that rises with `master_height`.
+fn get_master_time_ms(master_height: u64) -> u64 {
+    static START_TIME_MS: LazyLock<u64> = LazyLock::new(rubicon_client::get_unix_time_ms);
+    *START_TIME_MS + master_height
+}
+
+/// A master state at `height`, whose shard has `height`, `owner` and `term`.
 pub fn create_state(height: u64, owner: u16, term: u64) -> MasterState {
     let mut state = MasterState::genesis(&create_genesis());
-    (state.height, state.time_ms) = (height, rubicon_client::get_unix_time_ms());
+    (state.height, state.time_ms) = (height, get_master_time_ms(height));
     let entry = &mut state.shards[0];
     (entry.header.height, entry.owner, entry.term) = (height, owner, term);
     state
@@ -163,8 +206,11 @@ impl Rubicon for Collator {
         self.payments.wait_for_response(request).await
     }
 
-    async fn get_receipt(&self, request: Request<GetReceiptRequest>) -> Reply<Receipt> {
-        self.receipts.wait_for_response(request).await
+    async fn get_master_block(
+        &self,
+        request: Request<GetMasterBlockRequest>,
+    ) -> Reply<GetMasterBlockResponse> {
+        self.master_blocks.wait_for_response(request).await
     }
 
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
@@ -214,6 +260,50 @@ pub fn send_results(responder: &Responder<SubmitResponse>, indexes: &[u64], stat
         .unwrap();
 }
 
+/// Acts as an owner that refuses the first of two `payments` as congested, and executes their resends.
+/// It requires that the second names the first each time, so that it cannot overtake it.
+pub async fn refuse_then_execute(
+    requests: &mut Streaming<SubmitRequest>,
+    responder: &Responder<SubmitResponse>,
+    payments: &[SignedPayment; 2],
+) {
+    let mut read_both = async || {
+        let mut received = Vec::new();
+        while received.len() < 2 {
+            let request = wait_for(requests.message()).await.unwrap().unwrap();
+            let min_next_sequences = request
+                .min_next_sequences
+                .into_iter()
+                .chain(std::iter::repeat(0));
+            received.extend(request.payments.into_iter().zip(min_next_sequences));
+        }
+        let [first, second] = payments
+            .each_ref()
+            .map(|payment| payment.as_bytes().clone());
+        assert_eq!(received, [(first, 0), (second, payments[0].sequence() + 1)]);
+    };
+    read_both().await;
+    let refusals = (0..).zip([Reason::DestinationCongested, Reason::SequenceGap]);
+    let results = refusals
+        .map(|(index, reason)| PaymentResult {
+            index,
+            ..PaymentResult::from_refusal(reason)
+        })
+        .collect();
+    responder
+        .send(Ok(SubmitResponse {
+            results,
+            ..SubmitResponse::default()
+        }))
+        .unwrap();
+    read_both().await;
+    for (index, payment) in (2..).zip(payments) {
+        responder
+            .send(Ok(evidence::prove_execution(index, payment)))
+            .unwrap();
+    }
+}
+
 /// Starts a chain of one shard at height 1: collator 0 owns it, and collator 1 stands by.
 pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
     let mut collator_urls = Vec::new();
@@ -222,7 +312,7 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
             summary: watch::Sender::default(),
             submissions: Calls::new(),
             payments: Calls::new(),
-            receipts: Calls::new(),
+            master_blocks: Calls::new(),
             exports: Calls::new(),
             accounts: Calls::new(),
             statuses: Calls::new(),

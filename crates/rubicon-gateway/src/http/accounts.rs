@@ -16,7 +16,7 @@ pub(super) async fn get_account(
     State(gateway): State<Gateway>,
     Path(address): Path<Address>,
 ) -> Result<Json<AccountJson>, ApiError> {
-    let account = gateway.0.client.get_account(&address, false).await?;
+    let account = gateway.0.client.get_account(&address).await?;
     Ok(Json(AccountJson::new(address, &account)))
 }
 

@@ -1,4 +1,4 @@
-//! The gateway in front of an owner that reports every payment as unpaid.
+//! The gateway in front of collators whose results have no evidence.
 
 use std::{net::SocketAddr, sync::Arc};
 
@@ -9,28 +9,21 @@ use rubicon_client::{
     proto::{
         GetReceiptRequest, PaymentLocator, PaymentResult,
         PaymentStatus::{self, *},
-        Receipt, SubmitPaymentRequest,
+        SubmitPaymentRequest,
         rubicon_client::RubiconClient,
     },
 };
 use rubicon_gateway::GatewayConfig;
-use tokio::task::JoinSet;
+use rubicon_types::Outcome;
 
 use crate::{
     mock::{
-        Collator, answer_call, create_payment, create_result, read_payments, send_results,
-        start_collators, wait_for,
+        Collator, answer_statuses, create_payment, create_result,
+        evidence::{prove_execution, prove_outcome},
+        read_payments, send_results, start_collators, wait_for,
     },
     send_request, start_gateway,
 };
-
-/// Answers every status read with the next of `statuses`, and repeats the last.
-async fn answer_statuses(server: Arc<Collator>, statuses: Vec<PaymentStatus>) {
-    for &status in statuses.iter().chain(statuses.last().into_iter().cycle()) {
-        let (_, responder) = server.statuses.accept_call().await;
-        let _ = responder.send(Ok(create_result(status)));
-    }
-}
 
 async fn answer_submission(owner: Arc<Collator>, status: PaymentStatus) {
     let (mut requests, responder) = owner.submissions.accept_call().await;
@@ -105,20 +98,21 @@ impl Interface {
     }
 }
 
-/// Requires `expected` on every interface, for each unpaid status that the owner reports; `None` is
-/// that status. The indexer answers with `indexed` in turn. It is silent if that is empty.
-async fn check_interfaces(indexed: Option<&[PaymentStatus]>, expected: Option<PaymentStatus>) {
+/// Requires `expected` on every interface, for each status that the collators report without
+/// evidence. The indexer, if there is one, answers with `indexed`.
+async fn check_interfaces(indexed: Option<PaymentResult>, expected: PaymentStatus) {
     let check_interface = async |interface: Interface, reported: PaymentStatus| {
-        let ((mut chain_info, [owner, _]), mut tasks) = (start_collators(), JoinSet::new());
-        if let Some(indexed) = indexed {
+        let (mut chain_info, [owner, standby]) = start_collators();
+        if let Some(indexed) = &indexed {
             let (indexer_info, [indexer, _]) = start_collators();
             chain_info.indexer_urls = indexer_info.collator_urls[..1].to_vec();
-            tasks.spawn(answer_statuses(indexer, indexed.to_vec()));
+            answer_statuses(&indexer, indexed.clone());
         }
-        tasks.spawn(answer_statuses(owner.clone(), vec![reported]));
-        tasks.spawn(answer_submission(owner, reported));
+        answer_statuses(&owner, create_result(reported));
+        answer_statuses(&standby, create_result(reported));
+        tokio::spawn(answer_submission(owner, reported));
         let address = start_gateway(&chain_info, GatewayConfig::default()).await;
-        let expected = match (interface, expected.unwrap_or(reported)) {
+        let expected = match (interface, expected) {
             (Interface::Submit, Unknown) => Refused,
             (_, expected) => expected,
         };
@@ -128,40 +122,33 @@ async fn check_interfaces(indexed: Option<&[PaymentStatus]>, expected: Option<Pa
             "{interface:?} after {reported:?}"
         );
     };
-    let cases = [Failed, Expired, Superseded]
+    let cases = [Settled, Failed, Expired, Superseded]
         .into_iter()
         .flat_map(|reported| Interface::ALL.map(|interface| check_interface(interface, reported)));
     join_all(cases).await;
 }
 
 #[tokio::test]
-async fn lagging_indexer_corrects_a_false_result() {
-    check_interfaces(Some(&[Unknown, Unknown, Settled]), Some(Settled)).await;
+async fn evidence_corrects_a_false_result() {
+    for (outcome, expected) in [
+        (Outcome::Executed, Settled),
+        (Outcome::InsufficientFunds, Failed),
+    ] {
+        check_interfaces(Some(prove_outcome(&create_payment(0), outcome)), expected).await;
+    }
 }
 
 #[tokio::test]
-async fn confirmed_result_is_returned() {
-    check_interfaces(Some(&[Unknown, Superseded]), Some(Superseded)).await;
-}
-
-#[tokio::test]
-async fn unconfirmed_result_is_not_final() {
+async fn result_without_evidence_is_not_final() {
     tokio::join!(
-        check_interfaces(Some(&[Unknown]), Some(Unknown)),
-        check_interfaces(Some(&[]), Some(Unknown)),
+        check_interfaces(None, Unknown),
+        check_interfaces(Some(create_result(Superseded)), Unknown),
     );
 }
 
 #[tokio::test]
-async fn result_stands_without_an_indexer_that_can_decide() {
-    check_interfaces(None, None).await;
-    check_interfaces(Some(&[Pruned]), None).await;
-}
-
-#[tokio::test]
-async fn confirmation_delays_no_other_result_of_its_stream() {
-    let (mut chain_info, [owner, indexer]) = start_collators();
-    chain_info.indexer_urls = vec![chain_info.collator_urls[1].clone()];
+async fn lookup_delays_no_other_result_of_its_stream() {
+    let (chain_info, [owner, _]) = start_collators();
     let address = start_gateway(&chain_info, GatewayConfig::default()).await;
     let client = Client::connect(&format!("http://{address}")).await.unwrap();
     let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
@@ -171,34 +158,30 @@ async fn confirmation_delays_no_other_result_of_its_stream() {
     let (mut requests, responder) = owner.submissions.accept_call().await;
     read_payments(&mut requests, 2).await;
     send_results(&responder, &[0], Expired);
-    send_results(&responder, &[1], Settled);
+    responder
+        .send(Ok(prove_execution(1, &create_payment(1))))
+        .unwrap();
     let mut receive_result = async || {
         let result = wait_for(receiver.recv()).await?.remove(0);
         Some((result.index, result.status()))
     };
     assert_eq!(receive_result().await, Some((1, Settled)));
-    for indexed in [Debited, Settled] {
-        answer_call(&indexer.statuses, create_result(indexed)).await;
-    }
+    answer_statuses(&owner, prove_outcome(&create_payment(0), Outcome::Executed));
     assert_eq!(receive_result().await, Some((0, Settled)));
     assert_eq!(receive_result().await, None);
 }
 
 #[tokio::test]
 async fn receipt_without_evidence_is_not_passed_on() {
-    let (chain_info, [owner, _]) = start_collators();
+    let (chain_info, collators) = start_collators();
+    collators
+        .iter()
+        .for_each(|collator| answer_statuses(collator, create_result(Failed)));
     let address = start_gateway(&chain_info, GatewayConfig::default()).await;
     let mut stub = RubiconClient::connect(format!("http://{address}"))
         .await
         .unwrap();
     let locator = Some(PaymentLocator::from_payment(&create_payment(0)));
-    let receipt = Receipt {
-        result: Some(create_result(Failed)),
-        ..Receipt::default()
-    };
-    let (response, ()) = tokio::join!(
-        stub.get_receipt(GetReceiptRequest { locator }),
-        answer_call(&owner.receipts, receipt),
-    );
-    assert_eq!(response.unwrap_err().code(), Code::DataLoss);
+    let response = stub.get_receipt(GetReceiptRequest { locator }).await;
+    assert_eq!(response.unwrap_err().code(), Code::Unavailable);
 }

@@ -3,6 +3,7 @@
 mod byzantine;
 #[path = "../../../rubicon-client/tests/mock/mod.rs"]
 mod mock;
+mod resends;
 
 use std::{net::SocketAddr, num::NonZeroU32};
 
@@ -82,12 +83,12 @@ async fn stream_keeps_its_indexes_across_a_failover() {
 
     let (mut old_requests, old_responder) = owner.submissions.accept_call().await;
     assert_eq!(read_payments(&mut old_requests, 2).await, ["b", "c"]);
-    send_results(&old_responder, &[0], PaymentStatus::Settled);
+    send_results(&old_responder, &[0], PaymentStatus::Refused);
     assert_eq!(receive_result().await, Some((1, Reason::None)));
-    standby.publish_summary(2, 1, 1);
+    standby.publish_summary(3, 1, 1);
     let (mut requests, responder) = standby.submissions.accept_call().await;
     assert_eq!(read_payments(&mut requests, 1).await, ["c"]);
-    send_results(&responder, &[0], PaymentStatus::Settled);
+    send_results(&responder, &[0], PaymentStatus::Refused);
     assert_eq!(receive_result().await, Some((2, Reason::None)));
     assert_eq!(receive_result().await, None);
 }

@@ -9,8 +9,8 @@ use rubicon_client::{
     Client, Code,
     proto::{
         ChainInfo, EntryKind, ExportBlocksRequest, GetStatementRequest, GetTraceRequest,
-        LedgerEntry, PaymentLocator, PaymentResult, PaymentStatus, PaymentTrace,
-        WatchAccountRequest, rubicon_server::Rubicon,
+        LedgerEntry, PaymentLocator, PaymentStatus, PaymentTrace, WatchAccountRequest,
+        rubicon_server::Rubicon,
     },
 };
 use rubicon_indexer::Indexer;
@@ -172,10 +172,6 @@ async fn status_distinguishes_failed_superseded_expired_and_undecided() {
     let running = RunningIndexer::start(&chain, directory.path()).await;
     let client = &running.client;
     assert_eq!(get_status(client, &failed).await, PaymentStatus::Failed);
-    let mut false_result = PaymentResult::default();
-    false_result.set_status(PaymentStatus::Settled);
-    let proved = client.prove_result(&failed, &false_result, rubicon_client::READ_TIMEOUT);
-    assert_eq!(proved.await.unwrap().status(), PaymentStatus::Failed);
     assert_eq!(
         get_status(client, &skipped).await,
         PaymentStatus::Superseded
@@ -224,14 +220,12 @@ async fn receipt_decides_a_failed_result_while_the_indexer_lags() {
         ..chain.chain_info.clone()
     })
     .unwrap();
-    let mut reported = PaymentResult::default();
-    reported.set_status(PaymentStatus::Failed);
     for (payment, expected) in payments {
         let locator = PaymentLocator::from_payment(&payment);
         let mut receipt = running.client.get_receipt(&locator).await.unwrap();
-        receipt.result = Some(reported.clone());
+        receipt.result = Some(rubicon_client::proto::PaymentResult::default());
         chain.history.lock().unwrap().receipt = Some(receipt);
-        let result = client.review_result(&locator, reported.clone(), tokio::time::Instant::now());
+        let result = async { client.get_status(&locator).await.unwrap() };
         assert_eq!(result.await.status(), expected);
     }
 }
@@ -397,7 +391,7 @@ async fn gap_leaves_undecided_only_the_payments_that_it_may_hide() {
         (without_predecessor, PaymentStatus::Pruned),
     ] {
         let locator = PaymentLocator::from_payment(&payment);
-        let result = running.client.get_indexed_status(&locator).await;
+        let result = running.client.get_status(&locator).await;
         assert_eq!(result.unwrap().status(), expected);
     }
 }

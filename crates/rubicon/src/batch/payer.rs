@@ -96,7 +96,12 @@ impl Payer<'_> {
                 };
                 let payment = sign_row(self.client, self.key, &self.rows[index], &attempt)?;
                 let result = loop {
-                    match self.client.wait_for_indexed_result(&payment).await {
+                    match self
+                        .client
+                        .get_status(&PaymentLocator::from_payment(&payment))
+                        .await
+                        .ok()
+                    {
                         Some(result) if result.status() == PaymentStatus::Debited => {
                             tokio::time::sleep(Duration::from_millis(MIN_ROUND_DELAY_MS.into()))
                                 .await;
@@ -132,7 +137,7 @@ impl Payer<'_> {
             return Ok(());
         }
         let (sender, genesis) = (self.key.address(), self.client.genesis());
-        let account = self.client.get_account(&sender, false).await?;
+        let account = self.client.get_account(&sender).await?;
         let get_cost =
             |&index: &usize| u128::from(self.rows[index].amount) + u128::from(genesis.config.fee);
         let cost: u128 = indexes.iter().map(get_cost).sum();

@@ -26,7 +26,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         if arguments.proof {
             return print_json(&client.prove_balance(&arguments.address).await?);
         }
-        let account = client.get_account(&arguments.address, false).await?;
+        let account = client.get_account(&arguments.address).await?;
         let account = AccountJson::new(arguments.address, &account);
         arguments.output.print_value(&account, format_account)
     })

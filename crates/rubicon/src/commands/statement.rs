@@ -97,7 +97,7 @@ async fn get_current_page(
 ) -> Result<StatementPage, ClientError> {
     let mut page = client.get_statement(request).await?;
     let catch_up = async {
-        let final_height = client.get_account(address, false).await?.height;
+        let final_height = client.get_account(address).await?.height;
         while page.height < final_height {
             tokio::time::sleep(POLL_INTERVAL).await;
             page = client.get_statement(request).await?;

@@ -25,8 +25,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let read_genesis = || anyhow::Ok(Genesis::from_json(&fs::read(&arguments.genesis)?)?);
     let genesis = read_genesis().with_context(|| arguments.genesis.display().to_string())?;
     let verify_file = || {
-        let proof: Proof = serde_json::from_slice(&fs::read(&arguments.proof_file)?)?;
-        Verifier::new(genesis.into()).verify_proof(&proof)?;
+        let mut proof: Proof = serde_json::from_slice(&fs::read(&arguments.proof_file)?)?;
+        proof.claim = Verifier::new(genesis.into()).verify_proof(&proof)?;
         anyhow::Ok(proof)
     };
     let proof = verify_file().with_context(|| arguments.proof_file.display().to_string())?;
@@ -44,18 +44,36 @@ fn format_proof(proof: &Proof) -> String {
     );
     match &proof.claim {
         Claim::Balance {
+            address,
+            is_absent: true,
+            ..
+        } => format!("valid: {address} did not exist after {block}"),
+        Claim::Balance {
             address, balance, ..
         } => {
             format!("valid: {address} had the balance {balance} after {block}")
         }
-        Claim::Receipt { status, payment } => {
+        Claim::Receipt {
+            status,
+            bounced_transfers,
+            is_credit_unproved,
+            payment,
+        } => {
             let id = payment.id.unwrap_or_default();
             let mut text = format!(
                 "valid: payment {id} is {status} ({block})\n  from {}\n",
                 payment.from
             );
-            for transfer in payment.transfers.iter().flatten() {
-                text += &format!("  to   {}  {}\n", transfer.to, transfer.amount);
+            for (index, transfer) in (0..).zip(payment.transfers.iter().flatten()) {
+                let note = if bounced_transfers.contains(&index) {
+                    "  bounced"
+                } else {
+                    ""
+                };
+                text += &format!("  to   {}  {}{note}\n", transfer.to, transfer.amount);
+            }
+            if *is_credit_unproved {
+                text += "  the credit's outcome is unproved: under protocol version 1, it may have bounced\n";
             }
             text
         }

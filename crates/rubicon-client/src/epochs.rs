@@ -1,0 +1,56 @@
+//! Follows epoch changes, each approved by the validators of the epoch before.
+
+use std::sync::Arc;
+
+use rubicon_types::{EpochConfig, decode};
+
+use crate::{
+    Client, ClientError, Code,
+    evidence::{ProofError, Verifier},
+    hedging::call_for_evidence,
+    proto::GetEpochStartsRequest,
+    server::Stub,
+};
+
+impl Client {
+    /// The configuration of the newest epoch that this client has verified.
+    pub fn get_config(&self) -> &Arc<EpochConfig> {
+        &self.verifier().finality().latest_epoch().config
+    }
+
+    /// Runs `verify`. If it needs an unknown epoch, fetches that epoch's start and runs it again.
+    pub(crate) async fn verify_with<T>(
+        &self,
+        verify: impl Fn(&Verifier) -> Result<T, ProofError>,
+    ) -> Result<T, ClientError> {
+        let epoch = match verify(self.verifier()) {
+            Err(ProofError::UnknownEpoch(epoch)) => epoch,
+            outcome => return Ok(outcome?),
+        };
+        call_for_evidence(self.list_master_sources(), |stub| async move {
+            fetch_epoch_starts(stub, self.verifier()).await?;
+            match self.get_config().epoch >= epoch {
+                true => Ok(()),
+                false => Err(ClientError::new(
+                    Code::Unavailable,
+                    format!("no server has the start of epoch {epoch}"),
+                )),
+            }
+        })
+        .await?;
+        Ok(verify(self.verifier())?)
+    }
+}
+
+/// Adds the epochs that the server behind `stub` knows, and `verifier` does not.
+pub(crate) async fn fetch_epoch_starts(
+    mut stub: Stub,
+    verifier: &Verifier,
+) -> Result<(), ClientError> {
+    let response = stub
+        .get_epoch_starts(GetEpochStartsRequest::default())
+        .await?
+        .into_inner();
+    let starts: Vec<_> = decode(&response.starts).map_err(ClientError::from_response)?;
+    (verifier.finality().add_epoch_starts(&starts)).map_err(ClientError::from_response)
+}

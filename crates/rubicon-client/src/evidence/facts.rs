@@ -1,0 +1,100 @@
+//! Derives what a sender's shard decided about a payment from verified leaves and accounts.
+
+use rubicon_types::{Address, Outcome, OutcomeLeaf, SignedPayment, Verdict, is_expired_unused};
+
+use super::{ClaimedBlock, ProvedAccount};
+use crate::proto::{PaymentResult, PaymentStatus, Reason};
+
+/// The verified content of an [`Evidence`](super::Evidence). The default decides nothing.
+#[derive(Debug, Default)]
+pub struct Facts {
+    /// The leaves that used a sequence number, by sender, number and id. Those of protocol
+    /// version 1 have only an id, and come first.
+    leaves: Vec<(OutcomeLeaf, ClaimedBlock)>,
+    /// By address.
+    accounts: Vec<ProvedAccount>,
+}
+
+impl Facts {
+    pub(super) fn new(
+        mut leaves: Vec<(OutcomeLeaf, ClaimedBlock)>,
+        mut accounts: Vec<ProvedAccount>,
+    ) -> Self {
+        leaves.retain(|(leaf, _)| {
+            Outcome::try_from(leaf.outcome).is_ok_and(Outcome::consumes_sequence)
+        });
+        leaves.sort_unstable_by(|(left, _), (right, _)| {
+            (&left.sender, left.next_sequence, &left.id).cmp(&(
+                &right.sender,
+                right.next_sequence,
+                &right.id,
+            ))
+        });
+        accounts.sort_by_key(|proved| proved.address);
+        Self { leaves, accounts }
+    }
+
+    /// Returns `DEBITED`, `FAILED`, `SUPERSEDED` or `EXPIRED`, without an id, if the facts show it.
+    pub fn decide_payment(&self, payment: &SignedPayment) -> Option<PaymentResult> {
+        let key = (&payment.sender(), payment.sequence());
+        let decide_by_id = || {
+            let key = (Address::default(), 0, payment.id());
+            self.decide_by_leaf(payment, |leaf| {
+                (leaf.sender, leaf.next_sequence, &leaf.id) < key
+            })
+        };
+        self.decide_by_leaf(payment, |leaf| (&leaf.sender, leaf.next_sequence) <= key)
+            .or_else(decide_by_id)
+            .or_else(|| self.decide_by_account(payment))
+    }
+
+    /// Applies the first leaf for which `is_before` is false.
+    fn decide_by_leaf(
+        &self,
+        payment: &SignedPayment,
+        is_before: impl Fn(&OutcomeLeaf) -> bool,
+    ) -> Option<PaymentResult> {
+        let (leaf, block) =
+            (self.leaves).get(self.leaves.partition_point(|(leaf, _)| is_before(leaf)))?;
+        let describe_execution = |status, reason: Reason| PaymentResult {
+            reason: reason.into(),
+            fee: leaf.fee,
+            logical_time: leaf.lt,
+            ..create_result(status, block)
+        };
+        Some(match leaf.decide_payment(payment, block.chain_time_ms)? {
+            Verdict::Executed => describe_execution(PaymentStatus::Debited, Reason::None),
+            Verdict::Failed => describe_execution(PaymentStatus::Failed, Reason::InsufficientFunds),
+            Verdict::Superseded => create_result(PaymentStatus::Superseded, block),
+            Verdict::Expired => create_result(PaymentStatus::Expired, block),
+        })
+    }
+
+    fn decide_by_account(&self, payment: &SignedPayment) -> Option<PaymentResult> {
+        let sender = payment.sender();
+        let first_index = self
+            .accounts
+            .partition_point(|proved| proved.address < sender);
+        let mut states = self.accounts[first_index..]
+            .iter()
+            .take_while(|proved| proved.address == sender);
+        let proved = states.find(|proved| {
+            let next_sequence = proved
+                .account
+                .as_ref()
+                .map_or(0, |account| account.next_sequence);
+            is_expired_unused(payment, proved.block.chain_time_ms, next_sequence)
+        })?;
+        Some(create_result(PaymentStatus::Expired, &proved.block))
+    }
+}
+
+fn create_result(status: PaymentStatus, block: &ClaimedBlock) -> PaymentResult {
+    PaymentResult {
+        status: status.into(),
+        shard: block.shard.into(),
+        height: block.height,
+        master_height: block.master_height,
+        ..PaymentResult::default()
+    }
+}

@@ -1,0 +1,339 @@
+//! Checks evidence against the genesis.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use rubicon_master::{
+    BlockSummary, FinalityError, FinalityProof, FinalityVerifier, ForkDetector, MasterState,
+    ProvenBlock, StateProof,
+};
+use rubicon_payments::Account;
+use rubicon_types::{
+    Address, CreditSet, DecodeError, Genesis, Hash, Header, OutcomeLeaf, ShardId, SignedPayment,
+    verify_outcomes,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{AccountEntry, AccountEvidence, Evidence, Facts, HeaderEvidence, SettlementEvidence};
+
+/// How many finality proofs are remembered, so that the shards of one master block share a check.
+const MAX_CACHED_PROOFS: usize = 256;
+
+/// Evidence does not show what it should.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// It is malformed, altered or about something else.
+    #[error("invalid proof: {0}")]
+    Invalid(String),
+    /// It may verify once the start of this epoch has been added.
+    #[error("invalid proof: the start of epoch {0} is unknown")]
+    UnknownEpoch(u32),
+    /// The validators have finalized conflicting master blocks, so nothing is final.
+    #[error("{0}")]
+    Fork(String),
+}
+
+impl ProofError {
+    pub(crate) fn from_reason(reason: impl ToString) -> Self {
+        Self::Invalid(reason.to_string())
+    }
+}
+
+impl From<DecodeError> for ProofError {
+    fn from(error: DecodeError) -> Self {
+        Self::from_reason(error)
+    }
+}
+
+impl From<FinalityError> for ProofError {
+    fn from(error: FinalityError) -> Self {
+        match error {
+            FinalityError::UnknownEpoch { epoch } => Self::UnknownEpoch(epoch),
+            other => Self::from_reason(other),
+        }
+    }
+}
+
+pub(crate) fn check_condition(
+    condition: bool,
+    describe: impl FnOnce() -> String,
+) -> Result<(), ProofError> {
+    match condition {
+        true => Ok(()),
+        false => Err(ProofError::Invalid(describe())),
+    }
+}
+
+/// A final shard block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClaimedBlock {
+    /// The shard.
+    pub shard: u8,
+    /// The height.
+    pub height: u64,
+    /// The master block that made it final.
+    pub master_height: u64,
+    /// Its tick, in Unix milliseconds. A proof says nothing about later blocks.
+    pub chain_time_ms: u64,
+}
+
+impl ClaimedBlock {
+    pub(crate) fn new(header: &Header, master_height: u64) -> Self {
+        Self {
+            shard: header.shard.0,
+            height: header.height,
+            master_height,
+            chain_time_ms: header.chain_time_ms,
+        }
+    }
+}
+
+/// An account after a final block.
+#[derive(Clone, Debug)]
+pub struct ProvedAccount {
+    /// The account's address.
+    pub address: Address,
+    /// `None` if it does not exist.
+    pub account: Option<Account>,
+    /// The block.
+    pub block: ClaimedBlock,
+}
+
+/// A master block's position in the chain. A recovery can reuse heights, so the epoch comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct MasterPosition {
+    pub epoch: u32,
+    pub height: u64,
+    pub time_ms: u64,
+}
+
+impl From<&MasterState> for MasterPosition {
+    fn from(state: &MasterState) -> Self {
+        Self {
+            epoch: state.config.epoch,
+            height: state.height,
+            time_ms: state.time_ms,
+        }
+    }
+}
+
+/// Checks evidence against one genesis, without any network access.
+///
+/// Clones share the epochs and master blocks that they have verified. After two conflicting final
+/// blocks, every check fails until a recovery drops one of them.
+#[derive(Clone, Debug)]
+pub struct Verifier {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) chain_id: Hash,
+    finality: FinalityVerifier,
+    verified: Arc<Mutex<VerifiedBlocks>>,
+}
+
+#[derive(Debug, Default)]
+struct VerifiedBlocks {
+    /// Each covers a block and its proof, because the proof may be passed on in a receipt.
+    proof_hashes: VecDeque<Hash>,
+    forks: ForkDetector,
+    newest: MasterPosition,
+}
+
+impl Verifier {
+    /// Trusts the validators that `genesis` names, and the epochs that they approve.
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            finality: FinalityVerifier::new(&genesis),
+            genesis,
+            verified: Arc::default(),
+        }
+    }
+
+    /// The known epochs.
+    pub fn finality(&self) -> &FinalityVerifier {
+        &self.finality
+    }
+
+    /// Fails if this verifier has seen conflicting final master blocks.
+    pub fn check_fork(&self) -> Result<(), ProofError> {
+        match self.lock_verified().forks.get_evidence(&self.finality) {
+            Some(fork) => Err(ProofError::Fork(fork.to_string())),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn get_newest_position(&self) -> MasterPosition {
+        self.lock_verified().newest
+    }
+
+    /// Returns the master state that `proof` shows to be final.
+    pub fn verify_state(&self, proof: StateProof) -> Result<Arc<MasterState>, ProofError> {
+        let block = ProvenBlock::from(proof.clone());
+        let state = proof.verify_state(&self.finality)?;
+        self.observe_block(block)?;
+        Ok(state)
+    }
+
+    /// Returns what `evidence` shows. It fails if any part is invalid.
+    pub fn verify_evidence(&self, evidence: &Evidence) -> Result<Facts, ProofError> {
+        let (mut leaves, mut accounts) = (Vec::new(), Vec::new());
+        for outcomes in &evidence.outcomes {
+            let block = self.verify_header(&outcomes.block)?;
+            check_condition(
+                verify_outcomes(&outcomes.block.header, &outcomes.leaves, &outcomes.nodes),
+                || {
+                    format!(
+                        "block {} of shard {} does not have these outcomes",
+                        block.height, block.shard
+                    )
+                },
+            )?;
+            leaves.extend(outcomes.leaves.iter().map(|(_, leaf)| (*leaf, block)));
+        }
+        for entries in &evidence.accounts {
+            accounts.extend(self.verify_accounts(entries)?);
+        }
+        if !evidence.payment.is_empty() {
+            let payment = SignedPayment::decode(&self.chain_id, evidence.payment.clone().into())?;
+            leaves
+                .iter_mut()
+                .for_each(|(leaf, _)| complete_v1_leaf(leaf, &payment));
+        }
+        Ok(Facts::new(leaves, accounts))
+    }
+
+    /// Returns the accounts of `evidence`, in order.
+    pub fn verify_accounts(
+        &self,
+        evidence: &AccountEvidence,
+    ) -> Result<Vec<ProvedAccount>, ProofError> {
+        let Some((first_address, _)) = evidence.accounts.first() else {
+            return Ok(Vec::new());
+        };
+        let genesis_header = self.genesis.get_header(self.get_shard(first_address));
+        let (header, block) = match &evidence.block {
+            Some(block) => (&block.header, self.verify_header(block)?),
+            None => (&genesis_header, ClaimedBlock::new(&genesis_header, 0)),
+        };
+        let verify_entry = |(address, entry): &(Address, AccountEntry)| {
+            let (is_valid, encoding) = match entry {
+                AccountEntry::Present(encoding, proof) => {
+                    (proof.verify(header, address, encoding), Some(encoding))
+                }
+                AccountEntry::Absent(proof) => (proof.verify(header, address), None),
+            };
+            check_condition(is_valid && header.shard == self.get_shard(address), || {
+                format!("the block's state does not have this value of account {address}")
+            })?;
+            Ok(ProvedAccount {
+                address: *address,
+                account: encoding
+                    .map(|bytes| Account::from_bytes(bytes))
+                    .transpose()?,
+                block,
+            })
+        };
+        evidence.accounts.iter().map(verify_entry).collect()
+    }
+
+    /// Returns the logical times of the bounced `credits`, ascending. Their recipients are in `shard`.
+    /// If `credits.lts` is empty, as for a debit of protocol version 1, only their execution is checked.
+    pub fn verify_settlement(
+        &self,
+        shard: ShardId,
+        credits: &CreditSet,
+        evidence: &SettlementEvidence,
+    ) -> Result<Vec<u64>, ProofError> {
+        self.verify_header(&evidence.block)?;
+        let (header, blocks) = (&evidence.block.header, &evidence.proof.blocks);
+        check_condition(
+            header.shard == shard && blocks.last().is_some_and(|last| last.header == *header),
+            || format!("the settlement proof does not end at a final block of shard {shard}"),
+        )?;
+        check_condition(blocks[0].bounces == Default::default(), || {
+            "the first block of the settlement proof has bounces".to_owned()
+        })?;
+        let last_key = credits.source.get_key(u32::MAX);
+        let is_executed = |recipient| header.progress.is_executed(recipient, &last_key);
+        if credits.lts.is_empty() && credits.recipients.iter().all(is_executed) {
+            return Ok(Vec::new());
+        }
+        evidence
+            .proof
+            .verify(credits)
+            .map_err(ProofError::from_reason)
+    }
+
+    /// Checks that the header of `evidence` is final.
+    pub fn verify_header(&self, evidence: &HeaderEvidence) -> Result<ClaimedBlock, ProofError> {
+        let (header, summary) = (&evidence.header, &evidence.inclusion.summary);
+        check_condition(evidence.inclusion.verify(header), || {
+            format!(
+                "master block {} does not list this block {} of shard {}",
+                summary.height, header.height, header.shard
+            )
+        })?;
+        self.verify_finality(summary, &evidence.finality)?;
+        Ok(ClaimedBlock::new(header, summary.height))
+    }
+
+    /// Checks that the master block with `summary` is final.
+    pub fn verify_finality(
+        &self,
+        summary: &BlockSummary,
+        finality: &FinalityProof,
+    ) -> Result<(), ProofError> {
+        let proof_hash = Hash::of_value("rubicon/verified-proof", &(summary, finality));
+        let is_cached = self.lock_verified().proof_hashes.contains(&proof_hash);
+        if !is_cached || self.finality.is_dropped(summary) {
+            self.finality.verify_proof(summary, finality)?;
+            self.observe_block(ProvenBlock {
+                summary: summary.clone(),
+                finality: finality.clone(),
+                state: None,
+            })?;
+            let proof_hashes = &mut self.lock_verified().proof_hashes;
+            proof_hashes.push_front(proof_hash);
+            proof_hashes.truncate(MAX_CACHED_PROOFS);
+        }
+        self.check_fork()
+    }
+
+    pub(crate) fn get_shard(&self, address: &Address) -> ShardId {
+        address.shard(self.genesis.shard_count())
+    }
+
+    fn observe_block(&self, block: ProvenBlock) -> Result<(), ProofError> {
+        let BlockSummary {
+            epoch,
+            height,
+            time_ms,
+            ..
+        } = block.summary;
+        let mut verified = self.lock_verified();
+        (verified.forks.observe_block(&self.finality, block))
+            .map_err(|fork| ProofError::Fork(fork.to_string()))?;
+        verified.newest = verified.newest.max(MasterPosition {
+            epoch,
+            height,
+            time_ms,
+        });
+        Ok(())
+    }
+
+    fn lock_verified(&self) -> MutexGuard<'_, VerifiedBlocks> {
+        self.verified.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// A leaf of protocol version 1 has only an id. If that is `payment`'s, it implies the sender and
+/// one sequence number.
+fn complete_v1_leaf(leaf: &mut OutcomeLeaf, payment: &SignedPayment) {
+    if leaf.lt == 0 && leaf.id == *payment.id() {
+        leaf.sender = payment.sender();
+        (leaf.first_sequence, leaf.next_sequence) = (payment.sequence(), payment.sequence() + 1);
+    }
+}

@@ -1,0 +1,110 @@
+//! Assembles proofs from the evidence of collators and indexers.
+
+use futures::future::join_all;
+use rubicon_types::{Address, Hash, ShardSet, encode};
+
+use super::Subject;
+use crate::{
+    Client, ClientError, Code, Proof,
+    evidence::AccountEvidence,
+    proto::{PaymentLocator, PaymentStatus, Reason, Receipt},
+    status::{Decision, Lookup},
+};
+
+impl Client {
+    /// Fetches and verifies the receipt of the payment `id`. `sender` saves a search.
+    pub async fn prove_payment(
+        &self,
+        id: &Hash,
+        sender: Option<&Address>,
+    ) -> Result<Proof, ClientError> {
+        let receipt = self
+            .get_receipt(&PaymentLocator::from_id(id, sender))
+            .await?;
+        Ok(self.verifier().verify_receipt(&receipt)?)
+    }
+
+    /// Returns the evidence of an executed payment's result, and the result that it proves.
+    pub async fn get_receipt(&self, locator: &PaymentLocator) -> Result<Receipt, ClientError> {
+        let Decision {
+            payment,
+            result,
+            mut evidence,
+            ..
+        } = self.find_execution(locator).await?;
+        evidence.payment = payment.as_bytes().to_vec();
+        evidence.accounts.clear();
+        evidence.outcomes.retain(|outcomes| {
+            outcomes.block.header.height == result.height
+                && outcomes
+                    .leaves
+                    .iter()
+                    .any(|(_, leaf)| leaf.id == *payment.id() && leaf.lt == result.logical_time)
+        });
+        evidence.outcomes.truncate(1);
+
+        let mut tracker = self.verifier().track_credits(&payment, &result);
+        let shards = ShardSet::all(self.shard_count());
+        let queries: Vec<_> = shards
+            .iter()
+            .flat_map(|shard| tracker.take_queries(shard))
+            .collect();
+        let answers = join_all(
+            queries
+                .iter()
+                .map(|query| self.fetch_settlement(query.shard, &query.set)),
+        )
+        .await;
+        let settlements: Vec<_> = answers
+            .into_iter()
+            .flatten()
+            .map(|(settlement, _)| settlement)
+            .collect();
+        let result = self
+            .verifier()
+            .apply_settlements(&payment, result, &settlements)?;
+        let subject = Subject::Receipt {
+            debit: evidence,
+            settlements,
+        };
+        Ok(Receipt {
+            result: Some(result.with_id(payment.id())),
+            payment: payment.as_bytes().clone(),
+            evidence: encode(&self.verifier().add_epoch_starts(subject)).into(),
+            ..Receipt::default()
+        })
+    }
+
+    async fn find_execution(&self, locator: &PaymentLocator) -> Result<Decision, ClientError> {
+        let (id, _) = locator.parse(self.chain_id())?;
+        let result = match self.look_up_payment(locator).await? {
+            Lookup::Decided(decision) if decision.result.status().is_executed() => {
+                return Ok(*decision);
+            }
+            Lookup::Decided(decision) => decision.result,
+            Lookup::Undecided(result) => result,
+        };
+        let (code, cause) = match (result.status(), result.reason()) {
+            (PaymentStatus::Pruned, _) => (
+                Code::OutOfRange,
+                "history unavailable: no retained block has",
+            ),
+            (_, Reason::HistoryUnavailable) => (
+                Code::Unavailable,
+                "history unavailable: no indexer answered about",
+            ),
+            (_, Reason::Unavailable) => (Code::Unavailable, "no server sent valid evidence about"),
+            _ => (Code::NotFound, "no final block is known to have executed"),
+        };
+        Err(ClientError::new(code, format!("{cause} payment {id}")))
+    }
+
+    /// Fetches and verifies the balance of `address`, or its absence.
+    pub async fn prove_balance(&self, address: &Address) -> Result<Proof, ClientError> {
+        let evidence = AccountEvidence::from_response(address, &self.get_account(address).await?)?;
+        let evidence = self
+            .verifier()
+            .add_epoch_starts(Subject::Balance(Box::new(evidence)));
+        Ok(self.verifier().derive_proof(&evidence)?)
+    }
+}

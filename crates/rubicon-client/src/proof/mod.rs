@@ -1,0 +1,268 @@
+//! Receipts and balance proofs, verified offline against the genesis.
+//!
+//! A [`Proof`] holds a readable claim and the evidence for it. Verification derives the claim
+//! again from the evidence alone and compares the two, so no part can be altered.
+
+mod fetch;
+mod v1;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::{
+    Address, ApprovedEpochStart, Hash, SignedPayment, decode, encode, verify_payments,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    evidence::{
+        AccountEvidence, ClaimedBlock, CreditTracker, Evidence, ProofError, SettlementEvidence,
+        Verifier, check_condition,
+    },
+    json::{Amount, PaymentJson, integer},
+    proto::{PaymentResult, PaymentStatus, Receipt},
+};
+
+const FORMAT_VERSION: u32 = 2;
+
+/// A claim with its evidence. Its JSON form is the proof file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Proof {
+    /// 2; release 0.3.0 wrote 1.
+    pub format_version: u32,
+    /// The hash of the genesis.
+    #[schema(value_type = String)]
+    pub chain_id: Hash,
+    /// What the evidence shows.
+    pub claim: Claim,
+    /// The final block that the claim is about.
+    pub block: ClaimedBlock,
+    /// Headers, Merkle paths and validator signatures.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub evidence: Vec<u8>,
+}
+
+/// A statement about a final block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Claim {
+    /// The block executed a payment.
+    Receipt {
+        /// `settled`, `bounced`, `debited` or `failed`.
+        status: String,
+        /// With `bounced`: the indexes of the transfers that were returned, from 0.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        bounced_transfers: Vec<u32>,
+        /// With `settled`, for a debit under protocol version 1: a credit may have bounced.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_credit_unproved: bool,
+        /// The payment.
+        payment: Box<PaymentJson>,
+    },
+    /// An account's state after the block.
+    Balance {
+        /// The account.
+        #[schema(value_type = String)]
+        address: Address,
+        /// Whether the account does not exist.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_absent: bool,
+        /// Its balance.
+        balance: Amount,
+        /// Its next sequence number.
+        #[serde(deserialize_with = "integer::deserialize")]
+        next_sequence: u64,
+        /// `next_sequence` as a string, if it is 2^53 or more.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        next_sequence_decimal: Option<Amount>,
+        /// Whether credits bounce.
+        is_closed: bool,
+    },
+}
+
+/// The content of [`Proof::evidence`].
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ProofEvidence {
+    epoch_starts: Vec<ApprovedEpochStart>,
+    subject: Subject,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Subject {
+    Receipt {
+        debit: Evidence,
+        /// At most one per shard of a recipient.
+        settlements: Vec<SettlementEvidence>,
+    },
+    Balance(Box<AccountEvidence>),
+}
+
+impl Claim {
+    /// Restores the numbers that a JSON parser may have rounded, and adds their missing strings.
+    fn restore_integers(&mut self) -> Result<(), ProofError> {
+        match self {
+            Self::Receipt { payment, .. } => payment.restore_integers()?,
+            Self::Balance {
+                next_sequence,
+                next_sequence_decimal,
+                ..
+            } => integer::restore_pair("next_sequence", next_sequence, next_sequence_decimal)?,
+        }
+        Ok(())
+    }
+}
+
+impl Verifier {
+    /// Succeeds only if the evidence of `proof` shows every one of its other fields. Returns its
+    /// claim, with `is_credit_unproved` set in a `settled` receipt of format version 1.
+    pub fn verify_proof(&self, proof: &Proof) -> Result<Claim, ProofError> {
+        check_condition(proof.chain_id == self.chain_id, || {
+            format!(
+                "chain_id is {}; the genesis has {}",
+                proof.chain_id, self.chain_id
+            )
+        })?;
+        let mut claim = proof.claim.clone();
+        claim.restore_integers()?;
+        let evidence = match proof.format_version {
+            FORMAT_VERSION => decode(&proof.evidence)?,
+            v1::FORMAT_VERSION => {
+                if let Claim::Receipt {
+                    status,
+                    is_credit_unproved,
+                    payment,
+                    ..
+                } = &mut claim
+                {
+                    *is_credit_unproved =
+                        *status == PaymentStatus::Settled.to_name() && payment.transfers.is_some();
+                }
+                v1::decode_evidence(&self.chain_id, &proof.evidence)?
+            }
+            other => {
+                return Err(ProofError::Invalid(format!(
+                    "format_version is {other}; expected 1 or {FORMAT_VERSION}"
+                )));
+            }
+        };
+        let derived = self.derive_proof(&evidence)?;
+        check_condition(
+            (&derived.claim, derived.block) == (&claim, proof.block),
+            || "the claim differs from what the evidence shows".to_owned(),
+        )?;
+        Ok(claim)
+    }
+
+    /// Verifies a `GetReceipt` response, and returns what it proves.
+    pub fn verify_receipt(&self, receipt: &Receipt) -> Result<Proof, ProofError> {
+        self.derive_proof(&decode(&receipt.evidence)?)
+    }
+
+    fn add_epoch_starts(&self, subject: Subject) -> ProofEvidence {
+        ProofEvidence {
+            epoch_starts: self.finality().list_epoch_starts(),
+            subject,
+        }
+    }
+
+    fn derive_proof(&self, evidence: &ProofEvidence) -> Result<Proof, ProofError> {
+        (self.finality().add_epoch_starts(&evidence.epoch_starts))
+            .map_err(ProofError::from_reason)?;
+        let (claim, block) = match &evidence.subject {
+            Subject::Receipt { debit, settlements } => self.derive_receipt(debit, settlements)?,
+            Subject::Balance(account) => self.derive_balance(account)?,
+        };
+        Ok(Proof {
+            format_version: FORMAT_VERSION,
+            chain_id: self.chain_id,
+            claim,
+            block,
+            evidence: encode(evidence),
+        })
+    }
+
+    fn derive_receipt(
+        &self,
+        debit: &Evidence,
+        settlements: &[SettlementEvidence],
+    ) -> Result<(Claim, ClaimedBlock), ProofError> {
+        let payment = SignedPayment::decode(&self.chain_id, debit.payment.clone().into())?;
+        let id = payment.id();
+        check_condition(verify_payments([&payment]), || {
+            format!("payment {id} has a bad signature")
+        })?;
+        let decided = self.verify_evidence(debit)?.decide_payment(&payment);
+        let executed = decided.filter(|result| result.status().is_executed());
+        let (Some(executed), [outcomes]) = (executed, debit.outcomes.as_slice()) else {
+            return Err(ProofError::Invalid(format!(
+                "expected the one block that executed payment {id}"
+            )));
+        };
+        let result = self.apply_settlements(&payment, executed, settlements)?;
+        let claim = Claim::Receipt {
+            status: result.status().to_name(),
+            bounced_transfers: result.bounced_transfers,
+            is_credit_unproved: result.is_credit_unproved,
+            payment: Box::new(PaymentJson::new(&self.chain_id, &payment)),
+        };
+        Ok((
+            claim,
+            ClaimedBlock::new(&outcomes.block.header, outcomes.block.master_height()),
+        ))
+    }
+
+    /// Returns `SETTLED` or `BOUNCED` if `executed` is a debit and `settlements` decide every credit.
+    fn apply_settlements(
+        &self,
+        payment: &SignedPayment,
+        executed: PaymentResult,
+        settlements: &[SettlementEvidence],
+    ) -> Result<PaymentResult, ProofError> {
+        let mut tracker = self.track_credits(payment, &executed);
+        for settlement in settlements {
+            let block = self.verify_header(&settlement.block)?;
+            for query in tracker.take_queries(settlement.block.header.shard) {
+                let bounced_lts = self.verify_settlement(query.shard, &query.set, settlement)?;
+                tracker.apply_bounces(query, &bounced_lts, block.master_height);
+            }
+        }
+        Ok(tracker
+            .take_results()
+            .pop()
+            .map_or(executed, |((), result)| result))
+    }
+
+    /// A tracker with the credits of `payment`, or none if it failed.
+    fn track_credits(
+        &self,
+        payment: &SignedPayment,
+        executed: &PaymentResult,
+    ) -> CreditTracker<()> {
+        let mut tracker = CreditTracker::new(self.genesis.shard_count());
+        if executed.status() == PaymentStatus::Debited {
+            tracker.add_debit((), payment, executed.clone());
+        }
+        tracker
+    }
+
+    fn derive_balance(
+        &self,
+        evidence: &AccountEvidence,
+    ) -> Result<(Claim, ClaimedBlock), ProofError> {
+        let Ok([proved]) = <[_; 1]>::try_from(self.verify_accounts(evidence)?) else {
+            return Err(ProofError::from_reason("expected one account"));
+        };
+        let is_absent = proved.account.is_none();
+        let account = proved.account.unwrap_or_default();
+        let claim = Claim::Balance {
+            address: proved.address,
+            is_absent,
+            balance: Amount(account.balance),
+            next_sequence: account.next_sequence,
+            next_sequence_decimal: integer::to_decimal(account.next_sequence),
+            is_closed: account.is_closed(),
+        };
+        Ok((claim, proved.block))
+    }
+}

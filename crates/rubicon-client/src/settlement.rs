@@ -1,0 +1,220 @@
+//! Drives a [`CreditTracker`] with verified master states and settlement proofs.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use rubicon_master::MasterState;
+use rubicon_types::{CreditSet, ShardId, SignedPayment, decode, encode};
+use tokio::time::timeout;
+
+use crate::{
+    Client, ClientError,
+    evidence::{CreditQuery, CreditTracker, SettlementEvidence},
+    hedging::call_for_evidence,
+    proto::{GetSettlementRequest, GetSettlementResponse, PaymentResult, PaymentStatus},
+    routing::StateWatch,
+    server::Backoff,
+};
+
+/// How long a status read waits for the master state that a gateway has reported.
+const STATE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a status read waits for the proofs of executed credits.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A query with the logical times that bounced, and the master height of their proof.
+type QueryAnswer = (CreditQuery, Vec<u64>, u64);
+
+/// Waits for the credits of debited payments, each with the caller's token `T`.
+pub(crate) struct Settler<T> {
+    client: Client,
+    tracker: CreditTracker<T>,
+    /// Opened with the first debit.
+    states: Option<StateWatch>,
+    queries: FuturesUnordered<BoxFuture<'static, QueryAnswer>>,
+    /// The newest epoch that was known when the tracked debits were proved.
+    epoch: u32,
+}
+
+impl<T> Settler<T> {
+    pub fn new(client: Client) -> Self {
+        Self {
+            tracker: CreditTracker::new(client.shard_count()),
+            states: None,
+            queries: FuturesUnordered::new(),
+            epoch: 0,
+            client,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tracker.is_empty()
+    }
+
+    /// Adds `payment` with the `DEBITED` result that was just proved.
+    pub fn add_debit(&mut self, token: T, payment: &SignedPayment, debited: PaymentResult) {
+        if self.tracker.is_empty() {
+            self.epoch = self.client.get_config().epoch;
+        }
+        self.tracker.add_debit(token, payment, debited);
+        // The current state may already show the credits of a resent payment.
+        self.states
+            .get_or_insert_with(|| self.client.watch_states())
+            .mark_changed();
+    }
+
+    /// Waits for at least one result. Cancel-safe.
+    pub async fn receive_results(&mut self) -> Vec<(T, PaymentResult)> {
+        loop {
+            let results = self.tracker.take_results();
+            if !results.is_empty() {
+                return results;
+            }
+            let Some(states) = self.states.as_mut().filter(|_| !self.tracker.is_empty()) else {
+                return std::future::pending().await;
+            };
+            let event = tokio::select! {
+                state = states.receive_state() => Ok(state),
+                Some(answer) = self.queries.next() => Err(answer),
+            };
+            if self.epoch != self.client.get_config().epoch {
+                // A recovery may have dropped the debits' blocks, so they must be proved again.
+                let tokens = std::mem::replace(self, Self::new(self.client.clone()))
+                    .tracker
+                    .into_undecided();
+                return tokens
+                    .map(|token| (token, PaymentResult::report_unproved()))
+                    .collect();
+            }
+            match event {
+                Ok(state) => self.apply_state(&state),
+                Err(answer) => self.apply_answer(answer),
+            }
+        }
+    }
+
+    fn apply_state(&mut self, state: &Arc<MasterState>) {
+        if state.config.epoch != self.epoch || self.client.verifier().check_fork().is_err() {
+            return;
+        }
+        for entry in &state.shards {
+            for query in self.tracker.apply_header(&entry.header, entry.finalized_at) {
+                self.queries
+                    .push(Box::pin(answer_query(self.client.clone(), query)));
+            }
+        }
+    }
+
+    fn apply_answer(&mut self, (query, bounced_lts, master_height): QueryAnswer) {
+        self.tracker
+            .apply_bounces(query, &bounced_lts, master_height);
+    }
+}
+
+/// Retries without limit: a final header has shown that the credits were executed.
+async fn answer_query(client: Client, query: CreditQuery) -> QueryAnswer {
+    let mut backoff = Backoff::default();
+    loop {
+        let permit = client
+            .get_call_limits(query.shard)
+            .settlements
+            .acquire()
+            .await;
+        match client.fetch_settlement(query.shard, &query.set).await {
+            Ok((evidence, bounced_lts)) => {
+                return (query, bounced_lts, evidence.block.master_height());
+            }
+            Err(error) => tracing::debug!(shard = %query.shard, %error, "no settlement proof"),
+        }
+        drop(permit);
+        backoff.wait().await;
+    }
+}
+
+impl Client {
+    /// Waits until the credits of `payment` are proved, if `result` is the `DEBITED` that this
+    /// client has just returned for it. Any other result is returned at once.
+    ///
+    /// It waits without limit, so call it under a timeout.
+    pub async fn wait_for_settlement(
+        &self,
+        payment: &SignedPayment,
+        result: PaymentResult,
+    ) -> PaymentResult {
+        if result.status() != PaymentStatus::Debited {
+            return result;
+        }
+        let mut settler = Settler::new(self.clone());
+        settler.add_debit((), payment, result);
+        settler
+            .receive_results()
+            .await
+            .remove(0)
+            .1
+            .with_id(payment.id())
+    }
+
+    /// Returns `debited`, or its settlement if the current master state shows every credit as
+    /// executed. Behind a gateway, it first waits for the state at `reported_height`.
+    pub(crate) async fn check_settlement(
+        &self,
+        payment: &SignedPayment,
+        debited: PaymentResult,
+        reported_height: u64,
+    ) -> PaymentResult {
+        let mut position = self.verifier().get_newest_position();
+        if !self.is_direct() && reported_height > position.height {
+            position.height = reported_height;
+        }
+        let mut settler = Settler::new(self.clone());
+        settler.add_debit((), payment, debited.clone());
+        if let Ok(state) = timeout(STATE_TIMEOUT, self.wait_for_state(position)).await {
+            settler.apply_state(&state);
+        }
+        let answer_queries = async {
+            while let Some(answer) = settler.queries.next().await {
+                settler.apply_answer(answer);
+            }
+        };
+        let _ = timeout(PROOF_TIMEOUT, answer_queries).await;
+        settler
+            .tracker
+            .take_results()
+            .pop()
+            .map_or(debited, |((), result)| result)
+    }
+
+    /// Fetches and verifies the proof of which credits of one block their recipients took.
+    pub async fn get_settlement(
+        &self,
+        request: &GetSettlementRequest,
+    ) -> Result<GetSettlementResponse, ClientError> {
+        let (shard, credits) = request.parse(self.shard_count())?;
+        let (evidence, _) = self.fetch_settlement(shard, &credits).await?;
+        Ok(GetSettlementResponse {
+            evidence: encode(&evidence).into(),
+        })
+    }
+
+    /// Returns a valid proof for `credits` to `shard`, and the logical times that bounced.
+    pub(crate) async fn fetch_settlement(
+        &self,
+        shard: ShardId,
+        credits: &CreditSet,
+    ) -> Result<(SettlementEvidence, Vec<u64>), ClientError> {
+        let mut servers = self.list_shard_servers(shard);
+        if self.is_direct() {
+            servers.extend(self.list_indexers(shard).unwrap_or_default());
+        }
+        let request = &GetSettlementRequest::new(shard, credits);
+        call_for_evidence(&servers, |mut stub| async move {
+            let response = stub.get_settlement(request.clone()).await?.into_inner();
+            self.verify_with(|verifier| {
+                let evidence = decode(&response.evidence)?;
+                let bounced_lts = verifier.verify_settlement(shard, credits, &evidence)?;
+                Ok((evidence, bounced_lts))
+            })
+            .await
+        })
+        .await
+    }
+}

@@ -1,0 +1,387 @@
+//! Decides which payments a lane sends next, and which refusals it resends. No I/O.
+//!
+//! A payment is *retained* once it may have been accepted: it was unanswered when a call ended, or
+//! the stream [retains all](crate::StreamOptions::resends_under_load). A retained payment that is
+//! refused for load is *held*, with its sender's later payments, until the next round. Each payment
+//! names the retained one before it in `min_next_sequences`, so the owner refuses the successors
+//! that are already in flight instead of letting them overtake it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map};
+
+use rubicon_types::{Address, Hash, SignedPayment, verify_payments};
+
+use super::Submission;
+use crate::proto::{PaymentResult, PaymentStatus, Reason, SubmitRequest, WaitLevel};
+
+const MAX_REQUEST_PAYLOAD_BYTES: usize = 256 << 10;
+/// A round resends at least this many of one sender's held payments.
+const MIN_ROUND_PAYMENTS: usize = 64;
+
+#[derive(Debug)]
+struct Entry {
+    submission: Submission,
+    /// The order of submission.
+    serial: u64,
+    is_retained: bool,
+    /// Whether it was last sent behind a retained payment.
+    has_predecessor: bool,
+}
+
+impl Entry {
+    fn get_sender(&self) -> Address {
+        SignedPayment::peek_sender(&self.submission.payment).unwrap_or_default()
+    }
+
+    fn get_sequence(&self) -> u64 {
+        SignedPayment::peek_sequence(&self.submission.payment).unwrap_or_default()
+    }
+}
+
+#[derive(Debug, Default)]
+struct Sender {
+    /// The sequence number and serial of each retained payment.
+    retained: BTreeSet<(u64, u64)>,
+    /// By serial.
+    held: BTreeMap<u64, Entry>,
+    /// The payments of the last round that were not refused. The next resends twice as many, so
+    /// that a long queue behind a congested recipient is not sent again and again.
+    admitted_count: Option<usize>,
+}
+
+/// A lane's payments without a result.
+#[derive(Debug, Default)]
+pub(super) struct SendQueue {
+    chain_id: Hash,
+    next_serial: u64,
+    /// Sent before `unsent`, and never held on the way.
+    resends: VecDeque<Entry>,
+    unsent: VecDeque<Entry>,
+    /// The current call's payments from its oldest unanswered one on; `None` if answered.
+    sent: VecDeque<Option<Entry>>,
+    /// The stream index of the front of `sent`.
+    first_index: u64,
+    /// The senders with a retained or held payment.
+    senders: HashMap<Address, Sender>,
+    held_count: usize,
+}
+
+impl SendQueue {
+    pub fn new(chain_id: Hash) -> Self {
+        Self {
+            chain_id,
+            ..Self::default()
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sent.is_empty() && !self.has_unsent() && !self.has_held()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.resends.is_empty() || !self.unsent.is_empty()
+    }
+
+    pub fn has_held(&self) -> bool {
+        self.held_count > 0
+    }
+
+    pub fn push_submission(&mut self, submission: Submission, is_retained: bool) {
+        let mut entry = Entry {
+            submission,
+            serial: self.next_serial,
+            is_retained: false,
+            has_predecessor: false,
+        };
+        self.next_serial += 1;
+        if is_retained {
+            self.retain_entry(&mut entry);
+        }
+        self.unsent.push_back(entry);
+    }
+
+    /// Starts a new call, on which the unanswered payments are resent first, in order.
+    pub fn start_call(&mut self) {
+        self.first_index = 0;
+        for mut entry in std::mem::take(&mut self.sent).into_iter().flatten() {
+            self.retain_entry(&mut entry);
+            self.resends.push_back(entry);
+        }
+        self.resends
+            .make_contiguous()
+            .sort_by_key(|entry| entry.serial);
+    }
+
+    /// Queues held payments for resending.
+    pub fn start_round(&mut self) {
+        for sender in self
+            .senders
+            .values_mut()
+            .filter(|sender| !sender.held.is_empty())
+        {
+            let limit = sender
+                .admitted_count
+                .map_or(usize::MAX, |count| MIN_ROUND_PAYMENTS.max(2 * count));
+            let count = sender.held.len().min(limit);
+            self.resends
+                .extend(std::iter::from_fn(|| Some(sender.held.pop_first()?.1)).take(count));
+            sender.admitted_count = Some(count);
+            self.held_count -= count;
+        }
+        self.senders.retain(|_, sender| !sender.is_empty());
+        self.resends
+            .make_contiguous()
+            .sort_by_key(|entry| entry.serial);
+    }
+
+    /// Takes the next payments to send. There are none if all unsent ones had to be held.
+    pub fn take_request(&mut self) -> SubmitRequest {
+        let mut request = SubmitRequest {
+            wait_level: WaitLevel::Debited.into(),
+            ..SubmitRequest::default()
+        };
+        let mut byte_count = 0;
+        while byte_count < MAX_REQUEST_PAYLOAD_BYTES
+            && let Some(mut entry) = self.take_sendable()
+        {
+            let predecessor = self.find_predecessor(&entry);
+            entry.has_predecessor = predecessor.is_some();
+            let Submission {
+                payment,
+                min_next_sequence,
+                client,
+                ..
+            } = &entry.submission;
+            // Truncated bytes are still malformed, and cannot make the whole request oversized.
+            request
+                .payments
+                .push(payment.slice(..payment.len().min(MAX_REQUEST_PAYLOAD_BYTES)));
+            request.min_next_sequences.push(
+                predecessor
+                    .map_or(0, |sequence| sequence + 1)
+                    .max(*min_next_sequence),
+            );
+            request.clients.push(*client);
+            byte_count += entry.submission.count_bytes();
+            self.sent.push_back(Some(entry));
+        }
+        for values in [&mut request.min_next_sequences, &mut request.clients] {
+            if values.iter().all(|value| *value == 0) {
+                values.clear();
+            }
+        }
+        request
+    }
+
+    /// Returns the submission that `result` answers, unless it will be resent or `result` is stray.
+    pub fn apply_result(&mut self, result: &PaymentResult) -> Option<Submission> {
+        let offset = usize::try_from(result.index.checked_sub(self.first_index)?).ok()?;
+        let mut entry = self.sent.get_mut(offset)?.take()?;
+        while self.sent.pop_front_if(|entry| entry.is_none()).is_some() {
+            self.first_index += 1;
+        }
+        if result.status() == PaymentStatus::Refused && self.should_resend(&entry, result.reason())
+        {
+            self.retain_entry(&mut entry);
+            let sender = self.senders.entry(entry.get_sender()).or_default();
+            sender.admitted_count = sender.admitted_count.map(|count| count.saturating_sub(1));
+            sender.held.insert(entry.serial, entry);
+            self.held_count += 1;
+            return None;
+        }
+        if entry.is_retained
+            && let hash_map::Entry::Occupied(mut sender) = self.senders.entry(entry.get_sender())
+        {
+            sender
+                .get_mut()
+                .retained
+                .remove(&(entry.get_sequence(), entry.serial));
+            if sender.get().is_empty() {
+                sender.remove();
+            }
+        }
+        Some(entry.submission)
+    }
+
+    fn should_resend(&self, entry: &Entry, reason: Reason) -> bool {
+        let is_transient = match reason {
+            // The pending payment soon supersedes this one, or frees its number.
+            Reason::SequencePending => true,
+            Reason::SequenceGap => entry.has_predecessor,
+            Reason::DestinationCongested | Reason::Overloaded | Reason::Expiring => {
+                entry.is_retained
+            }
+            _ => false,
+        };
+        // A gateway's clients share streams, and one's forgery must not hold another's payments.
+        let is_authentic = || {
+            let payment = SignedPayment::decode(&self.chain_id, entry.submission.payment.clone());
+            payment.is_ok_and(|payment| verify_payments([&payment]))
+        };
+        is_transient
+            && (entry.submission.client == 0 || self.is_behind_held(entry) || is_authentic())
+    }
+
+    fn is_behind_held(&self, entry: &Entry) -> bool {
+        let sender = self.senders.get(&entry.get_sender());
+        sender.is_some_and(|sender| sender.held.range(..entry.serial).next().is_some())
+    }
+
+    fn retain_entry(&mut self, entry: &mut Entry) {
+        entry.is_retained = true;
+        let sender = self.senders.entry(entry.get_sender()).or_default();
+        sender.retained.insert((entry.get_sequence(), entry.serial));
+    }
+
+    fn take_sendable(&mut self) -> Option<Entry> {
+        if let Some(entry) = self.resends.pop_front() {
+            return Some(entry);
+        }
+        loop {
+            let entry = self.unsent.pop_front()?;
+            if !self.is_behind_held(&entry) {
+                return Some(entry);
+            }
+            let sender = self.senders.entry(entry.get_sender()).or_default();
+            sender.held.insert(entry.serial, entry);
+            self.held_count += 1;
+        }
+    }
+
+    /// The highest sequence number below `entry`'s among its sender's retained payments.
+    fn find_predecessor(&self, entry: &Entry) -> Option<u64> {
+        let retained = &self.senders.get(&entry.get_sender())?.retained;
+        Some(retained.range(..(entry.get_sequence(), 0)).next_back()?.0)
+    }
+}
+
+impl Sender {
+    fn is_empty(&self) -> bool {
+        self.retained.is_empty() && self.held.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::{Action, PaymentContent, SecretKey};
+
+    use super::*;
+
+    fn create_submission(sender_seed: u8, sequence: u64) -> Submission {
+        let key = SecretKey::from_seed(&[sender_seed; 32]);
+        let content = PaymentContent {
+            sender: key.address(),
+            sequence,
+            allow_gaps: true,
+            expires_at_ms: 1,
+            reference: Vec::new(),
+            action: Action::Close,
+        };
+        Submission::new(sequence, &content.sign(&Hash::ZERO, &key).unwrap())
+    }
+
+    /// Each payment's sequence number and `min_next_sequence`.
+    fn take_sequences(queue: &mut SendQueue) -> Vec<(u64, u64)> {
+        let mut request = queue.take_request();
+        request.min_next_sequences.resize(request.payments.len(), 0);
+        let sequences = request
+            .payments
+            .iter()
+            .map(|bytes| SignedPayment::peek_sequence(bytes).unwrap());
+        sequences.zip(request.min_next_sequences).collect()
+    }
+
+    /// Returns the tag of the submission if the refusal is its result.
+    fn refuse_payment(queue: &mut SendQueue, index: u64, reason: Reason) -> Option<u64> {
+        let result = PaymentResult {
+            index,
+            ..PaymentResult::from_refusal(reason)
+        };
+        queue.apply_result(&result).map(|submission| submission.tag)
+    }
+
+    #[test]
+    fn first_refusal_is_the_result() {
+        let mut queue = SendQueue::default();
+        queue.push_submission(create_submission(1, 10), false);
+        queue.push_submission(create_submission(1, 20), false);
+        assert_eq!(take_sequences(&mut queue), [(10, 0), (20, 0)]);
+        assert_eq!(
+            refuse_payment(&mut queue, 0, Reason::DestinationCongested),
+            Some(10)
+        );
+        assert_eq!(refuse_payment(&mut queue, 1, Reason::SequencePending), None);
+        queue.start_round();
+        assert_eq!(take_sequences(&mut queue), [(20, 0)]);
+    }
+
+    #[test]
+    fn payment_refused_after_a_failover_holds_only_its_senders_successors() {
+        let mut queue = SendQueue::default();
+        queue.push_submission(create_submission(1, 10), false);
+        queue.push_submission(create_submission(1, 20), false);
+        take_sequences(&mut queue);
+        queue.start_call();
+        queue.push_submission(create_submission(1, 30), false);
+        assert_eq!(take_sequences(&mut queue), [(10, 0), (20, 11), (30, 21)]);
+        assert_eq!(
+            refuse_payment(&mut queue, 0, Reason::DestinationCongested),
+            None
+        );
+        assert_eq!(refuse_payment(&mut queue, 2, Reason::SequenceGap), None);
+        assert_eq!(refuse_payment(&mut queue, 1, Reason::SequenceGap), None);
+        queue.push_submission(create_submission(1, 40), false);
+        queue.push_submission(create_submission(2, 50), false);
+        assert_eq!(take_sequences(&mut queue), [(50, 0)]);
+
+        queue.start_round();
+        assert_eq!(
+            take_sequences(&mut queue),
+            [(10, 0), (20, 11), (30, 21), (40, 31)]
+        );
+        let tags = (3..8).map(|index| {
+            queue
+                .apply_result(&PaymentResult {
+                    index,
+                    ..PaymentResult::default()
+                })
+                .unwrap()
+                .tag
+        });
+        assert_eq!(tags.collect::<Vec<_>>(), [50, 10, 20, 30, 40]);
+        assert!(queue.is_empty() && queue.senders.is_empty());
+    }
+
+    #[test]
+    fn round_resends_twice_what_the_last_one_got_admitted() {
+        let mut queue = SendQueue::default();
+        (0..500).for_each(|sequence| queue.push_submission(create_submission(1, sequence), true));
+        let mut first_index = 0;
+        for (expected_count, admitted_count) in [(500, 0), (500, 0), (64, 50), (100, 100), (200, 0)]
+        {
+            assert_eq!(take_sequences(&mut queue).len() as u64, expected_count);
+            for index in first_index + admitted_count..first_index + expected_count {
+                assert_eq!(refuse_payment(&mut queue, index, Reason::Overloaded), None);
+            }
+            first_index += expected_count;
+            queue.start_round();
+        }
+    }
+
+    #[test]
+    fn forgery_of_a_gateways_client_is_not_held() {
+        let mut queue = SendQueue::new(Hash([1; 32]));
+        queue.push_submission(
+            Submission {
+                client: 7,
+                ..create_submission(1, 10)
+            },
+            true,
+        );
+        take_sequences(&mut queue);
+        assert_eq!(
+            refuse_payment(&mut queue, 0, Reason::DestinationCongested),
+            Some(10)
+        );
+        assert!(queue.senders.is_empty());
+    }
+}

@@ -1,0 +1,122 @@
+//! Valid evidence about the mock chain, signed with its validator's key.
+
+use rubicon_client::{
+    evidence::{Evidence, HeaderEvidence, OutcomeEvidence},
+    proto::{GetAccountResponse, PaymentResult, SubmitResponse},
+};
+use rubicon_master::{FinalityVerifier, HeaderProof, MasterBlock};
+use rubicon_payments::Account;
+use rubicon_types::{
+    Address, Charge, Hash, Header, Outcome, OutcomeLeaf, SignedPayment, build_outcome_tree, encode,
+    state_tree::{AccountProof, LEAF_BYTES, encode_leaf},
+};
+
+use super::{create_genesis, get_validator_key};
+
+/// The master heights of the blocks with outcomes and with accounts. They are apart from each other
+/// and from the published states, whose parent hashes would otherwise show a fork.
+const OUTCOME_MASTER_HEIGHT: u64 = 1000;
+const ACCOUNT_MASTER_HEIGHT: u64 = 2000;
+/// A master height above those of all evidence.
+pub const LATER_MASTER_HEIGHT: u64 = 3000;
+
+fn finalize_header(header: Header, master_height: u64) -> HeaderEvidence {
+    let mut summary = MasterBlock {
+        epoch: header.epoch,
+        height: master_height,
+        ..MasterBlock::default()
+    }
+    .summarize();
+    (summary.header_count, summary.headers_root) = (1, header.hash());
+    summary.time_ms = super::get_master_time_ms(master_height);
+    let finality = FinalityVerifier::new(&create_genesis()).sign_proof(
+        &[get_validator_key()],
+        master_height,
+        summary.hash(),
+    );
+    HeaderEvidence {
+        header,
+        inclusion: HeaderProof {
+            summary,
+            index: 0,
+            siblings: Vec::new(),
+        },
+        finality,
+    }
+}
+
+/// A status with the evidence of a block in which only `payment` had `outcome`. The block's height
+/// depends only on the payment's sequence number.
+pub fn prove_outcome(payment: &SignedPayment, outcome: Outcome) -> PaymentResult {
+    let charge = Charge {
+        sequence_count: outcome.consumes_sequence().into(),
+        fee: 1,
+    };
+    let leaf = OutcomeLeaf::new(
+        1,
+        *payment.id(),
+        payment.sender(),
+        payment.sequence(),
+        1,
+        outcome.into(),
+        charge,
+    );
+    let header = Header {
+        epoch: 1,
+        height: 1 + payment.sequence(),
+        external_count: 1,
+        outcomes_root: build_outcome_tree(1, [leaf]).root(),
+        ..Header::default()
+    };
+    let outcomes = vec![OutcomeEvidence {
+        block: finalize_header(header, OUTCOME_MASTER_HEIGHT + 2 * payment.sequence()),
+        leaves: vec![(0, leaf)],
+        nodes: Vec::new(),
+    }];
+    PaymentResult {
+        evidence: encode(&Evidence {
+            payment: payment.as_bytes().to_vec(),
+            outcomes,
+            ..Evidence::default()
+        })
+        .into(),
+        ..PaymentResult::default()
+    }
+}
+
+/// The response that proves `payment`, at the stream index `index`, as executed.
+pub fn prove_execution(index: u64, payment: &SignedPayment) -> SubmitResponse {
+    SubmitResponse {
+        results: vec![PaymentResult {
+            index,
+            ..PaymentResult::default()
+        }],
+        evidence: prove_outcome(payment, Outcome::Executed).evidence,
+    }
+}
+
+/// The proof that `address` is the only account at `height`, and has `balance`.
+pub fn prove_account(address: &Address, balance: u64, height: u64) -> GetAccountResponse {
+    let mut account = Account::default();
+    account.balance = balance;
+    let (encoding, sibling_leaf) = (account.to_bytes(), [0; LEAF_BYTES]);
+    let header = Header {
+        epoch: 1,
+        height,
+        account_count: 1,
+        state_root: Hash::of([encode_leaf(address, &encoding), sibling_leaf].as_flattened()),
+        ..Header::default()
+    };
+    GetAccountResponse {
+        exists: true,
+        account: encoding.into(),
+        proof: encode(&AccountProof {
+            index: 0,
+            sibling_leaf,
+            siblings: Vec::new(),
+        })
+        .into(),
+        header: Some((&finalize_header(header, ACCOUNT_MASTER_HEIGHT + 2 * (height % 2))).into()),
+        ..GetAccountResponse::default()
+    }
+}
