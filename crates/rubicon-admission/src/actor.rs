@@ -73,7 +73,7 @@ impl Actor {
             window: OutcomeWindow::new(0, 1, BlockSummary::default()),
             next_block: None,
             backfill_block: None,
-            answers: Answers::new(shared.shard.shard(), shared.master.get_state()),
+            answers: Answers::new(shared.shard.shard()),
             intake: None,
             next_phase: None,
             shared,
@@ -109,7 +109,7 @@ impl Actor {
                 else => return,
             }
             if let Some(intake) = &mut self.intake {
-                intake.dispatch_checks(&self.status, &self.answers);
+                intake.dispatch_checks(&self.status);
             }
             self.answers.sessions.publish_results();
         }
@@ -195,7 +195,6 @@ impl Actor {
         if let Some(intake) = &mut self.intake {
             intake.apply_master_state(&state);
         }
-        self.answers.apply_master_state(state);
     }
 
     fn apply_status(&mut self) {
@@ -320,8 +319,6 @@ impl Actor {
         let labels = [("shard", self.shared.shard.shard().to_string())];
         metrics::gauge!("rubicon_admission_sessions", &labels)
             .set(self.answers.sessions.session_count() as f64);
-        metrics::gauge!("rubicon_admission_unsettled_credits", &labels)
-            .set(self.answers.waiting_credit_count() as f64);
         metrics::gauge!("rubicon_admission_window_payments", &labels)
             .set(self.window.payment_count() as f64);
         self.answers.report_metrics();

@@ -53,7 +53,6 @@ pub(crate) fn summarize_block(source: &FinalBlock) -> BlockSummary {
         height: header.height,
         master_height: source.finality.master_height,
         chain_time_ms: header.chain_time_ms,
-        destinations: header.destinations,
     }
 }
 
@@ -62,7 +61,6 @@ pub(crate) fn summarize_status(status: &ShardStatus) -> BlockSummary {
         height: status.final_height,
         master_height: status.final_master_height,
         chain_time_ms: status.final_chain_time_ms,
-        ..BlockSummary::default()
     }
 }
 

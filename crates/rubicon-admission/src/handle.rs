@@ -9,18 +9,17 @@ use rubicon_consensus::MasterChain;
 use rubicon_payments::Payments;
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Runtime;
-use rubicon_types::{EpochConfig, Genesis, Hash, QueueKey, SignedPayment, encode};
+use rubicon_types::{EpochConfig, Genesis, Hash, SignedPayment, encode};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     actor::{Actor, Command},
-    answers::{describe_execution, describe_resolution},
+    answers::describe_resolution,
     check::read_sequences,
     evidence::EvidenceError,
     outcome_cache::OutcomeCache,
     session::{AdmissionError, Outbox, SessionReceiver, SessionSender},
-    settlement::get_last_key,
-    window::{BlockSummary, Execution, Resolution},
+    window::{BlockSummary, Resolution},
 };
 
 const MAILBOX_CAPACITY: usize = 64;
@@ -138,13 +137,13 @@ impl Admission {
     /// Returns what is known about a payment now.
     pub async fn get_status(&self, query: &PaymentQuery) -> Result<PaymentResult, AdmissionError> {
         let lookup = self.look_up_payment(query).await?;
-        Ok(self.describe_lookup(query, &lookup).await)
+        Ok(self.describe_lookup(query, &lookup))
     }
 
     /// Like [`get_status`](Self::get_status), with the evidence of a final status.
     pub async fn prove_status(&self, query: &PaymentQuery) -> Result<PaymentResult, EvidenceError> {
         let lookup = self.look_up_payment(query).await?;
-        let result = self.describe_lookup(query, &lookup).await;
+        let result = self.describe_lookup(query, &lookup);
         let evidence = match (query, lookup.resolution) {
             (_, Resolution::Open { .. } | Resolution::Pruned) => return Ok(result),
             (PaymentQuery::Payment(payment), resolution) => {
@@ -165,15 +164,9 @@ impl Admission {
         })
     }
 
-    async fn describe_lookup(&self, query: &PaymentQuery, lookup: &Lookup) -> PaymentResult {
-        let shard = self.0.shard.shard();
-        let mut result = match lookup.resolution {
-            Resolution::Executed(execution) => {
-                let settled_at = self.find_settlement(query, &execution).await;
-                describe_execution(shard, &execution, settled_at)
-            }
-            resolution => describe_resolution(shard, resolution, &lookup.last_block),
-        };
+    fn describe_lookup(&self, query: &PaymentQuery, lookup: &Lookup) -> PaymentResult {
+        let mut result =
+            describe_resolution(self.0.shard.shard(), lookup.resolution, &lookup.last_block);
         if lookup.is_pending && result.status() == PaymentStatus::Unknown {
             result.set_status(PaymentStatus::Pending);
         }
@@ -181,10 +174,7 @@ impl Admission {
         result
     }
 
-    pub(crate) async fn look_up_payment(
-        &self,
-        query: &PaymentQuery,
-    ) -> Result<Lookup, AdmissionError> {
+    async fn look_up_payment(&self, query: &PaymentQuery) -> Result<Lookup, AdmissionError> {
         let not_synced = AdmissionError::NotSynced(self.0.shard.shard());
         for _ in 0..UNDECIDED_RETRY_COUNT {
             let mut next_sequence = None;
@@ -208,39 +198,6 @@ impl Admission {
             self.0.runtime.sleep(UNDECIDED_RETRY_DELAY).await;
         }
         Err(not_synced)
-    }
-
-    /// The current master height, if every credit of the executed payment is final.
-    async fn find_settlement(&self, query: &PaymentQuery, execution: &Execution) -> Option<u64> {
-        let state = self.0.master.get_state();
-        let key = get_last_key(self.0.shard.shard(), &execution.block);
-        let is_settled =
-            |payment: &SignedPayment| crate::settlement::is_settled(&state, payment, &key);
-        let is_block_settled = || {
-            execution.block.destinations.iter().all(|shard| {
-                let progress = &state.shards[shard.index()].header.progress;
-                let starts = progress.oldest_ranges.iter().map(|range| range.from);
-                key < starts.fold(progress.executed_to, QueueKey::min)
-            })
-        };
-        let is_complete = match query {
-            PaymentQuery::Payment(payment) => is_settled(payment),
-            PaymentQuery::Id(_) if execution.has_failed || is_block_settled() => true,
-            PaymentQuery::Id(_) => {
-                let source = self
-                    .0
-                    .shard
-                    .read_final_block(execution.block.height)
-                    .await
-                    .ok()?;
-                source
-                    .block
-                    .externals
-                    .get(execution.index)
-                    .is_some_and(is_settled)
-            }
-        };
-        is_complete.then_some(state.height.max(execution.block.master_height))
     }
 
     pub(crate) async fn send_command(&self, command: Command) -> Result<(), AdmissionError> {

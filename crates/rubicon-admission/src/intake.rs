@@ -25,8 +25,6 @@ use crate::{
 const BATCH_PAYMENTS: usize = 1024;
 /// The submissions that wait for the window to decide them.
 const MAX_RECHECKS: usize = 1 << 18;
-/// Above this count of unsettled credits, resends are refused; above twice it, nothing is admitted.
-const MAX_WAITING_CREDITS: usize = 4 << 20;
 /// How long gaps wait at the start of a term, while all clients reconnect and replay.
 const RECONNECT_WAIT_US: u64 = 250_000;
 /// Payments that arrive this early in a term count as replayed. Their successors wait for them,
@@ -135,8 +133,8 @@ impl Intake {
         if phase == Phase::LastFlush {
             self.budget.record_certification(status.certification_ms);
         }
-        self.dispatch_checks(status, answers);
-        if phase != Phase::Tick && self.has_due_payments() && has_room(answers) {
+        self.dispatch_checks(status);
+        if phase != Phase::Tick && self.has_due_payments() {
             // A light connection must not miss its tick because another has used up the capacity.
             let (max_count, max_work) = self
                 .budget
@@ -156,11 +154,10 @@ impl Intake {
     }
 
     /// Starts checks while payments are due, and the tick's budget and the CPU pool have room.
-    pub fn dispatch_checks(&mut self, status: &ShardStatus, answers: &Answers) {
+    pub fn dispatch_checks(&mut self, status: &ShardStatus) {
         self.budget.set_block_limit(status.max_pool_work);
         while self.checks.len() <= self.shared.runtime.thread_count()
             && status.paused_until_ms <= self.shared.runtime.now_ms()
-            && has_room(answers)
             && let max_work @ 1.. = self
                 .budget
                 .get_available_work(status.pool_work)
@@ -307,9 +304,6 @@ impl Intake {
             Resolution::Executed(_) if !is_verified => {
                 self.queue_recheck(candidate, OVERLOADED, answers)
             }
-            Resolution::Executed(_) if answers.waiting_credit_count() > MAX_WAITING_CREDITS => {
-                answers.refuse_payment(candidate.ticket, OVERLOADED)
-            }
             _ => answers.answer_payment(
                 candidate.ticket,
                 &candidate.payment,
@@ -433,10 +427,6 @@ impl Intake {
             .set(self.pool.payment_count() as f64);
         metrics::gauge!("rubicon_admission_work_budget", &labels).set(self.budget.budget() as f64);
     }
-}
-
-fn has_room(answers: &Answers) -> bool {
-    answers.waiting_credit_count() < 2 * MAX_WAITING_CREDITS
 }
 
 fn list_destinations(payment: &SignedPayment) -> impl Iterator<Item = Address> {

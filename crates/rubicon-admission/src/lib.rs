@@ -12,7 +12,6 @@
 //! | `pool` | Orders each sender's payments, and remembers who waits for them |
 //! | `window` | Knows the outcomes of recent final blocks, fed by `follower` |
 //! | `evidence` | Proves outcomes, accounts and settlement, with the trees in `outcome_cache` |
-//! | `settlement` | Waits until the destinations have executed a payment's credits |
 //!
 //! `docs/overload.md` describes the behaviour under load.
 
@@ -30,7 +29,6 @@ mod pool;
 mod queue;
 mod service;
 mod session;
-mod settlement;
 #[cfg(test)]
 mod test_payments;
 mod window;

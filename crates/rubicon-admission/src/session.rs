@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_client::proto::{PaymentResult, Reason, WaitLevel};
+use rubicon_client::proto::{PaymentResult, Reason};
 use rubicon_types::{RuleError, ShardId, SignedPayment, TICK_MS};
 use tokio::sync::{Notify, Semaphore};
 
@@ -37,7 +37,6 @@ pub(crate) type ConnectionId = u64;
 pub(crate) struct Ticket {
     pub session: SessionId,
     pub index: u64,
-    pub waits_for_settlement: bool,
 }
 
 /// Why a session ended or a query has no answer. Unanswered payments may be resent, in order.
@@ -123,19 +122,14 @@ pub struct SessionSender {
 impl SessionSender {
     /// Submits encoded payments, which get the session's next indexes, from 0. Waits while too
     /// many results are outstanding. If the future is dropped, the session must be dropped too.
-    pub async fn submit_payments(
-        &mut self,
-        wait_level: WaitLevel,
-        payments: Vec<Bytes>,
-    ) -> Result<(), AdmissionError> {
-        self.submit_or_refuse(wait_level, payments, &[], None).await
+    pub async fn submit_payments(&mut self, payments: Vec<Bytes>) -> Result<(), AdmissionError> {
+        self.submit_or_refuse(payments, &[], None).await
     }
 
     /// Like [`Self::submit_payments`], but answers every payment with `refusal`, if given.
     /// `min_next_sequences` has the [`Candidate::min_next_sequence`] of each payment, or of none.
     pub(crate) async fn submit_or_refuse(
         &mut self,
-        wait_level: WaitLevel,
         payments: Vec<Bytes>,
         min_next_sequences: &[u64],
         refusal: Option<Refusal>,
@@ -150,11 +144,7 @@ impl SessionSender {
             permits.map_err(|_| self.outbox.get_error())?.forget();
             let (session, first_index) = (self.session, self.next_index);
             self.next_index += payments.len() as u64;
-            let tickets = (first_index..self.next_index).map(|index| Ticket {
-                session,
-                index,
-                waits_for_settlement: wait_level == WaitLevel::Settled,
-            });
+            let tickets = (first_index..self.next_index).map(|index| Ticket { session, index });
             let refusal = refusal.or(self.is_full.load(Ordering::Relaxed).then_some(OVERLOADED));
             let (mut chunk, refused) = match refusal {
                 Some(refusal) => (
@@ -410,14 +400,7 @@ mod tests {
             let outbox = Outbox::new();
             let session = sessions.add_session(0, outbox.clone());
             for index in 0..count as u64 {
-                sessions.stage_result(
-                    Ticket {
-                        session,
-                        index,
-                        waits_for_settlement: true,
-                    },
-                    PaymentResult::default(),
-                );
+                sessions.stage_result(Ticket { session, index }, PaymentResult::default());
             }
             SessionReceiver(outbox)
         });

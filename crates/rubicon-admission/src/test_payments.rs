@@ -29,15 +29,7 @@ pub(crate) fn create_payment(sender: u64, sequence: u64) -> SignedPayment {
 }
 
 pub(crate) fn create_candidate(payment: SignedPayment, session: u64, index: u64) -> Candidate {
-    Candidate::new(
-        payment,
-        Ticket {
-            session,
-            index,
-            waits_for_settlement: true,
-        },
-        1,
-    )
+    Candidate::new(payment, Ticket { session, index }, 1)
 }
 
 pub(crate) fn summarize_block(height: u64) -> BlockSummary {
@@ -45,6 +37,5 @@ pub(crate) fn summarize_block(height: u64) -> BlockSummary {
         height,
         master_height: height,
         chain_time_ms: height * TICK_MS,
-        ..BlockSummary::default()
     }
 }

@@ -7,8 +7,8 @@ use std::{
 
 use foldhash::{HashMap, HashMapExt, quality::FixedState};
 use rubicon_types::{
-    Address, Hash, Outcome, OutcomeLeaf, ShardSet, SignedPayment, TICK_MS, Verdict,
-    decide_displaced, is_expired_unused,
+    Address, Hash, Outcome, OutcomeLeaf, SignedPayment, TICK_MS, Verdict, decide_displaced,
+    is_expired_unused,
 };
 
 use crate::hash_chain::HashChain;
@@ -26,7 +26,6 @@ pub(crate) struct BlockSummary {
     pub height: u64,
     pub master_height: u64,
     pub chain_time_ms: u64,
-    pub destinations: ShardSet,
 }
 
 /// Where a payment consumed its sequence number.

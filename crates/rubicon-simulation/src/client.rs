@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rubicon_admission::{Admission, PaymentQuery};
+use rubicon_admission::{Admission, PaymentQuery, ResultBatch};
 use rubicon_audit::{AnswerStatus, ClientAnswer};
-use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason, WaitLevel};
-use rubicon_types::{Address, ShardId, SignedPayment};
+use rubicon_client::evidence::Evidence;
+use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
+use rubicon_types::{Address, ShardId, SignedPayment, decode};
 
-use crate::{Cluster, TestChain, Traffic};
+use crate::{Cluster, TestChain, Traffic, proofs};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const FLUSH_INTERVAL_MS: u64 = 40;
@@ -37,6 +38,8 @@ pub(crate) struct ClientState {
     pub(crate) max_clock_offset_ms: u64,
     /// The payments that await a result on a stream, with the earliest time to send each.
     unanswered: BTreeMap<PaymentIndex, u64>,
+    /// The debited payments that await their credits.
+    unsettled: BTreeMap<PaymentIndex, PaymentResult>,
 }
 
 pub(crate) struct TrackedPayment {
@@ -48,15 +51,31 @@ pub(crate) struct TrackedPayment {
 }
 
 impl TrackedPayment {
+    /// Returns whether `evidence` decides the payment. If so, it must agree with `result`, which
+    /// gets its logical time.
+    fn check_evidence(&self, result: &mut PaymentResult, evidence: &Evidence) -> bool {
+        let Some((status, lt)) = proofs::derive_status(evidence, &self.payment) else {
+            return false;
+        };
+        assert_eq!(status, result.status(), "payment {}", self.payment.id());
+        result.logical_time = lt;
+        true
+    }
+
     fn record_answer(&mut self, result: &PaymentResult, received_at_ms: u64) {
-        use PaymentStatus::{Debited, Expired, Failed, Settled, Superseded};
+        use PaymentStatus::{Bounced, Debited, Expired, Failed, Settled, Superseded};
         let status = result.status();
-        if !matches!(status, Debited | Settled | Failed | Expired | Superseded) {
+        if !matches!(
+            status,
+            Debited | Settled | Bounced | Failed | Expired | Superseded
+        ) {
             return;
         }
         if let Some((previous, _)) = &self.answer {
             let is_consistent = match (previous.status(), status) {
-                (Debited | Settled, Debited | Settled) | (Failed, Failed) => {
+                (Debited | Settled, Debited | Settled)
+                | (Debited | Bounced, Debited | Bounced)
+                | (Failed, Failed) => {
                     (previous.height, previous.master_height, previous.reason)
                         == (result.height, result.master_height, result.reason)
                 }
@@ -98,7 +117,8 @@ impl Clients {
 
     /// Returns whether no payment awaits a result.
     pub fn is_idle(&self) -> bool {
-        self.0.lock().unanswered.is_empty()
+        let state = self.0.lock();
+        state.unanswered.is_empty() && state.unsettled.is_empty()
     }
 
     /// Sends an earlier payment again, unless it still awaits a result.
@@ -143,14 +163,8 @@ impl Clients {
                 PaymentStatus::Expired => AnswerStatus::Expired,
                 PaymentStatus::Superseded => AnswerStatus::Superseded,
                 PaymentStatus::Settled => AnswerStatus::Settled,
-                // The cluster has drained, so a debited payment has settled by now.
-                _ => {
-                    return Some(ClientAnswer::new(
-                        &tracked.payment,
-                        AnswerStatus::Settled,
-                        u64::MAX,
-                    ));
-                }
+                PaymentStatus::Bounced => AnswerStatus::Bounced,
+                _ => AnswerStatus::Debited,
             };
             Some(ClientAnswer::new(
                 &tracked.payment,
@@ -183,12 +197,13 @@ impl Clients {
         let oldest: Vec<_> = state
             .unanswered
             .keys()
+            .chain(state.unsettled.keys())
             .take(3)
             .map(describe_payment)
             .collect();
         format!(
             "{} unanswered payments: {oldest:#?}",
-            state.unanswered.len()
+            state.unanswered.len() + state.unsettled.len()
         )
     }
 }
@@ -205,13 +220,15 @@ impl Cluster {
             });
         }
         self.runtime
+            .spawn("settlement", self.clone().settle_payments());
+        self.runtime
             .spawn("status_poller", self.clone().poll_statuses());
         self.runtime
             .spawn("traffic", self.clone().generate_traffic());
     }
 
     /// Returns the admission of a random collator of `shard`, if that collator is running.
-    fn choose_admission(&self, shard: ShardId) -> Option<Admission> {
+    pub(crate) fn choose_admission(&self, shard: ShardId) -> Option<Admission> {
         let node = self.get_node(self.choose_item(&self.chain.list_collators(shard)))?;
         node.admissions
             .into_iter()
@@ -244,10 +261,7 @@ impl Cluster {
                 }
             }
             runtime
-                .timeout(
-                    CALL_TIMEOUT,
-                    sender.submit_payments(WaitLevel::Settled, batch),
-                )
+                .timeout(CALL_TIMEOUT, sender.submit_payments(batch))
                 .await?
                 .ok()?;
             let results = runtime
@@ -256,12 +270,14 @@ impl Cluster {
                     receiver.receive_results(),
                 )
                 .await;
-            let results = results
-                .transpose()
-                .ok()?
-                .flatten()
-                .unwrap_or_default()
-                .results;
+            let ResultBatch {
+                results,
+                evidence_request,
+            } = results.transpose().ok()?.flatten().unwrap_or_default();
+            let evidence = runtime
+                .timeout(CALL_TIMEOUT, admission.prove_results(evidence_request))
+                .await?;
+            proofs::assert_valid(&evidence);
             if in_flight.is_empty() || !results.is_empty() {
                 last_progress_ms = runtime.now_ms();
             }
@@ -272,13 +288,13 @@ impl Cluster {
                     "submission {} has a second result: {result:?}",
                     result.index
                 );
-                self.handle_result(index, &result);
+                self.handle_result(index, result, &evidence);
             }
         }
         None
     }
 
-    fn handle_result(&self, index: PaymentIndex, result: &PaymentResult) {
+    fn handle_result(&self, index: PaymentIndex, mut result: PaymentResult, evidence: &Evidence) {
         self.events.count_event(format!(
             "result {:?} {:?}",
             result.status(),
@@ -287,21 +303,55 @@ impl Cluster {
         let now_ms = self.runtime.now_ms();
         let mut state = self.clients.0.lock();
         let tracked = &mut state.payments[index];
-        tracked.record_answer(result, now_ms);
+        tracked.record_answer(&result, now_ms);
+        // Another payment in the same batch may supersede a refused one.
+        let is_proved = result.status() != PaymentStatus::Refused
+            && tracked.check_evidence(&mut result, evidence);
         let is_bad_signature = result.reason() == Reason::BadSignature;
         assert!(
             tracked.is_forged || !is_bad_signature,
             "payment {} has a valid signature",
             tracked.payment.id()
         );
-        if result.status() == PaymentStatus::Refused && !is_bad_signature {
+        let is_debited = result.status() == PaymentStatus::Debited;
+        if (result.status() == PaymentStatus::Refused && !is_bad_signature)
+            || (is_debited && !is_proved)
+        {
             state.unanswered.insert(
                 index,
                 now_ms + MIN_RETRY_DELAY_MS.max(result.retry_after_ms.into()),
             );
         } else {
             state.unanswered.remove(&index);
+            state
+                .unsettled
+                .extend(is_debited.then_some((index, result)));
         }
+    }
+
+    async fn settle_payments(self) {
+        loop {
+            self.sleep_ms(FLUSH_INTERVAL_MS).await;
+            let indexes: Vec<_> = self.clients.0.lock().unsettled.keys().copied().collect();
+            futures::future::join_all(indexes.into_iter().map(|index| self.settle_payment(index)))
+                .await;
+        }
+    }
+
+    async fn settle_payment(&self, index: PaymentIndex) -> Option<()> {
+        let (payment, mut result) = {
+            let state = self.clients.0.lock();
+            (
+                state.payments[index].payment.clone(),
+                state.unsettled[&index].clone(),
+            )
+        };
+        result.set_status(self.prove_credits(&payment, &result, CALL_TIMEOUT).await?);
+        self.events
+            .count_event(format!("result {:?} None", result.status()));
+        let mut state = self.clients.0.lock();
+        state.payments[index].record_answer(&result, self.runtime.now_ms());
+        state.unsettled.remove(&index).map(drop)
     }
 
     /// Asks owners and standbys about random payments, mostly recent ones.
@@ -328,12 +378,24 @@ impl Cluster {
             PaymentQuery::Payment(payment)
         };
         let admission = self.choose_admission(shard)?;
-        let result = self
+        let mut result = self
             .runtime
-            .timeout(CALL_TIMEOUT, admission.get_status(&query))
+            .timeout(CALL_TIMEOUT, admission.prove_status(&query))
             .await?
             .ok()?;
-        self.clients.0.lock().payments[index].record_answer(&result, self.runtime.now_ms());
+        let evidence = decode(&result.evidence).unwrap_or_default();
+        proofs::assert_valid(&evidence);
+        let tracked = &mut self.clients.0.lock().payments[index];
+        tracked.record_answer(&result, self.runtime.now_ms());
+        // An expired payment's sequence number can be used while its sender's account is being read.
+        let needs_proof = matches!(
+            result.status(),
+            PaymentStatus::Debited | PaymentStatus::Failed | PaymentStatus::Superseded
+        );
+        assert!(
+            tracked.check_evidence(&mut result, &evidence) || !needs_proof,
+            "{result:?} has no evidence"
+        );
         Some(())
     }
 }

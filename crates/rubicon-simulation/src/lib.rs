@@ -16,6 +16,7 @@ mod history;
 mod liveness;
 mod message_faults;
 mod monitor;
+mod proofs;
 mod random_scenario;
 mod traffic;
 

@@ -22,10 +22,8 @@ use crate::{Admission, AdmissionError, OUTCOME_WINDOW_MS, PaymentQuery};
 const MAX_WATCHERS: usize = 4096;
 /// Concurrent ExportBlocks streams. Each holds at most two blocks.
 const MAX_EXPORTS: usize = 64;
-/// Concurrent status, account and master block reads.
+/// Concurrent status, settlement, account and master block reads.
 const MAX_READS: usize = 1024;
-/// Concurrent reads with a proof.
-const MAX_PROOFS: usize = 64;
 
 /// Serves the client API for the shards that a collator owns or stands by for.
 pub struct CollatorService {
@@ -37,7 +35,6 @@ pub struct CollatorService {
     watchers: Limit,
     exports: Limit,
     reads: Limit,
-    proofs: Limit,
 }
 
 /// Describes a deployment to clients.
@@ -104,7 +101,6 @@ impl CollatorService {
             watchers: Limit::new("max_subscriptions", MAX_WATCHERS),
             exports: Limit::new("max_exports", MAX_EXPORTS),
             reads: Limit::new("max_reads", MAX_READS),
-            proofs: Limit::new("max_proofs", MAX_PROOFS),
         }
     }
 
@@ -139,7 +135,7 @@ impl CollatorService {
         &self,
         locator: Option<proto::PaymentLocator>,
         include_evidence: bool,
-    ) -> Result<(&Admission, PaymentQuery, proto::PaymentResult), Status> {
+    ) -> Result<proto::PaymentResult, Status> {
         let locator = locator.unwrap_or_default();
         let parse_id = || parse_hash_field("id", &locator.id).map(|id| PaymentQuery::Id(Hash(id)));
         let (query, shard) = match locator.hint {
@@ -169,7 +165,7 @@ impl CollatorService {
                 false => admission.get_status(&query).await?,
             };
             let is_known = result.status() != proto::PaymentStatus::Unknown;
-            located = Ok((admission, query.clone(), result));
+            located = Ok(result);
             if is_known {
                 break;
             }
@@ -226,7 +222,7 @@ impl Rubicon for CollatorService {
     ) -> Reply<proto::PaymentResult> {
         let _permit = self.reads.acquire_permit()?;
         let request = request.into_inner();
-        let (_, _, result) = self
+        let result = self
             .locate_payment(request.locator, request.include_evidence)
             .await?;
         Ok(Response::new(result))
@@ -246,15 +242,6 @@ impl Rubicon for CollatorService {
         request: Request<proto::GetAccountRequest>,
     ) -> Reply<proto::GetAccountResponse> {
         self.read_account(request.into_inner())
-            .await
-            .map(Response::new)
-    }
-
-    async fn get_receipt(
-        &self,
-        request: Request<proto::GetReceiptRequest>,
-    ) -> Reply<proto::Receipt> {
-        self.build_receipt(request.into_inner().locator)
             .await
             .map(Response::new)
     }

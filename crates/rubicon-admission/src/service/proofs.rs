@@ -1,31 +1,15 @@
-//! Account reads and receipts, with the proofs that a client checks against the genesis.
+//! Reads of accounts, settlement and master blocks, with the proofs that a client checks.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use bytes::Bytes;
-use rubicon_client::evidence::AccountEntry;
-use rubicon_client::proto::{self, PaymentStatus};
+use rubicon_client::{evidence::AccountEntry, proto};
 use rubicon_master::FinalMasterBlock;
 use rubicon_payments::Account;
-use rubicon_replica::{FinalBlock, ShardHandle};
-use rubicon_runtime::Priority;
-use rubicon_types::{Address, Header, encode};
+use rubicon_types::{Address, encode};
 use tonic::Status;
 
-use super::{CollatorService, describe_read_error, parse_hash_field};
-use crate::{
-    EvidenceError,
-    answers::describe_execution,
-    settlement::{get_last_key, is_settled},
-    window::Resolution,
-};
-
-const MASTER_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
-
-async fn read_block(shard: &ShardHandle, height: u64) -> Result<Arc<FinalBlock>, Status> {
-    let block = shard.read_final_block(height).await;
-    block.map_err(|error| describe_read_error(shard.shard(), height, &error))
-}
+use super::{CollatorService, parse_hash_field};
+use crate::{EvidenceError, evidence::READ_TIMEOUT};
 
 impl From<EvidenceError> for Status {
     fn from(error: EvidenceError) -> Self {
@@ -43,7 +27,7 @@ impl CollatorService {
         height: u64,
     ) -> Result<Arc<FinalMasterBlock>, Status> {
         let start_height = self.master.get_state().height;
-        let block = self.master.fetch_block(height, MASTER_BLOCK_TIMEOUT).await;
+        let block = self.master.fetch_block(height, READ_TIMEOUT).await;
         block.ok_or_else(|| {
             let message = format!("no reachable node has master block {height}");
             // An indexer makes a permanent gap of a pruned block. Only new final blocks show that
@@ -53,29 +37,6 @@ impl CollatorService {
                 false => Status::unavailable(message),
             }
         })
-    }
-
-    async fn prove_header(
-        &self,
-        header: &Header,
-        master_height: u64,
-    ) -> Result<proto::FinalHeader, Status> {
-        let master = self.fetch_master_block(master_height).await?;
-        let index = master
-            .block
-            .headers
-            .iter()
-            .position(|certified| certified.header == *header);
-        index
-            .and_then(|_| {
-                Some((&rubicon_client::evidence::HeaderEvidence::prove(&master, header)?).into())
-            })
-            .ok_or_else(|| {
-                Status::internal(format!(
-                    "master block {master_height} does not list shard {} at height {}",
-                    header.shard, header.height
-                ))
-            })
     }
 
     pub(super) async fn read_account(
@@ -130,76 +91,6 @@ impl CollatorService {
             .await?;
         Ok(proto::GetSettlementResponse {
             evidence: encode(&evidence).into(),
-        })
-    }
-
-    pub(super) async fn build_receipt(
-        &self,
-        locator: Option<proto::PaymentLocator>,
-    ) -> Result<proto::Receipt, Status> {
-        let _permit = self.proofs.acquire_permit()?;
-        let (admission, query, _) = self.locate_payment(locator, false).await?;
-        let shard = admission.shard();
-        let execution = match admission.look_up_payment(&query).await?.resolution {
-            Resolution::Executed(execution) => execution,
-            Resolution::Pruned => {
-                return Err(Status::out_of_range(format!(
-                    "payment {} is older than the outcome window",
-                    query.id()
-                )));
-            }
-            _ => {
-                return Err(Status::not_found(format!(
-                    "no final block in the outcome window executed payment {}",
-                    query.id()
-                )));
-            }
-        };
-        let source = read_block(shard, execution.block.height).await?;
-        let payment = &source.block.externals[execution.index];
-        let state = self.master.get_state();
-        let key = get_last_key(shard.shard(), &execution.block);
-        let settled_at =
-            is_settled(&state, payment, &key).then_some(state.height.max(key.master_height));
-        let mut result = describe_execution(shard.shard(), &execution, settled_at);
-        result.id = Bytes::copy_from_slice(&payment.id().0);
-
-        let mut destinations = Vec::new();
-        if result.status() == PaymentStatus::Settled {
-            let shards: BTreeSet<u32> = payment
-                .recipients()
-                .map(|recipient| self.get_shard_number(&recipient.address))
-                .collect();
-            for entry in shards
-                .into_iter()
-                .map(|shard| &state.shards[shard as usize])
-            {
-                destinations.push(self.prove_header(&entry.header, entry.finalized_at).await?);
-            }
-        }
-        let block = source.block.clone();
-        let siblings = admission
-            .0
-            .runtime
-            .compute(Priority::Background, move || {
-                block.prove_outcomes(&[execution.index as u32])
-            })
-            .await;
-        Ok(proto::Receipt {
-            evidence: Default::default(),
-            result: Some(result),
-            payment: payment.as_bytes().clone(),
-            outcome_proof: encode(&(
-                execution.index as u32,
-                source.block.get_outcome_leaf(execution.index),
-                siblings,
-            ))
-            .into(),
-            source: Some(
-                self.prove_header(&source.block.header, execution.block.master_height)
-                    .await?,
-            ),
-            destinations,
         })
     }
 }

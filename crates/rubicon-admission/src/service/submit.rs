@@ -89,9 +89,7 @@ impl CollatorService {
         };
         let admission = self.find_shard(self.get_shard_number(&payment.sender()))?;
         let (mut sender, mut receiver) = admission.open_session(connection).await?;
-        sender
-            .submit_payments(request.wait_level(), vec![request.payment])
-            .await?;
+        sender.submit_payments(vec![request.payment]).await?;
         let result = receiver
             .receive_results()
             .await?
@@ -133,12 +131,7 @@ async fn forward_requests(
         unanswered.add_request(&request, 0).await?;
         let refusal = (!is_this_chain).then_some(Refusal::new(Reason::WrongChain, 0));
         if sender
-            .submit_or_refuse(
-                request.wait_level(),
-                request.payments,
-                &request.min_next_sequences,
-                refusal,
-            )
+            .submit_or_refuse(request.payments, &request.min_next_sequences, refusal)
             .await
             .is_err()
         {

@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_admission::{Admission, PaymentQuery, SessionSender};
-use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason, WaitLevel};
+use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
 use rubicon_replica::protocol::FLOW_CHANNEL;
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
-use rubicon_types::{Action, Limits, PaymentContent, Recipient, SignedPayment, TICK_MS};
+use rubicon_types::{Action, Address, Limits, PaymentContent, Recipient, SignedPayment, TICK_MS};
 
 use crate::{DESTINATION, SOURCE, get_header, wait_for_answer};
 
@@ -26,7 +26,7 @@ fn create_small_parameters() -> ChainParameters {
     }
 }
 
-fn get_admission(cluster: &Cluster) -> Admission {
+pub fn get_admission(cluster: &Cluster) -> Admission {
     let mut admissions = cluster
         .get_node(cluster.get_owner(SOURCE))
         .unwrap()
@@ -85,10 +85,7 @@ impl Session {
     async fn submit_payments(&mut self, payments: impl IntoIterator<Item = Bytes>) {
         let payments = Vec::from_iter(payments);
         self.submitted_count += payments.len();
-        self.sender
-            .submit_payments(WaitLevel::Settled, payments)
-            .await
-            .unwrap();
+        self.sender.submit_payments(payments).await.unwrap();
     }
 
     /// Submits `count` valid payments, which take their senders in rotation.
@@ -140,7 +137,7 @@ fn forged_copy_neither_displaces_nor_answers_for_the_genuine_payment() {
         let results = session.wait_for_results(cluster).await;
         let expected = [
             (PaymentStatus::Refused, Reason::BadSignature),
-            (PaymentStatus::Settled, Reason::None),
+            (PaymentStatus::Debited, Reason::None),
         ];
         assert_eq!(list_statuses(&results), expected.repeat(3));
         assert!(results[1].height == results[3].height && results[1].height == results[5].height);
@@ -192,7 +189,20 @@ fn unusable_payments_get_typed_answers() {
                 create(2, &|content| content.allow_gaps = false),
                 refuse(Reason::SequenceGap),
             ),
-            (create(3, &|_| {}), (PaymentStatus::Settled, Reason::None)),
+            (
+                create(2, &|content| content.sequence = u64::MAX - 1),
+                refuse(Reason::SequenceTooHigh),
+            ),
+            (
+                create(2, &|content| {
+                    content.action = Action::Transfers(vec![Recipient {
+                        address: Address([0; 32]),
+                        amount: 1,
+                    }])
+                }),
+                refuse(Reason::UnsafeAddress),
+            ),
+            (create(3, &|_| {}), (PaymentStatus::Debited, Reason::None)),
             (
                 create(3, &|content| content.reference = vec![1]),
                 refuse(Reason::SequencePending),
@@ -269,13 +279,13 @@ fn flood_at_twenty_times_capacity_is_answered_and_spares_other_connections() {
             "{unanswered_count} payments are queued"
         );
         let results = flood.wait_for_results(cluster).await;
-        let (settled, refused): (Vec<_>, Vec<_>) = results
+        let (debited, refused): (Vec<_>, Vec<_>) = results
             .iter()
-            .partition(|result| result.status() == PaymentStatus::Settled);
+            .partition(|result| result.status() == PaymentStatus::Debited);
         assert!(
-            settled.len() as u64 >= 18 * BLOCK_PAYMENTS,
-            "{} payments settled",
-            settled.len()
+            debited.len() as u64 >= 18 * BLOCK_PAYMENTS,
+            "{} payments debited",
+            debited.len()
         );
         assert!(
             refused
@@ -298,12 +308,12 @@ fn queued_payments_that_cannot_reach_a_block_take_no_capacity() {
         };
         (session.submit_payments((0..8 * BLOCK_PAYMENTS).map(create))).await;
         let results = session.wait_for_results(cluster).await;
-        let (settled, refused): (Vec<_>, Vec<_>) =
-            (results.iter()).partition(|result| result.status() == PaymentStatus::Settled);
-        assert!(!settled.is_empty() && !refused.is_empty());
+        let (debited, refused): (Vec<_>, Vec<_>) =
+            (results.iter()).partition(|result| result.status() == PaymentStatus::Debited);
+        assert!(!debited.is_empty() && !refused.is_empty());
         let blocks = cluster.history.list_blocks(SOURCE);
         let external_counts = (blocks.iter()).map(|block| block.block.header.external_count);
-        assert_eq!(external_counts.sum::<u32>() as usize, settled.len());
+        assert_eq!(external_counts.sum::<u32>() as usize, debited.len());
     });
 }
 
@@ -331,7 +341,7 @@ fn five_second_stall_with_a_status_flood_refuses_nothing() {
         assert!(
             results
                 .iter()
-                .all(|result| result.status() == PaymentStatus::Settled)
+                .all(|result| result.status() == PaymentStatus::Debited)
         );
     });
 }

@@ -5,6 +5,7 @@ mod byzantine;
 mod capacity;
 mod clocks;
 mod crashes;
+mod evidence;
 mod failover;
 mod mock_collator;
 mod providers;

@@ -1,0 +1,126 @@
+//! The evidence that collators serve, across pauses and failovers.
+
+use rubicon_admission::{Admission, EvidenceError, PaymentQuery};
+use rubicon_client::{
+    evidence::{AccountEntry, Evidence},
+    proto::PaymentStatus,
+};
+use rubicon_payments::Account;
+use rubicon_simulation::{ChainParameters, Fault, run_scenario};
+use rubicon_types::{Action, Address, PaymentContent, SecretKey, Verdict, decode, verify_outcomes};
+
+use crate::{DESTINATION, SOURCE, admission::get_admission, wait_for_answer};
+
+async fn read_balance(admission: &Admission, address: Address) -> Result<u64, EvidenceError> {
+    match &admission.prove_current_account(address).await?.accounts[0].1 {
+        AccountEntry::Present(bytes, _) => Ok(Account::from_bytes(bytes).unwrap().balance),
+        AccountEntry::Absent(_) => Ok(0),
+    }
+}
+
+#[test]
+fn balance_of_a_woken_or_isolated_owner_is_current_or_unavailable() {
+    for is_paused in [true, false] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            cluster.wait_for_blocks(2, 10_000).await;
+            let (owner, admission) = (cluster.get_owner(SOURCE), get_admission(cluster));
+            let mut address = cluster.chain.get_address(SOURCE, 1);
+            address.0[31] ^= 1;
+            assert_eq!(read_balance(&admission, address).await, Ok(0));
+            let end_ms = cluster.runtime.now_ms() + 10_000;
+            match is_paused {
+                true => cluster.start_fault(&[owner], Fault::Pause, 10_000),
+                false => cluster.set_filter(move |delivery| {
+                    (delivery.recipient != owner).then_some(delivery.payload)
+                }),
+            }
+            let payment = cluster.submit_payment(DESTINATION, &[address], 7);
+            wait_for_answer(cluster, payment, PaymentStatus::Settled, 7_000).await;
+            if !is_paused {
+                assert!(matches!(
+                    read_balance(&admission, address).await,
+                    Err(EvidenceError::Unavailable(_))
+                ));
+            }
+            cluster.runtime.sleep_until_ms(end_ms).await;
+            cluster.clear_filter();
+            assert_eq!(read_balance(&admission, address).await, Ok(7));
+        });
+    }
+}
+
+#[test]
+fn bounce_is_proved_while_the_recipients_owner_is_down() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let key = &cluster.chain.accounts[DESTINATION.index()][3];
+        let closing = cluster.submit_content(&cluster.create_content(key, Action::Close), key);
+        wait_for_answer(cluster, closing, PaymentStatus::Settled, 5_000).await;
+        cluster.start_fault(&[cluster.get_owner(DESTINATION)], Fault::Kill, 10_000);
+        let open_address = cluster.chain.get_address(DESTINATION, 4);
+        let bounced = cluster.submit_payment(SOURCE, &[open_address, key.address()], 5);
+        let settled = cluster.submit_payment(SOURCE, &[open_address], 5);
+        wait_for_answer(cluster, bounced, PaymentStatus::Bounced, 8_000).await;
+        wait_for_answer(cluster, settled, PaymentStatus::Settled, 1_000).await;
+    });
+}
+
+#[test]
+fn skipped_number_and_unknown_sender_have_evidence() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let key = &cluster.chain.accounts[SOURCE.index()][3];
+        let skipped = cluster.sign_content(&cluster.create_content(key, Action::Close), key);
+        let removal = Action::SetForwarding {
+            target: key.address(),
+            share_basis_points: 0,
+        };
+        let skipping = PaymentContent {
+            allow_gaps: true,
+            ..cluster.create_content(key, removal)
+        };
+        wait_for_answer(
+            cluster,
+            cluster.submit_content(&skipping, key),
+            PaymentStatus::Settled,
+            5_000,
+        )
+        .await;
+        let prove_status = async |payment| -> Evidence {
+            let result = get_admission(cluster)
+                .prove_status(&PaymentQuery::Payment(payment))
+                .await;
+            decode(&result.unwrap().evidence).unwrap()
+        };
+        let proof = prove_status(skipped.clone()).await.outcomes.remove(0);
+        assert!(verify_outcomes(
+            &proof.block.header,
+            &proof.leaves,
+            &proof.nodes
+        ));
+        assert_eq!(
+            proof.leaves[0]
+                .1
+                .decide_payment(&skipped, proof.block.header.chain_time_ms),
+            Some(Verdict::Superseded)
+        );
+
+        let mut keys = (0..).map(|byte| SecretKey::from_seed(&[byte; 32]));
+        let unknown_key = keys
+            .find(|key| key.address().shard(cluster.chain.parameters.shard_count) == SOURCE)
+            .unwrap();
+        let expired = PaymentContent {
+            sender: unknown_key.address(),
+            expires_at_ms: 0,
+            ..skipping
+        };
+        let proof = prove_status(cluster.sign_content(&expired, &unknown_key))
+            .await
+            .accounts
+            .remove(0);
+        let header = proof.block.unwrap().header;
+        assert!(
+            matches!(&proof.accounts[0].1, AccountEntry::Absent(path) if path.verify(&header, &expired.sender))
+        );
+    });
+}
