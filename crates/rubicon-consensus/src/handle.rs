@@ -61,7 +61,7 @@ impl MasterChain {
     }
 
     /// Returns a final state that is at least as new as a synced validator's at the time of the
-    /// call. It takes a round trip, and waits for as long as no validator answers.
+    /// call. It takes a round trip, and waits for as long as too few validators answer.
     pub async fn refresh_state(&self) -> Arc<MasterState> {
         self.refresher.refresh_chain(&self.chain).await;
         self.get_state()

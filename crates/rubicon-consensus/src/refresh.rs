@@ -1,4 +1,4 @@
-//! Confirms with a validator that this process has the newest final block.
+//! Confirms with validators that this process has the newest final block.
 
 use std::{
     sync::{
@@ -8,43 +8,54 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use rubicon_types::{TICK_MS, compute_quorum};
 use tokio::sync::Mutex;
 
 use crate::{chain::Chain, follower::request_update};
 
-/// How long to wait for the first validator. The wait doubles with each further one.
-const FIRST_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_TIMEOUT: Duration = Duration::from_millis(800);
-const RETRY_DELAY: Duration = Duration::from_millis(5);
+/// How long to wait for one validator before asking all.
+const SINGLE_TIMEOUT: Duration = Duration::from_millis(250);
+const BROADCAST_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// One validator cannot confirm an older head, since it may have been cut off with this process.
+const MAX_HEAD_AGE_MS: u64 = TICK_MS + 100;
 
-/// Lets concurrent readers share one round trip.
+/// Lets concurrent readers share one round of requests.
 #[derive(Default)]
 pub(crate) struct Refresher {
-    /// The number of requests started.
-    request_count: AtomicU64,
-    /// The number and the validator of the last request that succeeded.
-    last_success: Mutex<Option<(u64, u16)>>,
+    started_round_count: AtomicU64,
+    /// The number, from 1, of the last round that succeeded.
+    confirmed_round: Mutex<u64>,
 }
 
 impl Refresher {
-    /// Returns once a request that started after this call has brought `chain` up to date.
+    /// Returns once a round that started after this call has brought `chain` up to date.
     pub async fn refresh_chain(&self, chain: &Arc<Chain>) {
-        let earlier_count = self.request_count.load(Ordering::SeqCst);
-        let mut last_success = self.last_success.lock().await;
-        let mut validator = match *last_success {
-            Some((number, _)) if number > earlier_count => return,
-            Some((_, validator)) => validator,
-            None => chain.node.select_peer(),
-        };
-        let mut timeout = FIRST_TIMEOUT;
-        loop {
-            let number = self.request_count.fetch_add(1, Ordering::SeqCst) + 1;
-            if request_update(chain, validator, false, timeout).await {
-                *last_success = Some((number, validator));
-                return;
+        let earlier_count = self.started_round_count.load(Ordering::SeqCst);
+        let mut confirmed_round = self.confirmed_round.lock().await;
+        while *confirmed_round <= earlier_count {
+            let round = self.started_round_count.fetch_add(1, Ordering::SeqCst) + 1;
+            match confirm_with_one(chain).await || confirm_with_all(chain).await {
+                true => *confirmed_round = round,
+                false => chain.node.runtime.sleep(RETRY_DELAY).await,
             }
-            chain.node.runtime.sleep(RETRY_DELAY).await;
-            (validator, timeout) = (chain.node.select_peer(), MAX_TIMEOUT.min(2 * timeout));
         }
     }
+}
+
+async fn confirm_with_one(chain: &Arc<Chain>) -> bool {
+    request_update(chain, chain.node.select_peer(), false, SINGLE_TIMEOUT).await
+        && chain.node.runtime.now_ms() <= chain.get_head().state.time_ms + MAX_HEAD_AGE_MS
+}
+
+/// Whether so many validators confirm the head that every quorum includes one of them.
+async fn confirm_with_all(chain: &Arc<Chain>) -> bool {
+    let validator_count = chain.node.validator_nodes.len();
+    let required_count = validator_count - compute_quorum(validator_count) + 1;
+    let requests: FuturesUnordered<_> = (0..validator_count as u16)
+        .map(|validator| request_update(chain, validator, false, BROADCAST_TIMEOUT))
+        .collect();
+    let confirmations = requests.filter(|is_current| ready(*is_current));
+    confirmations.take(required_count).count().await == required_count
 }

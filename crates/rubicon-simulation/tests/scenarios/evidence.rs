@@ -28,10 +28,13 @@ fn balance_of_a_woken_or_isolated_owner_is_current_or_unavailable() {
             address.0[31] ^= 1;
             assert_eq!(read_balance(&admission, address).await, Ok(0));
             let end_ms = cluster.runtime.now_ms() + 10_000;
+            // The validator that is cut off with the owner has an equally old chain.
+            let isolated = [owner, cluster.chain.list_verifiers(SOURCE)[0]];
             match is_paused {
                 true => cluster.start_fault(&[owner], Fault::Pause, 10_000),
                 false => cluster.set_filter(move |delivery| {
-                    (delivery.recipient != owner).then_some(delivery.payload)
+                    (isolated.contains(&delivery.origin) == isolated.contains(&delivery.recipient))
+                        .then_some(delivery.payload)
                 }),
             }
             let payment = cluster.submit_payment(DESTINATION, &[address], 7);
