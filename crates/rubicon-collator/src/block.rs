@@ -1,6 +1,6 @@
 //! A block's inputs, the built block, and the hashes that commit to its externals.
 
-use std::{fmt, sync::OnceLock};
+use std::fmt;
 
 use bytes::Bytes;
 use rubicon_types::{
@@ -51,8 +51,6 @@ pub struct Block<E: Executor> {
     pub(crate) credits: CreditIndex,
     pub(crate) external_lts: Vec<u64>,
     pub(crate) charges: Vec<Charge>,
-    /// Built on the first proof, since only an owner's blocks are asked for one.
-    pub(crate) outcome_tree: OnceLock<merkle::Tree>,
 }
 
 impl<E: Executor> Block<E> {
@@ -87,22 +85,6 @@ impl<E: Executor> Block<E> {
         self.get_leaves().get_leaf(index)
     }
 
-    /// The Merkle path of the leaf of the external at `index`.
-    pub fn prove_outcome(&self, index: usize) -> Vec<Hash> {
-        self.get_outcome_tree().prove_leaf(index)
-    }
-
-    /// The multiproof of the leaves at the strictly ascending `indexes`, for
-    /// [`verify_outcomes`](rubicon_types::verify_outcomes).
-    pub fn prove_outcomes(&self, indexes: &[u32]) -> Vec<Hash> {
-        self.get_outcome_tree().prove_leaves(indexes)
-    }
-
-    fn get_outcome_tree(&self) -> &merkle::Tree {
-        self.outcome_tree
-            .get_or_init(|| self.get_leaves().build_tree())
-    }
-
     #[inline]
     pub(crate) fn get_leaves(&self) -> OutcomeLeaves<'_, E> {
         OutcomeLeaves {
@@ -128,7 +110,6 @@ impl<E: Executor> Clone for Block<E> {
             diff: self.diff.clone(),
             record: self.record.clone(),
             credits: self.credits.clone(),
-            outcome_tree: OnceLock::new(),
         }
     }
 }

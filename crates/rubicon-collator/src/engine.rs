@@ -1,7 +1,5 @@
 //! Builds, decodes, applies and re-plans the blocks of one shard.
 
-use std::sync::OnceLock;
-
 use bytes::Bytes;
 use rubicon_types::{EpochConfig, Hash, Header, Limits, MAX_SHARDS, ProcessingPosition, ShardId};
 
@@ -199,7 +197,6 @@ impl<E: Executor> Engine<E> {
             charges: results.charges,
             diff,
             credits,
-            outcome_tree: OnceLock::new(),
         })
     }
 
@@ -255,7 +252,6 @@ impl<E: Executor> Engine<E> {
             diff,
             record,
             credits,
-            outcome_tree: OnceLock::new(),
         };
         let outcomes_root = block.get_leaves().build_tree().root();
         check_field(

@@ -79,8 +79,6 @@ pub fn build_outcome_tree(outcomes: impl Iterator<Item = (Hash, u8)>) -> Tree {
     crate::build_outcome_tree(crate::v1::EPOCH, leaves)
 }
 
-pub use crate::v1::verify_outcome;
-
 /// A tree with all of its levels, for making proofs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tree {

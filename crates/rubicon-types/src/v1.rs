@@ -3,7 +3,7 @@
 //! A header has no bounce fields. An outcome leaf is `BLAKE3(id:32 outcome:u8 zeros:31)`. Records
 //! and traces have format version 1, and hold no [`Charge`](crate::Charge) or bounce.
 
-use crate::{Hash, Header, OutcomeLeaf, merkle};
+use crate::{Hash, OutcomeLeaf, merkle};
 
 /// The only epoch of protocol version 1.
 pub const EPOCH: u32 = 0;
@@ -21,25 +21,4 @@ pub(crate) fn encode_outcome_leaf(leaf: OutcomeLeaf) -> [u8; 64] {
     let mut block = merkle::join_pair(&leaf.id, &Hash::ZERO);
     block[32] = leaf.outcome;
     block
-}
-
-/// Whether `siblings` prove that the external `id` at `index` of the version 1 block with `header`
-/// had `outcome`.
-#[must_use]
-pub fn verify_outcome(
-    header: &Header,
-    index: u32,
-    id: &Hash,
-    outcome: u8,
-    siblings: &[Hash],
-) -> bool {
-    let leaf = Hash::of(&encode_outcome_leaf(create_outcome_leaf(*id, outcome)));
-    let leaf_count = header.external_count.into();
-    merkle::verify_proof(
-        &header.outcomes_root,
-        leaf_count,
-        index.into(),
-        leaf,
-        siblings,
-    )
 }
