@@ -168,6 +168,12 @@ impl Client {
         trace
             .entries
             .sort_by_key(|entry| (entry.logical_time, entry.shard));
+        // Only the indexer with the debit, which is the first entry, has every reference.
+        if let Some((debit, others)) = trace.entries.split_first_mut() {
+            for entry in others {
+                entry.reference = debit.reference.clone();
+            }
+        }
         trace.is_complete = trace.pending.is_empty();
         Ok(())
     }

@@ -111,7 +111,7 @@ pub struct NodeConfig {
     /// The size to which the log is pruned. See [`disk_budget_bytes`](Self::disk_budget_bytes).
     pub disk_budget_mib: Option<NonZeroU64>,
     /// How long an indexer keeps the history. By default it keeps all of it.
-    pub retention_hours: Option<u64>,
+    pub retention_hours: Option<NonZeroU64>,
     /// The log format.
     #[serde(default)]
     pub log_format: LogFormat,

@@ -1,59 +1,73 @@
 //! The indexer's errors.
 
-use rubicon_client::ClientError;
-use rubicon_types::DecodeError;
-use tonic::{Code, Status};
+use std::io;
 
-const REBUILD_ADVICE: &str = "move the directory `history` out of data_directory and restart. The \
-    indexer rebuilds it from what the collators still have; to keep older history, copy the directory \
-    of a stopped indexer instead";
+use rubicon_client::{ClientError, Code};
+use rubicon_types::Hash;
+use tonic::Status;
 
 /// Why the indexer cannot start, continue or answer.
 #[derive(Debug, thiserror::Error)]
 pub enum IndexerError {
-    /// The database failed.
-    #[error(
-        "the history database failed ({0}). If its disk is writable and has free space, it is damaged: {REBUILD_ADVICE}"
-    )]
-    Database(fjall::Error),
+    /// The disk refused an operation.
+    #[error("cannot use data_directory: {0}")]
+    Io(#[from] io::Error),
     /// Another process has the database open.
-    #[error("the history database is locked; stop the other indexer that uses this data_directory")]
+    #[error("data_directory is locked; stop the other indexer that uses it")]
     Locked,
-    /// A stored row is missing or malformed.
-    #[error("the history database is damaged ({0}): {REBUILD_ADVICE}")]
-    Damaged(#[from] DecodeError),
-    /// The directory belongs to another chain or format version.
-    #[error("the history database has {name} {found}; expected {expected}")]
-    Incompatible {
-        /// What differs.
-        name: &'static str,
-        /// The stored value.
-        found: String,
-        /// This process's value.
-        expected: String,
+    /// A stored file or row is missing or malformed.
+    #[error("the index is damaged ({0}), and is being rebuilt from the archive")]
+    Damaged(String),
+    /// The directory belongs to another chain.
+    #[error("data_directory has chain id {found}; expected {expected}")]
+    WrongChain {
+        /// The stored chain id.
+        found: Hash,
+        /// The chain id of the genesis.
+        expected: Hash,
     },
+    /// The database of version 0.3.0 cannot be read.
+    #[error(
+        "cannot migrate the database in `history` ({0}). Replace that directory with a copy from \
+         another indexer, or move it away to continue without the blocks that only it holds"
+    )]
+    Migration(String),
+    /// A final block does not follow from its parent and its inbound queue.
+    #[error("cannot index a final block: {0}")]
+    InvalidBlock(String),
     /// A request is invalid or has no answer here.
     #[error(transparent)]
-    Client(#[from] ClientError),
+    Request(#[from] ClientError),
     /// A background task was cancelled or panicked.
     #[error(transparent)]
     Task(#[from] tokio::task::JoinError),
 }
 
+pub(crate) type Result<T, E = IndexerError> = std::result::Result<T, E>;
+
 impl IndexerError {
-    /// Whether this is a request's error with `code`.
-    pub(crate) fn has_code(&self, code: Code) -> bool {
-        matches!(self, Self::Client(error) if error.code == code)
+    pub(crate) fn new_request(code: Code, message: impl ToString) -> Self {
+        ClientError::new(code, message.to_string()).into()
+    }
+
+    pub(crate) fn new_invalid_block(reason: impl ToString) -> Self {
+        Self::InvalidBlock(reason.to_string())
     }
 }
 
-pub(crate) type Result<T, E = IndexerError> = std::result::Result<T, E>;
-
-impl From<fjall::Error> for IndexerError {
-    fn from(error: fjall::Error) -> Self {
+impl From<lsm_tree::Error> for IndexerError {
+    /// A full disk or a lack of file descriptors is no reason to delete the database. A truncated
+    /// file causes `InvalidInput`, from a seek to its trailer.
+    fn from(error: lsm_tree::Error) -> Self {
+        use io::ErrorKind::{InvalidInput, NotFound};
         match error {
-            fjall::Error::Locked => Self::Locked,
-            other => Self::Database(other),
+            lsm_tree::Error::Io(error)
+                if error.raw_os_error().is_some()
+                    && !matches!(error.kind(), NotFound | InvalidInput) =>
+            {
+                Self::Io(error)
+            }
+            other => Self::Damaged(other.to_string()),
         }
     }
 }
@@ -61,8 +75,8 @@ impl From<fjall::Error> for IndexerError {
 impl From<IndexerError> for Status {
     fn from(error: IndexerError) -> Self {
         match error {
-            IndexerError::Client(error) => error.into(),
-            other => Self::internal(other.to_string()),
+            IndexerError::Request(error) => error.into(),
+            other => Self::unavailable(other.to_string()),
         }
     }
 }

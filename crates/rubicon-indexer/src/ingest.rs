@@ -1,146 +1,322 @@
-//! Turns one exported block into database rows.
+//! Turns one block's trace into rows.
 
-use bytes::Bytes;
+use borsh::BorshSerialize;
+use rubicon_client::proto::EntryKind;
+use rubicon_payments::Payments;
 use rubicon_types::{
-    BlockTrace, DecodeError, Hash, Header, Message, Outcome, QueueKey, ShardId, TracedSource,
+    Address, BlockTrace, Hash, Message, Outcome, QueueKey, SignedPayment, SourceBlock, TraceEvent,
+    TracedMessage, TracedSource, Transfer, TransferKind, build_outcome_tree, encode,
 };
 
 use crate::{
-    schema::{
-        BlockId, BlockRow, Location, MESSAGES_PER_PAGE, ORIGINS_PER_PAGE, SlotRow, StoredMessage,
-        StoredSource, encode_payment_key, encode_slot_key, is_in_gap,
+    IndexerError,
+    database::Row,
+    error::Result,
+    inbound::Inbound,
+    keys::{
+        AccountIndex, BlockPart, Location, MAX_ORDINAL, encode_block_prefix, encode_content_key,
+        encode_index_key, encode_payment_key,
     },
-    verify::{VerifiedMessage, VerifiedTrace, verify_trace},
+    reader::Reader,
+    rows::{
+        BlockEntry, BlockRow, Emission, MessageBody, PAGE_LENGTH, SlotRow, StoredMessage,
+        StoredPayment, StoredTransfer, compute_page_roots,
+    },
+    source::LoadedBlock,
+    v1,
 };
 
-/// The rows of one shard block.
-pub(crate) struct BlockRows {
-    pub block: BlockRow,
-    /// In key order.
-    pub content: Vec<(Vec<u8>, Vec<u8>)>,
-    pub payment_keys: Vec<[u8; 17]>,
-    /// In key order.
-    pub slots: Vec<([u8; 16], SlotRow)>,
+/// A block to store, with everything that its rows depend on.
+pub(crate) struct TracedBlock {
+    pub row: BlockRow,
+    pub block: LoadedBlock,
+    pub trace: BlockTrace,
+    pub inbound: Inbound,
+    /// The executor of the chain's first epoch.
+    pub first_executor: Payments,
 }
 
-/// What ingesting the blocks of one master block needs to know.
-#[derive(Clone, Debug)]
-pub(crate) struct IngestContext {
-    pub chain_id: Hash,
-    pub shard_count: u8,
-    pub master_height: u64,
-    pub gaps: Vec<(u64, u64)>,
-    /// The newest height of each shard that is committed before these blocks.
-    pub committed_heights: Vec<u64>,
-}
-
-impl IngestContext {
-    /// Whether the block that emitted the message at `key` is certain to be stored. A block that is
-    /// not committed yet can still fall into a gap.
-    fn is_source_stored(&self, key: &QueueKey) -> bool {
-        let committed_height = self.committed_heights.get(key.source_shard.index());
-        committed_height.is_some_and(|&height| key.source_height <= height)
-            && !is_in_gap(&self.gaps, key.master_height)
-    }
-
-    /// Fails unless `trace` is the trace of the block with `header`.
-    pub fn create_rows(&self, header: &Header, trace: Bytes) -> Result<BlockRows, DecodeError> {
-        let trace = BlockTrace::decode(trace)?;
-        let verified = verify_trace(&trace, header, &self.chain_id, self.shard_count)?;
-        let block = BlockRow {
-            master_height: self.master_height,
-            header: header.clone(),
-            position: trace.position.clone(),
-        };
-        let mut rows = BlockRows {
-            content: self.encode_pages(block.id(), &verified),
-            payment_keys: Vec::with_capacity(verified.payment_ids.len()),
-            slots: Vec::with_capacity(verified.messages.len()),
-            block,
-        };
-        for (ordinal, message) in (0..).zip(&verified.messages) {
-            let location = Location::new(header.height, ordinal);
-            if message.starts_slot {
-                rows.slots.push((
-                    encode_slot_key(&message.account, header.shard, location),
-                    SlotRow::default(),
-                ));
-            }
-            let (_, slot) = rows
-                .slots
-                .last_mut()
-                .ok_or_else(|| DecodeError("a message is outside any slot".into()))?;
-            slot.length += 1;
-            if let TracedSource::External { input_index, .. } = message.traced.source
-                && Outcome::try_from(message.traced.outcome)?.consumes_sequence()
-            {
-                slot.has_debit = true;
-                rows.payment_keys.push(encode_payment_key(
-                    &verified.payment_ids[input_index as usize],
-                    header.shard,
-                    location,
-                ));
-            }
+impl Reader<'_> {
+    /// Writes the rows of `traced`. Returns whether a source block verifies each internal message.
+    pub fn write_block(&mut self, traced: &TracedBlock) -> Result<bool> {
+        let header = &traced.trace.header;
+        let message_count = header.external_count.saturating_add(header.internal_count);
+        if message_count > MAX_ORDINAL {
+            return Err(IndexerError::new_invalid_block(format!(
+                "it has {message_count} messages; the limit is {MAX_ORDINAL}"
+            )));
         }
-        rows.slots
-            .sort_unstable_by_key(|&(key, _)| u128::from_be_bytes(key));
-        Ok(rows)
-    }
-
-    fn encode_pages(&self, block: BlockId, trace: &VerifiedTrace<'_>) -> Vec<(Vec<u8>, Vec<u8>)> {
-        let mut pages = Vec::new();
-        let mut page = Vec::new();
-        for (page_index, messages) in (0..).zip(trace.messages.chunks(MESSAGES_PER_PAGE as usize)) {
-            page.clear();
-            let mut previous_lt = 0;
-            for message in messages {
-                self.convert_message(message)
-                    .write_to(&mut page, block, previous_lt);
-                previous_lt = message.traced.lt;
-            }
-            pages.push((block.encode_message_page_key(page_index), page.clone()));
-        }
-        for (destination, origins) in (0..).map(ShardId).zip(&trace.origins) {
-            for (page_index, origins) in (0..).zip(origins.chunks(ORIGINS_PER_PAGE as usize)) {
-                let page = origins.iter().flat_map(|origin| origin.encode()).collect();
-                pages.push((block.encode_slice_page_key(destination, page_index), page));
-            }
-        }
-        pages
-    }
-
-    fn convert_message<'a>(&self, message: &VerifiedMessage<'a>) -> StoredMessage<'a> {
-        let &VerifiedMessage {
-            account,
-            starts_group,
-            starts_slot,
+        let mut writer = BlockWriter {
+            reader: self,
             traced,
-        } = message;
-        let source = match traced.source {
-            TracedSource::External { input_index, bytes } => StoredSource::External {
-                input_index,
-                payment: bytes,
-            },
+            index_rows: Vec::with_capacity(2 * message_count as usize),
+            messages: Vec::with_capacity(message_count as usize),
+            payments: vec![None; header.external_count as usize],
+            account: Address::default(),
+            slot: SlotRow::default(),
+            has_entries: false,
+        };
+        for event in traced.trace.events() {
+            match event.map_err(IndexerError::new_invalid_block)? {
+                TraceEvent::Group => {}
+                TraceEvent::Slot(account) => {
+                    writer.finish_slot();
+                    writer.account = account;
+                }
+                TraceEvent::Message(message) => writer.add_message(&message)?,
+            }
+        }
+        writer.finish_slot();
+        let is_verified = !writer
+            .messages
+            .iter()
+            .any(|message| matches!(message.body, MessageBody::Unverified));
+        writer.write_rows()?;
+        metrics::counter!("rubicon_indexer_payments_total").increment(header.external_count.into());
+        Ok(is_verified)
+    }
+}
+
+struct BlockWriter<'a, 'b> {
+    reader: &'a mut Reader<'b>,
+    traced: &'a TracedBlock,
+    index_rows: Vec<Row>,
+    /// In execution order.
+    messages: Vec<StoredMessage>,
+    /// In input order.
+    payments: Vec<Option<StoredPayment<'a>>>,
+    /// The current slot: its account, its row so far, and whether it has a statement entry.
+    account: Address,
+    slot: SlotRow,
+    has_entries: bool,
+}
+
+impl BlockWriter<'_, '_> {
+    /// The location of the next message.
+    fn get_location(&self) -> Location {
+        Location::new(self.traced.trace.header.height, self.messages.len() as u32)
+    }
+
+    fn add_account_row(
+        &mut self,
+        index: AccountIndex<'_>,
+        location: Location,
+        value: impl BorshSerialize,
+    ) {
+        let prefix = self.reader.encode_prefix(index, &self.account);
+        self.index_rows
+            .push((encode_index_key(&prefix, location), encode_short(&value)));
+    }
+
+    fn finish_slot(&mut self) {
+        let slot = std::mem::take(&mut self.slot);
+        if std::mem::take(&mut self.has_entries) {
+            let index = match slot.next_sequence {
+                0 => AccountIndex::CreditSlots,
+                _ => AccountIndex::DebitSlots,
+            };
+            let start = Location(self.get_location().0 - u64::from(slot.message_count));
+            self.add_account_row(index, start, slot);
+        }
+    }
+
+    fn add_message(&mut self, message: &TracedMessage<'_>) -> Result<()> {
+        let prior_change = self.slot.change;
+        let outcome =
+            Outcome::try_from(message.outcome).map_err(IndexerError::new_invalid_block)?;
+        let body = match message.source {
+            TracedSource::External { input_index, .. } => {
+                self.add_payment(message, outcome, input_index as usize);
+                MessageBody::Payment { input_index }
+            }
             TracedSource::Internal {
                 key,
                 emitted_lt,
                 payload,
-            } => StoredSource::Internal {
-                key,
-                inbound: (!self.is_source_stored(&key)).then_some(Message {
-                    destination: account,
+            } => {
+                let inbound = Message {
+                    destination: self.account,
                     lt: emitted_lt,
                     payload,
-                }),
-                emitted: traced.emitted().next(),
-            },
+                };
+                match self.traced.inbound.get_message(key) == Some(inbound) {
+                    true => {
+                        MessageBody::Transfer(self.add_transfer(message, outcome, key, inbound)?)
+                    }
+                    false => MessageBody::Unverified,
+                }
+            }
         };
-        StoredMessage {
-            starts_group,
-            starts_slot,
-            outcome: traced.outcome,
-            lt: traced.lt,
-            source,
+        self.slot.message_count += 1;
+        self.messages.push(StoredMessage { prior_change, body });
+        Ok(())
+    }
+
+    /// Records that the next message is a statement entry, which changes the balance by `change`.
+    fn add_entry(&mut self, change: u64, reference: &[u8]) {
+        self.has_entries = true;
+        self.slot.change = self.slot.change.wrapping_add(change);
+        if !reference.is_empty() {
+            self.add_account_row(AccountIndex::Reference(reference), self.get_location(), ());
         }
     }
+
+    fn add_payment(&mut self, message: &TracedMessage<'_>, outcome: Outcome, input_index: usize) {
+        let (header, payment) = (
+            &self.traced.trace.header,
+            &self.traced.block.payments()[input_index],
+        );
+        let charge = match header.epoch {
+            rubicon_types::v1::EPOCH => {
+                v1::derive_charge(&self.traced.first_executor, payment, outcome)
+            }
+            _ => message.charge,
+        };
+        if outcome.consumes_sequence() {
+            let sent = payment
+                .recipients()
+                .filter(|_| outcome == Outcome::Executed);
+            let debited = sent
+                .map(|recipient| recipient.amount)
+                .fold(charge.fee, u64::wrapping_add);
+            self.add_entry(debited.wrapping_neg(), payment.reference());
+            self.slot.next_sequence = payment.sequence() + 1;
+            let value = encode_short(&(header.shard, self.get_location()));
+            self.index_rows
+                .push((encode_payment_key(payment.id()).into(), value));
+        }
+        let bytes = payment.as_bytes()[..].into();
+        self.payments[input_index] = Some(StoredPayment {
+            lt: message.lt,
+            outcome,
+            charge,
+            bytes,
+        });
+    }
+
+    fn add_transfer(
+        &mut self,
+        message: &TracedMessage<'_>,
+        outcome: Outcome,
+        key: QueueKey,
+        inbound: Message<'_>,
+    ) -> Result<StoredTransfer> {
+        let decode = |message: Message<'_>| {
+            Transfer::decode(message.payload).map_err(IndexerError::new_invalid_block)
+        };
+        let transfer = decode(inbound)?;
+        let emitted = match message.emitted().next() {
+            Some(emitted) => Some((emitted.destination, decode(emitted)?.amount)),
+            None => None,
+        };
+        let kind = match (transfer.kind, transfer.hops) {
+            (TransferKind::Bounce, _) => EntryKind::Bounce,
+            (TransferKind::Credit, 0) => EntryKind::Credit,
+            (TransferKind::Credit, _) => EntryKind::Forward,
+        };
+        let reference = self.find_reference(kind, key, &transfer.payment_id)?;
+        self.add_entry(
+            transfer.amount - emitted.map_or(0, |(_, amount)| amount),
+            &reference,
+        );
+        Ok(StoredTransfer {
+            emission: Emission {
+                master_height: key.master_height,
+                shard: key.source_shard,
+                lt: inbound.lt,
+            },
+            lt: message.lt,
+            outcome,
+            kind: kind as u8,
+            amount: transfer.amount,
+            emitted,
+            reference,
+            payment_id: transfer.payment_id,
+            sender: transfer.sender,
+        })
+    }
+
+    /// A forward or bounce has a reference only if the debit of the payment `id` is stored here.
+    fn find_reference(&mut self, kind: EntryKind, key: QueueKey, id: &Hash) -> Result<Vec<u8>> {
+        Ok(match kind {
+            EntryKind::Credit => self.traced.inbound.get_reference(key, id).to_vec(),
+            _ => self
+                .reader
+                .find_debit(id)?
+                .map_or_else(Vec::new, |debit| debit.payment.reference().to_vec()),
+        })
+    }
+
+    fn write_rows(mut self) -> Result<()> {
+        let TracedBlock {
+            row, block, trace, ..
+        } = self.traced;
+        let (header, master_height) = (&trace.header, row.inclusion.summary.height);
+        let id = SourceBlock {
+            master_height,
+            shard: header.shard,
+            height: header.height,
+        };
+        let create_row =
+            |part, value: Vec<u8>| (encode_content_key(id, part, 0).into(), value.into());
+        let payments = Vec::from_iter(self.payments.into_iter().flatten());
+        let mut content = vec![create_row(BlockPart::Header, encode(row))];
+        content.extend(encode_pages(id, BlockPart::Messages, &self.messages));
+        content.extend(encode_pages(id, BlockPart::Payments, &payments));
+        if header.external_count > PAGE_LENGTH {
+            let to_leaf = |(row, payment): (&StoredPayment<'_>, &SignedPayment)| {
+                row.to_leaf(header.epoch, payment)
+            };
+            let tree = build_outcome_tree(
+                header.epoch,
+                payments.iter().zip(block.payments()).map(to_leaf),
+            );
+            content.push(create_row(
+                BlockPart::PageRoots,
+                encode(&compute_page_roots(tree.leaves())),
+            ));
+        }
+        if header.bounce_count > 0 {
+            let bounces = trace
+                .list_bounces()
+                .map_err(IndexerError::new_invalid_block)?;
+            content.push(create_row(BlockPart::Bounces, encode(&bounces.as_slice())));
+        }
+        let entry = BlockEntry {
+            master_height,
+            chain_time_ms: header.chain_time_ms,
+        };
+        let key = encode_index_key(
+            &encode_block_prefix(header.shard),
+            Location::new(header.height, 0),
+        );
+        self.index_rows.push((key, encode_short(&entry)));
+        let database = self.reader.database;
+        database.insert_rows(&database.content, content);
+        database.insert_rows(&database.index, self.index_rows);
+        Ok(())
+    }
+}
+
+fn encode_pages<T: BorshSerialize>(
+    block: SourceBlock,
+    part: BlockPart,
+    items: &[T],
+) -> impl Iterator<Item = Row> {
+    let pages = (0..).zip(items.chunks(PAGE_LENGTH as usize));
+    pages.map(move |(page_index, page)| {
+        (
+            encode_content_key(block, part, page_index).into(),
+            encode(&page).into(),
+        )
+    })
+}
+
+/// Encodes an index value without allocating.
+fn encode_short(value: &impl BorshSerialize) -> lsm_tree::Slice {
+    let mut buffer = std::io::Cursor::new([0; 20]);
+    value
+        .serialize(&mut buffer)
+        .expect("an index value has at most 20 bytes");
+    buffer.get_ref()[..buffer.position() as usize].into()
 }

@@ -1,30 +1,42 @@
-//! The indexer: it keeps the whole history, off the block path, and answers questions about it.
+//! The indexer: a cache of the archive that answers questions about the history of some shards.
 //!
-//! It follows the master chain in height order. For each master block it reads the listed shard
-//! blocks from the collators' export streams, checks them against their headers, and commits them
-//! in one atomic batch. The store therefore always holds a prefix of each shard, apart from the
-//! *gaps* that were pruned before they could be read. Deleting the store rebuilds it from what the
-//! collators still have.
+//! It follows the master chain in height order. It reads every listed shard block from the
+//! replicas or the archive, re-plans those of its own shards to get their traces, and turns these
+//! into rows. Nothing is stored only here, so the database has no journal: after a crash it resumes
+//! from its last checkpoint, and if it is damaged it is deleted and rebuilt.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `fetcher`, `follower` | Fetch master and shard blocks, and skip what is pruned or unreachable |
-//! | `verify`, `ingest` | Check a trace against its header, and turn it into rows |
-//! | `schema`, `store` | The rows' formats, and the database |
-//! | `reader`, `payments`, `statement` | Answer queries |
+//! | `indexer` | Opens, runs and rebuilds the database |
+//! | `follower`, `prefetch`, `source`, `inbound`, `ingest` | Turn final blocks into rows |
+//! | `fork`, `retention`, `balances` | Halt on a fork, expire old blocks, derive balances |
+//! | `database`, `checkpoints`, `keys`, `rows`, `tip` | Store rows |
+//! | `reader`, `evidence`, `statement`, `trace`, `export` | Answer queries |
 //! | `service` | The gRPC calls |
+//! | `v1` | Moves the history of a 0.3.0 indexer to the archive |
 
+mod balances;
+mod checkpoints;
+mod database;
 mod error;
-mod fetcher;
+mod evidence;
+mod export;
 mod follower;
+mod fork;
+mod inbound;
+mod indexer;
 mod ingest;
-mod payments;
+mod keys;
+mod prefetch;
 mod reader;
-mod schema;
+mod retention;
+mod rows;
 mod service;
+mod source;
 mod statement;
-mod store;
-mod verify;
+mod tip;
+mod trace;
+mod v1;
 
 pub use error::IndexerError;
-pub use service::Indexer;
+pub use indexer::{Indexer, IndexerConfig};

@@ -1,459 +1,333 @@
-//! Reads blocks and messages as of one tip, and joins each credit with the message that emitted it.
+//! Reads rows as of one tip.
 
-use std::{collections::HashMap, ops::Range, rc::Rc, sync::Arc};
+use std::{ops::Range, rc::Rc};
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
-use rubicon_client::{Client, ClientError, Code, proto::ExportedBlock};
-use rubicon_master::FinalMasterBlock;
-use rubicon_payments::list_credits;
-use rubicon_types::{
-    Address, DecodeError, Message, QueueKey, ShardId, SignedPayment, TraceWriter, TracedSource,
-    Transfer, decode, encode,
-};
+use itertools::Itertools;
+use lsm_tree::{AbstractTree, Guard};
+use rubicon_types::{Address, Hash, ShardId, SignedPayment, SourceBlock};
 
 use crate::{
     IndexerError,
+    database::{Database, LATEST},
     error::Result,
-    schema::{
-        BlockId, BlockRow, MESSAGES_PER_PAGE, MessagePage, ORIGIN_BYTES, ORIGINS_PER_PAGE, Origin,
-        StoredMessage, StoredSource, Tip, encode_block_key, is_in_gap,
+    keys::{
+        AccountIndex, BlockPart, Location, encode_account_prefix, encode_block_prefix,
+        encode_content_key, encode_index_key, encode_payment_key,
     },
-    store::Store,
+    rows::{
+        BlockEntry, BlockRow, MessageBody, PAGE_LENGTH, SlotRow, StoredMessage, StoredPayment,
+        decode_row,
+    },
+    tip::Tip,
 };
 
-/// Each of a reader's caches is emptied when it reaches this many rows.
-const MAX_CACHED_ROWS: usize = 4096;
-
-/// An internal message.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Emission {
-    pub destination: Address,
-    pub lt: u64,
-    pub transfer: Transfer,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Order {
+    OldestFirst,
+    NewestFirst,
 }
 
-impl TryFrom<Message<'_>> for Emission {
-    type Error = DecodeError;
-
-    fn try_from(message: Message<'_>) -> Result<Self, DecodeError> {
-        Ok(Self {
-            destination: message.destination,
-            lt: message.lt,
-            transfer: Transfer::decode(message.payload)?,
-        })
+impl Order {
+    pub fn arrange<T>(
+        self,
+        items: impl DoubleEndedIterator<Item = T> + 'static,
+    ) -> Box<dyn Iterator<Item = T>> {
+        match self {
+            Self::OldestFirst => Box::new(items),
+            Self::NewestFirst => Box::new(items.rev()),
+        }
     }
 }
 
-#[derive(Clone, Debug)]
-pub(crate) enum Source {
-    External {
-        input_index: u32,
-        payment: SignedPayment,
-    },
-    /// `payment` is set if the message is a credit that a stored payment emitted.
-    Internal {
-        key: QueueKey,
-        inbound: Emission,
-        payment: Option<SignedPayment>,
-    },
+/// Index rows with their locations.
+pub(crate) type IndexRows<T> = Box<dyn Iterator<Item = Result<(Location, T)>>>;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StoredBlock {
+    pub id: SourceBlock,
+    pub chain_time_ms: u64,
 }
 
-/// An executed message with everything that the store derives for it.
-#[derive(Clone, Debug)]
-pub(crate) struct ExecutedMessage {
-    pub account: Address,
-    pub outcome: u8,
-    pub lt: u64,
-    pub source: Source,
-    pub emitted: Vec<Emission>,
+/// One inclusion of a payment in a block.
+pub(crate) struct Execution {
+    pub block: StoredBlock,
+    pub location: Location,
+    pub input_index: u32,
+    pub row: StoredPayment<'static>,
+    pub payment: SignedPayment,
 }
+
+/// The last page that was read of one [`BlockPart`], with its block and index.
+type CachedPage<T> = Option<((SourceBlock, u32), Rc<[T]>)>;
 
 /// Serves one request, on a thread that may block.
 pub(crate) struct Reader<'a> {
-    pub store: &'a Store,
-    /// Supplies the genesis and the chain id; the reader makes no calls.
-    pub client: &'a Client,
-    pub tip: Arc<Tip>,
-    blocks: HashMap<(ShardId, u64), Rc<BlockRow>>,
-    pages: HashMap<Vec<u8>, Bytes>,
+    pub database: &'a Database,
+    pub tip: &'a Tip,
+    /// The slots that this request has added up for balances.
+    pub summed_slot_count: usize,
+    last_block: Option<StoredBlock>,
+    last_messages: CachedPage<StoredMessage>,
+    last_payments: CachedPage<StoredPayment<'static>>,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(store: &'a Store, client: &'a Client) -> Self {
+    pub fn new(database: &'a Database, tip: &'a Tip) -> Self {
         Self {
-            store,
-            client,
-            tip: store.get_tip(),
-            blocks: HashMap::new(),
-            pages: HashMap::new(),
+            database,
+            tip,
+            summed_slot_count: 0,
+            last_block: None,
+            last_messages: None,
+            last_payments: None,
         }
     }
 
-    pub fn get_shard(&self, address: &Address) -> ShardId {
-        address.shard(self.client.shard_count())
+    pub fn get_shard(&self, account: &Address) -> ShardId {
+        account.shard(self.tip.shard_count)
     }
 
-    pub fn get_tip_height(&self, shard: ShardId) -> u64 {
-        self.tip.heights[shard.index()]
+    pub fn encode_prefix(&self, index: AccountIndex<'_>, account: &Address) -> [u8; 12] {
+        encode_account_prefix(&self.tip.salt, index, self.get_shard(account), account)
     }
 
-    /// Fails with `OUT_OF_RANGE` if the block is in a gap.
-    pub fn get_block(&mut self, shard: ShardId, height: u64) -> Result<Rc<BlockRow>> {
-        if let Some(block) = self.blocks.get(&(shard, height)) {
-            return Ok(Rc::clone(block));
+    /// The index rows with `prefix` at `locations`.
+    pub fn list_rows<T: BorshDeserialize + 'static>(
+        &self,
+        prefix: &[u8],
+        locations: Range<Location>,
+        order: Order,
+    ) -> IndexRows<T> {
+        if locations.is_empty() {
+            return Box::new(std::iter::empty());
         }
-        let bytes = self.store.blocks.get(encode_block_key(shard, height))?;
-        let bytes =
-            bytes.ok_or_else(|| describe_gap(&format!("block {height} of shard {shard}")))?;
-        let block: Rc<BlockRow> = Rc::new(decode(&bytes)?);
-        if self.blocks.len() >= MAX_CACHED_ROWS {
-            self.blocks.clear();
+        let keys =
+            encode_index_key(prefix, locations.start)..encode_index_key(prefix, locations.end);
+        order.arrange(self.database.index.range(keys, LATEST, None).map(|row| {
+            let (key, value) = row.into_inner()?;
+            let location =
+                Location::from_key(&key).expect("the key is between two that end with a location");
+            Ok((location, decode_row(&value)?))
+        }))
+    }
+
+    /// The first row with `prefix` at `locations` that satisfies `is_reached`, as every later one must.
+    pub fn search_rows<T: BorshDeserialize + 'static>(
+        &self,
+        prefix: &[u8],
+        mut locations: Range<Location>,
+        is_reached: impl Fn(Location, &T) -> Result<bool>,
+    ) -> Result<Option<(Location, T)>> {
+        let end = locations.end;
+        while locations.start.height() + 1 < locations.end.height() {
+            let middle =
+                Location::new(locations.start.height().midpoint(locations.end.height()), 0);
+            match self
+                .list_rows(prefix, middle..locations.end, Order::OldestFirst)
+                .next()
+                .transpose()?
+            {
+                Some((location, row)) if !is_reached(location, &row)? => {
+                    locations.start = location.next()
+                }
+                _ => locations.end = middle,
+            }
         }
-        self.blocks.insert((shard, height), Rc::clone(&block));
-        Ok(block)
+        for row in self.list_rows(prefix, locations.start..end, Order::OldestFirst) {
+            let (location, row) = row?;
+            if is_reached(location, &row)? {
+                return Ok(Some((location, row)));
+            }
+        }
+        Ok(None)
     }
 
-    pub fn get_newest_block(&mut self, shard: ShardId) -> Result<Option<Rc<BlockRow>>> {
-        let height = self.get_tip_height(shard);
-        (height > 0)
-            .then(|| self.get_block(shard, height))
-            .transpose()
-    }
-
-    /// The first stored block of `shard` that satisfies `is_reached`, which every later one must too.
-    pub fn find_first_block(
+    /// The start of the first stored block of `shard` that satisfies `is_reached`, or the shard's end.
+    pub fn search_blocks(
         &self,
         shard: ShardId,
-        is_reached: impl Fn(&BlockRow) -> bool,
-    ) -> Result<Option<BlockRow>> {
-        let (mut heights, mut found): (Range<u64>, _) = (1..self.get_tip_height(shard) + 1, None);
-        while !heights.is_empty() {
-            let middle = heights.start.midpoint(heights.end);
-            let keys = encode_block_key(shard, middle)..encode_block_key(shard, heights.end);
-            let bytes = self
-                .store
-                .blocks
-                .range(keys)
-                .next()
-                .map(|row| row.value())
-                .transpose()?;
-            match bytes.map(|bytes| decode::<BlockRow>(&bytes)).transpose()? {
-                Some(block) if !is_reached(&block) => heights.start = block.header.height + 1,
-                block => (heights.end, found) = (middle, block.or(found)),
-            }
-        }
-        Ok(found)
+        is_reached: impl Fn(&BlockEntry) -> bool,
+    ) -> Result<Location> {
+        let locations = self.tip.get_shard(shard)?.get_locations();
+        let found = self.search_rows(
+            &encode_block_prefix(shard),
+            locations.clone(),
+            |_, entry| Ok(is_reached(entry)),
+        )?;
+        Ok(found.map_or(locations.end, |(location, _)| location))
     }
 
-    /// The encoded `FinalMasterBlock` at `height`.
-    pub fn get_master_bytes(&self, height: u64) -> Result<Bytes> {
-        match self.store.get_master_bytes(height)? {
-            Some(bytes) => Ok(bytes),
-            None if is_in_gap(&self.tip.gaps, height) => {
-                Err(describe_gap(&format!("master block {height}")).into())
-            }
-            None if (1..=self.tip.master_height).contains(&height) => {
-                Err(DecodeError(format!("master block {height} is missing")).into())
-            }
-            None => {
-                let message = format!(
-                    "master height is {height}; indexed blocks are 1 to {}",
-                    self.tip.master_height
-                );
-                Err(ClientError::new(Code::NotFound, message).into())
-            }
-        }
+    /// The slots of `account` that start at `locations`.
+    pub fn list_slots(
+        &self,
+        account: &Address,
+        locations: Range<Location>,
+        order: Order,
+    ) -> IndexRows<SlotRow> {
+        let [credits, debits] =
+            [AccountIndex::CreditSlots, AccountIndex::DebitSlots].map(|index| {
+                self.list_rows(
+                    &self.encode_prefix(index, account),
+                    locations.clone(),
+                    order,
+                )
+            });
+        Box::new(
+            credits.merge_by(debits, move |left, right| match (left, right) {
+                (Ok((left, _)), Ok((right, _))) => (left < right) == (order == Order::OldestFirst),
+                _ => left.is_err(),
+            }),
+        )
     }
 
-    /// The master block that lists `block`, and the index of its header there.
-    pub fn get_master_block(&self, block: &BlockRow) -> Result<(FinalMasterBlock, usize)> {
-        let master: FinalMasterBlock = decode(&self.get_master_bytes(block.master_height)?)?;
-        let index = master
-            .block
-            .headers
-            .iter()
-            .position(|certified| certified.header == block.header);
-        let index = index
-            .ok_or_else(|| DecodeError(format!("{:?} is not in its master block", block.id())))?;
-        Ok((master, index))
+    /// The block at `height` of `shard`, which must be stored.
+    pub fn get_block(&mut self, shard: ShardId, height: u64) -> Result<StoredBlock> {
+        if let Some(block) = self
+            .last_block
+            .filter(|block| (block.id.shard, block.id.height) == (shard, height))
+        {
+            return Ok(block);
+        }
+        let key = encode_index_key(&encode_block_prefix(shard), Location::new(height, 0));
+        let BlockEntry {
+            master_height,
+            chain_time_ms,
+        } = require_row(&self.database.index, &key)?;
+        let id = SourceBlock {
+            master_height,
+            shard,
+            height,
+        };
+        Ok(*self.last_block.insert(StoredBlock { id, chain_time_ms }))
     }
 
-    fn get_content(&mut self, key: Vec<u8>) -> Result<Option<Bytes>> {
-        if let Some(bytes) = self.pages.get(&key) {
-            return Ok(Some(bytes.clone()));
-        }
-        let Some(bytes) = self.store.content.get(&key)?.map(Bytes::from_owner) else {
+    /// Reads a `part` of `block` that has one row.
+    pub fn read_part<T: BorshDeserialize>(&self, block: SourceBlock, part: BlockPart) -> Result<T> {
+        require_row(&self.database.content, &encode_content_key(block, part, 0))
+    }
+
+    pub fn read_message(
+        &mut self,
+        shard: ShardId,
+        location: Location,
+    ) -> Result<(StoredBlock, StoredMessage)> {
+        let (block, ordinal) = (
+            self.get_block(shard, location.height())?,
+            location.ordinal(),
+        );
+        let page = read_page(
+            self.database,
+            &mut self.last_messages,
+            block.id,
+            BlockPart::Messages,
+            ordinal,
+        )?;
+        Ok((block, page[(ordinal % PAGE_LENGTH) as usize].clone()))
+    }
+
+    /// The page that holds the payment at `input_index` of `block`.
+    pub fn read_payment_page(
+        &mut self,
+        block: SourceBlock,
+        input_index: u32,
+    ) -> Result<Rc<[StoredPayment<'static>]>> {
+        read_page(
+            self.database,
+            &mut self.last_payments,
+            block,
+            BlockPart::Payments,
+            input_index,
+        )
+    }
+
+    pub fn decode_payment(&self, row: &StoredPayment<'_>) -> Result<SignedPayment> {
+        SignedPayment::decode(&self.tip.chain_id, Bytes::copy_from_slice(&row.bytes))
+            .map_err(|error| IndexerError::Damaged(error.0))
+    }
+
+    /// The message at `location` of `shard`, if it is a payment.
+    pub fn read_execution(
+        &mut self,
+        shard: ShardId,
+        location: Location,
+    ) -> Result<Option<Execution>> {
+        let (block, message) = self.read_message(shard, location)?;
+        let MessageBody::Payment { input_index } = message.body else {
             return Ok(None);
         };
-        if self.pages.len() >= MAX_CACHED_ROWS {
-            self.pages.clear();
+        let row = self.read_payment_page(block.id, input_index)?
+            [(input_index % PAGE_LENGTH) as usize]
+            .clone();
+        let payment = self.decode_payment(&row)?;
+        Ok(Some(Execution {
+            block,
+            location,
+            input_index,
+            row,
+            payment,
+        }))
+    }
+
+    /// The execution in which the payment `id` used its sequence number.
+    pub fn find_debit(&mut self, id: &Hash) -> Result<Option<Execution>> {
+        let Some(value) = self.database.index.get(encode_payment_key(id), LATEST)? else {
+            return Ok(None);
+        };
+        let (shard, location) = decode_row(&value)?;
+        if !self
+            .tip
+            .get_shard(shard)?
+            .get_locations()
+            .contains(&location)
+        {
+            return Ok(None);
         }
-        self.pages.insert(key, bytes.clone());
-        Ok(Some(bytes))
+        let execution = self.read_execution(shard, location)?;
+        Ok(execution.filter(|execution| execution.payment.id() == id))
     }
 
-    /// The page that holds the message at `ordinal`.
-    fn get_page(&mut self, block: BlockId, ordinal: u32) -> Result<MessagePage> {
-        let bytes = self.get_content(block.encode_message_page_key(ordinal / MESSAGES_PER_PAGE))?;
-        let bytes = bytes
-            .ok_or_else(|| DecodeError(format!("message {ordinal} of {block:?} is missing")))?;
-        Ok(MessagePage { block, bytes })
-    }
-
-    /// Calls `visit` on the messages at `ordinals` of `block`, in order.
-    pub fn visit_messages(
-        &mut self,
-        block: BlockId,
-        ordinals: Range<u32>,
-        mut visit: impl FnMut(&mut Self, u32, StoredMessage<'_>) -> Result<()>,
-    ) -> Result<()> {
-        let start = ordinals.start - ordinals.start % MESSAGES_PER_PAGE;
-        for first in (start..ordinals.end).step_by(MESSAGES_PER_PAGE as usize) {
-            let page = self.get_page(block, first)?;
-            for (ordinal, message) in (first..ordinals.end)
-                .zip(page.iter())
-                .filter(|(ordinal, _)| *ordinal >= ordinals.start)
+    /// Fails unless `content` has the newest retained block of each shard.
+    pub fn check_newest_blocks(&mut self) -> Result<()> {
+        for (&shard, tip) in &self.tip.shards {
+            if let Some(height) = tip
+                .stored_run
+                .clone()
+                .last()
+                .filter(|&height| height > tip.expired_height)
             {
-                visit(self, ordinal, message?)?;
+                let block = self.get_block(shard, height)?;
+                self.read_part::<BlockRow>(block.id, BlockPart::Header)?;
             }
         }
         Ok(())
     }
+}
 
-    pub fn read_message(&mut self, block: BlockId, ordinal: u32) -> Result<ExecutedMessage> {
-        let page = self.get_page(block, ordinal)?;
-        self.resolve_message(block.shard, page.get_message(ordinal)?)
-    }
-
-    pub fn decode_payment(&self, bytes: &[u8]) -> Result<SignedPayment> {
-        Ok(SignedPayment::decode(
-            self.client.chain_id(),
-            Bytes::copy_from_slice(bytes),
-        )?)
-    }
-
-    fn resolve_message(
-        &mut self,
-        shard: ShardId,
-        stored: StoredMessage<'_>,
-    ) -> Result<ExecutedMessage> {
-        let (payment, emitted) = self.list_emissions(stored)?;
-        let (account, source) = match (stored.source, payment) {
-            (StoredSource::External { input_index, .. }, Some(payment)) => (
-                payment.sender(),
-                Source::External {
-                    input_index,
-                    payment,
-                },
-            ),
-            (StoredSource::External { .. }, None) => unreachable!("an external has a payment"),
-            (StoredSource::Internal { key, inbound, .. }, _) => {
-                let (payment, inbound) = match (self.read_inbound(shard, &key), inbound) {
-                    // The copy is unverified, so it replaces only a source that is lost.
-                    (Err(error), Some(copy)) if error.has_code(Code::OutOfRange) => {
-                        (None, copy.try_into()?)
-                    }
-                    (result, _) => result?,
-                };
-                (
-                    inbound.destination,
-                    Source::Internal {
-                        key,
-                        inbound,
-                        payment,
-                    },
-                )
-            }
-        };
-        Ok(ExecutedMessage {
-            account,
-            outcome: stored.outcome,
-            lt: stored.lt,
-            source,
-            emitted,
-        })
-    }
-
-    /// The messages that `stored` emitted, and its payment if it is an external.
-    fn list_emissions(
-        &self,
-        stored: StoredMessage<'_>,
-    ) -> Result<(Option<SignedPayment>, Vec<Emission>)> {
-        match stored.source {
-            StoredSource::External { payment, .. } => {
-                let payment = self.decode_payment(payment)?;
-                let credits =
-                    list_credits(&payment, stored.outcome).zip(stored.lt.saturating_add(1)..);
-                let emitted = credits
-                    .map(|((destination, transfer), lt)| Emission {
-                        destination,
-                        lt,
-                        transfer,
-                    })
-                    .collect();
-                Ok((Some(payment), emitted))
-            }
-            StoredSource::Internal { emitted, .. } => Ok((
-                None,
-                emitted
-                    .map(Emission::try_from)
-                    .transpose()?
-                    .into_iter()
-                    .collect(),
-            )),
-        }
-    }
-
-    /// The message at `key` of the queue of `shard`, and the payment that emitted it, if one did.
-    ///
-    /// Fails with `UNAVAILABLE` if its source block is not stored yet, and with `OUT_OF_RANGE` if
-    /// that block is lost in a gap.
-    fn read_inbound(
-        &mut self,
-        shard: ShardId,
-        key: &QueueKey,
-    ) -> Result<(Option<SignedPayment>, Emission)> {
-        let source = BlockId::of_source(key);
-        let name_source = || format!("block {} of shard {}", source.height, source.shard);
-        let is_in_gap = is_in_gap(&self.tip.gaps, source.master_height);
-        if !is_in_gap && source.height > self.get_tip_height(source.shard) {
-            return Err(describe_unreachable(&name_source()).into());
-        }
-        let describe_missing = || match is_in_gap {
-            true => IndexerError::from(describe_gap(&name_source())),
-            false => DecodeError(format!("the source of {key:?} is missing")).into(),
-        };
-        let origins = self.get_origins(source, shard, key.index_in_slice / ORIGINS_PER_PAGE)?;
-        let origin = origins
-            .as_chunks()
-            .0
-            .get((key.index_in_slice % ORIGINS_PER_PAGE) as usize);
-        let origin = Origin::decode(*origin.ok_or_else(describe_missing)?);
-        let page = self.get_page(source, origin.ordinal)?;
-        let (payment, emitted) = self.list_emissions(page.get_message(origin.ordinal)?)?;
-        Ok((
-            payment,
-            *emitted
-                .get(usize::from(origin.emission_index))
-                .ok_or_else(describe_missing)?,
-        ))
-    }
-
-    /// One page of the origins of a slice; empty beyond the slice's end.
-    fn get_origins(&mut self, source: BlockId, destination: ShardId, page: u32) -> Result<Bytes> {
-        Ok(self
-            .get_content(source.encode_slice_page_key(destination, page))?
-            .unwrap_or_default())
-    }
-
-    /// The queue key of the message that has `origin` in `source` and goes to `destination`.
-    pub fn find_queue_key(
-        &mut self,
-        source: BlockId,
-        origin: Origin,
-        destination: ShardId,
-    ) -> Result<QueueKey> {
-        for page in 0.. {
-            let origins = self.get_origins(source, destination, page)?;
-            let entries = origins.as_chunks::<ORIGIN_BYTES>().0;
-            if let Some(index) = entries.iter().position(|entry| *entry == origin.encode()) {
-                return Ok(source.get_queue_key(page * ORIGINS_PER_PAGE + index as u32));
-            }
-            if entries.is_empty() {
-                break;
-            }
-        }
-        Err(DecodeError(format!("{origin:?} of {source:?} is not in its slice")).into())
-    }
-
-    /// Rebuilds what a collator's export stream sends for a block, byte for byte.
-    pub fn export_block(
-        &mut self,
-        shard: ShardId,
-        height: u64,
-        headers_only: bool,
-    ) -> Result<ExportedBlock> {
-        let block = self.get_block(shard, height)?;
-        let (master, index) = self.get_master_block(&block)?;
-        let certified = &master.block.headers[index];
-        Ok(ExportedBlock {
-            shard: shard.0.into(),
-            height,
-            master_height: block.master_height,
-            certified_at_ms: certified.certified_at_ms,
-            signer_count: certified.certificate.signers().iter().count() as u32,
-            header: encode(&block.header).into(),
-            trace: if headers_only {
-                Bytes::new()
-            } else {
-                self.encode_trace(&block)?
-            },
-            finalized_at_ms: 0,
-        })
-    }
-
-    fn encode_trace(&mut self, block: &BlockRow) -> Result<Bytes> {
-        let mut writer = TraceWriter::new(&block.header, &block.position);
-        self.visit_messages(
-            block.id(),
-            0..block.count_messages(),
-            |reader, _, stored| {
-                let message = reader.resolve_message(block.header.shard, stored)?;
-                if stored.starts_group {
-                    writer.start_group();
-                }
-                if stored.starts_slot {
-                    writer.start_slot(&message.account);
-                }
-                let source = match &message.source {
-                    Source::External {
-                        input_index,
-                        payment,
-                    } => TracedSource::External {
-                        input_index: *input_index,
-                        bytes: payment.as_bytes(),
-                    },
-                    Source::Internal { key, inbound, .. } => TracedSource::Internal {
-                        key: *key,
-                        emitted_lt: inbound.lt,
-                        payload: &inbound.transfer.encode(),
-                    },
-                };
-                let payloads: Vec<_> = message
-                    .emitted
-                    .iter()
-                    .map(|emission| emission.transfer.encode())
-                    .collect();
-                let emitted = message.emitted.iter().zip(&payloads);
-                let emitted = emitted.map(|(emission, payload)| Message {
-                    destination: emission.destination,
-                    lt: emission.lt,
-                    payload,
-                });
-                writer.write_message(
-                    source,
-                    message.lt,
-                    message.outcome,
-                    Default::default(),
-                    emitted,
-                );
-                Ok(())
-            },
-        )?;
-        Ok(writer.finish())
+/// Reads a row that another row refers to.
+pub(crate) fn require_row<T: BorshDeserialize>(tree: &impl AbstractTree, key: &[u8]) -> Result<T> {
+    match tree.get(key, LATEST)? {
+        Some(value) => decode_row(&value),
+        None => Err(IndexerError::Damaged(format!("row {key:?} is missing"))),
     }
 }
 
-pub(crate) fn describe_unreachable(what: &str) -> ClientError {
-    ClientError::new(
-        Code::Unavailable,
-        format!("{what} is not indexed yet, because its shard is unreachable"),
-    )
-}
-
-fn describe_gap(what: &str) -> ClientError {
-    ClientError::new(
-        Code::OutOfRange,
-        format!("{what} was pruned before this indexer could read it"),
-    )
+/// The page that holds item `item_index` of `part`.
+fn read_page<T: BorshDeserialize>(
+    database: &Database,
+    cache: &mut CachedPage<T>,
+    block: SourceBlock,
+    part: BlockPart,
+    item_index: u32,
+) -> Result<Rc<[T]>> {
+    let page_index = item_index / PAGE_LENGTH;
+    if let Some((_, page)) = cache.as_ref().filter(|(id, _)| *id == (block, page_index)) {
+        return Ok(page.clone());
+    }
+    let page: Vec<T> = require_row(
+        &database.content,
+        &encode_content_key(block, part, page_index),
+    )?;
+    Ok(cache.insert(((block, page_index), page.into())).1.clone())
 }

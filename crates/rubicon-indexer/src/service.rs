@@ -1,167 +1,141 @@
-//! The indexer's handle and its gRPC calls.
+//! The gRPC calls.
 
-use std::{path::Path, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
 use futures::stream;
 use rubicon_client::{
-    Client, parse_field,
-    proto::{self, rubicon_server::Rubicon},
+    ClientError, READ_TIMEOUT, parse_field,
+    proto::{self, IndexerState, PaymentStatus, payment_locator::Hint, rubicon_server::Rubicon},
 };
-use rubicon_types::Hash;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use rubicon_listener::{Limit, Permit};
+use rubicon_types::{Address, Hash, ShardId, SignedPayment, encode};
+use tokio::{sync::Semaphore, time::timeout};
 use tonic::{Code, Request, Response, Status, codegen::BoxStream};
 
 use crate::{
-    IndexerError, error::Result, follower::follow_chain, reader::Reader, schema::Tip,
-    statement::MAX_PAGE_LENGTH, store::Store,
+    Indexer, IndexerError,
+    error::Result,
+    evidence::StatusQuery,
+    export::{Export, read_master_bytes},
+    reader::Reader,
+    statement::MAX_PAGE_LENGTH,
+    tip::Tip,
 };
 
 /// Reads that use a thread at the same time, so that readers cannot starve the follower.
 const MAX_RUNNING_READS: usize = 8;
-/// Calls that wait for one of those threads.
-const MAX_WAITING_CALLS: usize = 1024;
-const MAX_STREAMS: usize = 4096;
-/// The indexer is ready while it is at most this many master blocks behind.
-const MAX_READY_LAG: u64 = 100;
+/// Exports that load a block at the same time. Each loads the source blocks of every shard.
+const MAX_RUNNING_EXPORTS: usize = 2;
+const MAX_CALLS: usize = 1024;
+const MAX_SUBSCRIPTIONS: usize = 4096;
+const MAX_EXPORTS: usize = 128;
+/// The longest time between two reads of a subscription.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// An open history database. It serves the history calls of the gRPC API. Cheap to clone.
-#[derive(Clone)]
-pub struct Indexer {
-    client: Client,
-    store: Arc<Store>,
+type Reply<T> = Result<Response<T>, Status>;
+
+pub(crate) struct Limits {
     running_reads: Arc<Semaphore>,
-    waiting_calls: Arc<Semaphore>,
-    streams: Arc<Semaphore>,
+    running_exports: Semaphore,
+    calls: Limit,
+    subscriptions: Limit,
+    exports: Limit,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            running_reads: Arc::new(Semaphore::new(MAX_RUNNING_READS)),
+            running_exports: Semaphore::new(MAX_RUNNING_EXPORTS),
+            calls: Limit::new("reads", MAX_CALLS),
+            subscriptions: Limit::new("subscriptions", MAX_SUBSCRIPTIONS),
+            exports: Limit::new("exports", MAX_EXPORTS),
+        }
+    }
 }
 
 impl Indexer {
-    /// Opens or creates the database in `directory` for the chain that `chain_info` describes.
-    /// It blocks while the database recovers, and fails if that belongs to another chain.
-    pub fn open(directory: &Path, chain_info: proto::ChainInfo) -> Result<Self, IndexerError> {
-        // The SDK falls back to indexers for pruned blocks, which would include this one.
-        let client = Client::from_chain_info(proto::ChainInfo {
-            indexer_urls: Vec::new(),
-            ..chain_info
-        })?;
-        Ok(Self {
-            store: Arc::new(Store::open(
-                directory,
-                client.chain_id(),
-                client.shard_count(),
-            )?),
-            client,
-            running_reads: Arc::new(Semaphore::new(MAX_RUNNING_READS)),
-            waiting_calls: Arc::new(Semaphore::new(MAX_WAITING_CALLS)),
-            streams: Arc::new(Semaphore::new(MAX_STREAMS)),
-        })
-    }
-
-    /// Follows the chain until the database fails. Run at most one at a time, on a tokio runtime.
-    pub async fn follow_chain(&self) -> Result<(), IndexerError> {
-        follow_chain(self.client.clone(), Arc::clone(&self.store)).await
-    }
-
-    /// The master height up to which every shard is indexed.
-    pub fn get_master_height(&self) -> u64 {
-        self.store.get_tip().master_height
-    }
-
-    /// Whether the indexer knows the chain's height and is near it.
-    pub fn is_ready(&self) -> bool {
-        let chain_height = self
-            .client
-            .watch_routing()
-            .borrow()
-            .as_ref()
-            .map(|summary| summary.master_height);
-        chain_height.is_some_and(|height| height <= self.get_master_height() + MAX_READY_LAG)
-    }
-
-    /// Runs `read` on a thread that may block.
     async fn run_read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&mut Reader<'_>) -> Result<T> + Send + 'static,
-    ) -> Result<T, Status> {
-        let permit = Arc::clone(&self.running_reads).acquire_owned().await;
-        let (store, client) = (Arc::clone(&self.store), self.client.clone());
-        let task = tokio::task::spawn_blocking(move || {
+    ) -> Result<T> {
+        let permit = self.0.limits.running_reads.clone().acquire_owned().await;
+        self.0.forks.check_chain()?;
+        let job = move |reader: &mut Reader<'_>| {
             let _permit = permit;
-            read(&mut Reader::new(&store, &client))
-        });
-        Ok(task.await.map_err(IndexerError::from)??)
+            read(reader)
+        };
+        self.get_database().run_job(job).await
     }
 
     async fn answer_call<T: Send + 'static>(
         &self,
         read: impl FnOnce(&mut Reader<'_>) -> Result<T> + Send + 'static,
-    ) -> Result<Response<T>, Status> {
-        let _permit = acquire_permit(&self.waiting_calls, "waiting reads", MAX_WAITING_CALLS)?;
-        self.run_read(read).await.map(Response::new)
-    }
-
-    async fn wait_for_tip(&self, is_reached: impl Fn(&Tip) -> bool) {
-        // The store owns the sender, so the channel cannot close.
-        let _ = self
-            .store
-            .tip
-            .subscribe()
-            .wait_for(|tip| is_reached(tip))
-            .await;
+    ) -> Reply<T> {
+        let _permit = self.0.limits.calls.acquire_permit()?;
+        Ok(Response::new(self.run_read(read).await?))
     }
 }
 
-fn acquire_permit(
-    semaphore: &Arc<Semaphore>,
-    name: &str,
-    limit: usize,
-) -> Result<OwnedSemaphorePermit, Status> {
-    let permit = Arc::clone(semaphore).try_acquire_owned();
-    permit.map_err(|_| {
-        Status::resource_exhausted(format!("the indexer is at its limit of {limit} {name}"))
+fn parse_status_query(tip: &Tip, request: proto::GetStatusRequest) -> Result<StatusQuery> {
+    let locator = request.locator.unwrap_or_default();
+    let (id, payment) = locator.parse(&tip.chain_id)?;
+    let get_shard = |sender: Address| sender.shard(tip.shard_count);
+    let shard = match &locator.hint {
+        Some(Hint::Shard(index)) => Some(tip.parse_shard(*index)?),
+        Some(Hint::Sender(bytes)) => Some(get_shard(Address(parse_field("sender", bytes)?))),
+        _ => payment.as_ref().map(SignedPayment::sender).map(get_shard),
+    };
+    Ok(StatusQuery {
+        id,
+        payment,
+        shard,
+        include_evidence: request.include_evidence,
     })
+}
+
+/// The error for something that no indexed block executed. It is `NOT_FOUND` only near the chain's end.
+fn describe_absence(tip: &Tip, what: &str) -> IndexerError {
+    let message = format!(
+        "no block up to master height {} executed {what}",
+        tip.get_master_height()
+    );
+    tip.check_lag()
+        .err()
+        .unwrap_or_else(|| IndexerError::new_request(Code::NotFound, message))
 }
 
 /// The state of a `WatchAccount` stream.
 struct AccountWatch {
     indexer: Indexer,
+    shard: ShardId,
     request: proto::GetStatementRequest,
-    /// The shard height and gaps of the last page that was read, once there was nothing more.
-    seen: Option<(u64, Vec<proto::HistoryGap>)>,
-    _permit: OwnedSemaphorePermit,
+    sends_heartbeats: bool,
+    /// The shard height of the last page, once there was nothing more.
+    exhausted_height: Option<u64>,
+    /// The lag and gaps of the last page.
+    reported: Option<(bool, Vec<proto::HistoryGap>)>,
+    _permit: Permit,
 }
 
 impl AccountWatch {
-    /// Returns the first page at once, and later ones when they have entries or other gaps.
+    /// Returns the first page at once, and later ones when they have entries, other gaps or another lag.
     async fn read_next_page(mut self) -> Result<Option<(proto::StatementPage, Self)>, Status> {
-        let account = rubicon_types::Address(parse_field("address", &self.request.address)?);
-        let shard = account.shard(self.indexer.client.shard_count());
         loop {
-            if let Some((height, _)) = self.seen {
-                self.indexer
-                    .wait_for_tip(|tip| tip.heights[shard.index()] > height)
-                    .await;
+            if let Some(height) = self.exhausted_height {
+                let mut tips = self.indexer.get_database().tip.subscribe();
+                let next_block = tips.wait_for(|tip| tip.shards[&self.shard].height > height);
+                let _ = timeout(HEARTBEAT_INTERVAL, next_block).await;
             }
             let request = self.request.clone();
-            let mut tips = self.indexer.store.tip.subscribe();
-            let read = self
+            let page = self
                 .indexer
-                .run_read(move |reader| reader.read_statement(&request));
-            let page = match read.await {
-                // The next entry comes from an unreachable shard.
-                Err(status) if status.code() == Code::Unavailable => {
-                    let _ = tips.changed().await;
-                    continue;
-                }
-                outcome => outcome?,
-            };
-            let is_unchanged = page.entries.is_empty()
-                && self
-                    .seen
-                    .as_ref()
-                    .is_some_and(|(_, gaps)| *gaps == page.gaps);
+                .run_read(move |reader| reader.read_statement(&request))
+                .await?;
             self.request.cursor = page.next_cursor.clone();
-            self.seen = (!page.has_more).then(|| (page.height, page.gaps.clone()));
-            if !is_unchanged {
+            self.exhausted_height = (!page.has_more).then_some(page.height);
+            let previous = self.reported.replace((page.is_lagging, page.gaps.clone()));
+            if self.sends_heartbeats || !page.entries.is_empty() || previous != self.reported {
                 return Ok(Some((page, self)));
             }
         }
@@ -173,84 +147,91 @@ impl Rubicon for Indexer {
     async fn get_status(
         &self,
         request: Request<proto::GetStatusRequest>,
-    ) -> Result<Response<proto::PaymentResult>, Status> {
-        self.answer_call(|reader| reader.get_status(request.into_inner().locator))
-            .await
+    ) -> Reply<proto::PaymentResult> {
+        self.answer_call(|reader| {
+            let result =
+                reader.get_status(&parse_status_query(reader.tip, request.into_inner())?)?;
+            if result.status() == PaymentStatus::Unknown {
+                reader.tip.check_lag()?;
+            }
+            Ok(result)
+        })
+        .await
     }
 
-    async fn get_receipt(
+    async fn get_settlement(
         &self,
-        request: Request<proto::GetReceiptRequest>,
-    ) -> Result<Response<proto::Receipt>, Status> {
-        self.answer_call(|reader| reader.build_receipt(request.into_inner().locator))
-            .await
+        request: Request<proto::GetSettlementRequest>,
+    ) -> Reply<proto::GetSettlementResponse> {
+        self.answer_call(move |reader| {
+            let (shard, credits) = request
+                .get_ref()
+                .parse(reader.tip.shard_count)
+                .map_err(ClientError::from)?;
+            match reader.prove_settlement(shard, credits)? {
+                Some(evidence) => Ok(proto::GetSettlementResponse {
+                    evidence: encode(&evidence).into(),
+                }),
+                None => Err(describe_absence(reader.tip, "all of the credits")),
+            }
+        })
+        .await
     }
 
     async fn get_trace(
         &self,
         request: Request<proto::GetTraceRequest>,
-    ) -> Result<Response<proto::PaymentTrace>, Status> {
-        let id = Hash(parse_field("id", &request.get_ref().id)?);
-        self.answer_call(move |reader| reader.trace_payment(&id))
-            .await
+    ) -> Reply<proto::PaymentTrace> {
+        let proto::GetTraceRequest { id, pending } = request.into_inner();
+        let id = Hash(parse_field("id", &id)?);
+        if !pending.is_empty() {
+            return self
+                .answer_call(|reader| reader.trace_messages(pending))
+                .await;
+        }
+        self.answer_call(move |reader| match reader.trace_payment(id)? {
+            Some(trace) => Ok(trace),
+            None if reader.has_gaps(None)? => {
+                let message =
+                    format!("payment {id} is not indexed, and part of the history is unavailable");
+                Err(IndexerError::new_request(Code::OutOfRange, message))
+            }
+            None => Err(describe_absence(reader.tip, &format!("payment {id}"))),
+        })
+        .await
     }
 
     async fn get_statement(
         &self,
         request: Request<proto::GetStatementRequest>,
-    ) -> Result<Response<proto::StatementPage>, Status> {
+    ) -> Reply<proto::StatementPage> {
         self.answer_call(move |reader| reader.read_statement(request.get_ref()))
             .await
-    }
-
-    async fn get_master_block(
-        &self,
-        request: Request<proto::GetMasterBlockRequest>,
-    ) -> Result<Response<proto::GetMasterBlockResponse>, Status> {
-        let height = request.get_ref().height.unwrap_or(self.get_master_height());
-        self.answer_call(move |reader| {
-            Ok(proto::GetMasterBlockResponse {
-                height,
-                block: reader.get_master_bytes(height)?,
-            })
-        })
-        .await
-    }
-
-    async fn get_indexer_status(
-        &self,
-        _: Request<proto::GetIndexerStatusRequest>,
-    ) -> Result<Response<proto::GetIndexerStatusResponse>, Status> {
-        let mut status = proto::IndexerStatus {
-            master_height: self.get_master_height(),
-            ..Default::default()
-        };
-        status.set_state(match self.is_ready() {
-            true => proto::IndexerState::Ok,
-            false => proto::IndexerState::Lagging,
-        });
-        Ok(Response::new(proto::GetIndexerStatusResponse {
-            indexers: vec![status],
-        }))
     }
 
     async fn watch_account(
         &self,
         request: Request<proto::WatchAccountRequest>,
-    ) -> Result<Response<BoxStream<proto::StatementPage>>, Status> {
+    ) -> Reply<BoxStream<proto::StatementPage>> {
         let proto::WatchAccountRequest {
-            address, cursor, ..
+            address,
+            cursor,
+            send_heartbeats,
         } = request.into_inner();
+        let shard_count = self.get_database().get_tip().shard_count;
         let watch = AccountWatch {
             indexer: self.clone(),
+            shard: Address(parse_field("address", &address)?).shard(shard_count),
             request: proto::GetStatementRequest {
                 address,
                 cursor,
                 limit: MAX_PAGE_LENGTH,
                 ..Default::default()
             },
-            seen: None,
-            _permit: acquire_permit(&self.streams, "streams", MAX_STREAMS)?,
+            sends_heartbeats: send_heartbeats,
+            exhausted_height: None,
+            reported: None,
+            _permit: self.0.limits.subscriptions.acquire_subscription()?,
         };
         Ok(Response::new(Box::pin(stream::try_unfold(
             watch,
@@ -258,35 +239,67 @@ impl Rubicon for Indexer {
         ))))
     }
 
+    async fn get_indexer_status(
+        &self,
+        _: Request<proto::GetIndexerStatusRequest>,
+    ) -> Reply<proto::GetIndexerStatusResponse> {
+        let tip = self.get_database().get_tip();
+        let state = match (self.0.forks.check_chain(), tip.check_lag()) {
+            (Err(_), _) => IndexerState::Halted,
+            (_, Err(_)) => IndexerState::Lagging,
+            _ => IndexerState::Ok,
+        };
+        let indexers = vec![proto::IndexerStatus {
+            url: String::new(),
+            shards: tip.list_shards().0,
+            state: state.into(),
+            master_height: tip.get_master_height(),
+            lag_ms: tip.compute_lag_ms().unwrap_or(0),
+        }];
+        Ok(Response::new(proto::GetIndexerStatusResponse { indexers }))
+    }
+
+    async fn get_master_block(
+        &self,
+        request: Request<proto::GetMasterBlockRequest>,
+    ) -> Reply<proto::GetMasterBlockResponse> {
+        let _permit = self.0.limits.exports.acquire_permit()?;
+        self.0.forks.check_chain()?;
+        let height = request.get_ref().height.unwrap_or(self.get_master_height());
+        let block = read_master_bytes(&self.0.history, height).await?;
+        Ok(Response::new(proto::GetMasterBlockResponse {
+            height,
+            block,
+        }))
+    }
+
     async fn export_blocks(
         &self,
         request: Request<proto::ExportBlocksRequest>,
-    ) -> Result<Response<BoxStream<proto::ExportedBlock>>, Status> {
-        let request = request.into_inner();
-        let shard = self.client.parse_shard(request.shard)?;
-        let available_height = if request.follow {
+    ) -> Reply<BoxStream<proto::ExportedBlock>> {
+        let (request, tip) = (request.into_inner(), self.get_database().get_tip());
+        let shard = tip.parse_shard(request.shard)?;
+        let end_height = if request.follow {
             u64::MAX
         } else {
-            self.store.get_tip().heights[shard.index()]
+            tip.get_shard(shard)?.height
         };
-        let heights = request.from_height.max(1)
-            ..=available_height.min(request.to_height.unwrap_or(u64::MAX));
+        let heights =
+            request.from_height.max(1)..=end_height.min(request.to_height.unwrap_or(u64::MAX));
+        let export = Export::new(self.0.history.clone(), shard, heights, request.headers_only);
         let state = (
             self.clone(),
-            heights,
-            acquire_permit(&self.streams, "streams", MAX_STREAMS)?,
+            export,
+            self.0.limits.exports.acquire_subscription()?,
         );
-        let blocks = stream::try_unfold(state, move |(indexer, mut heights, permit)| async move {
-            let Some(height) = heights.next() else {
-                return Ok(None);
-            };
-            indexer
-                .wait_for_tip(|tip| tip.heights[shard.index()] >= height)
-                .await;
-            let block = indexer
-                .run_read(move |reader| reader.export_block(shard, height, request.headers_only))
-                .await?;
-            Ok(Some((block, (indexer, heights, permit))))
+        let blocks = stream::try_unfold(state, |(indexer, mut export, permit)| async move {
+            let running = indexer.0.limits.running_exports.acquire().await;
+            indexer.0.forks.check_chain()?;
+            let block = timeout(READ_TIMEOUT, export.read_next_block()).await;
+            let block =
+                block.map_err(|_| Status::unavailable("the archive did not answer in time"))??;
+            drop(running);
+            Ok(block.map(|block| (block, (indexer, export, permit))))
         });
         Ok(Response::new(Box::pin(blocks)))
     }

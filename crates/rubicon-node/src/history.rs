@@ -1,18 +1,24 @@
 //! Connects an archiver or indexer process to the peer network and the archive.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use rubicon_archive::{Archive, Archiver};
+use rubicon_archive::{Archive, Archiver, History};
 use rubicon_deploy::NodeSetup;
+use rubicon_indexer::{Indexer, IndexerConfig};
 use rubicon_runtime::Runtime;
+use tokio::sync::oneshot;
 
 use crate::{
+    api::open_grpc_port,
     lifecycle::Service,
     process::{bind_network, create_genesis_loader},
 };
 
-pub(crate) fn open_archive(setup: &NodeSetup) -> Result<Option<Archive>> {
+/// How long a stopping indexer may take for its last checkpoint, which only saves work at its restart.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn open_archive(setup: &NodeSetup) -> Result<Option<Archive>> {
     let open = |config| Archive::open(config, setup.genesis.compute_chain_id());
     setup
         .config
@@ -32,11 +38,57 @@ pub(crate) fn start_archiver(runtime: &Runtime, setup: &NodeSetup) -> Result<Ser
         open_archive(setup)?.expect("NodeSetup requires an archiver's archive"),
         create_genesis_loader(setup.config.clone()),
     );
+    let stopped_archiver = archiver.clone();
     Ok(Service {
-        archiver: Some(archiver.clone()),
+        flush: Some(Box::pin(async move { stopped_archiver.stop().await })),
         node: None,
         api: None,
         check_readiness: Arc::new(move || archiver.check_readiness()),
         task: Box::pin(std::future::pending()),
+    })
+}
+
+pub(crate) fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
+    let NodeSetup {
+        config,
+        genesis,
+        topology,
+        ..
+    } = setup;
+    let history = History::new(
+        runtime.clone(),
+        bind_network(runtime, setup)?,
+        Arc::new(genesis.clone()),
+        Arc::new(topology.clone()),
+        open_archive(setup)?,
+    );
+    let indexer_config = IndexerConfig {
+        data_directory: config.data_directory.clone(),
+        shards: topology.list_indexed_shards(setup.node_id, genesis.shard_count()),
+        retention: (config.retention_hours)
+            .map(|hours| Duration::from_secs(hours.get().saturating_mul(3600))),
+        load_opening_state: create_genesis_loader(config.clone()),
+    };
+    let indexer = Indexer::open(indexer_config, history)
+        .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
+    let (api, api_task) = open_grpc_port(setup, indexer.clone())?;
+    let (ready_indexer, (shutdown, stopped)) = (indexer.clone(), oneshot::channel());
+    let task = async move {
+        tokio::select! {
+            result = indexer.follow_chain(async { stopped.await.unwrap_or(()) }) => Ok(result?),
+            Err(error) = api_task => Err(error),
+        }
+    };
+    // The end of `task` stops the process earlier.
+    let flush = async move {
+        let _ = shutdown.send(());
+        tokio::time::sleep(CHECKPOINT_TIMEOUT).await;
+    };
+    Ok(Service {
+        flush: Some(Box::pin(flush)),
+        node: None,
+        api: Some(api),
+        check_readiness: Arc::new(move || ready_indexer.check_readiness()),
+        task: Box::pin(task),
     })
 }

@@ -4,7 +4,6 @@ use std::{env, os::unix::process::CommandExt, process::Command, sync::Arc, time:
 
 use anyhow::Result;
 use futures::future::BoxFuture;
-use rubicon_archive::Archiver;
 use rubicon_listener::Acceptor;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -22,7 +21,8 @@ pub(crate) type ReadinessCheck = Arc<dyn Fn() -> Result<(), String> + Send + Syn
 
 /// A started role.
 pub(crate) struct Service {
-    pub archiver: Option<Archiver>,
+    /// Makes the role's buffered work durable before the process stops.
+    pub flush: Option<BoxFuture<'static, ()>>,
     pub node: Option<Node>,
     pub api: Option<Acceptor>,
     pub check_readiness: ReadinessCheck,
@@ -121,7 +121,7 @@ async fn serve_until_stopped(
     mut signals: Signals,
 ) -> Result<Option<Node>> {
     let Service {
-        archiver,
+        flush,
         node,
         api,
         check_readiness,
@@ -140,8 +140,8 @@ async fn serve_until_stopped(
             tracing::info!("answering open requests before stopping");
             api.drain_requests().await;
         }
-        if let Some(archiver) = &archiver {
-            archiver.stop().await;
+        if let Some(flush) = flush {
+            flush.await;
         }
     };
     tokio::select! {

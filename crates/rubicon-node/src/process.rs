@@ -9,7 +9,6 @@ use rubicon_client::credential::set_process_key;
 use rubicon_collator::SlotPool;
 use rubicon_deploy::{NodeConfig, NodeSetup, RoleKind};
 use rubicon_gateway::{Gateway, GatewayConfig};
-use rubicon_indexer::Indexer;
 use rubicon_master::Committees;
 use rubicon_network::{Identity, Network};
 use rubicon_replica::GenesisStateLoader;
@@ -52,7 +51,7 @@ pub fn run_process(config_path: &Path, role: RoleKind) -> Result<()> {
             match role {
                 RoleKind::Collator | RoleKind::Verifier => start_node(&runtime, &setup).await,
                 RoleKind::Gateway => start_gateway(&setup, config_path),
-                RoleKind::Indexer => start_indexer(&setup).await,
+                RoleKind::Indexer => crate::history::start_indexer(&runtime, &setup),
                 RoleKind::Archiver => crate::history::start_archiver(&runtime, &setup),
             }
         };
@@ -128,7 +127,7 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         }
     };
     Ok(Service {
-        archiver: None,
+        flush: None,
         node: Some(node),
         api,
         check_readiness: Arc::new(move || {
@@ -160,36 +159,10 @@ fn start_gateway(setup: &NodeSetup, config_path: &Path) -> Result<Service> {
         Ok(())
     };
     Ok(Service {
-        archiver: None,
+        flush: None,
         node: None,
         api: Some(ready_gateway.acceptor().clone()),
         check_readiness: Arc::new(move || ready_gateway.check_readiness()),
-        task: task.boxed(),
-    })
-}
-
-async fn start_indexer(setup: &NodeSetup) -> Result<Service> {
-    let directory = setup.config.data_directory.join("history");
-    let indexer = Indexer::open(&directory, describe_chain(&setup.genesis, &setup.topology))
-        .with_context(|| format!("data_directory {}", directory.display()))?;
-    let (api, api_task) = open_grpc_port(setup, indexer.clone())?;
-    let ready_indexer = indexer.clone();
-    let task = async move {
-        tokio::select! {
-            result = indexer.follow_chain() => Ok(result?),
-            result = api_task => result,
-        }
-    };
-    Ok(Service {
-        archiver: None,
-        node: None,
-        api: Some(api),
-        check_readiness: Arc::new(move || {
-            ready_indexer
-                .is_ready()
-                .then_some(())
-                .ok_or("catching up".to_owned())
-        }),
         task: task.boxed(),
     })
 }

@@ -1,56 +1,18 @@
-//! A database with one damaged file, or without a part of its journal.
+//! A database after a power loss, or with one damaged file.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::{fs, path::Path};
 
-use fjall::{Database, KeyspaceCreateOptions};
-use rubicon_client::proto::{
-    GetStatusRequest, GetTraceRequest, PaymentLocator, PaymentStatus, rubicon_server::Rubicon,
-};
+use rubicon_client::proto::{GetTraceRequest, rubicon_server::Rubicon};
 use rubicon_indexer::{Indexer, IndexerError};
-use rubicon_types::SignedPayment;
+use rubicon_types::{Genesis, SignedPayment};
 use tempfile::{TempDir, tempdir};
-use tonic::Request;
+use tonic::{Code, Request};
 
 use crate::{
-    create_statement_request,
-    mock::{MockChain, RunningIndexer, create_transfers, wait_until},
-    submit_traffic,
+    chain::MockChain,
+    cluster::{Cluster, wait_until},
+    list_files,
 };
-
-fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory)
-        .unwrap()
-        .map(|entry| entry.unwrap().path());
-    paths
-        .flat_map(|path| match path.is_dir() {
-            true => list_files(&path),
-            false => vec![path],
-        })
-        .collect()
-}
-
-fn copy_database(original: &Path) -> TempDir {
-    let copy = tempdir().unwrap();
-    for file in list_files(original) {
-        let path = copy.path().join(file.strip_prefix(original).unwrap());
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::copy(file, path).unwrap();
-    }
-    copy
-}
-
-/// Indexes all of `chain`, and waits until the database is closed.
-async fn index_chain(chain: &MockChain, directory: &Path) {
-    drop(RunningIndexer::start(chain, directory).await);
-    wait_until(|| Indexer::open(directory, chain.chain_info.clone()).ok()).await;
-}
-
-fn has_rebuild_advice(error: &IndexerError) -> bool {
-    error.to_string().contains("move the directory `history`")
-}
 
 type Damage = fn(Vec<u8>) -> Option<Vec<u8>>;
 
@@ -58,163 +20,142 @@ const DAMAGES: [(&str, Damage); 5] = [
     ("deleted", |_| None),
     ("emptied", |_| Some(Vec::new())),
     ("halved", |bytes| Some(bytes[..bytes.len() / 2].to_vec())),
-    ("inverted", |bytes| {
-        Some(bytes.iter().map(|byte| !byte).collect())
+    ("first page zeroed", |mut bytes| {
+        bytes.iter_mut().take(4096).for_each(|byte| *byte = 0);
+        Some(bytes)
     }),
-    ("changed in the middle", |mut bytes| {
+    ("one bit flipped", |mut bytes| {
         let index = bytes.len() / 2;
-        *bytes.get_mut(index)? ^= 0x55;
+        *bytes.get_mut(index)? ^= 1;
         Some(bytes)
     }),
 ];
 
+/// Copies the files of `source` that `target` lacks, each changed by `damage`.
+fn copy_files(source: &Path, target: &Path, damage: Damage) {
+    for file in list_files(source) {
+        let path = target.join(file.strip_prefix(source).unwrap());
+        if !path.exists()
+            && let Some(bytes) = damage(fs::read(file).unwrap())
+        {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+fn copy_directory(source: &Path) -> TempDir {
+    let copy = tempdir().unwrap();
+    copy_files(source, copy.path(), Some);
+    copy
+}
+
+async fn index_chain(cluster: &Cluster, directory: &Path) {
+    cluster
+        .start_indexer(cluster.create_config(directory))
+        .await
+        .stop()
+        .await;
+}
+
+/// Requires that the indexer in `directory` comes to serve the whole trace of `payment`.
+async fn check_recovery(cluster: &Cluster, directory: &Path, payment: &SignedPayment, case: &str) {
+    let running = cluster
+        .start_indexer(cluster.create_config(directory))
+        .await;
+    let request = GetTraceRequest {
+        id: payment.id().0.to_vec().into(),
+        ..Default::default()
+    };
+    let trace = wait_until(async || {
+        match running
+            .indexer
+            .get_trace(Request::new(request.clone()))
+            .await
+        {
+            Ok(trace) => Some(trace.into_inner()).filter(|trace| trace.is_complete),
+            // The mock chain is ahead of the wall clock, so a rebuilding indexer does not count as lagging.
+            Err(status) if matches!(status.code(), Code::Unavailable | Code::NotFound) => None,
+            Err(status) => panic!("{case}: {status}"),
+        }
+    });
+    assert_eq!(trace.await.entries.len(), 6, "{case}");
+}
+
 #[tokio::test]
-async fn damaged_database_answers_correctly_or_says_how_to_rebuild_it() {
+async fn damaged_database_is_rebuilt_without_an_operator() {
     let (mut chain, original) = (MockChain::start().await, tempdir().unwrap());
-    let payment = submit_traffic(&mut chain);
+    let payment = chain.submit_traffic();
     chain.run_ticks(5);
-    index_chain(&chain, original.path()).await;
-    let files = list_files(original.path());
-    let mut error_count = 0;
-    for (damaged_file, (name, damage)) in files
-        .iter()
-        .flat_map(|file| DAMAGES.map(|damage| (file, damage)))
-    {
-        let copy = copy_database(original.path());
-        let path = (copy.path()).join(damaged_file.strip_prefix(original.path()).unwrap());
-        match damage(fs::read(&path).unwrap()) {
-            Some(bytes) => fs::write(path, bytes).unwrap(),
-            None => fs::remove_file(path).unwrap(),
-        }
-        let case = format!("{} {name}", damaged_file.display());
-        match Indexer::open(copy.path(), chain.chain_info.clone()) {
-            Ok(indexer) if indexer.get_master_height() == 0 => {}
-            Ok(indexer) => {
-                let request = GetTraceRequest {
-                    id: payment.id().0.to_vec().into(),
-                    ..Default::default()
-                };
-                let trace = indexer.get_trace(Request::new(request)).await;
-                assert_eq!(trace.expect(&case).into_inner().entries.len(), 6, "{case}");
+    index_chain(&chain.cluster, original.path()).await;
+    chain.cluster.archive_and_prune().await;
+    for file in list_files(original.path()) {
+        for (name, damage) in DAMAGES {
+            let copy = copy_directory(original.path());
+            let path = copy
+                .path()
+                .join(file.strip_prefix(original.path()).unwrap());
+            match damage(fs::read(&path).unwrap()) {
+                Some(bytes) => fs::write(path, bytes).unwrap(),
+                None => fs::remove_file(path).unwrap(),
             }
-            Err(error) => {
-                assert!(has_rebuild_advice(&error), "{case}: {error}");
-                error_count += 1;
-            }
+            check_recovery(
+                &chain.cluster,
+                copy.path(),
+                &payment,
+                &format!("{} {name}", file.display()),
+            )
+            .await;
         }
     }
-    assert!(error_count > 0);
-}
-
-const KEYSPACES: [&str; 5] = ["summary", "blocks", "content", "payments", "slots"];
-
-/// Writes the memtables of the keyspaces `names` to tables, as fjall does for each on its own.
-fn flush_keyspaces(directory: &Path, names: &[&str]) {
-    let database = Database::builder(directory).open().unwrap();
-    for name in names {
-        let keyspace = database.keyspace(name, KeyspaceCreateOptions::default);
-        keyspace.unwrap().flush(true).unwrap();
-    }
-}
-
-/// Describes a false answer about `payment`, the only one of account 0. An error is no answer.
-async fn find_false_answer(indexer: &Indexer, payment: &SignedPayment) -> Option<String> {
-    let request = GetStatusRequest {
-        locator: Some(PaymentLocator::from_payment(payment)),
-        from_indexer: true,
-        include_evidence: false,
-    };
-    if let Ok(result) = indexer.get_status(Request::new(request)).await
-        && let status @ (PaymentStatus::Expired | PaymentStatus::Superseded) =
-            result.get_ref().status()
-    {
-        return Some(format!("an executed payment is {status:?}"));
-    }
-    let page = indexer.get_statement(Request::new(create_statement_request(0)));
-    let page = page.await.ok()?.into_inner();
-    (page.height > 2 && page.entries.is_empty()).then(|| "a statement lacks an entry".to_owned())
 }
 
 #[tokio::test]
-async fn lost_part_of_the_journal_never_causes_a_false_answer() {
-    let (mut chain, original) = (MockChain::start().await, tempdir().unwrap());
-    let read_journal = || fs::read(original.path().join("0.jnl")).unwrap();
+async fn power_loss_during_a_checkpoint_leaves_the_previous_one() {
+    let (mut chain, before) = (MockChain::start().await, tempdir().unwrap());
+    let payment = chain.submit_traffic();
     chain.run_ticks(1);
-    index_chain(&chain, original.path()).await;
-    let start = read_journal().len();
-    let payment = chain.submit(0, create_transfers(&[(1, 5)]));
-    chain.run_ticks(2);
-    index_chain(&chain, original.path()).await;
-    let end = read_journal().len();
+    index_chain(&chain.cluster, before.path()).await;
     chain.run_ticks(4);
-    index_chain(&chain, original.path()).await;
-    let journal = read_journal();
-
-    // Each loss includes the payment's commit. The first two stand for a sealed journal file.
-    let losses = [
-        ("start", journal[end..].to_vec()),
-        ("middle", [&journal[..start], &journal[end..]].concat()),
-        ("end", journal[..start].to_vec()),
-    ];
-    let mut false_answers = Vec::new();
-    for unflushed in KEYSPACES.map(Some).into_iter().chain([None]) {
-        let flushed = match unflushed {
-            Some(unflushed) => {
-                Vec::from_iter(KEYSPACES.into_iter().filter(|&name| name != unflushed))
+    let (cluster, after) = (&chain.cluster, copy_directory(before.path()));
+    index_chain(cluster, after.path()).await;
+    // The power fails during the flush of `content`, or after it during that of `index`.
+    for is_content_flushed in [false, true] {
+        for (name, damage) in DAMAGES {
+            let (torn, content) = (tempdir().unwrap(), "index/0/content");
+            if is_content_flushed {
+                copy_files(
+                    &after.path().join(content),
+                    &torn.path().join(content),
+                    Some,
+                );
             }
-            None => Vec::new(),
-        };
-        for (part, remainder) in &losses {
-            let copy = copy_database(original.path());
-            flush_keyspaces(copy.path(), &flushed);
-            let open = || Indexer::open(copy.path(), chain.chain_info.clone());
-            assert_eq!(open().unwrap().get_master_height(), chain.get_height());
-            fs::write(copy.path().join("0.jnl"), remainder).unwrap();
-            // A refusal must outlast a restart.
-            for _ in 0..2 {
-                match open() {
-                    Ok(indexer) => false_answers.extend(
-                        (find_false_answer(&indexer, &payment).await)
-                            .map(|answer| format!("{part} lost, {flushed:?} flushed: {answer}")),
-                    ),
-                    Err(error) => assert!(has_rebuild_advice(&error), "{error}"),
-                }
-            }
+            copy_files(before.path(), torn.path(), Some);
+            copy_files(after.path(), torn.path(), damage);
+            let indexer =
+                Indexer::open(cluster.create_config(torn.path()), cluster.create_history());
+            assert_eq!(indexer.unwrap().get_master_height(), 2, "{name}");
+            check_recovery(cluster, torn.path(), &payment, name).await;
         }
-    }
-    assert!(false_answers.is_empty(), "{false_answers:#?}");
-}
-
-#[tokio::test]
-async fn database_without_row_counts_opens_and_continues() {
-    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
-    submit_traffic(&mut chain);
-    index_chain(&chain, directory.path()).await;
-    let open_summary = || {
-        let database = Database::builder(directory.path()).open().unwrap();
-        let summary = database.keyspace("summary", KeyspaceCreateOptions::default);
-        (database, summary.unwrap())
-    };
-    let outdated_counts = open_summary().1.get("row_counts").unwrap().unwrap();
-    // Version 0.2.0 writes no counts, and leaves those of a newer version as they are.
-    for counts in [None, Some(outdated_counts)] {
-        chain.run_ticks(2);
-        index_chain(&chain, directory.path()).await;
-        let (database, summary) = open_summary();
-        match counts {
-            Some(counts) => summary.insert("row_counts", counts).unwrap(),
-            None => summary.remove("row_counts").unwrap(),
-        }
-        drop((summary, database));
-        chain.run_ticks(1);
-        index_chain(&chain, directory.path()).await;
     }
 }
 
 #[tokio::test]
-async fn locked_database_is_not_reported_as_damaged() {
+async fn locked_directory_and_that_of_another_chain_are_refused() {
     let (chain, directory) = (MockChain::start().await, tempdir().unwrap());
-    let open = || Indexer::open(directory.path(), chain.chain_info.clone());
-    let _first = open().unwrap();
-    assert!(matches!(open(), Err(IndexerError::Locked)));
+    let open = |cluster: &Cluster| {
+        Indexer::open(
+            cluster.create_config(directory.path()),
+            cluster.create_history(),
+        )
+    };
+    index_chain(&chain.cluster, directory.path()).await;
+    let genesis = Genesis {
+        name: "other".to_owned(),
+        ..Genesis::clone(&chain.cluster.genesis)
+    };
+    let other = Cluster::start(genesis, std::sync::Arc::new(|_| None)).await;
+    assert!(matches!(open(&other), Err(IndexerError::WrongChain { .. })));
+    let _first = open(&chain.cluster).unwrap();
+    assert!(matches!(open(&chain.cluster), Err(IndexerError::Locked)));
 }

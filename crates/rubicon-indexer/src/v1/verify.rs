@@ -1,32 +1,27 @@
-//! Checks a trace from an untrusted collator against its final header.
+//! Checks a version 1 trace against its final header.
 //!
 //! The header commits to the externals, their outcomes, the plan and the emitted messages. Logical
-//! times and internal outcomes follow from those. It does not commit to the payloads of inbound
-//! messages, so the store ignores them and reads each from the block that emitted it.
+//! times and internal outcomes follow from those. It does not commit to the content of inbound
+//! messages, so a reader compares each with the block that emitted it.
+
+use std::collections::BTreeSet;
 
 use borsh::BorshSerialize;
+use bytes::Bytes;
 use rubicon_types::{
-    Address, BlockTrace, DecodeError, Hash, Header, Message, Outcome, QueueDiff, ShardId,
-    SignedPayment, SliceBuilder, TraceEvent, TracedMessage, TracedSource, Transfer, TransferKind,
+    BlockTrace, DecodeError, Hash, Header, Message, Outcome, QueueDiff, ShardId, SignedPayment,
+    SliceBuilder, TraceEvent, TracedMessage, TracedSource, Transfer, TransferKind,
+    build_outcome_tree, v1,
 };
 
-use crate::schema::{MAX_ORDINAL, Origin};
-
-/// One message of a verified trace.
-pub(crate) struct VerifiedMessage<'a> {
-    pub account: Address,
-    pub starts_group: bool,
-    pub starts_slot: bool,
-    pub traced: TracedMessage<'a>,
-}
-
-pub(crate) struct VerifiedTrace<'a> {
-    /// In execution order.
-    pub messages: Vec<VerifiedMessage<'a>>,
+/// A block of which only the trace is left.
+pub(crate) struct ImportedBlock {
+    pub trace: BlockTrace,
     /// In input order.
-    pub payment_ids: Vec<Hash>,
-    /// For each destination shard, the origin of each message of its slice.
-    pub origins: Vec<Vec<Origin>>,
+    pub payments: Vec<SignedPayment>,
+    pub diff: QueueDiff,
+    /// The master heights of the segments from which it executed messages.
+    pub source_master_heights: BTreeSet<u64>,
 }
 
 fn check(is_valid: bool, field: &str) -> Result<(), DecodeError> {
@@ -35,31 +30,35 @@ fn check(is_valid: bool, field: &str) -> Result<(), DecodeError> {
         .ok_or_else(|| DecodeError(format!("the trace does not match the header's {field}")))
 }
 
-pub(crate) fn verify_trace<'a>(
-    trace: &'a BlockTrace,
+pub(super) fn verify_trace(
+    bytes: Bytes,
     header: &Header,
     chain_id: &Hash,
     shard_count: u8,
-) -> Result<VerifiedTrace<'a>, DecodeError> {
+) -> Result<ImportedBlock, DecodeError> {
+    let trace = BlockTrace::decode(bytes)?;
     check(trace.header == *header, "hash")?;
     check(
         trace.position.hash() == header.position_hash,
         "position_hash",
     )?;
-    let messages = list_messages(trace)?;
-    check(messages.len() <= MAX_ORDINAL as usize, "message count")?;
-    let payments = decode_payments(trace, &messages, chain_id)?;
+    let messages = list_messages(&trace)?;
+    let payments = decode_payments(&trace, &messages, chain_id)?;
     check_results(header, &messages, &payments)?;
-    let origins = check_diff(header, &messages, shard_count)?;
-    Ok(VerifiedTrace {
-        messages,
-        payment_ids: payments.iter().map(|payment| *payment.id()).collect(),
-        origins,
+    let source_master_heights = messages.iter().filter_map(|message| match message.source {
+        TracedSource::Internal { key, .. } => Some(key.master_height),
+        TracedSource::External { .. } => None,
+    });
+    Ok(ImportedBlock {
+        diff: check_diff(header, &messages, shard_count)?,
+        source_master_heights: source_master_heights.collect(),
+        payments,
+        trace,
     })
 }
 
 /// Decodes the events, and checks `groups_hash`.
-fn list_messages(trace: &BlockTrace) -> Result<Vec<VerifiedMessage<'_>>, DecodeError> {
+fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeError> {
     fn append(plan: &mut Vec<u8>, value: impl BorshSerialize) {
         value
             .serialize(plan)
@@ -71,17 +70,10 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<VerifiedMessage<'_>>, DecodeE
         Vec::with_capacity(message_count),
         Vec::with_capacity(message_count * 48),
     );
-    let (mut account, mut starts_group, mut starts_slot) = (Address::default(), false, false);
     for event in trace.events() {
         match event? {
-            TraceEvent::Group => {
-                append(&mut plan, 0u8);
-                starts_group = true;
-            }
-            TraceEvent::Slot(address) => {
-                append(&mut plan, (1u8, address));
-                (account, starts_slot) = (address, true);
-            }
+            TraceEvent::Group => append(&mut plan, 0u8),
+            TraceEvent::Slot(address) => append(&mut plan, (1u8, address)),
             TraceEvent::Message(traced) => {
                 match traced.source {
                     TracedSource::External { input_index, .. } => {
@@ -89,13 +81,7 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<VerifiedMessage<'_>>, DecodeE
                     }
                     TracedSource::Internal { key, .. } => append(&mut plan, (3u8, key)),
                 }
-                messages.push(VerifiedMessage {
-                    account,
-                    starts_group,
-                    starts_slot,
-                    traced,
-                });
-                (starts_group, starts_slot) = (false, false);
+                messages.push(traced);
             }
         }
     }
@@ -107,14 +93,14 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<VerifiedMessage<'_>>, DecodeE
 /// Returns the payments in input order, and checks `externals_hash` and `outcomes_root`.
 fn decode_payments(
     trace: &BlockTrace,
-    messages: &[VerifiedMessage<'_>],
+    messages: &[TracedMessage<'_>],
     chain_id: &Hash,
 ) -> Result<Vec<SignedPayment>, DecodeError> {
-    let mut externals = vec![(&[][..], None); trace.header.external_count as usize];
+    let mut externals = vec![(&[][..], 0); trace.header.external_count as usize];
     for message in messages {
-        if let TracedSource::External { input_index, bytes } = message.traced.source {
+        if let TracedSource::External { input_index, bytes } = message.source {
             check(input_index < trace.header.external_count, "external_count")?;
-            externals[input_index as usize] = (bytes, Some(message.traced));
+            externals[input_index as usize] = (bytes, message.outcome);
         }
     }
     let concatenated = externals
@@ -127,17 +113,16 @@ fn decode_payments(
         "externals_hash",
     )?;
     let decode =
-        |&(bytes, _): &(&[u8], _)| SignedPayment::decode(chain_id, trace.bytes.slice_ref(bytes));
+        |&(bytes, _): &(&[u8], u8)| SignedPayment::decode(chain_id, trace.bytes.slice_ref(bytes));
     let payments = externals
         .iter()
         .map(decode)
         .collect::<Result<Vec<_>, _>>()?;
-    let epoch = trace.header.epoch;
-    let leaves = (externals.iter().zip(&payments)).filter_map(|((_, traced), payment)| {
-        Some(traced.as_ref()?.to_outcome_leaf(epoch, payment))
-    });
+    let outcomes = payments.iter().zip(&externals);
+    let leaves =
+        outcomes.map(|(payment, &(_, outcome))| v1::create_outcome_leaf(*payment.id(), outcome));
     check(
-        rubicon_types::build_outcome_tree(epoch, leaves).root() == trace.header.outcomes_root,
+        build_outcome_tree(v1::EPOCH, leaves).root() == trace.header.outcomes_root,
         "outcomes_root",
     )?;
     Ok(payments)
@@ -146,11 +131,11 @@ fn decode_payments(
 /// Checks the logical times, from the last message backwards, and the internal outcomes.
 fn check_results(
     header: &Header,
-    messages: &[VerifiedMessage<'_>],
+    messages: &[TracedMessage<'_>],
     payments: &[SignedPayment],
 ) -> Result<(), DecodeError> {
     let mut end_lt = header.end_lt;
-    for VerifiedMessage { traced, .. } in messages.iter().rev() {
+    for traced in messages.iter().rev() {
         let reserved_count = match traced.source {
             TracedSource::External { input_index, .. } => {
                 payments[input_index as usize].recipients().len() as u64
@@ -190,29 +175,19 @@ fn check_results(
 /// Rebuilds the slices, and checks `diff_root`.
 fn check_diff(
     header: &Header,
-    messages: &[VerifiedMessage<'_>],
+    messages: &[TracedMessage<'_>],
     shard_count: u8,
-) -> Result<Vec<Vec<Origin>>, DecodeError> {
-    let mut buckets: Vec<Vec<(Message<'_>, Origin)>> = vec![Vec::new(); shard_count.into()];
-    for (ordinal, message) in (0..).zip(messages) {
-        for (emitted, emission_index) in message.traced.emitted().zip(0..=u8::MAX) {
-            buckets[emitted.destination.shard(shard_count).index()].push((
-                emitted,
-                Origin {
-                    ordinal,
-                    emission_index,
-                },
-            ));
-        }
+) -> Result<QueueDiff, DecodeError> {
+    let mut buckets = vec![Vec::new(); shard_count.into()];
+    for emitted in messages.iter().flat_map(TracedMessage::emitted) {
+        buckets[emitted.destination.shard(shard_count).index()].push(emitted);
     }
-    let build_slice = |bucket: &mut Vec<(Message<'_>, Origin)>| {
+    let build_slice = |bucket: &mut Vec<Message<'_>>| {
         // The messages are in logical-time order already.
-        bucket.sort_by_key(|(message, _)| message.destination);
+        bucket.sort_by_key(|message| message.destination);
         let mut builder =
             SliceBuilder::with_capacity(bucket.len(), bucket.len() * Transfer::ENCODED_BYTES);
-        bucket
-            .iter()
-            .for_each(|&(message, _)| builder.push(message));
+        bucket.iter().for_each(|&message| builder.push(message));
         builder.finish()
     };
     let diff = QueueDiff::new(
@@ -224,8 +199,5 @@ fn check_diff(
         (diff.root(), diff.destinations()) == (header.diff_root, header.destinations),
         "diff_root",
     )?;
-    Ok(buckets
-        .into_iter()
-        .map(|bucket| bucket.into_iter().map(|(_, origin)| origin).collect())
-        .collect())
+    Ok(diff)
 }

@@ -1,0 +1,217 @@
+//! Derives an account's balance at any location, without a lookup per indexed message.
+//!
+//! Each slot row holds its change of the balance. A shard's *anchor* is a verified state, copied to
+//! one balance row per account. A read adds the changes between the nearest balance row and its
+//! location, and leaves further balance rows on the way, so that the next read is short.
+
+use std::{sync::Arc, time::Duration};
+
+use rubicon_archive::{History, OpeningStateLoader};
+use rubicon_payments::PaymentsState;
+use rubicon_types::{Address, Header, encode};
+
+use crate::{
+    database::{Database, Row},
+    error::Result,
+    keys::{AccountIndex, Location, encode_index_key},
+    reader::{Order, Reader},
+    tip::{Anchor, ShardTip},
+};
+
+/// The slots between two balance rows that a read leaves.
+const BALANCE_ROW_INTERVAL: usize = 256;
+/// The most slots that one request adds up. The next request continues from there.
+const MAX_SUMMED_SLOTS: usize = 1 << 20;
+const ANCHOR_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Reader<'_> {
+    /// The balance of `account` before `location`, unless missing history separates it from the anchor.
+    pub fn compute_balance_before(
+        &mut self,
+        account: &Address,
+        location: Location,
+    ) -> Result<Option<u64>> {
+        let shard = self.get_shard(account);
+        let tip = self.tip.get_shard(shard)?;
+        let complete = tip.get_complete_locations();
+        let Some(anchor) = tip
+            .get_valid_anchor()
+            .filter(|_| (complete.start..=complete.end).contains(&location))
+        else {
+            return Ok(None);
+        };
+        let block_start = Location::new(location.height(), 0);
+        let known = self.find_known_balance(
+            account,
+            complete.start,
+            Location::after_block(anchor.height),
+            block_start,
+        )?;
+        let Some(mut balance) = self.apply_changes(account, known, block_start)? else {
+            return Ok(None);
+        };
+        for slot in self.list_slots(account, block_start..location, Order::OldestFirst) {
+            let (start, slot) = slot?;
+            balance =
+                balance.wrapping_add(match location.0 < start.0 + u64::from(slot.message_count) {
+                    true => self.read_message(shard, location)?.1.prior_change,
+                    false => slot.change,
+                });
+        }
+        Ok(Some(balance))
+    }
+
+    /// A location from `first` on that is near `target`, and the balance before it. An account
+    /// without a row at `anchor` did not exist there.
+    fn find_known_balance(
+        &self,
+        account: &Address,
+        first: Location,
+        anchor: Location,
+        target: Location,
+    ) -> Result<(Location, u64)> {
+        let prefix = self.encode_prefix(AccountIndex::Balances, account);
+        let first = if anchor <= target { anchor } else { first };
+        let earlier = self.list_rows(&prefix, first..target.next(), Order::NewestFirst);
+        let later = self.list_rows(&prefix, target..anchor.next(), Order::OldestFirst);
+        earlier.chain(later).next().unwrap_or(Ok((anchor, 0)))
+    }
+
+    /// Moves the `known` balance to `target`, forwards or backwards.
+    fn apply_changes(
+        &mut self,
+        account: &Address,
+        known: (Location, u64),
+        target: Location,
+    ) -> Result<Option<u64>> {
+        let (origin, mut balance) = known;
+        let order = if origin <= target {
+            Order::OldestFirst
+        } else {
+            Order::NewestFirst
+        };
+        let slots = self.list_slots(account, origin.min(target)..origin.max(target), order);
+        for (slot, slot_count) in slots.zip(1usize..) {
+            if self.summed_slot_count == MAX_SUMMED_SLOTS {
+                return Ok(None);
+            }
+            self.summed_slot_count += 1;
+            let (start, slot) = slot?;
+            if order == Order::NewestFirst {
+                balance = balance.wrapping_sub(slot.change);
+            }
+            if slot_count.is_multiple_of(BALANCE_ROW_INTERVAL) {
+                let row = self.create_balance_row(account, start, balance);
+                self.database.insert_rows(&self.database.index, vec![row]);
+            }
+            if order == Order::OldestFirst {
+                balance = balance.wrapping_add(slot.change);
+            }
+        }
+        Ok(Some(balance))
+    }
+
+    fn create_balance_row(&self, account: &Address, location: Location, balance: u64) -> Row {
+        let prefix = self.encode_prefix(AccountIndex::Balances, account);
+        (encode_index_key(&prefix, location), encode(&balance).into())
+    }
+
+    /// Makes `state` the anchor of its shard.
+    fn write_anchor(&self, state: &PaymentsState) {
+        let (header, snapshot) = (state.final_header(), state.capture_snapshot());
+        let location = Location::after_block(header.height);
+        let rows = snapshot
+            .accounts()
+            .map(|(address, account)| self.create_balance_row(address, location, account.balance));
+        self.database
+            .insert_rows(&self.database.index, rows.collect());
+        let anchor = Anchor {
+            height: header.height,
+            chain_time_ms: header.chain_time_ms,
+        };
+        self.database.update_tip(|tip| {
+            tip.shards
+                .entry(header.shard)
+                .and_modify(|shard| shard.anchor = Some(anchor));
+        });
+    }
+}
+
+/// Whether `shard` has no valid anchor, or one in the older half of the retention window.
+fn needs_anchor(shard: &ShardTip, retention_ms: u64) -> bool {
+    (shard.get_valid_anchor())
+        .is_none_or(|anchor| shard.chain_time_ms - anchor.chain_time_ms > retention_ms / 2)
+}
+
+/// Gives each shard an anchor, and replaces it before it expires. Runs until the database fails.
+pub(crate) async fn maintain_anchors(
+    database: &Arc<Database>,
+    history: &History,
+    load_opening_state: &OpeningStateLoader,
+) -> Result<()> {
+    for (&shard, _) in database
+        .get_tip()
+        .shards
+        .iter()
+        .filter(|(_, tip)| tip.anchor.is_none())
+    {
+        let (header, load) = (
+            history.reader().genesis().get_header(shard),
+            load_opening_state.clone(),
+        );
+        let job = database.run_job(move |reader| {
+            let state = load(shard).and_then(|bytes| PaymentsState::from_snapshot(&bytes).ok());
+            if let Some(state) = state.filter(|state| *state.final_header() == header) {
+                reader.write_anchor(&state);
+            }
+            Ok(())
+        });
+        job.await?;
+    }
+    loop {
+        tokio::time::sleep(ANCHOR_RETRY_DELAY).await;
+        for header in select_anchors(database, history).await {
+            match history.reader().restore_state(&header).await {
+                Ok(Some(state)) => {
+                    let job = database.run_job(move |reader| {
+                        reader.write_anchor(&state);
+                        Ok(())
+                    });
+                    job.await?;
+                }
+                Ok(None) => {}
+                Err(error) => {
+                    tracing::warn!(shard = header.shard.0, %error, "cannot read balances from the archive")
+                }
+            }
+        }
+    }
+}
+
+/// For the shards that need an anchor, their blocks in the newest master block that is both
+/// indexed and archived.
+async fn select_anchors(database: &Database, history: &History) -> Vec<Header> {
+    let (tip, reader) = (database.get_tip(), history.reader());
+    let shards = Vec::from_iter(
+        tip.shards
+            .iter()
+            .filter(|(_, shard)| needs_anchor(shard, tip.retention_ms)),
+    );
+    let mut headers = Vec::new();
+    if !shards.is_empty()
+        && let Ok(archived_heights) = reader.read_progress().await
+    {
+        for (shard, shard_tip) in shards {
+            let master_height = archived_heights[shard.index()].min(tip.get_master_height());
+            if let Ok(Some(master)) = reader.read_master_block(master_height).await {
+                let first_height = shard_tip
+                    .get_valid_anchor()
+                    .map_or(shard_tip.incomplete_height, |anchor| anchor.height + 1);
+                let is_usable =
+                    |header: &&Header| header.shard == *shard && header.height >= first_height;
+                headers.extend(master.headers.iter().rfind(is_usable).cloned());
+            }
+        }
+    }
+    headers
+}

@@ -1,0 +1,155 @@
+use rubicon_types::{Address, Charge, Hash, Outcome, ShardId, SourceBlock};
+
+use super::*;
+use crate::{
+    keys::{
+        AccountIndex, BlockPart, Location, encode_account_prefix, encode_block_prefix,
+        encode_content_key, encode_index_key, encode_payment_key,
+    },
+    rows::{
+        BlockEntry, Emission, MessageBody, SlotRow, StoredMessage, StoredPayment, StoredTransfer,
+    },
+    tip::{Anchor, ShardTip},
+};
+
+const SHARD: ShardId = ShardId(3);
+
+/// Blocks up to height 4 have expired.
+fn create_tip() -> Tip {
+    let shard = ShardTip {
+        height: 9,
+        chain_time_ms: 8,
+        head: None,
+        stored_run: 2..3,
+        expired_height: 4,
+        incomplete_height: 5,
+        gaps: vec![(1, 6)],
+        anchor: Some(Anchor {
+            height: 7,
+            chain_time_ms: 6,
+        }),
+    };
+    Tip {
+        chain_id: Hash([1; 32]),
+        shard_count: 4,
+        salt: Hash([2; 32]),
+        retention_ms: 10,
+        master_block: None,
+        first_master_height: 7,
+        shards: [(SHARD, shard)].into(),
+    }
+}
+
+/// One index row of each kind, for the block at `height`.
+fn create_index_rows(height: u64) -> Vec<Row> {
+    let (location, slot) = (
+        Location::new(height, 6),
+        SlotRow {
+            message_count: 1,
+            change: 2,
+            next_sequence: 3,
+        },
+    );
+    let create_key = |index| {
+        encode_index_key(
+            &encode_account_prefix(&Hash([2; 32]), index, SHARD, &Address([7; 32])),
+            location,
+        )
+    };
+    let entry = BlockEntry {
+        master_height: 9,
+        chain_time_ms: 600,
+    };
+    let rows = [
+        (
+            encode_index_key(&encode_block_prefix(SHARD), location),
+            encode(&entry),
+        ),
+        (
+            encode_payment_key(&Hash([height as u8; 32])).into(),
+            encode(&(SHARD, location)),
+        ),
+        (create_key(AccountIndex::CreditSlots), encode(&slot)),
+        (create_key(AccountIndex::DebitSlots), encode(&slot)),
+        (create_key(AccountIndex::Reference(b"r")), Vec::new()),
+        (create_key(AccountIndex::Balances), encode(&5u64)),
+    ];
+    rows.map(|(key, value)| (key, value.into())).into()
+}
+
+#[test]
+fn keys_and_rows_match_their_golden_bytes() {
+    let transfer = StoredTransfer {
+        emission: Emission {
+            master_height: 1,
+            shard: SHARD,
+            lt: 2,
+        },
+        lt: 4,
+        outcome: Outcome::Forwarded,
+        kind: 2,
+        amount: 5,
+        emitted: Some((Address([6; 32]), 7)),
+        reference: vec![8],
+        payment_id: Hash([9; 32]),
+        sender: Address([10; 32]),
+    };
+    let bodies = [
+        MessageBody::Payment { input_index: 1 },
+        MessageBody::Transfer(transfer),
+        MessageBody::Unverified,
+    ];
+    let charge = Charge {
+        sequence_count: 2,
+        fee: 3,
+    };
+    let mut encodings = vec![
+        encode(&(FORMAT_VERSION, create_tip())),
+        encode_content_key(
+            SourceBlock {
+                master_height: 9,
+                shard: SHARD,
+                height: 5,
+            },
+            BlockPart::Payments,
+            4,
+        ),
+        encode(&bodies.map(|body| StoredMessage {
+            prior_change: 11,
+            body,
+        })),
+        encode(&StoredPayment {
+            lt: 1,
+            outcome: Outcome::InsufficientFunds,
+            charge,
+            bytes: vec![7, 7].into(),
+        }),
+    ];
+    encodings.extend(
+        create_index_rows(5)
+            .iter()
+            .map(|(key, value)| [&key[..], value].concat()),
+    );
+    let found = String::from_iter(encodings.iter().map(|bytes| hex::encode(bytes) + "\n"));
+    assert!(found == include_str!("golden_v2.txt"), "found:\n{found}");
+}
+
+#[test]
+fn compaction_deletes_exactly_the_index_rows_of_expired_blocks() {
+    let directory = tempfile::tempdir().unwrap();
+    let database = Database::open(directory.path(), create_tip()).unwrap();
+    database.insert_rows(
+        &database.index,
+        [create_index_rows(4), create_index_rows(5)].concat(),
+    );
+    let tip = database.seal_checkpoint();
+    database.flush_checkpoint().unwrap();
+    database.compact_trees(tip).unwrap();
+    database.index.major_compact(u64::MAX, LATEST).unwrap();
+    let mut rows = database
+        .index
+        .iter(LATEST, None)
+        .map(|row| lsm_tree::Guard::into_inner(row).unwrap());
+    assert_eq!(rows.next().unwrap().0, TIP_KEY);
+    assert_eq!(Vec::from_iter(rows), create_index_rows(5));
+}

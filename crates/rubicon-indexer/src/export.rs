@@ -1,0 +1,169 @@
+//! Exports the blocks that the collators have pruned, straight from the archive.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use bytes::Bytes;
+use rubicon_archive::{ArchiveError, ArchivedMasterBlock, History};
+use rubicon_client::{Code, proto::ExportedBlock};
+use rubicon_types::{
+    Address, BlockTrace, Header, Message, ShardId, TraceEvent, TracedSource, encode,
+};
+
+use crate::{
+    IndexerError,
+    error::Result,
+    inbound::{Inbound, limit_caches},
+    rows::BlockHead,
+    source::{LoadedBlock, find_parent},
+};
+
+/// The inbound segments that one export keeps between two blocks.
+const MAX_CACHED_BYTES: usize = 16 << 20;
+
+impl From<ArchiveError> for IndexerError {
+    fn from(error: ArchiveError) -> Self {
+        Self::new_request(Code::Unavailable, error)
+    }
+}
+
+fn describe_unarchived(what: &str) -> IndexerError {
+    IndexerError::new_request(
+        Code::OutOfRange,
+        format!("the archive does not have {what}"),
+    )
+}
+
+/// The encoded `FinalMasterBlock` at `height`.
+pub(crate) async fn read_master_bytes(history: &History, height: u64) -> Result<Bytes> {
+    let block = history.reader().read_master_block(height).await?;
+    let block = block.ok_or_else(|| describe_unarchived(&format!("master block {height}")))?;
+    let describe_reduced =
+        || describe_unarchived(&format!("the certificates of idle master block {height}"));
+    Ok(encode(block.full.as_ref().ok_or_else(describe_reduced)?).into())
+}
+
+/// The state of one `ExportBlocks` stream.
+pub(crate) struct Export {
+    history: History,
+    shard: ShardId,
+    heights: RangeInclusive<u64>,
+    is_header_only: bool,
+    /// The master block that lists the last exported block, and that block.
+    master: Option<Arc<ArchivedMasterBlock>>,
+    previous: Option<Arc<BlockHead>>,
+    inbound: Inbound,
+}
+
+impl Export {
+    pub fn new(
+        history: History,
+        shard: ShardId,
+        heights: RangeInclusive<u64>,
+        is_header_only: bool,
+    ) -> Self {
+        Self {
+            history,
+            shard,
+            heights,
+            is_header_only,
+            master: None,
+            previous: None,
+            inbound: Inbound::new(shard),
+        }
+    }
+
+    /// Fails with `OUT_OF_RANGE` at a block that is lost or not archived yet.
+    pub async fn read_next_block(&mut self) -> Result<Option<ExportedBlock>> {
+        let Some(height) = self.heights.next() else {
+            return Ok(None);
+        };
+        let name = format!("block {height} of shard {}", self.shard);
+        let (master, index) = self
+            .find_header(height)
+            .await?
+            .ok_or_else(|| describe_unarchived(&name))?;
+        let header = &master.headers[index];
+        let trace = match self.is_header_only {
+            true => Bytes::new(),
+            false => (self.trace_block(header).await?)
+                .ok_or_else(|| describe_unarchived(&format!("{name} and all of its inputs")))?,
+        };
+        let certified = master.full.as_ref().map(|full| &full.block.headers[index]);
+        let block = ExportedBlock {
+            shard: self.shard.0.into(),
+            height,
+            master_height: master.summary.height,
+            certified_at_ms: certified.map_or(0, |certified| certified.certified_at_ms),
+            signer_count: certified.map_or(0, |certified| {
+                certified.certificate.signers().iter().count() as u32
+            }),
+            header: encode(header).into(),
+            trace,
+            finalized_at_ms: 0,
+        };
+        self.master = Some(master);
+        Ok(Some(block))
+    }
+
+    /// Searches the archive for the first block, and reads on from there for the later ones.
+    async fn find_header(&self, height: u64) -> Result<Option<(Arc<ArchivedMasterBlock>, usize)>> {
+        let reader = self.history.reader();
+        if self.master.is_none() {
+            return Ok(reader.find_header(self.shard, height).await?);
+        }
+        let mut next = self.master.clone();
+        while let Some(master) = next {
+            if let Some(index) = master
+                .headers
+                .iter()
+                .position(|header| (header.shard, header.height) == (self.shard, height))
+            {
+                return Ok(Some((master, index)));
+            }
+            next = reader.read_master_block(master.summary.height + 1).await?;
+        }
+        Ok(None)
+    }
+
+    async fn trace_block(&mut self, header: &Header) -> Result<Option<Bytes>> {
+        let Some(block) = LoadedBlock::load(&self.history, header).await else {
+            return Ok(None);
+        };
+        let head = block.to_head();
+        let parent = find_parent(&self.history, header, self.previous.replace(head.clone())).await;
+        let trace = self
+            .inbound
+            .trace_block(&self.history, parent.as_ref(), &block)
+            .await?;
+        let trace = trace.filter(|trace| {
+            matches!(block, LoadedBlock::Full(_)) || self.has_verified_inbound(trace)
+        });
+        self.inbound.release_segments(&head);
+        limit_caches(std::slice::from_mut(&mut self.inbound), MAX_CACHED_BYTES);
+        Ok(trace.map(|trace| trace.bytes))
+    }
+
+    /// Whether each internal message of `trace` equals the one that its source block emitted.
+    fn has_verified_inbound(&self, trace: &BlockTrace) -> bool {
+        let mut destination = Address::default();
+        trace.events().flatten().all(|event| {
+            if let TraceEvent::Slot(account) = event {
+                destination = account;
+            } else if let TraceEvent::Message(message) = event
+                && let TracedSource::Internal {
+                    key,
+                    emitted_lt: lt,
+                    payload,
+                } = message.source
+            {
+                return self.inbound.get_message(key)
+                    == Some(Message {
+                        destination,
+                        lt,
+                        payload,
+                    });
+            }
+            true
+        })
+    }
+}

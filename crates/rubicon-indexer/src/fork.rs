@@ -1,0 +1,100 @@
+//! Halts the indexer once it holds two conflicting final master blocks, also after a restart.
+
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard, PoisonError},
+};
+
+use rubicon_client::Code;
+use rubicon_master::{
+    BlockSummary, FinalityProof, FinalityVerifier, ForkDetector, ForkEvidence, ProvenBlock,
+};
+use rubicon_types::{ApprovedEpochStart, decode, encode};
+
+use crate::{IndexerError, error::Result};
+
+/// Holds `borsh(epoch starts, encoded ForkEvidence)`. The evidence verifies only with those epochs.
+const EVIDENCE_FILE: &str = "fork_evidence";
+
+pub(crate) struct ForkGuard {
+    data_directory: PathBuf,
+    verifier: FinalityVerifier,
+    detector: Mutex<ForkDetector>,
+}
+
+impl ForkGuard {
+    /// Reads the evidence in `data_directory`, if there is any.
+    pub fn open(data_directory: &Path, verifier: FinalityVerifier) -> Result<Self> {
+        let mut detector = ForkDetector::default();
+        match fs::read(data_directory.join(EVIDENCE_FILE)) {
+            Ok(bytes) => {
+                let describe = |error| std::io::Error::other(format!("{EVIDENCE_FILE}: {error}"));
+                let evidence = decode_evidence(&bytes, &verifier).map_err(describe)?;
+                let _ = detector.observe_evidence(&verifier, evidence);
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(Self {
+            data_directory: data_directory.to_owned(),
+            verifier,
+            detector: Mutex::new(detector),
+        })
+    }
+
+    fn lock_detector(&self) -> MutexGuard<'_, ForkDetector> {
+        self.detector.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Compares a verified master block with the earlier ones, and durably stores a conflict.
+    pub fn observe_block(&self, summary: &BlockSummary, finality: &FinalityProof) -> Result<()> {
+        let block = ProvenBlock {
+            summary: summary.clone(),
+            finality: finality.clone(),
+            state: None,
+        };
+        let outcome = self.lock_detector().observe_block(&self.verifier, block);
+        if let Err(evidence) = outcome {
+            tracing::error!(%evidence, "halted");
+            let path = self.data_directory.join(EVIDENCE_FILE);
+            let temporary_path = path.with_extension("tmp");
+            let mut file = File::create(&temporary_path)?;
+            file.write_all(&encode(&(
+                self.verifier.list_epoch_starts(),
+                evidence.encode(),
+            )))?;
+            file.sync_all()?;
+            fs::rename(temporary_path, path)?;
+            File::open(&self.data_directory)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Fails with `UNAVAILABLE` from a conflict until a recovery drops one of its blocks.
+    pub fn check_chain(&self) -> Result<()> {
+        let evidence = self.lock_detector().get_evidence(&self.verifier);
+        metrics::gauge!("rubicon_master_fork_detected").set(u8::from(evidence.is_some()));
+        evidence.map_or(Ok(()), |evidence| {
+            Err(IndexerError::new_request(
+                Code::Unavailable,
+                format!("the indexer has halted: {evidence}"),
+            ))
+        })
+    }
+}
+
+/// Decodes the evidence file, and adds its epoch starts to `verifier`.
+fn decode_evidence(
+    bytes: &[u8],
+    verifier: &FinalityVerifier,
+) -> Result<ForkEvidence, Box<dyn std::error::Error>> {
+    let (starts, evidence): (Vec<ApprovedEpochStart>, Vec<u8>) = decode(bytes)?;
+    verifier.add_epoch_starts(&starts)?;
+    let evidence = ForkEvidence::decode(&evidence)?;
+    match evidence.verify(verifier) {
+        true => Ok(evidence),
+        false => Err("it does not prove a fork of this chain".into()),
+    }
+}

@@ -1,0 +1,226 @@
+//! One shard's inbound queue, derived from the source blocks, and the traces that follow from it.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use rubicon_archive::History;
+use rubicon_collator::{BlockError, InboundQueue, InboundSlice, PlanError, Segment, SliceContent};
+use rubicon_payments::{Payments, PaymentsBlock, PaymentsEngine};
+use rubicon_types::{BlockTrace, Hash, Message, QueueKey, ShardId, ShardSet};
+use tokio::task::spawn_blocking;
+
+use crate::{
+    IndexerError,
+    error::Result,
+    rows::BlockHead,
+    source::{LoadedBlock, LoadedMasterBlock},
+};
+
+/// What one master block appends to one shard's queue. The slice of a lost block is unknown.
+#[derive(Default)]
+pub(crate) struct InboundSegment {
+    slices: Arc<Segment>,
+    /// The non-empty references of the payments that emitted its credits, by payment id.
+    references: HashMap<Hash, Box<[u8]>>,
+}
+
+/// The segment that `loaded` appends to the queue of each of `shards`, in shard order.
+pub(crate) fn split_segments(
+    loaded: &LoadedMasterBlock,
+    shards: ShardSet,
+    shard_count: u8,
+) -> Vec<InboundSegment> {
+    let mut segments = Vec::from_iter(shards.iter().map(|shard| {
+        let sources = loaded.master.headers.iter().zip(&loaded.blocks);
+        let slices = sources
+            .filter(|(header, _)| header.destinations.contains(shard))
+            .map(|(header, block)| {
+                let slice = block
+                    .as_ref()
+                    .and_then(|block| block.diff().get_slice(shard));
+                InboundSlice {
+                    source_shard: header.shard,
+                    source_height: header.height,
+                    content: slice
+                        .cloned()
+                        .map_or(SliceContent::Unknown, SliceContent::Messages),
+                }
+            });
+        InboundSegment {
+            slices: Arc::new(Segment {
+                slices: slices.collect(),
+            }),
+            references: HashMap::new(),
+        }
+    }));
+    let payments = loaded
+        .blocks
+        .iter()
+        .flatten()
+        .flat_map(LoadedBlock::payments);
+    for payment in payments.filter(|payment| !payment.reference().is_empty()) {
+        for recipient in payment.recipients() {
+            if let Some(index) = shards.find_index(recipient.address.shard(shard_count)) {
+                segments[index]
+                    .references
+                    .insert(*payment.id(), payment.reference().into());
+            }
+        }
+    }
+    segments
+}
+
+/// A cache of one shard's segments, which loads those that a block needs. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Inbound {
+    shard: ShardId,
+    /// By master height; `None` if the master block is lost.
+    segments: BTreeMap<u64, Option<Arc<InboundSegment>>>,
+}
+
+/// Empties the largest of `caches` if together they exceed `max_bytes`.
+pub(crate) fn limit_caches(caches: &mut [Inbound], max_bytes: usize) {
+    /// Makes the empty segments of a stalled shard count.
+    const MIN_SEGMENT_BYTES: usize = 16 << 10;
+    let count_bytes = |cache: &Inbound| -> usize {
+        let segments = cache.segments.values().flatten();
+        segments
+            .map(|segment| segment.slices.count_bytes().max(MIN_SEGMENT_BYTES))
+            .sum()
+    };
+    if caches.iter().map(count_bytes).sum::<usize>() > max_bytes
+        && let Some(largest) = caches.iter_mut().max_by_key(|cache| count_bytes(cache))
+    {
+        largest.segments.clear();
+    }
+}
+
+impl Inbound {
+    pub fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            segments: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_segment(&mut self, master_height: u64, segment: InboundSegment) {
+        self.segments.insert(master_height, Some(Arc::new(segment)));
+    }
+
+    /// Frees the segments that no block after `head` reads.
+    pub fn release_segments(&mut self, head: &BlockHead) {
+        self.segments = self
+            .segments
+            .split_off(&head.position.oldest_master_height());
+    }
+
+    fn get_segment(&self, master_height: u64) -> Option<&InboundSegment> {
+        self.segments.get(&master_height)?.as_deref()
+    }
+
+    /// The message at `key`, which a traced block executed, unless its source block is lost.
+    pub fn get_message(&self, key: QueueKey) -> Option<Message<'_>> {
+        let (_, inbound, index) = self
+            .get_segment(key.master_height)?
+            .slices
+            .iterate_from(key)
+            .next()?;
+        let slice = inbound.get_slice()?;
+        (inbound.get_key(key.master_height, index) == key && index < slice.len())
+            .then(|| slice.get_message(index))
+    }
+
+    /// The reference of the payment `id`, which emitted the credit at `key`.
+    pub fn get_reference(&self, key: QueueKey, id: &Hash) -> &[u8] {
+        let segment = self.get_segment(key.master_height);
+        segment
+            .and_then(|segment| segment.references.get(id))
+            .map_or(&[], |reference| reference)
+    }
+
+    /// Loads the segment at `master_height`, and returns false if it was cached.
+    async fn load_segment(&mut self, history: &History, master_height: u64) -> bool {
+        if self.segments.contains_key(&master_height) {
+            return false;
+        }
+        let mut segment = None;
+        if let Some(master) = history.wait_for_master_block(master_height).await {
+            let loaded = LoadedMasterBlock::load(history, master).await;
+            let shard_count = history.reader().genesis().shard_count();
+            segment = split_segments(&loaded, ShardSet::from_iter([self.shard]), shard_count).pop();
+        }
+        self.segments.insert(master_height, segment.map(Arc::new));
+        true
+    }
+
+    /// The trace of `block`, unless it depends on a lost block. Its segments are cached afterwards.
+    pub async fn trace_block(
+        &mut self,
+        history: &History,
+        parent: Option<&Arc<BlockHead>>,
+        block: &LoadedBlock,
+    ) -> Result<Option<BlockTrace>> {
+        match (block, parent) {
+            (LoadedBlock::Imported(block), _) => {
+                for &master_height in &block.source_master_heights {
+                    self.load_segment(history, master_height).await;
+                }
+                Ok(Some(block.trace.clone()))
+            }
+            (LoadedBlock::Full(block), _)
+                if block.header.external_count == 0 && block.header.internal_count == 0 =>
+            {
+                let bytes = block.header.encode_prefix(&block.position);
+                BlockTrace::decode(bytes.into())
+                    .map(Some)
+                    .map_err(IndexerError::new_invalid_block)
+            }
+            (LoadedBlock::Full(block), Some(parent)) => {
+                self.replan_block(history, parent, block).await
+            }
+            (LoadedBlock::Full(_), None) => Ok(None),
+        }
+    }
+
+    async fn replan_block(
+        &mut self,
+        history: &History,
+        parent: &Arc<BlockHead>,
+        block: &Arc<PaymentsBlock>,
+    ) -> Result<Option<BlockTrace>> {
+        let epoch = history
+            .verifier()
+            .get_epoch(block.header.epoch)
+            .expect("its master block was verified");
+        loop {
+            let mut queue = InboundQueue::new();
+            for (&master_height, segment) in &self.segments {
+                if let Some(segment) = segment {
+                    queue.insert(master_height, segment.slices.clone());
+                }
+            }
+            let engine =
+                PaymentsEngine::new(Payments::new(&epoch.config), self.shard, &epoch.config);
+            let (parent, block) = (parent.clone(), block.clone());
+            let trace = move || {
+                Ok(BlockTrace::decode(engine.trace_block(
+                    &parent.header,
+                    &parent.position,
+                    &block,
+                    &queue,
+                )?)?)
+            };
+            match spawn_blocking(trace).await? {
+                Ok(trace) => return Ok(Some(trace)),
+                Err(BlockError::Plan(PlanError::Missing(input))) => {
+                    if !self.load_segment(history, input.get_master_height()).await {
+                        return Ok(None);
+                    }
+                }
+                Err(error) => return Err(IndexerError::new_invalid_block(error)),
+            }
+        }
+    }
+}

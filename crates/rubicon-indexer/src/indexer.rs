@@ -1,0 +1,226 @@
+//! Opens the database, keeps it up to date, and replaces it when it is no longer usable.
+//!
+//! The database is `index/GENERATION` in the data directory. A rebuild starts the next generation,
+//! so work that is still running on the previous one cannot reach it.
+
+use std::{
+    fs::{self, File, TryLockError},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use rubicon_archive::{History, OpeningStateLoader};
+use rubicon_types::{Genesis, ShardSet};
+use tokio::{sync::watch, task::spawn_blocking};
+
+use crate::{
+    IndexerError,
+    balances::maintain_anchors,
+    database::Database,
+    error::Result,
+    follower::{Exit, follow_chain},
+    fork::ForkGuard,
+    service::Limits,
+    tip::Tip,
+    v1,
+};
+
+/// How often a halted indexer looks for a recovery.
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What an indexer keeps, and where.
+pub struct IndexerConfig {
+    /// The process's data directory.
+    pub data_directory: PathBuf,
+    /// The shards to index.
+    pub shards: ShardSet,
+    /// The chain time for which blocks are kept. `None` keeps all.
+    pub retention: Option<Duration>,
+    /// Reads a shard's opening state, for balances. Without one, they wait for the archive.
+    pub load_opening_state: OpeningStateLoader,
+}
+
+/// An open index. It serves the history calls of the gRPC API. Cheap to clone.
+#[derive(Clone)]
+pub struct Indexer(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    config: IndexerConfig,
+    pub history: History,
+    pub forks: ForkGuard,
+    pub limits: Limits,
+    database: watch::Sender<Arc<Database>>,
+    _lock: File,
+}
+
+impl Indexer {
+    /// Locks the data directory and opens its index, or starts an empty one if that is missing,
+    /// damaged or does not cover `config`. It blocks, and fails if the index is of another chain.
+    pub fn open(config: IndexerConfig, history: History) -> Result<Self, IndexerError> {
+        fs::create_dir_all(config.get_index_directory())?;
+        let lock = File::create(config.data_directory.join("index.lock"))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => IndexerError::Locked,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let genesis = history.reader().genesis();
+        let database = match config.open_database(genesis) {
+            Err(IndexerError::Damaged(reason)) => config.replace_database(genesis, &reason),
+            result => result,
+        };
+        Ok(Self(Arc::new(Shared {
+            database: watch::Sender::new(Arc::new(database?)),
+            forks: ForkGuard::open(&config.data_directory, history.verifier().clone())?,
+            limits: Limits::default(),
+            config,
+            history,
+            _lock: lock,
+        })))
+    }
+
+    pub(crate) fn get_database(&self) -> Arc<Database> {
+        self.0.database.borrow().clone()
+    }
+
+    /// The master height up to which every shard is indexed.
+    pub fn get_master_height(&self) -> u64 {
+        self.get_database().get_tip().get_master_height()
+    }
+
+    /// Fails with the reason if the indexer has halted or is lagging.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        let result = self
+            .0
+            .forks
+            .check_chain()
+            .and(self.get_database().get_tip().check_lag());
+        result.map_err(|error| error.to_string())
+    }
+
+    /// Follows the chain until the disk fails, or until `shutdown` completes and a checkpoint is
+    /// durable. Run at most one at a time, on a tokio runtime.
+    pub async fn follow_chain(
+        &self,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<(), IndexerError> {
+        let Shared {
+            config,
+            history,
+            forks,
+            ..
+        } = &*self.0;
+        let mut shutdown = std::pin::pin!(shutdown);
+        tokio::select! {
+            () = &mut shutdown => return Ok(()),
+            result = v1::migrate_history(&config.data_directory, history.reader()) => result?,
+        }
+        loop {
+            let database = self.get_database();
+            let exit = tokio::select! {
+                exit = follow_chain(&database, history, forks, &mut shutdown) => exit,
+                Err(error) = maintain_anchors(&database, history, &config.load_opening_state) => Err(error),
+                reason = database.damage.wait() => Err(IndexerError::Damaged(reason.clone())),
+            };
+            match exit {
+                Ok(Exit::Closed) => return Ok(()),
+                Ok(Exit::Halted) => tokio::select! {
+                    () = &mut shutdown => return Ok(()),
+                    () = self.wait_for_recovery() => {}
+                },
+                Ok(Exit::Dropped) => {
+                    self.start_rebuild("a recovery dropped final blocks".to_owned())
+                        .await?
+                }
+                Err(IndexerError::Damaged(reason)) => self.start_rebuild(reason).await?,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn wait_for_recovery(&self) {
+        while self.0.forks.check_chain().is_err() {
+            tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
+            // Each response of a replica brings its epoch starts.
+            self.0.history.fetch_master_height().await;
+        }
+    }
+
+    async fn start_rebuild(&self, reason: String) -> Result<()> {
+        let shared = self.0.clone();
+        let replace = move || {
+            shared
+                .config
+                .replace_database(shared.history.reader().genesis(), &reason)
+        };
+        self.0
+            .database
+            .send_replace(Arc::new(spawn_blocking(replace).await??));
+        Ok(())
+    }
+}
+
+impl IndexerConfig {
+    fn get_index_directory(&self) -> PathBuf {
+        self.data_directory.join("index")
+    }
+
+    fn get_database_directory(&self, generation: u64) -> PathBuf {
+        self.get_index_directory().join(generation.to_string())
+    }
+
+    fn create_empty_tip(&self, genesis: &Genesis) -> Tip {
+        let retention_ms = self
+            .retention
+            .and_then(|retention| retention.as_millis().try_into().ok());
+        Tip::new(genesis, self.shards, retention_ms.unwrap_or(u64::MAX))
+    }
+
+    /// Deletes every generation but the newest, which it returns.
+    fn delete_old_generations(&self) -> Result<u64> {
+        let mut generations: Vec<u64> = Vec::new();
+        for entry in fs::read_dir(self.get_index_directory())? {
+            generations.extend(entry?.file_name().to_string_lossy().parse::<u64>());
+        }
+        generations.sort_unstable();
+        let newest = generations.pop().unwrap_or(0);
+        for generation in generations {
+            // A compaction may still create files there. The next start tries again.
+            if let Err(error) = fs::remove_dir_all(self.get_database_directory(generation)) {
+                tracing::warn!(generation, %error, "cannot delete an old index");
+            }
+        }
+        Ok(newest)
+    }
+
+    /// Opens the newest generation.
+    fn open_database(&self, genesis: &Genesis) -> Result<Database> {
+        let expected = self.create_empty_tip(genesis);
+        let database = Database::open(
+            &self.get_database_directory(self.delete_old_generations()?),
+            expected.clone(),
+        )?;
+        let found = database.get_tip();
+        if found.chain_id != expected.chain_id {
+            return Err(IndexerError::WrongChain {
+                found: found.chain_id,
+                expected: expected.chain_id,
+            });
+        }
+        if found.list_shards() != self.shards || found.retention_ms < expected.retention_ms {
+            return Err(IndexerError::Damaged(
+                "it has other shards or a shorter retention window".to_owned(),
+            ));
+        }
+        database.update_tip(|tip| tip.retention_ms = expected.retention_ms);
+        Ok(database)
+    }
+
+    fn replace_database(&self, genesis: &Genesis, reason: &str) -> Result<Database> {
+        tracing::error!(reason, "rebuilding the index from the archive");
+        metrics::counter!("rubicon_indexer_rebuilds_total").increment(1);
+        fs::create_dir(self.get_database_directory(self.delete_old_generations()? + 1))?;
+        File::open(self.get_index_directory())?.sync_all()?;
+        self.open_database(genesis)
+    }
+}

@@ -1,0 +1,148 @@
+//! The keys of the two trees. Their integers are big-endian, and their values are Borsh-encoded.
+//!
+//! ```text
+//! index     0                                           version:u32 Tip
+//!           1 shard:u8 location                         BlockEntry
+//!           2 id[..16]                                  shard:u8 Location
+//!           3 shard:u8 H(account) location              SlotRow without a debit
+//!           4 shard:u8 H(account) location              SlotRow with a debit
+//!           5 shard:u8 H(account reference) location    empty
+//!           6 shard:u8 H(account) location              the balance before the location
+//! content   master_height:u64                           FinalityProof
+//!           block 0 0:u32                               BlockRow
+//!           block 1 page:u32                            32 StoredMessages, in execution order
+//!           block 2 page:u32                            32 StoredPayments, in input order
+//!           block 3 0:u32                               the outcome tree's node above each payment page
+//!           block 4 0:u32                               the block's Bounces
+//!
+//! location  = height:u40 ordinal:u24
+//! block     = master_height:u64 shard:u8 height:u64
+//! H(x)      = BLAKE3(x)[..10], keyed by the database's random salt so that nobody can find a collision
+//! ```
+//!
+//! An *ordinal* is a message's index in its block's execution order. The `content` keys rise with
+//! time, so compaction never rewrites them, and expired ones are dropped by whole files.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::{Address, Hash, ShardId, SourceBlock, decode};
+
+pub(crate) const TIP_KEY: [u8; 1] = [0];
+const BLOCK_TAG: u8 = 1;
+const PAYMENT_TAG: u8 = 2;
+const ORDINAL_BITS: u32 = 24;
+pub(crate) const MAX_ORDINAL: u32 = (1 << ORDINAL_BITS) - 1;
+
+/// A message's height and ordinal within its shard. It sorts in execution order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Location(pub u64);
+
+impl Location {
+    pub fn new(height: u64, ordinal: u32) -> Self {
+        Self(height << ORDINAL_BITS | u64::from(ordinal))
+    }
+
+    /// The first location above the block at `height`.
+    pub fn after_block(height: u64) -> Self {
+        Self::new(height + 1, 0)
+    }
+
+    pub fn height(self) -> u64 {
+        self.0 >> ORDINAL_BITS
+    }
+
+    pub fn ordinal(self) -> u32 {
+        self.0 as u32 & MAX_ORDINAL
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// The location at the end of an index key.
+    pub fn from_key(key: &[u8]) -> Option<Self> {
+        Some(Self(u64::from_be_bytes(*key.last_chunk()?)))
+    }
+}
+
+/// The kinds of index rows that belong to one account.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum AccountIndex<'a> {
+    CreditSlots,
+    DebitSlots,
+    Reference(&'a [u8]),
+    Balances,
+}
+
+/// The start of the keys of `index` for `account`, which is in `shard`.
+pub(crate) fn encode_account_prefix(
+    salt: &Hash,
+    index: AccountIndex<'_>,
+    shard: ShardId,
+    account: &Address,
+) -> [u8; 12] {
+    let (tag, hash) = match index {
+        AccountIndex::CreditSlots => (3, blake3::keyed_hash(&salt.0, &account.0)),
+        AccountIndex::DebitSlots => (4, blake3::keyed_hash(&salt.0, &account.0)),
+        AccountIndex::Reference(reference) => (
+            5,
+            blake3::keyed_hash(&salt.0, &[&account.0, reference].concat()),
+        ),
+        AccountIndex::Balances => (6, blake3::keyed_hash(&salt.0, &account.0)),
+    };
+    let mut prefix = [tag; 12];
+    prefix[1] = shard.0;
+    prefix[2..].copy_from_slice(&hash.as_bytes()[..10]);
+    prefix
+}
+
+pub(crate) fn encode_block_prefix(shard: ShardId) -> [u8; 2] {
+    [BLOCK_TAG, shard.0]
+}
+
+pub(crate) fn encode_index_key(prefix: &[u8], location: Location) -> lsm_tree::Slice {
+    let (mut key, length) = ([0; 20], prefix.len() + 8);
+    key[..prefix.len()].copy_from_slice(prefix);
+    key[prefix.len()..length].copy_from_slice(&location.0.to_be_bytes());
+    key[..length].into()
+}
+
+/// Another id may have the same key, so a reader compares the whole id.
+pub(crate) fn encode_payment_key(id: &Hash) -> [u8; 17] {
+    let mut key = [PAYMENT_TAG; 17];
+    key[1..].copy_from_slice(&id.0[..16]);
+    key
+}
+
+/// The shard and location to which an index row belongs. The tip has none.
+pub(crate) fn locate_index_row(key: &[u8], value: &[u8]) -> Option<(ShardId, Location)> {
+    match key {
+        [PAYMENT_TAG, ..] => decode(value).ok(),
+        [_, shard, ..] => Some((ShardId(*shard), Location::from_key(key)?)),
+        _ => None,
+    }
+}
+
+/// The kinds of content rows of one block.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum BlockPart {
+    Header = 0,
+    Messages = 1,
+    Payments = 2,
+    PageRoots = 3,
+    Bounces = 4,
+}
+
+pub(crate) fn encode_master_key(master_height: u64) -> [u8; 8] {
+    master_height.to_be_bytes()
+}
+
+pub(crate) fn encode_content_key(block: SourceBlock, part: BlockPart, page_index: u32) -> Vec<u8> {
+    [
+        &encode_master_key(block.master_height)[..],
+        &[block.shard.0],
+        &block.height.to_be_bytes(),
+        &[part as u8],
+        &page_index.to_be_bytes(),
+    ]
+    .concat()
+}

@@ -1,0 +1,168 @@
+//! A lagging or paused indexer, a fork, and a recovery that drops final blocks.
+
+use rubicon_client::{
+    Code,
+    proto::{
+        GetStatusRequest, IndexerState, PaymentLocator, WatchAccountRequest,
+        rubicon_server::Rubicon,
+    },
+};
+use rubicon_types::{ApprovedEpochStart, EpochConfig, EpochStart, ShardSet, StartReason};
+use tempfile::tempdir;
+use tokio::net::TcpListener;
+use tonic::Request;
+
+use crate::{
+    chain::{MockChain, SHARD_COUNT, VALIDATOR_KEY_INDEX, create_transfers, get_key},
+    cluster::wait_until,
+    create_statement_request, read_entries,
+};
+
+fn create_watch_request() -> WatchAccountRequest {
+    WatchAccountRequest {
+        address: create_statement_request(1).address,
+        ..Default::default()
+    }
+}
+
+#[tokio::test]
+async fn lag_shows_in_readiness_status_and_subscriptions_until_it_ends() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    let current_time_ms = std::mem::take(&mut chain.time_ms);
+    chain.run_ticks(1);
+    let (running, client) = chain
+        .cluster
+        .connect_indexer(chain.cluster.create_config(directory.path()))
+        .await;
+    let locator = Some(PaymentLocator::from_payment(
+        &chain.sign_payment(0, create_transfers(&[(1, 1)])),
+    ));
+    let mut pages = client.watch_account(create_watch_request());
+    for (is_lagging, expected_state) in [(true, IndexerState::Lagging), (false, IndexerState::Ok)] {
+        assert_eq!(pages.recv().await.unwrap().unwrap().is_lagging, is_lagging);
+        assert_eq!(running.indexer.check_readiness().is_err(), is_lagging);
+        assert_eq!(
+            client.get_indexer_statuses().await.unwrap()[0].state(),
+            expected_state
+        );
+        // A payment that a lagging indexer does not have may have settled.
+        let status = running.indexer.get_status(Request::new(GetStatusRequest {
+            locator: locator.clone(),
+            ..Default::default()
+        }));
+        assert_eq!(
+            status.await.err().map(|error| error.code()),
+            is_lagging.then_some(Code::Unavailable)
+        );
+        chain.time_ms = chain.time_ms.max(current_time_ms);
+        chain.run_ticks(1);
+    }
+}
+
+#[tokio::test]
+async fn paused_indexer_shows_in_status_and_subscriptions() {
+    // Like the socket of a paused process, it completes handshakes and answers nothing.
+    let (chain, listener) = (
+        MockChain::start().await,
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+    );
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let client = chain
+        .cluster
+        .create_client(&[(url, ShardSet::all(SHARD_COUNT))]);
+    let mut pages = client.watch_account(create_watch_request());
+    assert_eq!(
+        client.get_indexer_statuses().await.unwrap()[0].state(),
+        IndexerState::Unreachable
+    );
+    assert!(pages.recv().await.unwrap().unwrap().is_lagging);
+}
+
+#[tokio::test]
+async fn fork_halts_the_indexer_across_restarts_until_a_recovery_drops_its_branch() {
+    let (mut chain, mut fork, directory) = (
+        MockChain::start().await,
+        MockChain::start().await,
+        tempdir().unwrap(),
+    );
+    for (branch, amount, tick_count) in [(&mut chain, 10, 3), (&mut fork, 20, 4)] {
+        branch.submit_payment(0, create_transfers(&[(1, amount)]));
+        branch.run_ticks(tick_count);
+    }
+    chain
+        .cluster
+        .start_indexer(chain.cluster.create_config(directory.path()))
+        .await
+        .stop()
+        .await;
+    let last_block = fork
+        .cluster
+        .replica
+        .lock()
+        .unwrap()
+        .master_blocks
+        .pop()
+        .unwrap();
+    let running = fork
+        .cluster
+        .start_indexer(fork.cluster.create_config(directory.path()))
+        .await;
+    fork.cluster
+        .replica
+        .lock()
+        .unwrap()
+        .master_blocks
+        .push(last_block.clone());
+    assert!(
+        wait_until(async || running.indexer.check_readiness().err())
+            .await
+            .contains("halted")
+    );
+    assert_eq!(running.indexer.get_master_height(), 3);
+    running.stop().await;
+
+    // It stays halted even if it now sees only its own branch.
+    let (running, client) = chain
+        .cluster
+        .connect_indexer(chain.cluster.create_config(directory.path()))
+        .await;
+    assert_eq!(
+        client.get_indexer_statuses().await.unwrap()[0].state(),
+        IndexerState::Halted
+    );
+    let page = running
+        .indexer
+        .get_statement(Request::new(create_statement_request(1)))
+        .await;
+    assert_eq!(page.unwrap_err().code(), Code::Unavailable);
+
+    let previous = chain.cluster.genesis.first_epoch();
+    let start = EpochStart {
+        previous_id: previous.id,
+        reason: StartReason::Recovery,
+        config: EpochConfig {
+            epoch: 2,
+            ..EpochConfig::clone(&previous.config)
+        }
+        .into(),
+        parent_height: 4,
+        parent_hash: last_block.block.hash(),
+        dropped_blocks: vec![
+            chain.cluster.replica.lock().unwrap().master_blocks[2]
+                .block
+                .hash(),
+        ],
+    };
+    let approvals = vec![start.approve(0, &get_key(VALIDATOR_KEY_INDEX))];
+    let mut recovered = std::mem::take(&mut *fork.cluster.replica.lock().unwrap());
+    recovered
+        .epoch_starts
+        .push(ApprovedEpochStart { start, approvals });
+    *chain.cluster.replica.lock().unwrap() = recovered;
+    running.wait_for_height(4).await;
+    let entries = read_entries(&client, create_statement_request(1)).await;
+    assert_eq!(
+        Vec::from_iter(entries.iter().map(|entry| entry.amount)),
+        [20]
+    );
+}

@@ -1,0 +1,215 @@
+//! Building the index from the archive, and what it leaves out: idle, expired and lost blocks.
+
+use std::{path::Path, time::Duration};
+
+use rubicon_client::{
+    Code,
+    proto::{ExportBlocksRequest, PaymentLocator, PaymentStatus},
+};
+use rubicon_indexer::IndexerConfig;
+use tempfile::tempdir;
+
+use crate::{
+    chain::{MockChain, OPENING_BALANCE, SHARD_COUNT, create_transfers},
+    create_statement_request, get_status, get_trace, list_files, list_gaps, wait_for_balances,
+};
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn count_bytes(directory: &Path) -> u64 {
+    list_files(directory)
+        .iter()
+        .map(|file| file.metadata().unwrap().len())
+        .sum()
+}
+
+fn create_hourly_config(chain: &MockChain, directory: &Path) -> IndexerConfig {
+    IndexerConfig {
+        retention: Some(Duration::from_millis(HOUR_MS)),
+        ..chain.cluster.create_config(directory)
+    }
+}
+
+#[tokio::test]
+async fn new_and_long_stopped_indexers_get_pruned_history_from_the_archive() {
+    let (mut chain, stopped, new) = (
+        MockChain::start().await,
+        tempdir().unwrap(),
+        tempdir().unwrap(),
+    );
+    let payment = chain.submit_traffic();
+    chain.run_ticks(1);
+    chain
+        .cluster
+        .start_indexer(chain.cluster.create_config(stopped.path()))
+        .await
+        .stop()
+        .await;
+    chain.run_ticks(10);
+    chain.cluster.archive_and_prune().await;
+    chain.run_ticks(2);
+    for directory in [stopped, new] {
+        let (_running, client) = chain
+            .cluster
+            .connect_indexer(chain.cluster.create_config(directory.path()))
+            .await;
+        assert_eq!(get_status(&client, &payment).await, PaymentStatus::Settled);
+        assert_eq!(
+            get_trace(&client, payment.id())
+                .await
+                .unwrap()
+                .entries
+                .len(),
+            6
+        );
+        let page = wait_for_balances(&client, 1).await;
+        assert_eq!(
+            (list_gaps(&page), page.closing_balance),
+            (vec![], Some(chain.get_balance(1)))
+        );
+        for shard in 0..SHARD_COUNT.into() {
+            let request = ExportBlocksRequest {
+                shard,
+                from_height: 3,
+                to_height: Some(12),
+                follow: true,
+                headers_only: false,
+            };
+            let mut blocks = client.export_blocks(request);
+            for traces in &chain.traces[2..12] {
+                assert_eq!(
+                    blocks.recv().await.unwrap().unwrap().trace,
+                    traces[shard as usize]
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn idle_blocks_take_no_space() {
+    let mut chain = MockChain::start().await;
+    chain.submit_traffic();
+    let mut sizes = Vec::new();
+    for tick_count in [10, 1000] {
+        chain.run_ticks(tick_count);
+        let directory = tempdir().unwrap();
+        chain
+            .cluster
+            .start_indexer(chain.cluster.create_config(directory.path()))
+            .await
+            .stop()
+            .await;
+        sizes.push(count_bytes(directory.path()));
+    }
+    assert!(sizes[1] < sizes[0] + 1000, "{sizes:?}");
+}
+
+#[tokio::test]
+async fn expired_history_is_deleted_and_reported_as_unavailable() {
+    let (mut chain, old, new) = (
+        MockChain::start().await,
+        tempdir().unwrap(),
+        tempdir().unwrap(),
+    );
+    let expired =
+        Vec::from_iter((0..1000).map(|_| chain.submit_payment(0, create_transfers(&[(1, 1)]))))
+            .remove(0);
+    chain.run_ticks(4);
+    chain
+        .cluster
+        .start_indexer(create_hourly_config(&chain, old.path()))
+        .await
+        .stop()
+        .await;
+    let content_directory = old.path().join("index/0/content");
+    let unexpired_bytes = count_bytes(&content_directory);
+    chain.time_ms += 2 * HOUR_MS;
+    let retained = chain.submit_payment(0, create_transfers(&[(1, 5)]));
+    chain.run_ticks(3);
+    chain
+        .cluster
+        .start_indexer(create_hourly_config(&chain, old.path()))
+        .await
+        .stop()
+        .await;
+    assert!(count_bytes(&content_directory) < unexpired_bytes / 10);
+
+    chain.cluster.archive_and_prune().await;
+    for directory in [old, new] {
+        let (_running, client) = chain
+            .cluster
+            .connect_indexer(create_hourly_config(&chain, directory.path()))
+            .await;
+        assert_eq!(get_status(&client, &retained).await, PaymentStatus::Settled);
+        assert_eq!(get_status(&client, &expired).await, PaymentStatus::Pruned);
+        let page = wait_for_balances(&client, 1).await;
+        assert_eq!((list_gaps(&page), page.entries.len()), (vec![(1, 4)], 1));
+        assert_eq!(
+            (page.opening_balance, page.closing_balance),
+            (Some(OPENING_BALANCE + 1000), Some(OPENING_BALANCE + 1005))
+        );
+    }
+}
+
+#[tokio::test]
+async fn longer_retention_window_restores_expired_history() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    let payment = chain.submit_payment(0, create_transfers(&[(1, 1)]));
+    chain.run_ticks(4);
+    chain.time_ms += 2 * HOUR_MS;
+    chain.run_ticks(1);
+    chain
+        .cluster
+        .start_indexer(create_hourly_config(&chain, directory.path()))
+        .await
+        .stop()
+        .await;
+    let (_running, client) = chain
+        .cluster
+        .connect_indexer(chain.cluster.create_config(directory.path()))
+        .await;
+    assert_eq!(get_status(&client, &payment).await, PaymentStatus::Settled);
+}
+
+#[tokio::test]
+async fn history_that_was_pruned_without_an_archive_is_unavailable_and_never_unknown() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    let lost = chain.submit_payment(0, create_transfers(&[(1, 9)]));
+    chain.run_ticks(1);
+    chain.cluster.prune_replica();
+    chain.run_ticks(4);
+    let [skipped, later] = [MockChain::sign_payment, MockChain::submit_payment]
+        .map(|create| create(&mut chain, 0, create_transfers(&[(1, 5)])));
+    chain.run_ticks(2);
+    let (_running, client) = chain
+        .cluster
+        .connect_indexer(chain.cluster.create_config(directory.path()))
+        .await;
+    for (payment, expected) in [
+        (&lost, PaymentStatus::Pruned),
+        (&skipped, PaymentStatus::Superseded),
+        (&later, PaymentStatus::Settled),
+    ] {
+        assert_eq!(get_status(&client, payment).await, expected);
+    }
+    let result = client
+        .get_status(&PaymentLocator::from_id(lost.id(), None))
+        .await;
+    assert_eq!(result.unwrap().status(), PaymentStatus::Pruned);
+    assert_eq!(
+        get_trace(&client, lost.id()).await.unwrap_err().code,
+        Code::OutOfRange
+    );
+    // The credit at height 2 has lost its source, so neither it nor a balance is shown.
+    let page = client
+        .get_statement(&create_statement_request(1))
+        .await
+        .unwrap();
+    let entries = Vec::from_iter(
+        page.entries
+            .iter()
+            .map(|entry| (entry.amount, entry.balance)),
+    );
+    assert_eq!((list_gaps(&page), entries), (vec![(1, 2)], vec![(5, None)]));
+}
