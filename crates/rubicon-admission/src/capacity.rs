@@ -1,7 +1,9 @@
 //! How much work a tick may admit, and when queued payments are flushed to the verifiers.
 
 use rubicon_replica::FLUSH_OFFSETS_MS;
-use rubicon_types::TICK_MS;
+use rubicon_types::{Limits, TICK_MS};
+
+use crate::check::Candidate;
 
 /// The time from tick to certificate above which the committee counts as overloaded. The cadence
 /// itself holds up to [`TICK_MS`].
@@ -19,10 +21,122 @@ const INBOUND_FLOOR_DIVISOR: u64 = 4;
 /// flushes of a tick get half of it at most, so admission still dies down in a lasting pause.
 const RESERVE_DIVISOR: u64 = 8;
 
+/// This part of a block stays free until the last flush, for clients that arrive after a flood.
+const LATE_SPACE_DIVISOR: u64 = 8;
+
 const MIN_LEAD_US: u64 = 3_000;
 const MAX_LEAD_US: u64 = 40_000;
 /// How long a payment whose sequence number leaves a gap waits for a slower predecessor.
 const MAX_GAP_WAIT_US: u64 = 60_000;
+
+/// What payments count against a block's two limits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Size {
+    pub work: u64,
+    pub bytes: u64,
+}
+
+impl Size {
+    pub fn of(candidate: &Candidate) -> Self {
+        // A recheck has no work, and cannot enter a block.
+        let bytes = if candidate.work > 0 {
+            candidate.payment.as_bytes().len()
+        } else {
+            0
+        };
+        Self {
+            work: candidate.work,
+            bytes: bytes as u64,
+        }
+    }
+
+    pub fn fits_in(self, other: Self) -> bool {
+        self.work <= other.work && self.bytes <= other.bytes
+    }
+
+    pub fn saturating_add(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_add)
+    }
+
+    pub fn saturating_sub(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_sub)
+    }
+
+    fn combine(self, other: Self, operation: impl Fn(u64, u64) -> u64) -> Self {
+        Self {
+            work: operation(self.work, other.work),
+            bytes: operation(self.bytes, other.bytes),
+        }
+    }
+}
+
+/// What one batch may take from the queue.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Allowance {
+    /// The last payment may exceed this.
+    pub work: u64,
+    /// No payment may exceed this, except the first one of an empty block.
+    pub space: Size,
+    pub is_block_empty: bool,
+}
+
+/// Keeps a tick's payments within one block. The replica's pool is first in, first out, so any excess
+/// would delay every client, whatever its share.
+pub(crate) struct BlockSpace {
+    limit: Size,
+    admitted: Size,
+    /// What the last tick with any payments admitted.
+    previous: Size,
+    is_last_flush: bool,
+}
+
+impl BlockSpace {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            limit: Size {
+                work: limits.max_external_work,
+                bytes: limits.max_external_bytes,
+            },
+            admitted: Size::default(),
+            previous: Size::default(),
+            is_last_flush: false,
+        }
+    }
+
+    pub fn start_phase(&mut self, phase: Phase) {
+        self.is_last_flush = phase == Phase::LastFlush;
+        if phase == Phase::Tick && self.admitted.work > 0 {
+            self.previous = std::mem::take(&mut self.admitted);
+        }
+    }
+
+    pub fn record_admission(&mut self, size: Size) {
+        self.admitted = self.admitted.saturating_add(size);
+    }
+
+    /// Limits `work` to the free space. The replica's `pool_work` exceeds the admitted work when blocks
+    /// are late; its bytes are estimated from the recent payments.
+    pub fn get_allowance(&self, work: u64, pool_work: u64, checking: Size) -> Allowance {
+        let recent = self.admitted.saturating_add(self.previous);
+        let late_work = pool_work.saturating_sub(self.admitted.work);
+        let late = Size {
+            work: late_work,
+            bytes: late_work.saturating_mul(recent.bytes) / recent.work.max(1),
+        };
+        let used = self.admitted.saturating_add(late).saturating_add(checking);
+        let space = self
+            .limit
+            .combine(used, |limit, used| match self.is_last_flush {
+                true => limit.saturating_sub(used),
+                false => (limit - limit / LATE_SPACE_DIVISOR).saturating_sub(used),
+            });
+        Allowance {
+            work,
+            space,
+            is_block_empty: used.work == 0,
+        }
+    }
+}
 
 /// The declared work that one tick may admit, adapted to the committee's speed.
 pub(crate) struct WorkBudget {
@@ -69,11 +183,9 @@ impl WorkBudget {
     }
 
     /// What short queues may take at one flush while the budget is used up or the verifiers have
-    /// asked for a pause, as a count of single transfers and as work. It still fits in the block.
-    pub fn get_reserve(&self, pool_work: u64, checking_work: u64) -> (usize, u64) {
-        let used_work = self.admitted_work.max(pool_work) + checking_work;
-        let work = (self.block_work.min(self.budget()) / RESERVE_DIVISOR)
-            .min(self.max_work.saturating_sub(used_work));
+    /// asked for a pause, as a count of single transfers and as work.
+    pub fn get_reserve(&self) -> (usize, u64) {
+        let work = self.block_work.min(self.budget()) / RESERVE_DIVISOR;
         ((work / self.transfer_work) as usize, work)
     }
 
@@ -221,6 +333,33 @@ mod tests {
         budget.record_certification(2_000);
         budget.start_tick(0);
         assert_eq!(budget.get_available_work(100_000), 500_000);
+    }
+
+    #[test]
+    fn block_keeps_an_eighth_for_the_last_flush_and_counts_late_bytes() {
+        let limits = Limits {
+            max_external_work: 800,
+            max_external_bytes: 8_000,
+            ..Limits::default()
+        };
+        let mut space = BlockSpace::new(&limits);
+        space.record_admission(Size {
+            work: 100,
+            bytes: 7_000,
+        });
+        let free_bytes = [
+            (Phase::Flush, 100),
+            (Phase::LastFlush, 100),
+            (Phase::Tick, 50),
+        ]
+        .map(|(phase, pool_work)| {
+            space.start_phase(phase);
+            space
+                .get_allowance(1, pool_work, Size::default())
+                .space
+                .bytes
+        });
+        assert_eq!(free_bytes, [0, 1_000, 3_500]);
     }
 
     #[test]

@@ -1,16 +1,21 @@
 //! The checks of a batch that run outside the actor: the senders' final state, then signatures.
 
 use rubicon_client::proto::Reason;
+use rubicon_payments::PaymentsState;
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::{Priority, Runtime};
 use rubicon_types::{SignedPayment, TICK_MS, verify_payments};
 
-use crate::{session::Ticket, window::BlockSummary};
+use crate::{
+    session::{ConnectionId, Ticket},
+    window::BlockSummary,
+};
 
 /// The size of the batches into which a failed batch is split, before single checks.
 const SMALL_BATCH_PAYMENTS: usize = 16;
 
 pub(crate) const OVERLOADED: Refusal = Refusal::new(Reason::Overloaded, 2 * TICK_MS);
+pub(crate) const UNFUNDED: Refusal = Refusal::new(Reason::InsufficientFunds, 2 * TICK_MS);
 
 /// A non-final refusal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +73,8 @@ pub(crate) enum SignatureState {
 pub(crate) struct Candidate {
     pub payment: SignedPayment,
     pub ticket: Ticket,
+    /// The connection whose share it uses. Before it is queued, 0 means that of its session.
+    pub connection: ConnectionId,
     pub work: u64,
     /// When the actor received it, on the monotonic clock.
     pub arrived_us: u64,
@@ -75,6 +82,8 @@ pub(crate) struct Candidate {
     pub refusal: Option<Refusal>,
     /// The sender's next sequence number in the final state; `None` if it does not exist.
     pub next_sequence: Option<u64>,
+    /// The sender's balance in that state.
+    pub balance: u64,
     /// The payment skips no sequence number below this one, even if it allows gaps.
     pub min_next_sequence: u64,
     pub signature: SignatureState,
@@ -86,9 +95,11 @@ impl Candidate {
             payment,
             ticket,
             work,
+            connection: 0,
             arrived_us: 0,
             refusal: None,
             next_sequence: None,
+            balance: 0,
             min_next_sequence: 0,
             signature: SignatureState::Unchecked(Batching::Shared),
         }
@@ -103,25 +114,20 @@ impl Candidate {
     }
 }
 
-/// Candidates with `next_sequence` and `signature` filled in.
+/// Candidates with `next_sequence`, `balance` and `signature` filled in.
 pub(crate) struct CheckedBatch {
     /// The final block whose state was read. `None` if the replica has no state.
     pub state_block: Option<BlockSummary>,
     pub candidates: Vec<Candidate>,
 }
 
-/// Sets the next sequence number of each payment's sender from the final state, and returns the
-/// height and time of that state.
-pub(crate) async fn read_sequences<'a>(
+/// Passes the locked state to `read_accounts`, and returns the height and time of its final block.
+pub(crate) async fn read_final_state(
     shard: &ShardHandle,
-    targets: impl IntoIterator<Item = (&'a SignedPayment, &'a mut Option<u64>)>,
+    read_accounts: impl FnOnce(&PaymentsState),
 ) -> Option<BlockSummary> {
     let state = shard.lock_state().await?;
-    for (payment, next_sequence) in targets {
-        *next_sequence = state
-            .get_final_account(&payment.sender())
-            .map(|account| account.next_sequence);
-    }
+    read_accounts(&state);
     let header = state.final_header();
     Some(BlockSummary {
         height: header.height,
@@ -130,16 +136,24 @@ pub(crate) async fn read_sequences<'a>(
     })
 }
 
+/// A sender with less than `min_fee` is refused here, which spares the signature check.
 pub(crate) async fn check_batch(
     runtime: Runtime,
     shard: ShardHandle,
+    min_fee: u64,
     mut candidates: Vec<Candidate>,
 ) -> CheckedBatch {
-    let targets: Vec<_> = candidates
-        .iter_mut()
-        .map(|candidate| (&candidate.payment, &mut candidate.next_sequence))
-        .collect();
-    let state_block = read_sequences(&shard, targets).await;
+    let read_senders = |state: &PaymentsState| {
+        for candidate in &mut candidates {
+            let account = state.get_final_account(&candidate.payment.sender());
+            candidate.next_sequence = account.map(|account| account.next_sequence);
+            candidate.balance = account.map_or(0, |account| account.balance);
+            if account.is_some() && candidate.balance < min_fee {
+                candidate.refusal.get_or_insert(UNFUNDED);
+            }
+        }
+    };
+    let state_block = read_final_state(&shard, read_senders).await;
     if candidates.iter().any(Candidate::needs_signature) {
         let work = move || {
             check_signatures(&mut candidates);

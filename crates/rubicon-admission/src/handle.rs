@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     actor::{Actor, Command},
     answers::describe_resolution,
-    check::read_sequences,
+    check::read_final_state,
     evidence::EvidenceError,
     outcome_cache::OutcomeCache,
     session::{AdmissionError, Outbox, SessionReceiver, SessionSender},
@@ -62,7 +62,7 @@ pub(crate) struct Shared {
     pub shard: ShardHandle,
     pub master: MasterChain,
     pub outcome_cache: Mutex<OutcomeCache>,
-    executor: Payments,
+    pub executor: Payments,
     commands: mpsc::Sender<Command>,
 }
 
@@ -108,7 +108,7 @@ impl Admission {
     }
 
     /// Opens a session, which lasts for the current ownership term. Sessions with the same
-    /// `connection` get one fair share of the capacity together.
+    /// `connection` get one fair share of the capacity together. Its upper 32 bits identify the client.
     pub async fn open_session(
         &self,
         connection: u64,
@@ -180,7 +180,11 @@ impl Admission {
             let mut next_sequence = None;
             let mut state_block = BlockSummary::default();
             if let PaymentQuery::Payment(payment) = query {
-                let state = read_sequences(&self.0.shard, [(payment, &mut next_sequence)]).await;
+                let state = read_final_state(&self.0.shard, |state| {
+                    let account = state.get_final_account(&payment.sender());
+                    next_sequence = account.map(|account| account.next_sequence);
+                })
+                .await;
                 state_block = state.ok_or(not_synced)?;
             }
             let query = query.clone();

@@ -11,9 +11,10 @@ use rubicon_types::{Address, Limits, Outcome, SignedPayment, TICK_MS};
 
 use crate::{
     answers::Answers,
-    capacity::{FlushSchedule, Phase, WorkBudget},
-    check::{Candidate, CheckedBatch, OVERLOADED, Refusal, SignatureState, check_batch},
+    capacity::{BlockSpace, FlushSchedule, Phase, Size, WorkBudget},
+    check::{Candidate, CheckedBatch, OVERLOADED, Refusal, SignatureState, UNFUNDED, check_batch},
     follower::spawn_with_result,
+    funds::{Coverage, Funding},
     handle::Shared,
     pool::Pool,
     queue::{Chunk, FairQueue},
@@ -23,6 +24,8 @@ use crate::{
 
 /// The payments that are checked together, and that trigger a flush between the scheduled ones.
 const BATCH_PAYMENTS: usize = 1024;
+/// The encoded size of a payment with one transfer.
+const SINGLE_TRANSFER_BYTES: u64 = 157;
 /// The submissions that wait for the window to decide them.
 const MAX_RECHECKS: usize = 1 << 18;
 /// How long gaps wait at the start of a term, while all clients reconnect and replay.
@@ -38,6 +41,9 @@ pub(crate) struct Intake {
     pub queue: FairQueue,
     pub pool: Pool,
     budget: WorkBudget,
+    space: BlockSpace,
+    /// A free space that no queued payment fitted in, since the last point of the flush schedule.
+    unusable_space: Option<Size>,
     pub schedule: FlushSchedule,
     /// `None` while no destination is congested.
     congestion: Option<Congestion>,
@@ -46,7 +52,7 @@ pub(crate) struct Intake {
     internal_count: u32,
     /// Results arrive in the order of dispatch, which keeps each session's order.
     checks: FuturesOrdered<BoxFuture<'static, CheckedBatch>>,
-    checking_work: u64,
+    checking: Size,
     /// Submissions to resolve again against newer state. None of them can enter the pool.
     rechecks: VecDeque<Candidate>,
     /// Payments that arrived up to this monotonic time are due, even in a small batch.
@@ -59,16 +65,21 @@ impl Intake {
     pub fn new(shared: Arc<Shared>, term: u64) -> Self {
         let Limits {
             max_external_work,
+            max_external_bytes,
             max_account_work,
             ..
         } = shared.config.limits;
         let transfer_work = DEBIT_WORK + u64::from(shared.config.execution_rounds);
+        let block_payment_count =
+            (max_external_work / transfer_work).min(max_external_bytes / SINGLE_TRANSFER_BYTES);
         let shard_count = shared.genesis.shard_count();
         Self {
             started_us: shared.runtime.monotonic_us(),
+            space: BlockSpace::new(&shared.config.limits),
+            unusable_space: None,
             shared,
             term,
-            queue: FairQueue::new(shard_count),
+            queue: FairQueue::new(shard_count, block_payment_count),
             pool: Pool::new(max_account_work.max(1)),
             budget: WorkBudget::new(max_external_work, transfer_work, shard_count),
             schedule: FlushSchedule::new(),
@@ -76,7 +87,7 @@ impl Intake {
             throttle: Throttle::default(),
             internal_count: 0,
             checks: FuturesOrdered::new(),
-            checking_work: 0,
+            checking: Size::default(),
             rechecks: VecDeque::new(),
             flush_to_us: 0,
             last_flush_at_ms: None,
@@ -122,6 +133,8 @@ impl Intake {
         let now_us = self.shared.runtime.monotonic_us();
         let shed = self.queue.shed_overdue(now_us);
         self.refuse_shed(shed, answers);
+        self.space.start_phase(phase);
+        self.unusable_space = None;
         if phase == Phase::Tick {
             self.queue.start_tick();
             self.pool.start_tick();
@@ -136,10 +149,9 @@ impl Intake {
         self.dispatch_checks(status);
         if phase != Phase::Tick && self.has_due_payments() {
             // A light connection must not miss its tick because another has used up the capacity.
-            let (max_count, max_work) = self
-                .budget
-                .get_reserve(status.pool_work, self.checking_work);
-            let candidates = self.queue.take_short_queues(max_count, max_work, now_us);
+            let (max_count, max_work) = self.budget.get_reserve();
+            let allowance = (self.space).get_allowance(max_work, status.pool_work, self.checking);
+            let candidates = self.queue.take_short_queues(max_count, allowance, now_us);
             self.screen_and_check(candidates);
         }
         self.last_flush_at_ms = match phase {
@@ -161,11 +173,14 @@ impl Intake {
             && let max_work @ 1.. = self
                 .budget
                 .get_available_work(status.pool_work)
-                .saturating_sub(self.checking_work)
+                .saturating_sub(self.checking.work)
             && self.has_due_payments()
+            && let allowance = (self.space).get_allowance(max_work, status.pool_work, self.checking)
+            && !(self.unusable_space).is_some_and(|space| allowance.space.fits_in(space))
         {
             let now_us = self.shared.runtime.monotonic_us();
-            let candidates = self.queue.take_batch(BATCH_PAYMENTS, max_work, now_us);
+            let candidates = self.queue.take_batch(BATCH_PAYMENTS, allowance, now_us);
+            self.unusable_space = candidates.is_empty().then_some(allowance.space);
             self.screen_and_check(candidates);
         }
     }
@@ -229,10 +244,11 @@ impl Intake {
     }
 
     fn spawn_check(&mut self, candidates: Vec<Candidate>) {
-        self.checking_work += sum_work(&candidates);
+        self.checking = self.checking.saturating_add(sum_sizes(&candidates));
         let check = check_batch(
             self.shared.runtime.clone(),
             self.shared.shard.clone(),
+            self.shared.config.fee,
             candidates,
         );
         self.checks.push_back(spawn_with_result(
@@ -254,8 +270,10 @@ impl Intake {
         window: &OutcomeWindow,
         answers: &mut Answers,
     ) {
-        self.checking_work -= sum_work(&batch.candidates);
-        self.charge_signatures(&batch.candidates, answers);
+        self.checking = self.checking.saturating_sub(sum_sizes(&batch.candidates));
+        self.charge_signatures(&batch.candidates);
+        let is_current =
+            (batch.state_block).is_some_and(|block| block.height == window.last_block().height);
         for candidate in batch.candidates {
             let (sender, sequence) = (candidate.payment.sender(), candidate.payment.sequence());
             if candidate.signature == SignatureState::Invalid {
@@ -264,7 +282,7 @@ impl Intake {
                 let resolution = batch.state_block.map_or(Resolution::Undecided, |block| {
                     window.resolve_payment(&candidate.payment, &block, candidate.next_sequence)
                 });
-                self.commit_candidate(candidate, resolution, window, answers);
+                self.commit_candidate(candidate, resolution, is_current, window, answers);
             }
             self.pool.forget_expected(sender, sequence);
         }
@@ -285,6 +303,7 @@ impl Intake {
         &mut self,
         candidate: Candidate,
         resolution: Resolution,
+        is_state_current: bool,
         window: &OutcomeWindow,
         answers: &mut Answers,
     ) {
@@ -292,7 +311,7 @@ impl Intake {
         match resolution {
             Resolution::Open { next_sequence } => match (candidate.refusal, next_sequence) {
                 (None, Some(next_sequence)) if is_verified => {
-                    self.admit_candidate(candidate, next_sequence, answers)
+                    self.admit_candidate(candidate, next_sequence, is_state_current, answers)
                 }
                 (refusal, _) => {
                     let refusal =
@@ -314,21 +333,51 @@ impl Intake {
     }
 
     /// Only a verified payment uses up a destination's allowance, so forgeries cannot exhaust it.
-    fn admit_candidate(&mut self, candidate: Candidate, next_sequence: u64, answers: &mut Answers) {
-        if let Some(congestion) = &self.congestion
-            && !self.pool.contains_payment(candidate.payment.id())
-            && let Err(congested) = self.throttle.admit_payment(
-                congestion,
-                list_destinations(&candidate.payment),
-                self.shared.runtime.now_ms(),
-            )
+    fn admit_candidate(
+        &mut self,
+        candidate: Candidate,
+        next_sequence: u64,
+        is_state_current: bool,
+        answers: &mut Answers,
+    ) {
+        let (payment, size) = (&candidate.payment, Size::of(&candidate));
+        let fee = self.shared.executor.compute_fee(payment);
+        let funding = Funding::new(payment, fee, candidate.balance, is_state_current);
+        if !self.pool.contains_payment(payment.id())
+            && let Err(refusal) = self.charge_destinations(payment, &funding)
         {
-            return answers.refuse_payment(candidate.ticket, refuse_congested(congested));
+            return answers.refuse_payment(candidate.ticket, refusal);
         }
-        let work = candidate.work;
-        if self.pool.add_payment(candidate, next_sequence) {
-            self.budget.record_admission(work);
+        if self.pool.add_payment(candidate, next_sequence, &funding) {
+            self.budget.record_admission(size.work);
+            self.space.record_admission(size);
         }
+    }
+
+    /// Takes the allowance of congested destinations for a payment that its sender can afford. One that
+    /// would fail gets none, and may not pass without any, because a credit could make it succeed.
+    fn charge_destinations(
+        &mut self,
+        payment: &SignedPayment,
+        funding: &Funding,
+    ) -> Result<(), Refusal> {
+        let mut destinations = list_destinations(payment);
+        let verdict = match (
+            self.pool.get_coverage(&payment.sender(), funding),
+            &self.congestion,
+        ) {
+            (Coverage::None, _) => return Err(UNFUNDED),
+            (_, None) => Ok(()),
+            (Coverage::FeeOnly, Some(congestion)) => {
+                destinations.try_for_each(|address| congestion.check_destination(&address))
+            }
+            (Coverage::Full, Some(congestion)) => (self.throttle).admit_payment(
+                congestion,
+                destinations,
+                self.shared.runtime.now_ms(),
+            ),
+        };
+        verdict.map_err(refuse_congested)
     }
 
     /// Resolves `candidate` again later. It gets `refusal` if final blocks leave it open.
@@ -343,21 +392,16 @@ impl Intake {
         }
     }
 
-    fn charge_signatures(&mut self, candidates: &[Candidate], answers: &Answers) {
-        for run in candidates.chunk_by(|left, right| left.ticket.session == right.ticket.session) {
-            if let Some(connection) = answers.sessions.get_connection(run[0].ticket.session) {
-                let count = |state| {
-                    run.iter()
-                        .filter(|candidate| candidate.signature == state)
-                        .count()
-                };
-                let bad_count = count(SignatureState::Invalid);
-                self.queue.record_signatures(
-                    connection,
-                    count(SignatureState::Valid) + bad_count,
-                    bad_count,
-                );
-            }
+    fn charge_signatures(&mut self, candidates: &[Candidate]) {
+        for run in candidates.chunk_by(|left, right| left.connection == right.connection) {
+            let count = |state| {
+                run.iter()
+                    .filter(|candidate| candidate.signature == state)
+                    .count()
+            };
+            let bad_count = count(SignatureState::Invalid);
+            let checked_count = count(SignatureState::Valid) + bad_count;
+            (self.queue).record_signatures(run[0].connection, checked_count, bad_count);
         }
     }
 
@@ -437,6 +481,6 @@ fn refuse_congested(congested: Congested) -> Refusal {
     Refusal::new(Reason::DestinationCongested, congested.retry_after_ms)
 }
 
-fn sum_work(candidates: &[Candidate]) -> u64 {
-    candidates.iter().map(|candidate| candidate.work).sum()
+fn sum_sizes(candidates: &[Candidate]) -> Size {
+    (candidates.iter().map(Size::of)).fold(Size::default(), Size::saturating_add)
 }

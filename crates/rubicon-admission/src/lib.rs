@@ -6,9 +6,10 @@
 //! | Module | Step |
 //! |---|---|
 //! | `session` | Decodes a client's payments, and buffers its results |
-//! | `queue` | Shares capacity between connections, and sheds what has waited too long |
+//! | `queue` | Shares capacity between clients and senders, and sheds what has waited too long |
 //! | `capacity` | Decides how much work a tick may admit, and when to flush |
 //! | `check` | Reads the senders' final state, and verifies signatures in batches |
+//! | `funds` | Reserves each pooled payment's cost from its sender's balance |
 //! | `pool` | Orders each sender's payments, and remembers who waits for them |
 //! | `window` | Knows the outcomes of recent final blocks, fed by `follower` |
 //! | `evidence` | Proves outcomes, accounts and settlement, with the trees in `outcome_cache` |
@@ -21,6 +22,7 @@ mod capacity;
 mod check;
 mod evidence;
 mod follower;
+mod funds;
 mod handle;
 mod hash_chain;
 mod intake;

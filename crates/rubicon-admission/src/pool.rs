@@ -12,6 +12,7 @@ use rubicon_types::{Address, Hash, Outcome, SignedPayment, TICK_MS};
 
 use crate::{
     check::{Candidate, Refusal},
+    funds::{Coverage, Funding, Funds},
     session::Ticket,
 };
 
@@ -26,6 +27,8 @@ const MAX_COPIES: usize = 1 << 20;
 pub(crate) struct Tickets {
     first: Ticket,
     copies: Vec<Ticket>,
+    /// The payment's part of its sender's [`Funds`].
+    reserved_amount: u64,
 }
 
 impl Tickets {
@@ -40,6 +43,7 @@ struct Sender {
     next_sequence: u64,
     /// Released and held payments.
     pending_count: u32,
+    funds: Funds,
     /// In sequence order.
     held: VecDeque<Candidate>,
     held_work: u64,
@@ -96,9 +100,20 @@ impl Pool {
         self.tickets.contains_key(id)
     }
 
+    /// What `sender` can pay of one more payment.
+    pub fn get_coverage(&self, sender: &Address, funding: &Funding) -> Coverage {
+        let funds = self.senders.get(sender).map(|sender| sender.funds);
+        funds.unwrap_or_default().get_coverage(funding)
+    }
+
     /// Accepts or refuses a payment with a valid signature that final blocks leave open. Returns
     /// whether it was accepted as a new payment.
-    pub fn add_payment(&mut self, candidate: Candidate, final_next_sequence: u64) -> bool {
+    pub fn add_payment(
+        &mut self,
+        candidate: Candidate,
+        final_next_sequence: u64,
+        funding: &Funding,
+    ) -> bool {
         let (address, sequence) = (candidate.payment.sender(), candidate.payment.sequence());
         let mut refuse = |reason| {
             self.refused
@@ -135,6 +150,7 @@ impl Pool {
         vacant.insert(Tickets {
             first: candidate.ticket,
             copies: Vec::new(),
+            reserved_amount: sender.funds.reserve_payment(funding),
         });
         sender.pending_count += 1;
         let has_gap = sequence > sender.next_sequence;
@@ -230,6 +246,7 @@ impl Pool {
                 self.released.push(sender.release_payment(candidate));
             } else if let Some(tickets) = self.tickets.remove(candidate.payment.id()) {
                 sender.pending_count -= 1;
+                sender.funds.cancel_payment(tickets.reserved_amount);
                 self.copy_count -= tickets.copies.len();
                 let refusal = Refusal::new(Reason::SequenceGap, TICK_MS);
                 self.refused
@@ -250,6 +267,7 @@ impl Pool {
         };
         let sender = entry.get_mut();
         sender.pending_count -= 1;
+        sender.funds.release_payment(tickets.reserved_amount);
         // A block from before a restart can contain a payment that is held now.
         let sequence = payment.sequence();
         if let Ok(index) = sender.find_held(sequence)
@@ -312,7 +330,8 @@ mod tests {
 
     fn add(pool: &mut Pool, payment: SignedPayment) -> bool {
         let index = payment.sequence();
-        pool.add_payment(create_candidate(payment, 0, index), 0)
+        let funding = Funding::new(&payment, Some(1), 1000, true);
+        pool.add_payment(create_candidate(payment, 0, index), 0, &funding)
     }
 
     fn take_sequences(pool: &mut Pool) -> Vec<u64> {

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_client::proto::{PaymentResult, Reason};
+use rubicon_client::proto::{PaymentResult, Reason, SubmitRequest};
 use rubicon_types::{RuleError, ShardId, SignedPayment, TICK_MS};
 use tokio::sync::{Notify, Semaphore};
 
@@ -123,19 +123,22 @@ impl SessionSender {
     /// Submits encoded payments, which get the session's next indexes, from 0. Waits while too
     /// many results are outstanding. If the future is dropped, the session must be dropped too.
     pub async fn submit_payments(&mut self, payments: Vec<Bytes>) -> Result<(), AdmissionError> {
-        self.submit_or_refuse(payments, &[], None).await
+        let request = SubmitRequest {
+            payments,
+            ..SubmitRequest::default()
+        };
+        self.submit_or_refuse(request, None).await
     }
 
-    /// Like [`Self::submit_payments`], but answers every payment with `refusal`, if given.
-    /// `min_next_sequences` has the [`Candidate::min_next_sequence`] of each payment, or of none.
+    /// Like [`Self::submit_payments`], but answers every payment with `refusal`, if given. The caller
+    /// must have authenticated the origin of `request.clients`.
     pub(crate) async fn submit_or_refuse(
         &mut self,
-        payments: Vec<Bytes>,
-        min_next_sequences: &[u64],
+        request: SubmitRequest,
         refusal: Option<Refusal>,
     ) -> Result<(), AdmissionError> {
         let request_index = self.next_index;
-        for payments in payments.chunks(CHUNK_PAYMENTS) {
+        for payments in request.payments.chunks(CHUNK_PAYMENTS) {
             let permits = self
                 .outbox
                 .permits
@@ -155,7 +158,9 @@ impl SessionSender {
             };
             for candidate in &mut chunk.candidates {
                 let offset = (candidate.ticket.index - request_index) as usize;
-                candidate.min_next_sequence = min_next_sequences.get(offset).copied().unwrap_or(0);
+                let get_value = |values: &[u64]| values.get(offset).copied().unwrap_or(0);
+                candidate.min_next_sequence = get_value(&request.min_next_sequences);
+                candidate.connection = get_value(&request.clients);
             }
             let command = Command::Submit {
                 session,

@@ -17,6 +17,7 @@ impl CollatorService {
         request: Request<Streaming<proto::SubmitRequest>>,
     ) -> Result<BoxStream<proto::SubmitResponse>, Status> {
         let unanswered = UnansweredPayments::new()?;
+        let is_forwarded = Caller::current().is_topology_process();
         let connection = Caller::current().id();
         let mut requests = request.into_inner();
         let Some(first) = requests.message().await? else {
@@ -33,7 +34,7 @@ impl CollatorService {
         tokio::spawn(async move {
             let mut sender = sender;
             tokio::select! {
-                result = forward_requests(first, requests, &mut sender, chain_id, unanswered) => {
+                result = forward_requests(first, requests, &mut sender, chain_id, unanswered, is_forwarded) => {
                     if let Err(status) = result {
                         let _ = failure_sender.send(status);
                     }
@@ -121,6 +122,7 @@ async fn forward_requests(
     sender: &mut SessionSender,
     chain_id: Bytes,
     unanswered: UnansweredPayments,
+    is_forwarded: bool,
 ) -> Result<(), Status> {
     let mut is_this_chain = false;
     loop {
@@ -130,11 +132,10 @@ async fn forward_requests(
         // The queue and the pool bound the memory of admitted payments.
         unanswered.add_request(&request, 0).await?;
         let refusal = (!is_this_chain).then_some(Refusal::new(Reason::WrongChain, 0));
-        if sender
-            .submit_or_refuse(request.payments, &request.min_next_sequences, refusal)
-            .await
-            .is_err()
-        {
+        if !is_forwarded {
+            request.clients.clear();
+        }
+        if sender.submit_or_refuse(request, refusal).await.is_err() {
             return Ok(());
         }
         match requests.message().await? {

@@ -296,6 +296,91 @@ fn flood_at_twenty_times_capacity_is_answered_and_spares_other_connections() {
 }
 
 #[test]
+fn sender_gets_only_the_block_space_that_its_balance_pays_for() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let (admission, sender) = (get_admission(cluster), cluster.chain.get_address(SOURCE, 1));
+        let read_balance = async || {
+            let state = admission.shard().lock_state().await.unwrap();
+            state.get_final_account(&sender).unwrap().balance
+        };
+        let (balance, fee) = (read_balance().await, cluster.chain.genesis.config.fee);
+        // The first payment leaves two fees, and the others cannot be afforded.
+        let create = |sequence| {
+            let content = create_content(cluster, 1, sequence, balance - 3 * fee);
+            sign_content(cluster, 1, &content).as_bytes().clone()
+        };
+        let mut session = Session::open(cluster, 100).await;
+        session.submit_payments((0..50).map(create)).await;
+        session.wait_for_results(cluster).await;
+        session.submit_payments((50..100).map(create)).await;
+        let mut expected = vec![(PaymentStatus::Settled, Reason::None)];
+        expected.resize(3, (PaymentStatus::Failed, Reason::InsufficientFunds));
+        expected.resize(100, (PaymentStatus::Refused, Reason::InsufficientFunds));
+        assert_eq!(
+            list_statuses(&session.wait_for_results(cluster).await),
+            expected
+        );
+        let blocks = cluster.history.list_blocks(SOURCE);
+        let external_counts = (blocks.iter()).map(|block| block.block.header.external_count);
+        assert_eq!((external_counts.sum::<u32>(), read_balance().await), (3, 0));
+    });
+}
+
+#[test]
+fn payment_enters_the_next_block_beside_a_flood_from_its_own_address() {
+    let byte_limits = Limits {
+        max_external_bytes: 157 * BLOCK_PAYMENTS,
+        ..Limits::default()
+    };
+    for (limits, connection_count) in [(create_small_parameters().limits, 100), (byte_limits, 1)] {
+        let parameters = ChainParameters {
+            limits,
+            ..ChainParameters::default()
+        };
+        run_scenario(1, parameters, async move |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let mut floods = Vec::new();
+            for connection in 1..=connection_count {
+                floods.push(Session::open(cluster, connection).await);
+            }
+            let mut ordinary = Session::open(cluster, 1000).await;
+            let create = |sender, sequence| {
+                let content = create_content(cluster, sender, sequence, 1);
+                sign_content(cluster, sender, &content).as_bytes().clone()
+            };
+            let mut expected_times_ms = Vec::new();
+            for tick in 0..6 {
+                let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
+                cluster.runtime.sleep_until_ms(tick_ms + 10).await;
+                for sequence in (tick * 4 * BLOCK_PAYMENTS..).take(4 * BLOCK_PAYMENTS as usize) {
+                    let flood = &mut floods[(sequence % connection_count) as usize];
+                    flood
+                        .submit_payments([create(1 + sequence as usize % 4, sequence / 4)])
+                        .await;
+                }
+                cluster.sleep_ms(100 * tick + 1).await;
+                ordinary.submit_payments([create(9, tick)]).await;
+                expected_times_ms.push(tick_ms + TICK_MS);
+            }
+            let results = ordinary.wait_for_results(cluster).await;
+            let blocks = cluster.history.list_blocks(SOURCE);
+            for (result, expected_time_ms) in results.iter().zip(expected_times_ms) {
+                let mut headers = blocks.iter().map(|block| &block.block.header);
+                let header = headers
+                    .find(|header| header.height == result.height)
+                    .unwrap();
+                assert_eq!(
+                    (result.status(), header.chain_time_ms),
+                    (PaymentStatus::Settled, expected_time_ms)
+                );
+                assert_eq!(u64::from(header.external_count), BLOCK_PAYMENTS);
+            }
+        });
+    }
+}
+
+#[test]
 fn queued_payments_that_cannot_reach_a_block_take_no_capacity() {
     run_scenario(1, create_small_parameters(), async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
