@@ -48,6 +48,8 @@ pub(crate) struct Intake {
     /// `None` while no destination is congested.
     congestion: Option<Congestion>,
     throttle: Throttle,
+    /// Whether the committee's disks have no room for more blocks that are not archived.
+    is_storage_full: bool,
     /// The inbound messages of the shard's last final block.
     internal_count: u32,
     /// Results arrive in the order of dispatch, which keeps each session's order.
@@ -85,6 +87,7 @@ impl Intake {
             schedule: FlushSchedule::new(),
             congestion: None,
             throttle: Throttle::default(),
+            is_storage_full: false,
             internal_count: 0,
             checks: FuturesOrdered::new(),
             checking: Size::default(),
@@ -167,6 +170,7 @@ impl Intake {
 
     /// Starts checks while payments are due, and the tick's budget and the CPU pool have room.
     pub fn dispatch_checks(&mut self, status: &ShardStatus) {
+        self.is_storage_full = status.is_storage_full;
         self.budget.set_block_limit(status.max_pool_work);
         while self.checks.len() <= self.shared.runtime.thread_count()
             && status.paused_until_ms <= self.shared.runtime.now_ms()
@@ -222,6 +226,9 @@ impl Intake {
     ) -> Option<Refusal> {
         if payment.expires_at_ms() < min_expiry_ms {
             return Some(Refusal::new(Reason::Expiring, 2 * TICK_MS));
+        }
+        if self.is_storage_full {
+            return Some(OVERLOADED);
         }
         let verdict = self.throttle.check_payment(
             self.congestion.as_ref()?,

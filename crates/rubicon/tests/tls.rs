@@ -9,14 +9,14 @@ use std::{
 
 use common::{Devnet, TIMEOUT, create_command, parse_json, run_command};
 use rubicon_types::NodeId;
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use tempfile::TempDir;
 
 const API_TLS_TABLE: &str =
     "\n[api_tls]\ncertificate_file = '../../../api.pem'\nkey_file = '../../../api.key'\n";
 
 #[test]
-fn payment_settles_over_tls_and_an_untrusted_certificate_is_logged() {
+fn payment_settles_over_tls_an_untrusted_certificate_is_logged_and_sighup_reloads() {
     let temporary = TempDir::new().unwrap();
     let directory = temporary.path();
     let devnet = Devnet::start(directory, "--shards 2");
@@ -91,6 +91,24 @@ fn payment_settles_over_tls_and_an_untrusted_certificate_is_logged() {
             start.elapsed() < TIMEOUT,
             "the indexer does not trace the payment"
         );
+    }
+
+    // A certificate without its key is rejected. With the key, it replaces the previous one.
+    for (extension, message, trusted_file) in [
+        ("pem", "certificate not reloaded", "previous.pem"),
+        ("key", "certificate reloaded", "other.pem"),
+    ] {
+        let get_path = |name: &str| directory.join(name).with_extension(extension);
+        fs::rename(get_path("api"), get_path("previous")).unwrap();
+        fs::copy(get_path("other"), get_path("api")).unwrap();
+        kill_process(host.pid(), Signal::HUP).unwrap();
+        common::wait_until(message, || {
+            fs::read_to_string(&log_path).unwrap().contains(message)
+        });
+        let output =
+            create_trusting_command(&format!("balance {recipient} --api {url}"), trusted_file)
+                .output();
+        assert!(output.unwrap().status.success(), "{trusted_file}");
     }
     assert!(host.stop(Signal::TERM));
 }

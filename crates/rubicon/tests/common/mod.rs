@@ -18,7 +18,7 @@ use rubicon_types::Address;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_rubicon");
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_rubicon");
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Devnet {
@@ -58,6 +58,10 @@ impl Devnet {
         }
     }
 
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(&self.process)
+    }
+
     pub fn wait_for_line(&self, expected: &str) {
         let lines = self.lines.lock().unwrap();
         while !lines
@@ -90,7 +94,7 @@ impl Devnet {
 
     /// Signals the devnet, and returns whether it exited successfully once all of its ports are closed.
     pub fn stop(mut self, signal: Signal) -> bool {
-        kill_process(Pid::from_child(&self.process), signal).unwrap();
+        kill_process(self.pid(), signal).unwrap();
         let status = self.process.wait().unwrap();
         let deadline = Instant::now() + TIMEOUT;
         for node in &self.deployment.topology.nodes {
@@ -130,6 +134,17 @@ pub fn run_command(directory: &Path, arguments: &str) -> String {
         String::from_utf8_lossy(&output.stderr)
     );
     String::from_utf8(output.stdout).unwrap()
+}
+
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        thread::sleep(Duration::from_millis(10));
+    }
 }
 
 pub fn parse_json(text: &str) -> Value {

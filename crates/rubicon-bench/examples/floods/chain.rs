@@ -1,0 +1,90 @@
+//! The flooded chain: its genesis, its ports and its accounts, which are all in shard 0.
+
+use rubicon_client::get_unix_time_ms;
+use rubicon_deploy::{ChainSpec, Deployment, RoleKind};
+use rubicon_types::{
+    Action, Address, Hash, PaymentContent, Recipient, SecretKey, ShardId, SignedPayment, Topology,
+    derive_account_key,
+};
+
+use crate::flood::Flood;
+
+const SEED: u64 = 47;
+const SHARD_COUNT: u8 = 2;
+/// The first accounts are the flood's. Each ordinary payment has one of the rest.
+pub const FLOOD_ACCOUNT_COUNT: usize = 4;
+
+pub fn create_spec(flood: Flood, payment_count: usize) -> (ChainSpec, Vec<SecretKey>) {
+    let keys: Vec<_> = (0..)
+        .map(|index| derive_account_key(SEED, index))
+        .filter(|key| key.address().shard(SHARD_COUNT) == ShardId(0))
+        .take(FLOOD_ACCOUNT_COUNT + payment_count)
+        .collect();
+    let mut spec = ChainSpec::for_test_chain(SEED, SHARD_COUNT, 4);
+    spec.opening_balances = keys.iter().map(|key| (key.address(), 1 << 40)).collect();
+    match flood {
+        Flood::Unfunded => {
+            let accounts = spec.opening_balances[..FLOOD_ACCOUNT_COUNT].iter_mut();
+            accounts.for_each(|(_, balance)| *balance = 1);
+        }
+        Flood::BlockWork | Flood::BlockWorkViaGateway => spec.limits.max_external_work = 100_000,
+        Flood::BlockBytes => spec.limits.max_external_bytes = 256 << 10,
+        _ => {}
+    }
+    (spec, keys)
+}
+
+pub struct Chain {
+    pub id: Hash,
+    topology: Topology,
+    keys: Vec<SecretKey>,
+}
+
+impl Chain {
+    pub fn new(deployment: &Deployment, keys: Vec<SecretKey>) -> Self {
+        Self {
+            id: deployment.genesis.compute_chain_id(),
+            topology: deployment.topology.clone(),
+            keys,
+        }
+    }
+
+    /// The API URL of the first process of `role`. The first collator owns shard 0.
+    pub fn get_url(&self, role: RoleKind) -> &str {
+        let mut nodes = self.topology.nodes.iter();
+        let node = nodes.find(|node| RoleKind::from(node.role) == role);
+        node.and_then(|node| node.api_url.as_deref())
+            .expect("the chain has an API of each role")
+    }
+
+    pub fn get_socket_address(&self, role: RoleKind) -> &str {
+        self.get_url(role).trim_start_matches("http://")
+    }
+
+    pub fn get_address(&self, account_index: usize) -> Address {
+        self.keys[account_index].address()
+    }
+
+    /// Signs a payment of 1 unit to each of `recipients`.
+    pub fn sign_payment(
+        &self,
+        account_index: usize,
+        sequence: u64,
+        recipients: impl IntoIterator<Item = Address>,
+    ) -> SignedPayment {
+        let transfers = recipients
+            .into_iter()
+            .map(|address| Recipient { address, amount: 1 });
+        let content = PaymentContent {
+            sender: self.get_address(account_index),
+            sequence,
+            allow_gaps: true,
+            expires_at_ms: get_unix_time_ms() + 30_000,
+            reference: Vec::new(),
+            action: Action::Transfers(transfers.collect()),
+        };
+        content
+            .sign(&self.id, &self.keys[account_index])
+            .expect("the content is valid")
+    }
+}

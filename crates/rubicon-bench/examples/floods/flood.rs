@@ -1,0 +1,237 @@
+//! The floods. Each is a number of workers that start again after a refusal or a disconnection.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, future::try_join_all, stream};
+use parking_lot::Mutex;
+use rubicon_client::proto::{MAX_REQUEST_BYTES, SubmitRequest, rubicon_client::RubiconClient};
+use rubicon_deploy::RoleKind::{self, Collator, Gateway, Indexer};
+use rubicon_types::{Address, Hash};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::sleep,
+};
+
+use crate::chain::{Chain, FLOOD_ACCOUNT_COUNT};
+
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+const PAYMENTS_PER_S: u32 = 400;
+const TRANSFERS_PER_PAYMENT: u64 = 255;
+const UNFINISHED_MESSAGE_COUNT: usize = 1000;
+/// The HTTP/2 preface and an empty SETTINGS frame.
+const HTTP2_OPENING: &str = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Flood {
+    /// No flood, for comparison.
+    None,
+    /// One connection to each API, with 1,000 unfinished gRPC messages of 4 MiB.
+    UnfinishedMessages,
+    /// 11,000 connections to the gateway, each with 100 KB of an unfinished POST body.
+    UnfinishedBodies,
+    /// 2,500 idle connections to the collator, and as many to the indexer.
+    IdleConnections,
+    /// 200 idle `Submit` streams to the gateway.
+    IdleStreams,
+    /// 300 followers of a shard's blocks at the gateway.
+    Exports,
+    /// 16 streams to the collator and to the gateway, with 2,000,000 empty payments per request.
+    EmptyPayments,
+    /// 400 payouts per second of 255 transfers each, from 4 accounts that cannot pay the fee.
+    Unfunded,
+    /// Such payouts, funded, on 100 connections: 12 times what `max_external_work` allows.
+    BlockWork,
+    /// The same through the gateway.
+    BlockWorkViaGateway,
+    /// Such payouts on one connection: 10 times what `max_external_bytes` allows.
+    BlockBytes,
+    /// Such payouts of 1 unit to new addresses.
+    NewAccounts,
+}
+
+/// How often each answer was given.
+type Tally = Arc<Mutex<BTreeMap<String, usize>>>;
+
+impl Flood {
+    /// The flooded roles, and the number of workers for each.
+    fn get_workers(self) -> (&'static [RoleKind], u32) {
+        match self {
+            Self::None => (&[], 0),
+            Self::UnfinishedMessages => (&[Gateway, Collator, Indexer], 1),
+            Self::UnfinishedBodies => (&[Gateway], 11_000),
+            Self::IdleConnections => (&[Collator, Indexer], 2500),
+            Self::IdleStreams => (&[Gateway], 200),
+            Self::Exports => (&[Gateway], 300),
+            Self::EmptyPayments => (&[Gateway, Collator], 16),
+            Self::BlockWork => (&[Collator], 100),
+            Self::BlockWorkViaGateway => (&[Gateway], 100),
+            Self::Unfunded | Self::BlockBytes | Self::NewAccounts => (&[Collator], 1),
+        }
+    }
+
+    /// Starts the workers, which run until their runtime is dropped.
+    pub fn start(self, chain: &Arc<Chain>) -> Tally {
+        let (roles, worker_count) = self.get_workers();
+        let tally = Tally::default();
+        for &role in roles {
+            let worker = Worker {
+                flood: self,
+                role,
+                chain: chain.clone(),
+                tally: tally.clone(),
+            };
+            for index in 0..worker_count {
+                tokio::spawn(worker.clone().run(RESTART_DELAY * index / worker_count));
+            }
+        }
+        tally
+    }
+}
+
+#[derive(Clone)]
+struct Worker {
+    flood: Flood,
+    role: RoleKind,
+    chain: Arc<Chain>,
+    tally: Tally,
+}
+
+impl Worker {
+    async fn run(self, start_delay: Duration) {
+        sleep(start_delay).await;
+        loop {
+            if self.run_connection().await.is_err() {
+                self.count_answer("error or disconnection".to_owned());
+            }
+            sleep(RESTART_DELAY).await;
+        }
+    }
+
+    async fn run_connection(&self) -> Result<()> {
+        match self.flood {
+            Flood::UnfinishedMessages => self.send_unfinished_messages().await,
+            Flood::UnfinishedBodies => {
+                let head = "POST /v1/payments HTTP/1.0\r\ncontent-length: 120000\r\n\r\n";
+                self.send_and_wait(head, &[b' '; 100_000]).await
+            }
+            Flood::IdleConnections => self.send_and_wait(HTTP2_OPENING, &[]).await,
+            Flood::Exports => {
+                let head = "GET /v1/shards/0/blocks?from=1000000000&follow=true HTTP/1.0\r\n\r\n";
+                self.send_and_wait(head, &[]).await
+            }
+            Flood::IdleStreams => self.submit_batches(stream::iter([Vec::new()])).await,
+            Flood::EmptyPayments => {
+                self.submit_batches(stream::iter([vec![Bytes::new(); 2_000_000]]))
+                    .await
+            }
+            _ => self.submit_batches(self.create_payouts()).await,
+        }
+    }
+
+    fn count_answer(&self, answer: String) {
+        *self.tally.lock().entry(answer).or_default() += 1;
+    }
+
+    /// Writes `head` and `body`, and reads until the server closes the connection.
+    async fn send_and_wait(&self, head: &str, body: &'static [u8]) -> Result<()> {
+        let mut stream = TcpStream::connect(self.chain.get_socket_address(self.role)).await?;
+        stream.write_all(head.as_bytes()).await?;
+        stream.write_all(body).await?;
+        let mut response = Vec::new();
+        stream.read_to_end(&mut response).await?;
+        anyhow::ensure!(response.starts_with(b"HTTP/1.0 4"));
+        self.count_answer(format!("HTTP {}", str::from_utf8(&response[9..12])?));
+        Ok(())
+    }
+
+    async fn send_unfinished_messages(&self) -> Result<()> {
+        let stream = TcpStream::connect(self.chain.get_socket_address(self.role)).await?;
+        let (sender, connection) = h2::client::handshake(stream).await?;
+        tokio::spawn(connection);
+        let mut message = vec![0; MAX_REQUEST_BYTES];
+        message[1..5].copy_from_slice(&(MAX_REQUEST_BYTES as u32).to_be_bytes());
+        let message = Bytes::from(message);
+        let calls =
+            (0..UNFINISHED_MESSAGE_COUNT).map(|_| self.repeat_call(sender.clone(), &message));
+        try_join_all(calls).await.map(drop)
+    }
+
+    async fn repeat_call(
+        &self,
+        mut sender: h2::client::SendRequest<Bytes>,
+        body: &Bytes,
+    ) -> Result<()> {
+        let url = format!(
+            "{}/rubicon.v1.Rubicon/GetStatus",
+            self.chain.get_url(self.role)
+        );
+        loop {
+            let request = http::Request::post(&url).header("content-type", "application/grpc");
+            sender = sender.ready().await?;
+            let (response, mut stream) = sender.send_request(request.body(())?, false)?;
+            stream.send_data(body.clone(), false)?;
+            let code = response.await?.headers()["grpc-status"].clone();
+            stream.send_reset(h2::Reason::CANCEL);
+            self.count_answer(format!("gRPC {}", code.to_str()?));
+            sleep(RESTART_DELAY).await;
+        }
+    }
+
+    /// Sends each batch as one request of a `Submit` stream, which then stays open.
+    async fn submit_batches(
+        &self,
+        batches: impl Stream<Item = Vec<Bytes>> + Send + 'static,
+    ) -> Result<()> {
+        let chain_id = Bytes::copy_from_slice(&self.chain.id.0);
+        let requests = batches.map(move |payments| SubmitRequest {
+            chain_id: chain_id.clone(),
+            shard: Some(0),
+            payments,
+            ..SubmitRequest::default()
+        });
+        let mut stub = RubiconClient::connect(self.chain.get_url(self.role).to_owned()).await?;
+        let mut responses = stub
+            .submit(requests.chain(stream::pending()))
+            .await?
+            .into_inner();
+        while let Some(response) = responses.message().await? {
+            for result in response.results {
+                self.count_answer(format!("{:?} {:?}", result.status(), result.reason()));
+            }
+        }
+        Ok(())
+    }
+
+    fn create_payouts(&self) -> impl Stream<Item = Vec<Bytes>> + Send + use<> {
+        static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(0);
+        let interval = Duration::from_secs(1) * self.flood.get_workers().1 / PAYMENTS_PER_S;
+        let state = (self.clone(), tokio::time::interval(interval));
+        stream::unfold(state, async |(worker, mut schedule)| {
+            schedule.tick().await;
+            let sequence = NEXT_SEQUENCE.fetch_add(1, Ordering::Relaxed);
+            let recipient_seed = if worker.flood == Flood::NewAccounts {
+                sequence
+            } else {
+                0
+            };
+            let recipients = (0..TRANSFERS_PER_PAYMENT)
+                .map(|index| Address(Hash::of_value("flood", &(recipient_seed, index)).0));
+            let payment = worker.chain.sign_payment(
+                sequence as usize % FLOOD_ACCOUNT_COUNT,
+                sequence,
+                recipients,
+            );
+            Some((vec![payment.as_bytes().clone()], (worker, schedule)))
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! Floods a local chain that it starts, and measures the servers' memory and an ordinary client's latency.
+//!
+//! `cargo run --release -p rubicon-bench --example floods`; see `docs/overload.md`. The flood and the
+//! ordinary client have the same address. A run fails as soon as a process exceeds 2 GiB.
+
+mod chain;
+mod flood;
+mod ordinary;
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::{Parser, ValueEnum};
+use rubicon_deploy::{LocalCluster, LocalOptions, RoleKind, Supervisor};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{runtime::Builder, time::sleep};
+
+use crate::{chain::Chain, flood::Flood};
+
+const MAX_RESIDENT_MIB: u64 = 2048;
+/// The flood starts this long before the ordinary client, so that it holds every limit first.
+const FLOOD_LEAD: Duration = Duration::from_secs(3);
+
+#[derive(Parser)]
+struct Arguments {
+    /// The floods to run, each against a new chain. The default is all.
+    floods: Vec<Flood>,
+    /// How long the ordinary client pays.
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..=120))]
+    duration_s: u64,
+    /// The servers' binary.
+    #[arg(long, default_value = "target/release/rubicon")]
+    executable: PathBuf,
+}
+
+/// The highest peak resident memory of each role, in MiB.
+fn measure_peak_memory(supervisor: &Supervisor) -> BTreeMap<RoleKind, u64> {
+    let mut peaks = BTreeMap::new();
+    for (id, node) in supervisor.deployment().topology.iter() {
+        let peak: &mut u64 = peaks.entry(node.role.into()).or_default();
+        *peak = (supervisor.get_usage(id).peak_rss_bytes >> 20).max(*peak);
+    }
+    peaks
+}
+
+/// Returns only if a process has exited or exceeded the memory cap.
+async fn watch_processes(supervisor: &Supervisor) -> Result<String> {
+    loop {
+        supervisor.check_processes()?;
+        for (role, peak_mib) in measure_peak_memory(supervisor) {
+            ensure!(
+                peak_mib <= MAX_RESIDENT_MIB,
+                "a {role} reached {peak_mib} MiB"
+            );
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+fn run_flood(flood: Flood, arguments: &Arguments) -> Result<()> {
+    let payment_count = (arguments.duration_s * ordinary::PAYMENTS_PER_S) as usize;
+    let (spec, keys) = chain::create_spec(flood, payment_count);
+    let mut options = LocalOptions::default();
+    options.supervisor.executable = Some(arguments.executable.canonicalize()?);
+    let directory = tempfile::tempdir()?;
+    let cluster = LocalCluster::create(&spec, directory.path(), options)?;
+    let supervisor = &cluster.supervisor;
+    supervisor.start_all()?;
+    supervisor.wait_until_ready(Duration::from_secs(60))?;
+
+    // Separate runtimes keep the flood's tasks from delaying the ordinary client's.
+    let create_runtime = || {
+        Builder::new_multi_thread()
+            .worker_threads(2)
+            .enable_all()
+            .build()
+    };
+    let (flood_runtime, client_runtime) = (create_runtime()?, create_runtime()?);
+    let chain = Arc::new(Chain::new(supervisor.deployment(), keys));
+    let tally = flood_runtime.block_on(async { flood.start(&chain) });
+    let measure_latency = async {
+        sleep(FLOOD_LEAD).await;
+        ordinary::measure_latency(&chain, payment_count).await
+    };
+    let latency = client_runtime.block_on(async {
+        tokio::select! {
+            latency = measure_latency => latency,
+            failure = watch_processes(supervisor) => failure,
+        }
+    });
+    println!("{flood:?}");
+    println!("  ordinary client: {}", latency?);
+    println!("  peak MiB: {:?}", measure_peak_memory(supervisor));
+    println!("  flood: {:?}", tally.lock());
+    Ok(())
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )?;
+    let floods = match arguments.floods.is_empty() {
+        true => Flood::value_variants(),
+        false => &arguments.floods,
+    };
+    floods
+        .iter()
+        .try_for_each(|flood| run_flood(*flood, &arguments))
+}

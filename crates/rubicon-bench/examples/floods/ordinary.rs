@@ -1,0 +1,79 @@
+//! The ordinary client. Each payment opens a new connection, so it must pass every limit again.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use rubicon_client::{Client, StreamOptions, Submission, json::PaymentJson, proto::PaymentStatus};
+use rubicon_deploy::RoleKind;
+use rubicon_types::SignedPayment;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::JoinSet,
+    time::{interval, timeout},
+};
+
+use crate::chain::{Chain, FLOOD_ACCOUNT_COUNT};
+
+/// It does not divide a tick, so the payments fall on every part of one.
+pub const PAYMENTS_PER_S: u64 = 31;
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Pays in turn over HTTP, a gateway stream and a direct stream, and describes the latencies. A
+/// payment that does not settle counts as infinite.
+pub async fn measure_latency(chain: &Arc<Chain>, payment_count: usize) -> Result<String> {
+    let url = chain.get_url(RoleKind::Gateway);
+    let clients = [
+        None,
+        Some(Client::connect(url).await?),
+        Some(Client::connect_direct(&[url]).await?),
+    ];
+    let mut schedule = interval(Duration::from_secs(1) / PAYMENTS_PER_S as u32);
+    let mut payments = JoinSet::new();
+    for (index, client) in (0..payment_count).zip(clients.into_iter().cycle()) {
+        let (start, chain) = (schedule.tick().await, chain.clone());
+        payments.spawn(async move {
+            let account_index = FLOOD_ACCOUNT_COUNT + index;
+            let payment =
+                chain.sign_payment(account_index, 0, [chain.get_address(FLOOD_ACCOUNT_COUNT)]);
+            let is_settled = match client {
+                Some(client) => timeout(SETTLE_TIMEOUT, pay_over_stream(&client, &payment)).await,
+                None => timeout(SETTLE_TIMEOUT, pay_over_http(&chain, &payment)).await,
+            };
+            match is_settled {
+                Ok(Ok(true)) => start.elapsed().as_secs_f64() * 1e3,
+                _ => f64::INFINITY,
+            }
+        });
+    }
+    let mut latencies_ms = payments.join_all().await;
+    latencies_ms.sort_by(f64::total_cmp);
+    Ok(format!(
+        "{} of {payment_count} settled, p50 {:.0} ms, p99 {:.0} ms",
+        latencies_ms.partition_point(|latency_ms| latency_ms.is_finite()),
+        latencies_ms[payment_count / 2],
+        latencies_ms[payment_count * 99 / 100],
+    ))
+}
+
+async fn pay_over_stream(client: &Client, payment: &SignedPayment) -> Result<bool> {
+    let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
+    sender.send(vec![Submission::new(0, payment)]).await?;
+    let results = receiver.recv().await.unwrap_or_default();
+    Ok(results
+        .iter()
+        .any(|result| result.status() == PaymentStatus::Settled))
+}
+
+async fn pay_over_http(chain: &Chain, payment: &SignedPayment) -> Result<bool> {
+    let body = serde_json::to_string(&PaymentJson::new(&chain.id, payment))?;
+    let request = format!(
+        "POST /v1/payments HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let mut stream = TcpStream::connect(chain.get_socket_address(RoleKind::Gateway)).await?;
+    stream.write_all(request.as_bytes()).await?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await?;
+    Ok(response.starts_with("HTTP/1.0 200"))
+}

@@ -1,0 +1,238 @@
+//! A port with small limits, and clients that all have one address.
+
+use std::{convert::Infallible, net::SocketAddr, time::Duration};
+
+use axum::{
+    Router,
+    body::Body,
+    http::Request,
+    routing::{get, post},
+};
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
+use rubicon_client::{
+    credential::{CREDENTIAL_HEADER, create_credential},
+    proto::SubmitRequest,
+};
+use rubicon_listener::{
+    Acceptor, Caller, Limit, Peers, PortConfig, UnansweredPayments, bind_listener,
+};
+use rubicon_types::{Hash, SecretKey};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    sync::mpsc,
+    time::timeout,
+};
+
+const API_URL: &str = "http://collator-0:7700";
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn start_port(config: PortConfig, router: Router) -> (Acceptor, SocketAddr) {
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let (acceptor, address) = (
+        Acceptor::new(config).unwrap(),
+        listener.local_addr().unwrap(),
+    );
+    let (server, router) = (
+        acceptor.clone(),
+        router.route("/echo", post(async |body: Bytes| body)),
+    );
+    tokio::spawn(async move { server.serve_connections(listener, router).await });
+    (acceptor, address)
+}
+
+fn create_small_config() -> PortConfig {
+    PortConfig {
+        max_connections: 16,
+        max_buffered_mib: 16,
+        ..PortConfig::default()
+    }
+}
+
+async fn send_text(address: SocketAddr, text: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(text.as_bytes()).await.unwrap();
+    stream
+}
+
+/// Returns `None` if the server closes the connection instead of responding.
+async fn read_status(stream: &mut TcpStream) -> Option<u16> {
+    let mut line = [0; 12];
+    timeout(TIMEOUT, stream.read_exact(&mut line))
+        .await
+        .unwrap()
+        .ok()?;
+    str::from_utf8(&line[9..]).unwrap().parse().ok()
+}
+
+async fn assert_ordinary_request_succeeds(address: SocketAddr) {
+    let mut stream = send_text(
+        address,
+        "POST /echo HTTP/1.0\r\ncontent-length: 2\r\n\r\nok",
+    )
+    .await;
+    assert_eq!(read_status(&mut stream).await, Some(200));
+}
+
+#[tokio::test]
+async fn unfinished_messages_are_refused_above_the_byte_budget_and_the_rest_at_the_deadline() {
+    let (_, address) = start_port(create_small_config(), Router::new());
+    let mut unfinished_body =
+        send_text(address, "POST /echo HTTP/1.0\r\ncontent-length: 2\r\n\r\no").await;
+    let (mut sender, connection) = h2::client::handshake(send_text(address, "").await)
+        .await
+        .unwrap();
+    tokio::spawn(connection);
+    let (mut streams, responses) = (Vec::new(), FuturesUnordered::new());
+    for _ in 0..50 {
+        let request =
+            Request::post("http://server/echo").header("content-type", "application/grpc");
+        sender = sender.ready().await.unwrap();
+        let (response, mut stream) = sender
+            .send_request(request.body(()).unwrap(), false)
+            .unwrap();
+        // The header of a message of 1 MiB.
+        stream
+            .send_data(Bytes::from_static(&[0, 0, 16, 0, 0]), false)
+            .unwrap();
+        streams.push(stream);
+        responses.push(response);
+    }
+    assert_ordinary_request_succeeds(address).await;
+    let codes = responses.map(|response| {
+        tonic::Status::from_header_map(response.unwrap().headers())
+            .unwrap()
+            .code()
+    });
+    // A connection has 6 MiB, and a message is charged twice its size.
+    let mut expected = vec![tonic::Code::ResourceExhausted; 48];
+    expected.extend([tonic::Code::DeadlineExceeded; 2]);
+    assert_eq!(
+        timeout(TIMEOUT, codes.collect::<Vec<_>>()).await.unwrap(),
+        expected
+    );
+    assert_eq!(read_status(&mut unfinished_body).await, Some(408));
+}
+
+#[tokio::test]
+async fn idle_connections_and_unfinished_bodies_yield_but_a_waiting_client_does_not() {
+    let (started_sender, mut started) = mpsc::unbounded_channel();
+    let wait_for_drain = async move || {
+        started_sender.send(()).unwrap();
+        Caller::current().wait_for_drain_deadline().await;
+    };
+    let (acceptor, address) = start_port(
+        create_small_config(),
+        Router::new().route("/wait", get(wait_for_drain)),
+    );
+    let mut waiting = send_text(address, "GET /wait HTTP/1.0\r\n\r\n").await;
+    started.recv().await;
+    let mut flood = Vec::new();
+    for text in ["", "POST /echo HTTP/1.0\r\ncontent-length: 2\r\n\r\no"].repeat(50) {
+        flood.push(send_text(address, text).await);
+    }
+    assert_ordinary_request_succeeds(address).await;
+    let statuses: FuturesUnordered<_> = flood.iter_mut().map(read_status).collect();
+    assert_eq!(statuses.take(86).collect::<Vec<_>>().await, [None; 86]);
+
+    let send_late_request =
+        async { read_status(&mut send_text(address, "GET /wait HTTP/1.0\r\n\r\n").await).await };
+    let ((), late_status) = tokio::join!(biased; acceptor.drain_requests(), send_late_request);
+    assert_eq!(
+        (late_status, read_status(&mut waiting).await),
+        (Some(503), Some(200))
+    );
+}
+
+#[tokio::test]
+async fn unread_responses_count_against_the_byte_budget() {
+    const RESPONSE_BYTES: usize = 64 << 20;
+    let router = Router::new().route("/large", get(Bytes::from(vec![0; RESPONSE_BYTES])));
+    let (_, address) = start_port(create_small_config(), router);
+    let mut readers = Vec::new();
+    for index in 0..12 {
+        readers.push(send_text(address, "GET /large HTTP/1.0\r\n\r\n").await);
+        assert_eq!(read_status(&mut readers[index]).await, Some(200));
+    }
+    let mut complete_count = 0;
+    for mut reader in readers {
+        let byte_count = tokio::io::copy(&mut reader, &mut tokio::io::sink()).await;
+        complete_count += usize::from(byte_count.is_ok_and(|count| count > RESPONSE_BYTES as u64));
+    }
+    // A client has 12 MiB, and each of these responses is charged a little over 1.5 MiB.
+    assert_eq!(complete_count, 7);
+}
+
+#[tokio::test]
+async fn only_a_topology_key_signed_for_this_server_gets_reserved_capacity() {
+    let [indexer_key, other_key] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
+    let topology = serde_json::json!({"format_version": 1, "nodes": [{
+        "name": "indexer-0", "role": {"kind": "indexer"}, "public_key": indexer_key.public_key(),
+        "peer_address": "", "admin_address": "",
+    }]});
+    let peers = Peers {
+        chain_id: Hash::ZERO,
+        api_url: API_URL.to_owned(),
+        topology: serde_json::from_value(topology).unwrap(),
+    };
+    let exports = Limit::new("max_exports", 1);
+    let export_blocks = async move || match exports.acquire_subscription() {
+        Ok(permit) => Ok(Body::from_stream(
+            permit.attach(stream::pending::<Result<Bytes, Infallible>>()),
+        )),
+        Err(_) => Err(axum::http::StatusCode::TOO_MANY_REQUESTS),
+    };
+    let config = PortConfig {
+        peers: Some(peers),
+        ..create_small_config()
+    };
+    let (_, address) = start_port(config, Router::new().route("/export", get(export_blocks)));
+    let mut streams = Vec::new();
+    for (credential, expected_status) in [
+        ("none".to_owned(), 200),
+        (create_credential(&Hash::ZERO, API_URL, &other_key), 429),
+        (
+            create_credential(&Hash::ZERO, "http://collator-1:7700", &indexer_key),
+            429,
+        ),
+        (
+            create_credential(&Hash([1; 32]), API_URL, &indexer_key),
+            429,
+        ),
+        (create_credential(&Hash::ZERO, API_URL, &indexer_key), 200),
+    ] {
+        let request = format!("GET /export HTTP/1.0\r\n{CREDENTIAL_HEADER}: {credential}\r\n\r\n");
+        let mut stream = send_text(address, &request).await;
+        assert_eq!(read_status(&mut stream).await, Some(expected_status));
+        streams.push(stream);
+    }
+}
+
+#[tokio::test]
+async fn stream_waits_at_the_byte_budget_and_refuses_too_many_payments() {
+    let unanswered = UnansweredPayments::new().unwrap();
+    let create_request = |count| SubmitRequest {
+        payments: vec![Bytes::new(); count],
+        ..SubmitRequest::default()
+    };
+    let refusal = unanswered
+        .add_request(&create_request(65_537), 0)
+        .await
+        .unwrap_err();
+    assert_eq!(
+        refusal.message(),
+        "payments has 65537 entries; the limit is 65536"
+    );
+
+    let request = create_request(10);
+    unanswered.add_request(&request, 100 << 20).await.unwrap();
+    let mut second = std::pin::pin!(unanswered.add_request(&request, 100 << 20));
+    for (result_count, expected) in [(0, false), (5, false), (1, true)] {
+        unanswered.remove_payments(result_count);
+        assert_eq!(futures::poll!(&mut second).is_ready(), expected);
+    }
+}
