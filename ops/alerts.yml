@@ -2,6 +2,22 @@
 groups:
   - name: rubicon-safety
     rules:
+      - alert: RubiconForkDetected
+        expr: rubicon_master_fork_detected == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds two conflicting final master blocks, and has halted"
+      - alert: RubiconAwaitingConfirmation
+        expr: rubicon_master_awaiting_confirmation == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot resume: too many validators have empty or restored disks"
+      - alert: RubiconDuplicateKey
+        expr: increase(rubicon_network_duplicate_identities_total[5m]) > 0 or (rubicon_network_duplicate_identities_total > 0 unless rubicon_network_duplicate_identities_total offset 5m)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} sees two processes with one key; its log names the key"
       - alert: RubiconConflictingVotes
         expr: rubicon_master_conflicting_votes_total > 0
         labels: {severity: critical}
@@ -39,10 +55,21 @@ groups:
           summary: "Shard {{ $labels.shard }} has had no final block for {{ $value | humanizeDuration }}"
       - alert: RubiconProcessDown
         expr: up{job="rubicon"} == 0 or rubicon_ready == 0
-        for: 2m
+        for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down or has not caught up"
+          summary: "{{ $labels.instance }} is down or not ready; its /ready gives the reason"
+      - alert: RubiconClockOffset
+        expr: abs(rubicon_clock_offset_seconds) > 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from chain time"
+      - alert: RubiconClockNotSet
+        expr: rubicon_clock_is_set == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not know the chain time; /ready gives the reason"
       - alert: RubiconReplicaLagging
         expr: rubicon_shard_lag_blocks > 10
         for: 2m
@@ -69,17 +96,45 @@ groups:
 
   - name: rubicon-history
     rules:
-      - alert: RubiconIndexerShardUnreachable
-        expr: rubicon_indexer_unreachable_shards > 0
+      - alert: RubiconArchiverLagging
+        expr: rubicon_archiver_lag_blocks > 100
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} master blocks behind"
+      - alert: RubiconArchiveFailing
+        expr: rate(rubicon_archive_failures_total[2m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive; its log gives the error"
+      - alert: RubiconLogOverBudget
+        expr: rubicon_unarchived_budget_ratio > 0.5
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot read {{ $value }} shards"
-      - alert: RubiconIndexerGap
-        expr: delta(rubicon_indexer_gaps[1h]) > 0
+          summary: "{{ $labels.instance }} uses over half of its disk budget for blocks that are not archived"
+      - alert: RubiconStorageFull
+        expr: rubicon_storage_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for more unarchived blocks; payments stop if a quorum needs it"
+      - alert: RubiconHistoryLost
+        expr: rubicon_archiver_lost_blocks_total > 0 or rubicon_indexer_incomplete_blocks_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found blocks that were destroyed before they were archived"
+      - alert: RubiconIndexerLagging
+        expr: rubicon_indexer_lag_seconds > 30
+        for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lost history that was pruned before it could be read"
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind the chain"
+      - alert: RubiconIndexerRebuilt
+        expr: rubicon_indexer_rebuilds_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has rebuilt its database since its start; its log gives the reason"
 
   - name: rubicon-capacity
     rules:
@@ -102,15 +157,36 @@ groups:
         annotations:
           summary: "Log syncs of {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99"
       - alert: RubiconDiskGrowing
-        # Set the threshold below the size of your smallest data volume.
-        expr: predict_linear(rubicon_disk_bytes[1h], 24 * 3600) > 100e9
+        expr: predict_linear(rubicon_disk_free_bytes[1h], 24 * 3600) < 0
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} will hold {{ $value | humanize }}B within a day"
-      - alert: RubiconGatewayAtLimit
-        expr: rate(rubicon_gateway_limited_requests_total[5m]) > 1
-        for: 5m
+          summary: "The disk of {{ $labels.instance }} will be full within a day"
+      - alert: RubiconDiskNearlyFull
+        expr: rubicon_disk_free_bytes / rubicon_disk_size_bytes < 0.1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} free"
+      - alert: RubiconMemoryHigh
+        expr: rubicon_memory_usage_ratio > 0.9
+        for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refuses requests at its limit {{ $labels.limit }}"
+          summary: "The machine or container of {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory"
+      - alert: RubiconCertificateExpiring
+        expr: rubicon_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within 14 days, or has expired"
+      - alert: RubiconApiNearLimit
+        expr: rubicon_api_limit_usage_ratio > 0.7
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients of {{ $labels.instance }} use {{ $value | humanizePercentage }} of {{ $labels.limit }}"
+      - alert: RubiconApiAtLimit
+        expr: rate(rubicon_api_refusals_total[5m]) > 1 or rate(rubicon_api_evictions_total[5m]) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses or disconnects clients at its limit {{ $labels.limit }}"

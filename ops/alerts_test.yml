@@ -1,4 +1,4 @@
-# Makes each rule of alerts.yml fire. Run: promtool test rules ops/alerts_test.yml
+# Makes each rule of alerts.yml fire, and not for the healthy instance b. Run: promtool test rules ops/alerts_test.yml
 rule_files: [alerts.yml]
 tests:
   - interval: 1m
@@ -17,16 +17,47 @@ tests:
       - {series: 'rubicon_attempts_total{instance="a",outcome="aborted",reason="missing_slice"}', values: '0+10x200'}
       - {series: 'rubicon_attempts_total{instance="a",outcome="produced",reason="certified"}', values: '0+90x200'}
       - {series: 'rubicon_shard_is_owner{instance="a",shard="0"}', values: '0x110 1 0 1 0 1x80'}
-      - {series: 'rubicon_indexer_unreachable_shards{instance="a"}', values: '2x200'}
-      - {series: 'rubicon_indexer_gaps{instance="a"}', values: '0x100 1x100'}
+      - {series: 'rubicon_master_fork_detected{instance="a"}', values: '1x200'}
+      - {series: 'rubicon_master_fork_detected{instance="b"}', values: '0x200'}
+      - {series: 'rubicon_master_awaiting_confirmation{instance="a"}', values: '1x200'}
+      - {series: 'rubicon_master_awaiting_confirmation{instance="b"}', values: '0x200'}
+      - {series: 'rubicon_network_duplicate_identities_total{instance="a"}', values: '_x118 1x82'}
+      - {series: 'rubicon_network_duplicate_identities_total{instance="b"}', values: '3x200'}
+      - {series: 'rubicon_clock_offset_seconds{instance="a"}', values: '-30x200'}
+      - {series: 'rubicon_clock_offset_seconds{instance="b"}', values: '0.2x200'}
+      - {series: 'rubicon_clock_is_set{instance="a"}', values: '0x200'}
+      - {series: 'rubicon_clock_is_set{instance="b"}', values: '1x200'}
+      - {series: 'rubicon_archiver_lag_blocks{instance="a"}', values: '500x200'}
+      - {series: 'rubicon_archiver_lag_blocks{instance="b"}', values: '3x200'}
+      - {series: 'rubicon_archive_failures_total{instance="a"}', values: '0+60x200'}
+      - {series: 'rubicon_archive_failures_total{instance="b"}', values: '4x200'}
+      - {series: 'rubicon_unarchived_budget_ratio{instance="a"}', values: '1.5x200'}
+      - {series: 'rubicon_unarchived_budget_ratio{instance="b"}', values: '0.1x200'}
+      - {series: 'rubicon_storage_full{instance="a"}', values: '1x200'}
+      - {series: 'rubicon_storage_full{instance="b"}', values: '0x200'}
+      - {series: 'rubicon_archiver_lost_blocks_total{instance="a"}', values: '2x200'}
+      - {series: 'rubicon_archiver_lost_blocks_total{instance="b"}', values: '0x200'}
+      - {series: 'rubicon_indexer_lag_seconds{instance="a"}', values: '48x200'}
+      - {series: 'rubicon_indexer_lag_seconds{instance="b"}', values: '1x200'}
+      - {series: 'rubicon_indexer_rebuilds_total{instance="a"}', values: '1x200'}
+      - {series: 'rubicon_indexer_rebuilds_total{instance="b"}', values: '0x200'}
+      - {series: 'rubicon_disk_free_bytes{instance="a"}', values: '5x200'}
+      - {series: 'rubicon_disk_free_bytes{instance="b"}', values: '50x200'}
+      - {series: 'rubicon_disk_size_bytes{instance="a"}', values: '100x200'}
+      - {series: 'rubicon_disk_size_bytes{instance="b"}', values: '100x200'}
+      - {series: 'rubicon_memory_usage_ratio{instance="a"}', values: '0.95x200'}
+      - {series: 'rubicon_memory_usage_ratio{instance="b"}', values: '0.5x200'}
+      - {series: 'rubicon_certificate_expiry_timestamp_seconds{instance="a"}', values: '86400x200'}
+      - {series: 'rubicon_certificate_expiry_timestamp_seconds{instance="b"}', values: '8640000x200'}
       - {series: 'rubicon_queue_age_seconds{instance="a",shard="0"}', values: '11x200'}
       - {series: 'rubicon_admission_refusals_total{shard="0",reason="overloaded"}', values: '0+120x200'}
       - {series: 'rubicon_admission_refusals_total{shard="0",reason="bad_signature"}', values: '0+120x200'}
       - {series: 'rubicon_store_sync_seconds_bucket{instance="a",le="0.2"}', values: '0x200'}
       - {series: 'rubicon_store_sync_seconds_bucket{instance="a",le="0.3"}', values: '0+100x200'}
       - {series: 'rubicon_store_sync_seconds_bucket{instance="a",le="+Inf"}', values: '0+100x200'}
-      - {series: 'rubicon_disk_bytes{instance="a"}', values: '0+100000000x200'}
-      - {series: 'rubicon_gateway_limited_requests_total{instance="a",limit="max_exports"}', values: '0+120x200'}
+      - {series: 'rubicon_disk_free_bytes{instance="c"}', values: '1000-1x200'}
+      - {series: 'rubicon_api_limit_usage_ratio{instance="a",limit="max_connections"}', values: '0.8x200'}
+      - {series: 'rubicon_api_refusals_total{instance="a",limit="max_exports"}', values: '0+120x200'}
     alert_rule_test:
       - eval_time: 2h
         alertname: RubiconConflictingVotes
@@ -57,7 +88,7 @@ tests:
         alertname: RubiconProcessDown
         exp_alerts:
           - exp_labels: {severity: warning, job: rubicon, instance: a}
-            exp_annotations: {summary: "a is down or has not caught up"}
+            exp_annotations: {summary: "a is down or not ready; its /ready gives the reason"}
       - eval_time: 2h
         alertname: RubiconReplicaLagging
         exp_alerts:
@@ -79,15 +110,80 @@ tests:
           - exp_labels: {severity: warning, shard: "0"}
             exp_annotations: {summary: "Shard 0 changed its owner 5 times in 15 minutes"}
       - eval_time: 2h
-        alertname: RubiconIndexerShardUnreachable
+        alertname: RubiconForkDetected
         exp_alerts:
-          - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a cannot read 2 shards"}
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a holds two conflicting final master blocks, and has halted"}
       - eval_time: 2h
-        alertname: RubiconIndexerGap
+        alertname: RubiconAwaitingConfirmation
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a cannot resume: too many validators have empty or restored disks"}
+      - eval_time: 2h
+        alertname: RubiconDuplicateKey
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a sees two processes with one key; its log names the key"}
+      - eval_time: 2h
+        alertname: RubiconClockOffset
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a lost history that was pruned before it could be read"}
+            exp_annotations: {summary: "The wall clock of a is 30s from chain time"}
+      - eval_time: 2h
+        alertname: RubiconClockNotSet
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a does not know the chain time; /ready gives the reason"}
+      - eval_time: 2h
+        alertname: RubiconArchiverLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a is 500 master blocks behind"}
+      - eval_time: 2h
+        alertname: RubiconArchiveFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a cannot use the archive; its log gives the error"}
+      - eval_time: 2h
+        alertname: RubiconLogOverBudget
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a uses over half of its disk budget for blocks that are not archived"}
+      - eval_time: 2h
+        alertname: RubiconStorageFull
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a has no room for more unarchived blocks; payments stop if a quorum needs it"}
+      - eval_time: 2h
+        alertname: RubiconHistoryLost
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a found blocks that were destroyed before they were archived"}
+      - eval_time: 2h
+        alertname: RubiconIndexerLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a is 48s behind the chain"}
+      - eval_time: 2h
+        alertname: RubiconIndexerRebuilt
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has rebuilt its database since its start; its log gives the reason"}
+      - eval_time: 2h
+        alertname: RubiconDiskNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The disk of a has 5% free"}
+      - eval_time: 2h
+        alertname: RubiconMemoryHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The machine or container of a uses 95% of its memory"}
+      - eval_time: 2h
+        alertname: RubiconCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The TLS certificate of a expires within 14 days, or has expired"}
       - eval_time: 2h
         alertname: RubiconQueueOld
         exp_alerts:
@@ -106,13 +202,18 @@ tests:
       - eval_time: 2h
         alertname: RubiconDiskGrowing
         exp_alerts:
-          - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a will hold 156GB within a day"}
+          - exp_labels: {severity: warning, instance: c}
+            exp_annotations: {summary: "The disk of c will be full within a day"}
       - eval_time: 2h
-        alertname: RubiconGatewayAtLimit
+        alertname: RubiconApiNearLimit
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, limit: max_connections}
+            exp_annotations: {summary: "Clients of a use 80% of max_connections"}
+      - eval_time: 2h
+        alertname: RubiconApiAtLimit
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, limit: max_exports}
-            exp_annotations: {summary: "a refuses requests at its limit max_exports"}
+            exp_annotations: {summary: "a refuses or disconnects clients at its limit max_exports"}
       - {eval_time: 2h, alertname: RubiconChainDown, exp_alerts: []}
   - interval: 1m
     alert_rule_test:

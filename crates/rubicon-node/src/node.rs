@@ -150,15 +150,19 @@ impl Node {
         })
     }
 
-    /// Whether the master chain and every shard have caught up, and a validator votes again.
+    /// Fails, with the reason, until the master chain and every shard have caught up, and a validator votes.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        self.master.check_readiness()?;
+        let mut shards = self.replicas.handles().iter();
+        match shards.find(|shard| !shard.watch_status().borrow().is_synced) {
+            Some(shard) => Err(format!("catching up with shard {}", shard.shard())),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether [`check_readiness`](Self::check_readiness) succeeds.
     pub fn is_ready(&self) -> bool {
-        self.master.is_synced()
-            && !self.master.is_abstaining()
-            && self
-                .replicas
-                .handles()
-                .iter()
-                .all(|shard| shard.watch_status().borrow().is_synced)
+        self.check_readiness().is_ok()
     }
 
     /// Returns once the disk or an internal check has failed, or with [`EpochEnded`]. The caller

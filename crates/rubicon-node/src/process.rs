@@ -130,12 +130,7 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         flush: None,
         node: Some(node),
         api,
-        check_readiness: Arc::new(move || {
-            ready_node
-                .is_ready()
-                .then_some(())
-                .ok_or("catching up".to_owned())
-        }),
+        check_readiness: Arc::new(move || ready_node.check_readiness()),
         task: task.boxed(),
     })
 }
