@@ -9,6 +9,7 @@ It needs `pip install ./clients/python`. The archive holds:
                      Ranges are open, and messages are in flight. `verifier-3-0` and the indexer
                      were killed early. `verifier-1-0` and `verifier-2-0` lost their unsynced
                      writes, so they hold the last final master block only as notarized.
+    keys/NAME.key    The key of each account.
     proofs/          Receipts and a balance proof, as 0.3.0 issued them.
     blocks/N.jsonl   The export of the blocks of shard N that were final at the kill.
     expected.json    What 0.3.0 reports after it has resumed a copy of `chain/` and drained it.
@@ -35,7 +36,7 @@ FIRST_PORT = 13700
 API_URL = f"http://127.0.0.1:{FIRST_PORT}"
 SHARD_COUNT = 2
 OPENING_BALANCE = 1_000_000
-# The name and shard of the owner of each key file, in the order of `chain/accounts/N.key`.
+# The name and shard of each account.
 ACCOUNT_SHARDS = {"payer": 0, "payee": 1, "closed": 1, "forwarder": 1, "target": 0, "hot": 1}
 # One account takes 15 credits, or sends 3 payments, per block.
 LIMITS = "account_quota_work = 8\nmax_account_work = 60\n"
@@ -91,7 +92,7 @@ class Chain:
         return self.run_command(*arguments, "--api", API_URL)
 
     def get_key_path(self, account: str) -> Path:
-        return self.directory / f"accounts/{list(ACCOUNT_SHARDS).index(account)}.key"
+        return self.directory.parent / f"keys/{account}.key"
 
     def start_processes(self) -> None:
         for node in (self.directory / "nodes").iterdir():
@@ -124,10 +125,9 @@ def create_account(chain: Chain, key_path: Path, shard: int) -> str:
 
 def create_deployment(chain: Chain, input_directory: Path) -> dict[str, str]:
     """Write the chain's files, and return the address of each account."""
-    key_directory = input_directory / "accounts"
-    key_directory.mkdir()
+    (input_directory / "keys").mkdir()
     addresses = {
-        name: create_account(chain, key_directory / chain.get_key_path(name).name, shard)
+        name: create_account(chain, chain.get_key_path(name), shard)
         for name, shard in ACCOUNT_SHARDS.items()
     }
     inputs = {
@@ -141,7 +141,6 @@ def create_deployment(chain: Chain, input_directory: Path) -> dict[str, str]:
         (input_directory / name).write_text(text)
         flags += [f"--{name}", input_directory / name]
     chain.run_command("genesis", "--name", "devnet", "--output", chain.directory, *flags)
-    key_directory.rename(chain.directory / "accounts")
     return addresses
 
 
@@ -283,7 +282,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         create_fixture(executable, Path(directory))
         command = ["tar", "--sparse", "--owner=0", "--group=0", "-czf", str(output_path)]
-        members = ["chain", "proofs", "blocks", "expected.json"]
+        members = ["chain", "keys", "proofs", "blocks", "expected.json"]
         subprocess.check_call(command + members, cwd=directory)
 
 

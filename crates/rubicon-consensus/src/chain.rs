@@ -20,7 +20,7 @@ use crate::{
     fork::{ForkGuard, read_fork_evidence, start_fork_handling},
     message::Checkpoint,
     node::Node,
-    record::{RecordKind, encode_record, read_record},
+    record::{RecordKind, encode_checkpoint, encode_record, read_checkpoint, read_record},
 };
 
 const MAX_CACHED_BLOCKS: usize = 256;
@@ -126,7 +126,7 @@ impl Blocks {
         let mut checkpoints: Vec<_> = RecordKind::Checkpoint.select_records(records).collect();
         checkpoints.sort_unstable();
         while let Some((_, location)) = checkpoints.pop() {
-            if let Some(checkpoint) = read_record::<Checkpoint>(store, location).await {
+            if let Some(checkpoint) = read_checkpoint(store, location, &node.genesis).await {
                 self.cache_block(Arc::clone(&checkpoint.block));
                 self.head = Head::new(&node.epoch, checkpoint);
                 break;
@@ -342,7 +342,7 @@ impl Chain {
     fn store_checkpoint(&self, checkpoint: &Checkpoint) {
         if let Some(store) = &self.store {
             let key = RecordKind::Checkpoint.create_key(checkpoint.state.height);
-            store.append(key, encode_record(checkpoint));
+            store.append(key, encode_checkpoint(checkpoint));
         }
     }
 

@@ -90,8 +90,18 @@ impl MasterChain {
         if let Some(evidence) = self.get_fork_evidence() {
             return Err(evidence.to_string());
         }
+        if self.epoch().number() == 0 {
+            return Err("waiting for a quorum of validators to migrate from 0.3.0".into());
+        }
         if let Some(validator) = &self.validator {
             validator.check_recovery()?;
+        }
+        if !self.chain.is_clock_set() {
+            return Err(
+                "waiting for the time from a quorum of validators; after a stop of over an \
+                hour, check their clocks and run `rubicon confirm-start`"
+                    .into(),
+            );
         }
         (self.is_synced().then_some(())).ok_or_else(|| "catching up with the master chain".into())
     }

@@ -18,6 +18,7 @@ mod record;
 mod refresh;
 mod schedule;
 mod submission;
+mod v1;
 mod validator;
 
 use std::sync::Arc;
@@ -56,7 +57,10 @@ pub async fn start_follower(
     };
     let node = Node::new(runtime, network, genesis, finality, &topology);
     let chain = Chain::start(node, store.clone(), records).await;
-    clock::start_clock(&chain, store, records).await;
+    // Without a clock the chain never counts as synced, so no shard builds a block in epoch 0.
+    if chain.node.epoch.number() > 0 {
+        clock::start_clock(&chain, store, records).await;
+    }
     follower::start_following(&chain, &topology);
     MasterChain::new(chain, None)
 }
@@ -82,6 +86,11 @@ pub async fn start_validator(
     let vote_pruner = store.register_pruner("master_votes");
     let chain = Chain::start(node, Some(store.clone()), records).await;
     provider::start_providing(&chain);
+    if chain.node.epoch.number() == 0 {
+        v1::start_migration(&chain, store, vote_pruner, records, key).await;
+        return MasterChain::new(chain, None);
+    }
+    v1::commit_last_blocks(&chain, &store, records).await;
     clock::start_clock(&chain, Some(store.clone()), records).await;
     history::start_backfill(&chain);
     let validator = validator::start_validator(&chain, store, vote_pruner, records, key).await;

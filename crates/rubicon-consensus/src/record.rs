@@ -3,9 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::{Hash, decode, encode};
+use rubicon_types::{DecodeError, Genesis, Hash, decode, encode};
+
+use crate::{message::Checkpoint, v1};
 
 const FORMAT_VERSION: u8 = 1;
+const CHECKPOINT_FORMAT_VERSION: u8 = 2;
 /// The shard number in the keys of the master chain's records.
 const MASTER_SHARD: u8 = 255;
 
@@ -27,6 +30,8 @@ pub(crate) enum RecordKind {
     EpochStarts = 12,
     /// The `ForkEvidence` with which the process has halted.
     ForkEvidence = 13,
+    /// The validator's `DurableState` in the migration. The last one in the log applies.
+    Migration = 14,
     /// The `ClockRecord` of the process. The last one in the log applies.
     Clock = 15,
 }
@@ -62,13 +67,44 @@ pub(crate) async fn read_record<T: BorshDeserialize>(
     store: &Store,
     location: Location,
 ) -> Option<T> {
+    read_versioned(store, location, |version, content| match version {
+        FORMAT_VERSION => Some(decode(content)),
+        _ => None,
+    })
+    .await
+}
+
+pub(crate) fn encode_checkpoint(checkpoint: &Checkpoint) -> Bytes {
+    encode(&(CHECKPOINT_FORMAT_VERSION, checkpoint)).into()
+}
+
+/// Like [`read_record`], for a record of [`RecordKind::Checkpoint`].
+pub(crate) async fn read_checkpoint(
+    store: &Store,
+    location: Location,
+    genesis: &Genesis,
+) -> Option<Checkpoint> {
+    read_versioned(store, location, |version, content| match version {
+        1 => Some(v1::decode_checkpoint(content, &genesis.config)),
+        CHECKPOINT_FORMAT_VERSION => Some(decode(content)),
+        _ => None,
+    })
+    .await
+}
+
+/// `decode_version` returns `None` for a format version that it does not know.
+async fn read_versioned<T>(
+    store: &Store,
+    location: Location,
+    decode_version: impl FnOnce(u8, &[u8]) -> Option<Result<T, DecodeError>>,
+) -> Option<T> {
     let error = match store.read(location).await {
-        Ok(payload) => match payload.split_first() {
-            Some((&FORMAT_VERSION, content)) => match decode(content) {
-                Ok(value) => return Some(value),
-                Err(error) => error.to_string(),
-            },
-            _ => format!("format version is not {FORMAT_VERSION}"),
+        Ok(payload) => match (payload.split_first())
+            .and_then(|(&version, content)| decode_version(version, content))
+        {
+            Some(Ok(value)) => return Some(value),
+            Some(Err(error)) => error.to_string(),
+            None => format!("format version {:?} is unknown", payload.first()),
         },
         Err(error) => error.to_string(),
     };

@@ -54,6 +54,7 @@ pub struct Node {
     pub replicas: Replicas,
     /// On a collator, the admission of each replica, in the same order.
     pub admissions: Vec<Admission>,
+    disk: Arc<dyn Disk>,
 }
 
 impl Node {
@@ -69,7 +70,7 @@ impl Node {
         } = parts;
         let role = topology.nodes[network.local_id().index()].role;
         let (store, records) =
-            open_store(&runtime, parts.disk, &genesis, parts.store_config).await?;
+            open_store(&runtime, parts.disk.clone(), &genesis, parts.store_config).await?;
         if !topology.list_archivers().is_empty() {
             // Nothing may be pruned before an archiver's first acknowledgement.
             store.retain_segments(0);
@@ -147,6 +148,7 @@ impl Node {
             master,
             replicas,
             admissions,
+            disk: parts.disk,
         })
     }
 
@@ -180,8 +182,19 @@ impl Node {
             biased;
             Some(error) = store_failed => anyhow!(error).context("the store failed"),
             reason = self.replicas.wait_for_failure() => anyhow!(reason),
-            () = self.master.wait_for_epoch_end() => anyhow!(EpochEnded),
+            () = self.master.wait_for_epoch_end() => {
+                (self.renew_confirmation().await.err()).unwrap_or_else(|| anyhow!(EpochEnded))
+            }
         }
+    }
+
+    /// The restart after a migration is part of the start that the operator has confirmed.
+    async fn renew_confirmation(&self) -> Result<()> {
+        if self.master.epoch().number() == 0 && self.store.is_start_confirmed() {
+            self.store.close().await?;
+            rubicon_store::confirm_start(&*self.disk)?;
+        }
+        Ok(())
     }
 }
 

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rubicon_collator::SlotPool;
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind, read_genesis};
+use rubicon_master::FinalityVerifier;
 use rubicon_replica::{ReplayReport, StoredChain};
 use rubicon_store::{FileDisk, Store};
 use rubicon_types::ShardId;
@@ -41,6 +42,7 @@ pub async fn replay_block(
         "height is 0, the genesis state; blocks start at height 1"
     );
     let mut chain = StoredChain {
+        finality: FinalityVerifier::new(&genesis),
         genesis,
         stores: Vec::new(),
         master_blocks: BTreeMap::new(),
@@ -60,6 +62,8 @@ pub async fn replay_block(
         chain
             .master_blocks
             .append(&mut rubicon_consensus::read_stored_blocks(&store, &records).await);
+        let epochs = rubicon_consensus::read_epoch_starts(&store, &records, &chain.genesis).await;
+        (chain.finality).add_epoch_starts(&epochs.finality.list_epoch_starts())?;
         chain.stores.push((store, records));
     }
     Ok(chain

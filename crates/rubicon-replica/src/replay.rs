@@ -6,7 +6,7 @@ use std::{
 };
 
 use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
-use rubicon_master::FinalMasterBlock;
+use rubicon_master::{FinalMasterBlock, FinalityVerifier};
 use rubicon_payments::{PaymentsEngine, PaymentsState};
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, Slice};
@@ -36,6 +36,9 @@ pub enum ReplayError {
     /// No directory has a master block that the plan reads.
     #[error("master block {0} is not stored")]
     MissingMasterBlock(u64),
+    /// No directory has the start of the block's epoch.
+    #[error("the start of epoch {0} is not stored")]
+    MissingEpoch(u32),
     /// The engine refused the stored data.
     #[error("{0}")]
     Invalid(String),
@@ -62,6 +65,8 @@ pub struct ReplayReport {
 pub struct StoredChain {
     /// The chain's parameters.
     pub genesis: Arc<Genesis>,
+    /// The epochs that the stores know.
+    pub finality: FinalityVerifier,
     /// Each store with the records that opening it returned.
     pub stores: Vec<(Store, Vec<(RecordKey, Location)>)>,
     /// The stored master blocks by height.
@@ -79,8 +84,11 @@ impl StoredChain {
         slot_pool: Option<&rubicon_collator::SlotPool>,
     ) -> Result<ReplayReport, ReplayError> {
         let reader = Reader::new(self);
-        let engine = &reader.get_shard(shard).engine;
         let stored = reader.read_block(shard, height).await?;
+        let header = &stored.block.header;
+        let epoch = (self.finality.get_epoch(header.epoch))
+            .ok_or(ReplayError::MissingEpoch(header.epoch))?;
+        let engine = create_engine(&epoch.config, shard);
         let mut state = self.load_state(shard, height).await?;
         for parent_height in state.final_header().height + 1..height {
             let parent = reader.read_block(shard, parent_height).await?;
@@ -89,7 +97,6 @@ impl StoredChain {
                 .map_err(|error| ReplayError::Invalid(error.to_string()))?;
             state.finalize_oldest();
         }
-        let header = &stored.block.header;
         let inputs = BlockInputs {
             chain_time_ms: header.chain_time_ms,
             master_ref: header.master_ref,
@@ -157,6 +164,7 @@ struct Reader<'a> {
 }
 
 struct StoredShard {
+    /// Decodes the blocks of any epoch.
     engine: PaymentsEngine,
     /// One per store.
     archives: Vec<Archive>,

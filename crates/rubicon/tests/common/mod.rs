@@ -126,6 +126,12 @@ pub fn create_command(directory: &Path, arguments: &str) -> Command {
     command
 }
 
+pub fn create_local_options() -> rubicon_deploy::LocalOptions {
+    let mut options = rubicon_deploy::LocalOptions::default();
+    options.supervisor.executable = Some(EXECUTABLE.into());
+    options
+}
+
 pub fn run_command(directory: &Path, arguments: &str) -> String {
     let output = create_command(directory, arguments).output().unwrap();
     assert!(

@@ -1,0 +1,241 @@
+//! Migrates a killed chain of 0.3.0 with real processes. `scripts/create_v1_fixture.py` describes it.
+
+mod common;
+
+use std::{fs, path::Path, process::Command, time::Duration};
+
+use common::{Devnet, TIMEOUT, create_local_options, parse_json, run_command, wait_until};
+use rubicon_client::{
+    Client,
+    json::PaymentJson,
+    proto::{PaymentStatus, WaitLevel},
+};
+use rubicon_deploy::{AdminClient, Deployment, LocalCluster};
+use rubicon_types::NodeId;
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const FIXTURE: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/tests/fixtures/chain-0.3.0.tar.gz"
+);
+const SHARD_COUNT: u8 = 2;
+
+struct Fixture {
+    temporary: TempDir,
+    expected: Value,
+}
+
+impl Fixture {
+    fn unpack() -> Self {
+        let temporary = TempDir::new().unwrap();
+        let status = Command::new("tar")
+            .args(["-xzf", FIXTURE])
+            .current_dir(&temporary)
+            .status();
+        assert!(status.unwrap().success());
+        let expected = fs::read_to_string(temporary.path().join("expected.json")).unwrap();
+        Self {
+            temporary,
+            expected: parse_json(&expected),
+        }
+    }
+
+    fn directory(&self) -> &Path {
+        self.temporary.path()
+    }
+
+    fn get_gateway_url(&self) -> String {
+        let deployment = Deployment::open(&self.directory().join("chain")).unwrap();
+        deployment.get_gateway_url().unwrap().to_owned()
+    }
+
+    fn run_client(&self, arguments: &str) -> String {
+        run_command(
+            self.directory(),
+            &format!("{arguments} --api {}", self.get_gateway_url()),
+        )
+    }
+
+    fn get_address(&self, account: &str) -> &str {
+        self.expected["accounts"][account]["address"]
+            .as_str()
+            .unwrap()
+    }
+
+    /// Removes the block from an entry that executed after the kill.
+    fn normalize_entry(&self, entry: &Value) -> Value {
+        let mut entry = entry.clone();
+        if entry["master_height"].as_u64()
+            > self.expected["master_heights"]["verifier-0-0"].as_u64()
+        {
+            for field in ["height", "master_height", "logical_time", "chain_time_ms"] {
+                entry.as_object_mut().unwrap().remove(field);
+            }
+        }
+        entry
+    }
+
+    fn check_accounts(&self) {
+        for (name, expected) in self.expected["accounts"].as_object().unwrap() {
+            let address = self.get_address(name);
+            let expected_entries = expected["statement"].as_array().unwrap();
+            let read_statement = || {
+                parse_json(&self.run_client(&format!("statement {address} --limit 1000 --json")))["entries"].take()
+            };
+            wait_until(&format!("the statement of {name} is complete"), || {
+                read_statement().as_array().unwrap().len() >= expected_entries.len()
+            });
+            let expected_entries = expected_entries
+                .iter()
+                .map(|entry| self.normalize_entry(entry));
+            assert_extends(&read_statement(), &expected_entries.collect(), name);
+            let account = parse_json(&self.run_client(&format!("balance {address} --json")));
+            for field in ["balance", "next_sequence"] {
+                assert_eq!(account[field], expected[field], "{name}.{field}");
+            }
+        }
+    }
+
+    /// Every old block is exported unchanged. It replays, and so do the first blocks of epoch 1.
+    fn check_blocks(&self) {
+        for shard in 0..SHARD_COUNT {
+            let path = self.directory().join(format!("blocks/{shard}.jsonl"));
+            let expected = parse_json_lines(&fs::read_to_string(path).unwrap());
+            let blocks =
+                parse_json_lines(&self.run_client(&format!("export --shard {shard} --from 1")));
+            assert_eq!(blocks[expected.len()]["header"]["epoch"], 1);
+            for height in 1..=expected.len() + 2 {
+                let arguments =
+                    format!("replay --data-dir chain --shard {shard} --height {height}");
+                let report = run_command(self.directory(), &arguments);
+                assert!(report.contains("identical"), "{report}");
+            }
+            assert_extends(&blocks[..expected.len()].into(), &expected.into(), "blocks");
+        }
+    }
+
+    fn verify_proof(&self, path: &str) -> String {
+        run_command(
+            self.directory(),
+            &format!("verify {path} --genesis chain/genesis.json"),
+        )
+    }
+
+    fn check_old_proofs(&self) {
+        for name in ["settled", "bounced", "forwarded"] {
+            let report = self.verify_proof(&format!("proofs/{name}.json"));
+            assert!(report.contains("unproved"), "{report}");
+        }
+        assert!(self.verify_proof("proofs/failed.json").contains("failed"));
+        assert!(self.verify_proof("proofs/balance.json").contains("1001000"));
+    }
+
+    /// Resends each payment that 0.3.0 debited, and verifies a new receipt of it.
+    fn check_resends(&self) {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let client = runtime
+            .block_on(Client::connect(&self.get_gateway_url()))
+            .unwrap();
+        for (name, expected) in [
+            ("settled", PaymentStatus::Settled),
+            ("failed", PaymentStatus::Failed),
+            ("in_flight", PaymentStatus::Settled),
+            ("in_flight_bounce", PaymentStatus::Bounced),
+            ("in_flight_forward", PaymentStatus::Settled),
+            ("in_open_range", PaymentStatus::Settled),
+        ] {
+            let json: PaymentJson =
+                serde_json::from_value(self.expected["payments"][name].clone()).unwrap();
+            let payment = json.to_payment().unwrap();
+            let submission =
+                client.submit_until_final(&payment, WaitLevel::Settled, Duration::from_secs(30));
+            let result = runtime.block_on(submission);
+            assert_eq!(result.status(), expected, "{name}: {result:?}");
+            let receipt = self.run_client(&format!("receipt {}", payment.id()));
+            fs::write(self.directory().join("receipt.json"), receipt).unwrap();
+            self.verify_proof("receipt.json");
+        }
+    }
+
+    fn check_new_payment(&self, expected_balance: &str) {
+        let payee = self.get_address("payee");
+        self.run_client(&format!(
+            "pay --from keys/payer.key --to {payee} --amount 7"
+        ));
+        let account = parse_json(&self.run_client(&format!("balance {payee} --json")));
+        assert_eq!(account["balance"], expected_balance);
+    }
+}
+
+fn parse_json_lines(text: &str) -> Vec<Value> {
+    text.lines().map(parse_json).collect()
+}
+
+/// Asserts that `actual` equals `expected`, apart from fields that were added to objects.
+fn assert_extends(actual: &Value, expected: &Value, path: &str) {
+    match expected {
+        Value::Object(fields) => {
+            for (name, value) in fields {
+                assert_extends(&actual[name], value, &format!("{path}.{name}"));
+            }
+        }
+        Value::Array(items) => {
+            assert_eq!(actual.as_array().map(Vec::len), Some(items.len()), "{path}");
+            for (index, item) in items.iter().enumerate() {
+                assert_extends(&actual[index], item, &format!("{path}[{index}]"));
+            }
+        }
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+#[test]
+fn devnet_migrates_with_every_balance_statement_block_and_receipt() {
+    let fixture = Fixture::unpack();
+    let devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_resends();
+    fixture.check_accounts();
+    fixture.check_blocks();
+    fixture.check_old_proofs();
+    fixture.check_new_payment("1006007");
+    assert!(devnet.stop(Signal::TERM));
+
+    let devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_new_payment("1006014");
+    assert!(devnet.stop(Signal::TERM));
+}
+
+#[test]
+fn quorum_keeps_a_block_that_only_the_absent_validator_knows_as_final() {
+    let fixture = Fixture::unpack();
+    let cluster =
+        LocalCluster::resume(&fixture.directory().join("chain"), create_local_options()).unwrap();
+    let (supervisor, topology) = (
+        &cluster.supervisor,
+        &cluster.supervisor.deployment().topology,
+    );
+    let [late, other] = [0, 1].map(|validator| topology.find_consensus_node(validator).unwrap());
+    for node in supervisor
+        .list_nodes()
+        .into_iter()
+        .filter(|node| *node != late)
+    {
+        rubicon_node::confirm_start(supervisor.deployment(), &[node]).unwrap();
+        supervisor.start_node(node).unwrap();
+    }
+    let is_ready = |node: NodeId| {
+        AdminClient::new(TIMEOUT).is_ready(&topology.nodes[node.index()].admin_address)
+    };
+    wait_until("the quorum is ready", || {
+        (supervisor.list_nodes().into_iter()).all(|node| node == late || is_ready(node))
+    });
+    fixture.check_accounts();
+    fixture.check_blocks();
+
+    supervisor.start_node(late).unwrap();
+    supervisor.wait_until_ready(TIMEOUT).unwrap();
+    supervisor.kill_nodes(&[other]).unwrap();
+    fixture.check_new_payment("1006007");
+}
