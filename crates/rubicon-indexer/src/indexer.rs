@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -51,7 +51,27 @@ pub(crate) struct Shared {
     pub forks: ForkGuard,
     pub limits: Limits,
     database: watch::Sender<Arc<Database>>,
-    _lock: File,
+    _lock: DirectoryLock,
+}
+
+struct DirectoryLock(File);
+
+impl DirectoryLock {
+    fn acquire(data_directory: &Path) -> Result<Self> {
+        let file = File::create(data_directory.join("index.lock"))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self(file)),
+            Err(TryLockError::WouldBlock) => Err(IndexerError::Locked),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+}
+
+impl Drop for DirectoryLock {
+    /// Closing the file would not unlock it while a starting child process shares its descriptor.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
 }
 
 impl Indexer {
@@ -59,11 +79,7 @@ impl Indexer {
     /// damaged or does not cover `config`. It blocks, and fails if the index is of another chain.
     pub fn open(config: IndexerConfig, history: History) -> Result<Self, IndexerError> {
         fs::create_dir_all(config.get_index_directory())?;
-        let lock = File::create(config.data_directory.join("index.lock"))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => IndexerError::Locked,
-            TryLockError::Error(error) => error.into(),
-        })?;
+        let lock = DirectoryLock::acquire(&config.data_directory)?;
         let genesis = history.reader().genesis();
         let database = match config.open_database(genesis) {
             Err(IndexerError::Damaged(reason)) => config.replace_database(genesis, &reason),

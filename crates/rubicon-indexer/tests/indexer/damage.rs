@@ -142,7 +142,8 @@ async fn power_loss_during_a_checkpoint_leaves_the_previous_one() {
 
 #[tokio::test]
 async fn locked_directory_and_that_of_another_chain_are_refused() {
-    let (chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    chain.run_ticks(1);
     let open = |cluster: &Cluster| {
         Indexer::open(
             cluster.create_config(directory.path()),

@@ -94,7 +94,8 @@ impl Fixture {
                 height: 8,
             },
             recipients: vec![self.get_address("payee")],
-            lts: 9..10,
+            // A version 1 leaf has no logical time.
+            lts: 0..0,
         };
         client
             .get_settlement(&GetSettlementRequest::new(ShardId(1), &credits))
