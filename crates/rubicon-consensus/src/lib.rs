@@ -13,6 +13,7 @@ mod handle;
 mod history;
 mod message;
 mod node;
+mod offline;
 mod provider;
 mod record;
 mod refresh;
@@ -36,6 +37,7 @@ pub use handle::MasterChain;
 pub use history::{StoredHeights, read_stored_blocks};
 pub use message::{CONSENSUS_CHANNEL, decode_vote};
 use node::Node;
+pub use offline::{append_checkpoint, append_final_block, read_stored_checkpoints};
 pub use schedule::TERM_LENGTH;
 
 /// Recovers the chain from `records`, as listed by [`Store::open`], and follows it.

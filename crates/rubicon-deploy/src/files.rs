@@ -17,7 +17,8 @@ pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     toml::from_str(&read_text(path)?).with_context(|| format!("{} is invalid", path.display()))
 }
 
-pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+/// Parses the JSON file at `path`.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&read_text(path)?)
         .with_context(|| format!("{} is invalid", path.display()))
 }
@@ -27,7 +28,8 @@ pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     write_atomically(path, |writer| writer.write_all(text.as_bytes()))
 }
 
-pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+/// Replaces the file at `path` atomically.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let text = serde_json::to_string_pretty(value)?;
     write_atomically(path, |writer| writeln!(writer, "{text}"))
 }
@@ -56,7 +58,8 @@ pub(crate) fn get_parent(path: &Path) -> &Path {
     path.parent().unwrap_or(Path::new(""))
 }
 
-pub(crate) fn remove_directory(path: &Path) -> Result<()> {
+/// Removes the directory at `path` with its contents, if it exists.
+pub fn remove_directory(path: &Path) -> Result<()> {
     ignore_missing(fs::remove_dir_all(path))
         .with_context(|| format!("cannot remove {}", path.display()))
 }

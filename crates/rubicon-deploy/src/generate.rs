@@ -95,6 +95,7 @@ pub fn create_deployment(
         genesis: create_genesis(spec, &nodes, committees),
         topology: create_topology(hosts, &nodes),
     };
+    deployment.genesis.validate()?;
     deployment::check_topology(&deployment.topology, &deployment.genesis)?;
     Committees::verify_possession(&deployment.genesis.config)?;
     let selected: Vec<NodeId> = (deployment.topology.iter().map(|(id, _)| id))

@@ -6,11 +6,10 @@
 
 mod admin;
 mod archivers;
-mod block_size;
 mod committees;
 mod config;
 mod deployment;
-mod files;
+pub mod files;
 mod generate;
 mod host_directory;
 mod hosts;

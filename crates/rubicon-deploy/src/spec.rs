@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rubicon_types::{Address, Limits, MAX_SHARDS, VoteScheme};
 
-use crate::{KeySource, block_size, files};
+use crate::{KeySource, files};
 
 /// Ed25519 lists cost less CPU than BLS aggregates, but above this committee size they add over
 /// 90 KB to a master block of 64 shards. See `journal/shard-certificates.md`.
@@ -171,10 +171,7 @@ impl ChainSpec {
             supply <= MAX_SUPPLY.into(),
             "the total supply is {supply}; the limit is {MAX_SUPPLY}"
         );
-        if self.get_vote_scheme() == VoteScheme::Ed25519 {
-            block_size::check_ed25519_master_block_size(shard_count, committee_size)?;
-        }
-        block_size::check_block_size(&self.limits, self.execution_rounds)
+        Ok(())
     }
 }
 

@@ -38,7 +38,8 @@ impl ProvenBlock {
             && verifier.verify_proof(&self.summary, &self.finality).is_ok()
     }
 
-    fn conflicts_with(&self, other: &Self) -> bool {
+    /// Whether the two blocks cannot be on one chain.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
         self.excludes_block(other) || other.excludes_block(self)
     }
 

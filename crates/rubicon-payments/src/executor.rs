@@ -2,16 +2,12 @@
 
 use rubicon_collator::{Cost, Executor, Outbox, SlotContext};
 use rubicon_types::{
-    Action, Address, EpochConfig, FULL_SHARE_BASIS_POINTS, Hash, MAX_FORWARD_HOPS, Outcome,
-    SignedPayment, Transfer, TransferKind,
+    Action, Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, FULL_SHARE_BASIS_POINTS, Hash,
+    MAX_FORWARD_HOPS, Outcome, SignedPayment, Transfer, TransferKind,
 };
 
 use crate::{Account, ForwardingRule, OpeningRule, v1};
 
-/// The work of one transfer of a payment, including the hashing and storage of its credit.
-pub const DEBIT_WORK: u64 = 20;
-/// The work of one credit on a loaded account.
-pub const CREDIT_WORK: u64 = 4;
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
 const MALFORMED_PAYLOAD: u8 = u8::MAX;
 

@@ -9,8 +9,9 @@ mod opening;
 mod v1;
 
 pub use account::{Account, ForwardingRule};
-pub use executor::{CREDIT_WORK, DEBIT_WORK, Payments, declare_work, list_credits};
+pub use executor::{Payments, declare_work, list_credits};
 pub use opening::OpeningRule;
+pub use rubicon_types::{CREDIT_WORK, DEBIT_WORK};
 
 /// The engine of a payments shard.
 pub type PaymentsEngine = rubicon_collator::Engine<Payments>;

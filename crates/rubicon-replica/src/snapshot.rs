@@ -48,19 +48,23 @@ async fn capture_snapshot(
     u64,
     impl FnOnce(&mut dyn Write) -> std::io::Result<()> + Send + use<>,
 ) {
-    let (height, master_height, state) = shard
-        .read_chain(|chain| {
-            (
-                chain.state.final_header().height,
-                chain.final_master_height,
-                chain.state.capture_snapshot(),
-            )
-        })
-        .await;
-    (height, move |output: &mut dyn Write| {
+    let capture = |chain: &Chain| {
+        let write = create_snapshot_writer(&chain.state, chain.final_master_height);
+        (chain.state.final_header().height, write)
+    };
+    shard.read_chain(capture).await
+}
+
+/// Captures the final block's state, which master block `master_height` lists, for later encoding.
+pub(crate) fn create_snapshot_writer(
+    state: &PaymentsState,
+    master_height: u64,
+) -> impl FnOnce(&mut dyn Write) -> std::io::Result<()> + Send + use<> {
+    let snapshot = state.capture_snapshot();
+    move |output| {
         output.write_all(&master_height.to_le_bytes())?;
-        state.write_to(output)
-    })
+        snapshot.write_to(output)
+    }
 }
 
 /// Writes the final state to disk, and returns its height.

@@ -1,9 +1,11 @@
 //! The parameters that hold for one epoch.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Limits, MAX_SHARDS, PublicKey, ShardSet};
+use crate::{Limits, MAX_SHARDS, PublicKey, ShardSet, block_size};
 
 /// The protocol version of every epoch but epoch 0, which has version 1.
 pub const PROTOCOL_VERSION: u32 = 2;
@@ -129,7 +131,8 @@ impl EpochConfig {
             .collect()
     }
 
-    /// Checks the protocol version, counts and indexes.
+    /// Checks the protocol version, the members, and that every valid block fits a peer's message.
+    /// A genesis and an epoch start must both pass it.
     pub fn validate(&self) -> Result<(), ConfigError> {
         let fail = |reason: String| Err(ConfigError(reason));
         let expected_version = if self.epoch == 0 { 1 } else { PROTOCOL_VERSION };
@@ -137,6 +140,29 @@ impl EpochConfig {
             return fail(format!(
                 "epoch {} has protocol_version {}; this program supports {expected_version}",
                 self.epoch, self.protocol_version
+            ));
+        }
+        self.validate_members()?;
+        if self.vote_scheme == VoteScheme::Ed25519 {
+            let sizes = self.shards.iter().map(|shard| shard.committee.len());
+            block_size::check_ed25519_master_block_size(
+                self.shard_count(),
+                sizes.max().unwrap_or(0),
+            )?;
+        }
+        block_size::check_block_size(&self.limits, self.execution_rounds)
+    }
+
+    fn validate_members(&self) -> Result<(), ConfigError> {
+        let fail = |reason: String| Err(ConfigError(reason));
+        let mut keys = BTreeSet::new();
+        if let Some(index) = self
+            .validators
+            .iter()
+            .position(|validator| !keys.insert(validator.signing_key.0))
+        {
+            return fail(format!(
+                "validators[{index}].signing_key is also that of an earlier validator"
             ));
         }
         if !(1..=usize::from(MAX_SHARDS)).contains(&self.shards.len()) {

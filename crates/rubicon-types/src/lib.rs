@@ -5,6 +5,7 @@
 
 pub mod absence;
 mod address;
+mod block_size;
 mod bounce;
 mod encoding;
 mod epoch;
@@ -48,7 +49,7 @@ pub use header::Header;
 pub use keys::{
     PublicKey, SecretKey, Signature, SignatureCheck, derive_account_key, verify_signatures,
 };
-pub use limits::Limits;
+pub use limits::{CREDIT_WORK, DEBIT_WORK, Limits};
 pub use outcome::Outcome;
 pub use outcome_leaf::{
     Charge, OutcomeLeaf, Verdict, build_outcome_tree, decide_displaced, is_expired_unused,

@@ -1,7 +1,12 @@
-//! Block limits, fixed at genesis.
+//! Block limits, fixed for an epoch.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+
+/// The work of one transfer of a payment, including the hashing and storage of its credit.
+pub const DEBIT_WORK: u64 = 20;
+/// The work of one credit on a loaded account.
+pub const CREDIT_WORK: u64 = 4;
 
 /// Limits on one shard block.
 ///

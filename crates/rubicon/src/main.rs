@@ -33,6 +33,8 @@ enum Command {
     Host(commands::host::Arguments),
     /// Confirm that a host's validators have their newest data and the right time.
     ConfirmStart(commands::confirm_start::Arguments),
+    /// Resume a halted or forked chain, or revive a lost shard, in a new epoch.
+    Recover(commands::recover::Arguments),
     /// Create an account key.
     Keygen(commands::keygen::Arguments),
     /// Print a key file's address.
@@ -87,6 +89,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::AddArchiver(arguments) => commands::add_archiver::run(arguments),
         Command::Host(arguments) => commands::host::run(arguments),
         Command::ConfirmStart(arguments) => commands::confirm_start::run(arguments),
+        Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Keygen(arguments) => commands::keygen::run(arguments),
         Command::Address(arguments) => commands::address::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),

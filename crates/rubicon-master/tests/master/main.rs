@@ -3,6 +3,7 @@
 mod certificates;
 mod congestion;
 mod encoding;
+mod epochs;
 mod fixture;
 mod mempool;
 mod ownership;

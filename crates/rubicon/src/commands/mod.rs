@@ -17,6 +17,7 @@ pub mod node;
 pub mod node_key;
 pub mod pay;
 pub mod receipt;
+pub mod recover;
 pub mod replay;
 pub mod sign;
 pub mod statement;

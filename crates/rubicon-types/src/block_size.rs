@@ -1,12 +1,11 @@
 //! Refuses limits under which a valid block would not fit a message between peers.
 //!
-//! Limits cannot change after genesis, and a slice that cannot be sent stops its destination shard
-//! forever. Within these bounds, a block's trace also fits an API response of 256 MiB.
+//! A slice that cannot be sent stops its destination shard forever. Within these bounds, a block's
+//! trace also fits an API response of 256 MiB.
 
-use anyhow::{Result, ensure};
-use rubicon_master::compute_quorum;
-use rubicon_payments::{CREDIT_WORK, DEBIT_WORK};
-use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, Signature};
+use crate::{
+    CREDIT_WORK, ConfigError, DEBIT_WORK, Limits, MAX_UNFINALIZED_BLOCKS, Signature, compute_quorum,
+};
 
 /// The network's 64 MiB, less the 8 MiB of other slices that a response may hold, and framing.
 const MAX_SLICE_BYTES: u128 = 55 << 20;
@@ -27,12 +26,13 @@ const MAX_MASTER_BLOCK_BYTES: usize = (8 << 20) - (512 << 10);
 /// A header with full lists in its `Progress`, and a certificate without its signatures.
 const CERTIFIED_HEADER_BYTES: usize = 21 << 10;
 
-pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result<()> {
-    ensure!(
-        limits.max_external_bytes <= MAX_EXTERNAL_BYTES,
-        "max_external_bytes is {}; the limit is {MAX_EXTERNAL_BYTES}",
-        limits.max_external_bytes
-    );
+pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result<(), ConfigError> {
+    if limits.max_external_bytes > MAX_EXTERNAL_BYTES {
+        return Err(ConfigError(format!(
+            "max_external_bytes is {}; the limit is {MAX_EXTERNAL_BYTES}",
+            limits.max_external_bytes
+        )));
+    }
     let internal_work = u128::from(limits.message_overhead_work)
         + u128::from(CREDIT_WORK)
         + u128::from(execution_rounds);
@@ -54,11 +54,12 @@ pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result
             ("slice", slice_bytes, MAX_SLICE_BYTES),
             ("commit record", record_bytes, MAX_RECORD_BYTES),
         ] {
-            ensure!(
-                bytes <= max_bytes,
-                "the limits allow a {name} of {bytes} bytes; at most {max_bytes} can be sent. Lower \
+            if bytes > max_bytes {
+                return Err(ConfigError(format!(
+                    "the limits allow a {name} of {bytes} bytes; at most {max_bytes} can be sent. Lower \
                  max_block_work, max_external_work or max_open_ranges, or raise message_overhead_work"
-            );
+                )));
+            }
         }
     }
     Ok(())
@@ -66,16 +67,20 @@ pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result
 
 /// After a stall, one master block lists the unfinalized blocks of every shard. If no leader can
 /// send it, the chain stops forever. A BLS certificate has one signature, and always fits.
-pub(crate) fn check_ed25519_master_block_size(shard_count: u8, committee_size: u16) -> Result<()> {
-    let signature_bytes = compute_quorum(committee_size.into()) * size_of::<Signature>();
+pub(crate) fn check_ed25519_master_block_size(
+    shard_count: u8,
+    committee_size: usize,
+) -> Result<(), ConfigError> {
+    let signature_bytes = compute_quorum(committee_size) * size_of::<Signature>();
     let bytes = usize::from(shard_count)
         * MAX_UNFINALIZED_BLOCKS
         * (CERTIFIED_HEADER_BYTES + signature_bytes);
-    ensure!(
-        bytes <= MAX_MASTER_BLOCK_BYTES,
-        "ed25519 certificates allow a master block of {bytes} bytes; at most {MAX_MASTER_BLOCK_BYTES} \
+    if bytes > MAX_MASTER_BLOCK_BYTES {
+        return Err(ConfigError(format!(
+            "ed25519 certificates allow a master block of {bytes} bytes; at most {MAX_MASTER_BLOCK_BYTES} \
          can be sent. Use the vote scheme bls, or smaller committees"
-    );
+        )));
+    }
     Ok(())
 }
 

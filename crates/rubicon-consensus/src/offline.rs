@@ -1,0 +1,40 @@
+//! Reading and writing the final chain of a stopped process.
+
+use std::sync::Arc;
+
+use rubicon_master::{FinalMasterBlock, MasterState};
+use rubicon_store::{Location, RecordKey, Store};
+use rubicon_types::Genesis;
+
+use crate::{
+    message::Checkpoint,
+    record::{RecordKind, encode_checkpoint, encode_record, read_checkpoint},
+};
+
+/// Reads every intact checkpoint in a log, without verifying it: a block and the state after it.
+pub async fn read_stored_checkpoints(
+    store: &Store,
+    records: &[(RecordKey, Location)],
+    genesis: &Genesis,
+) -> Vec<(Arc<FinalMasterBlock>, Arc<MasterState>)> {
+    let mut checkpoints = Vec::new();
+    for (_, location) in RecordKind::Checkpoint.select_records(records) {
+        let checkpoint = read_checkpoint(store, location, genesis).await;
+        checkpoints.extend(checkpoint.map(|Checkpoint { block, state }| (block, state)));
+    }
+    checkpoints
+}
+
+/// Appends a verified final block to a log.
+pub fn append_final_block(store: &Store, block: &FinalMasterBlock) {
+    store.append(
+        RecordKind::FinalBlock.create_key(block.block.height),
+        encode_record(block),
+    );
+}
+
+/// Appends a verified final block and the state after it, from which a process can start.
+pub fn append_checkpoint(store: &Store, block: Arc<FinalMasterBlock>, state: Arc<MasterState>) {
+    let key = RecordKind::Checkpoint.create_key(state.height);
+    store.append(key, encode_checkpoint(&Checkpoint { block, state }));
+}

@@ -1,0 +1,100 @@
+//! Giving each stopped process a new store with an approved plan's data.
+
+use anyhow::{Context, Result, ensure};
+use rubicon_deploy::NodeConfig;
+use rubicon_runtime::Runtime;
+use rubicon_store::{FileDisk, Store};
+use rubicon_types::ApprovedEpochStart;
+
+use crate::{
+    Plan,
+    assembly::Assembly,
+    plan::create_store,
+    sources::{DataDirectory, check_stopped, list_local_replicas},
+};
+
+impl Plan {
+    /// Applies the plan to the collators and verifiers on this machine, and returns their names.
+    /// It skips those that have already entered the new epoch, so it can be run again.
+    pub async fn apply(&self, runtime: &Runtime) -> Result<Vec<String>> {
+        let approvals = self.read_approvals();
+        ensure!(
+            approvals.len() >= self.quorum(),
+            "the plan has {} valid approvals; it needs {}",
+            approvals.len(),
+            self.quorum()
+        );
+        check_stopped(&self.deployment)?;
+        let sources = self.open_data().await?;
+        let (branch, state) = self.verify_data(&sources).await?;
+        let mut starts = self.earlier_starts.clone();
+        starts.push(ApprovedEpochStart {
+            start: self.start.clone(),
+            approvals,
+        });
+        let mut names = Vec::new();
+        for (node, config) in list_local_replicas(&self.deployment)? {
+            if !self.has_entered_epoch(&config, &starts).await? {
+                let shards = self
+                    .deployment
+                    .topology
+                    .list_shards(&self.start.config, node);
+                let write =
+                    async |store: &Store| Assembly::write(&branch, &state, store, shards).await;
+                let replacement = self.replace_store(runtime, &config, &starts, write);
+                replacement
+                    .await
+                    .with_context(|| format!("cannot apply the plan to {}", config.name))?;
+                names.push(config.name);
+            }
+        }
+        Ok(names)
+    }
+
+    /// Whether the process may have voted in the new epoch. That takes the epoch's parent block.
+    async fn has_entered_epoch(
+        &self,
+        config: &NodeConfig,
+        starts: &[ApprovedEpochStart],
+    ) -> Result<bool> {
+        if !config.data_directory.is_dir() {
+            return Ok(false);
+        }
+        let genesis = &self.deployment.genesis;
+        let DataDirectory { store, records, .. } =
+            DataDirectory::open(&config.data_directory, genesis)?;
+        let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
+        let is_in_epoch = !epochs.is_log_obsolete
+            && epochs.finality.latest_epoch().number() >= self.start.config.epoch;
+        (epochs.finality.add_epoch_starts(starts))
+            .with_context(|| format!("{} follows another plan", config.name))?;
+        Ok(is_in_epoch
+            && !rubicon_consensus::read_stored_blocks(&store, &records)
+                .await
+                .is_empty())
+    }
+
+    /// The new log counts as obsolete until its last record, so a partial copy is never used.
+    async fn replace_store(
+        &self,
+        runtime: &Runtime,
+        config: &NodeConfig,
+        starts: &[ApprovedEpochStart],
+        write: impl AsyncFnOnce(&Store) -> Result<()>,
+    ) -> Result<()> {
+        let disk = FileDisk::open(&config.data_directory)?;
+        rubicon_store::retire_files(&disk, runtime.read_wall_clock_us() / 1000)?;
+        let store = create_store(
+            runtime,
+            disk,
+            &self.deployment.genesis,
+            config.disk_budget_bytes(),
+        )?;
+        rubicon_consensus::append_epoch_starts(&store, starts, self.previous.number());
+        store.sync().await?;
+        write(&store).await?;
+        store.mark_complete().await?;
+        rubicon_consensus::append_epoch_starts(&store, starts, self.start.config.epoch);
+        Ok(store.close().await?)
+    }
+}

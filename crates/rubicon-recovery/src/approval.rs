@@ -1,0 +1,170 @@
+//! Checking a plan on an operator's own machine, and signing it.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use rubicon_deploy::{Deployment, RoleKind, files};
+use rubicon_master::MasterState;
+use rubicon_types::{Approval, Hash, SecretKey, compute_quorum};
+
+use crate::{
+    Loss, Plan, SourceOptions, Sources,
+    assembly::Assembly,
+    branch::Branch,
+    sources::{check_stopped, list_local_replicas},
+    survey::{list_branches, list_dropped_blocks},
+};
+
+/// In a plan directory, and in a deployment directory as the record of what its keys have signed.
+const APPROVALS_DIRECTORY: &str = "approvals";
+
+/// Reads `key_files` or, if there are none, the validator keys of `deployment` on this machine.
+pub fn read_validator_keys(
+    deployment: &Deployment,
+    key_files: &[PathBuf],
+) -> Result<Vec<SecretKey>> {
+    let mut paths = key_files.to_vec();
+    if paths.is_empty() {
+        let configs = list_local_replicas(deployment)?
+            .into_iter()
+            .map(|(_, config)| config);
+        let verifiers = configs.filter(|config| config.role == RoleKind::Verifier);
+        paths.extend(verifiers.map(|config| config.validator_key_file.unwrap_or(config.key_file)));
+    }
+    ensure!(
+        !paths.is_empty(),
+        "{} holds no validator key; name one with --key",
+        deployment.directory.display()
+    );
+    paths
+        .iter()
+        .map(|path| Ok(rubicon_client::read_key_file(path)?))
+        .collect()
+}
+
+impl Plan {
+    /// Verifies that the plan's data is complete, and compares it with this machine's sources.
+    /// Then signs with each of `keys`. Returns what the plan drops of those sources.
+    pub async fn approve(
+        &self,
+        keys: &[SecretKey],
+        options: &SourceOptions,
+        drops_final_blocks: bool,
+    ) -> Result<Loss> {
+        check_stopped(&self.deployment)?;
+        self.verify_data(&self.open_data().await?).await?;
+        let loss = self.measure_loss(options).await?;
+        loss.check_consent(drops_final_blocks)?;
+        keys.iter().try_for_each(|key| self.write_approval(key))?;
+        Ok(loss)
+    }
+
+    /// The valid approvals in the plan directory, in validator order.
+    pub fn read_approvals(&self) -> Vec<Approval> {
+        (0..self.previous.config.validators.len() as u16)
+            .filter_map(|validator| {
+                let approval: Approval =
+                    files::read_json(&self.get_approval_path(&self.directory, validator)).ok()?;
+                (approval.validator == validator
+                    && self.start.verify_approval(&self.previous, &approval))
+                .then_some(approval)
+            })
+            .collect()
+    }
+
+    /// The number of approvals that the plan needs.
+    pub fn quorum(&self) -> usize {
+        compute_quorum(self.previous.config.validators.len())
+    }
+
+    pub(crate) async fn open_data(&self) -> Result<Sources> {
+        Sources::read(
+            &self.deployment.genesis,
+            &[self.get_store_directory()],
+            None,
+        )
+        .await
+    }
+
+    /// Checks that the chain can continue from `sources`. Returns the parent's branch and state.
+    pub(crate) async fn verify_data<'a>(
+        &self,
+        sources: &'a Sources,
+    ) -> Result<(Branch<'a>, Arc<MasterState>)> {
+        let verify = async {
+            let branch = self.trace_parent(sources).await?;
+            let state = sources.blocks[&self.start.parent_hash].proven.state.clone();
+            let state = state.context("it has no master state")?;
+            Assembly::verify(&branch, &state).await?;
+            anyhow::Ok((branch, state))
+        };
+        verify
+            .await
+            .with_context(|| format!("the plan in {} is incomplete", self.directory.display()))
+    }
+
+    async fn measure_loss(&self, options: &SourceOptions) -> Result<Loss> {
+        let mut options = options.clone();
+        options.data_directories.push(self.get_store_directory());
+        let sources = Sources::open(&self.deployment, &options).await?;
+        let latest = sources.finality.latest_epoch();
+        ensure!(
+            latest.id == self.previous.id,
+            "the plan ends epoch {}, but the chain is in epoch {}",
+            self.previous.number(),
+            latest.number()
+        );
+        let (branches, chosen) = (
+            list_branches(&sources).await?,
+            self.trace_parent(&sources).await?,
+        );
+        Ok(Loss::measure(
+            &list_dropped_blocks(&branches, &chosen, self.start.parent_height).await?,
+        ))
+    }
+
+    async fn trace_parent<'a>(&self, sources: &'a Sources) -> Result<Branch<'a>> {
+        let (height, hash) = (self.start.parent_height, self.start.parent_hash);
+        let parent = (sources.blocks.get(&hash).map(|known| &known.proven.summary))
+            .filter(|summary| summary.height == height)
+            .with_context(|| format!("it has no final master block {hash} at height {height}"))?;
+        Branch::trace(sources, parent.clone()).await
+    }
+
+    /// Two approved starts of one epoch would be a fork, so a key signs only one.
+    fn write_approval(&self, key: &SecretKey) -> Result<()> {
+        let validator = (self.previous.config.validators.iter())
+            .position(|keys| keys.signing_key == key.public_key())
+            .with_context(|| {
+                format!(
+                    "{} is not a validator key of epoch {}",
+                    Hash(key.public_key().0),
+                    self.previous.number()
+                )
+            })? as u16;
+        let approval = self.start.approve(validator, key);
+        let record_path = self.get_approval_path(&self.deployment.directory, validator);
+        ensure!(
+            !record_path.exists() || files::read_json::<Approval>(&record_path)? == approval,
+            "validator {validator} has approved another start of epoch {}; delete {} only if no operator has applied that plan or ever will",
+            self.start.config.epoch,
+            record_path.display()
+        );
+        files::write_json(&record_path, &approval)?;
+        files::write_json(
+            &self.get_approval_path(&self.directory, validator),
+            &approval,
+        )
+    }
+
+    fn get_approval_path(&self, directory: &Path, validator: u16) -> PathBuf {
+        let name = format!(
+            "epoch-{}-validator-{validator}.json",
+            self.start.config.epoch
+        );
+        directory.join(APPROVALS_DIRECTORY).join(name)
+    }
+}

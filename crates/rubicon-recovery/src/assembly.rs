@@ -1,0 +1,274 @@
+//! Collects what a chain needs to continue from a master state: each shard's accounts, and the
+//! messages in flight with the master blocks that order them.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use anyhow::Result;
+use rubicon_master::{CertifiedHeader, MasterState, ShardEntry};
+use rubicon_payments::PaymentsState;
+use rubicon_replica::ShardStore;
+use rubicon_store::Store;
+use rubicon_types::{Header, ShardId, ShardSet};
+
+use crate::branch::Branch;
+
+/// Archived master blocks that are copied too, so that collators can answer for recent payments.
+const RECENT_BLOCK_COUNT: u64 = 300;
+const MAX_PENDING_BYTES: u64 = 64 << 20;
+
+/// No state at or above `master_height` can be assembled.
+#[derive(Debug, thiserror::Error)]
+#[error("{item} is in no data directory and not in the archive")]
+pub(crate) struct MissingData {
+    pub master_height: u64,
+    item: String,
+}
+
+impl MissingData {
+    fn for_master_block(master_height: u64) -> Self {
+        Self {
+            master_height,
+            item: format!("master block {master_height}"),
+        }
+    }
+
+    fn for_shard_block(master_height: u64, header: &Header) -> Self {
+        let Header { height, shard, .. } = header;
+        let item =
+            format!("block {height} of shard {shard}, which master block {master_height} lists,");
+        Self {
+            master_height,
+            item,
+        }
+    }
+}
+
+/// Where a snapshot is.
+#[derive(Clone, Copy)]
+enum SnapshotSource<'a> {
+    Directory(&'a ShardStore),
+    Archive,
+    OpeningState,
+}
+
+/// Verifies all of the data, and writes it if there is an output store.
+pub(crate) struct Assembly<'a> {
+    branch: &'a Branch<'a>,
+    state: &'a Arc<MasterState>,
+    output: Option<&'a Store>,
+    /// The shards to assemble.
+    shards: ShardSet,
+    /// Indexed by shard. Empty without an output store.
+    shard_outputs: Vec<ShardStore>,
+}
+
+impl<'a> Assembly<'a> {
+    /// Fails with [`MissingData`] if `branch` cannot continue from `state`.
+    pub async fn verify(branch: &'a Branch<'a>, state: &'a Arc<MasterState>) -> Result<()> {
+        let shards = ShardSet::all(state.config.shard_count());
+        let assembly = Self {
+            branch,
+            state,
+            output: None,
+            shards,
+            shard_outputs: Vec::new(),
+        };
+        assembly.run().await
+    }
+
+    /// Writes the master chain and `shards` to `store`.
+    pub async fn write(
+        branch: &'a Branch<'a>,
+        state: &'a Arc<MasterState>,
+        store: &'a Store,
+        shards: ShardSet,
+    ) -> Result<()> {
+        let all_shards = ShardSet::all(state.config.shard_count()).iter();
+        let shard_outputs = all_shards
+            .map(|shard| ShardStore::new(store, &[], shard))
+            .collect();
+        let assembly = Self {
+            branch,
+            state,
+            output: Some(store),
+            shards,
+            shard_outputs,
+        };
+        assembly.run().await
+    }
+
+    async fn run(&self) -> Result<()> {
+        self.copy_blocks().await?;
+        for shard in self.shards.iter() {
+            let entry = &self.state.shards[shard.index()];
+            let accounts = self.restore_shard(entry).await?;
+            if let Some(output) = self.shard_outputs.get(shard.index()) {
+                output.write_snapshot(&accounts, entry.finalized_at).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the master blocks that a shard may still read, which are required. It also copies
+    /// whatever survives of the recent history, and of the history that the archive lacks.
+    async fn copy_blocks(&self) -> Result<()> {
+        let last_height = self.state.height;
+        let required_height = self.state.retain_from_master_height().min(last_height);
+        let mut first_height = required_height;
+        if self.output.is_some() {
+            let unarchived_height = self.branch.get_archived_height() + 1;
+            first_height = first_height.min(unarchived_height.saturating_sub(RECENT_BLOCK_COUNT));
+        }
+        for height in first_height.max(1)..=last_height {
+            let Some(block) = self.branch.read_block(height).await? else {
+                anyhow::ensure!(
+                    height < required_height,
+                    MissingData::for_master_block(height)
+                );
+                continue;
+            };
+            for certified in &block.block.headers {
+                if self.shards.contains(certified.header.shard) {
+                    self.copy_shard_block(height, certified).await?;
+                }
+            }
+            if let Some(store) = self.output {
+                rubicon_consensus::append_final_block(store, &block);
+                if height == last_height {
+                    rubicon_consensus::append_checkpoint(store, block, self.state.clone());
+                }
+                if store.pending_bytes() > MAX_PENDING_BYTES {
+                    store.sync().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the block or, failing that, the slices of it that their destinations may still read.
+    async fn copy_shard_block(
+        &self,
+        master_height: u64,
+        certified: &CertifiedHeader,
+    ) -> Result<()> {
+        let (sources, header) = (self.branch.sources, &certified.header);
+        let output = self.shard_outputs.get(header.shard.index());
+        if let Some(block) = sources.read_shard_block(header).await? {
+            if let Some(output) = output {
+                output.append_final_block(block, master_height, certified);
+            }
+            return Ok(());
+        }
+        let is_in_flight = |destination: &ShardId| {
+            self.state.shards[destination.index()]
+                .header
+                .retain_from_master_height
+                <= master_height
+        };
+        for destination in header.destinations.iter().filter(is_in_flight) {
+            let slice = sources.read_slice(header, destination).await;
+            let slice = slice.ok_or_else(|| MissingData::for_shard_block(master_height, header))?;
+            if let Some(output) = output {
+                output.append_slice(header.height, destination, &slice);
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the blocks up to `entry` to the newest snapshot that they descend from.
+    async fn restore_shard(&self, entry: &ShardEntry) -> Result<PaymentsState> {
+        let shard = entry.header.shard;
+        // The shard's headers in the master blocks above `master_height`, newest first.
+        let (mut headers, mut master_height) = (Vec::new(), entry.finalized_at);
+        for (height, source) in self.list_snapshots(&entry.header).await? {
+            let block_count = (entry.header.height - height) as usize;
+            while headers.len() < block_count {
+                let listed = self.branch.read_headers(master_height).await?;
+                let listed = listed.ok_or_else(|| MissingData::for_master_block(master_height))?;
+                let own = listed
+                    .into_iter()
+                    .rev()
+                    .filter(|header| header.shard == shard);
+                headers.extend(own.map(|header| (master_height, header)));
+                master_height -= 1;
+            }
+            let headers = &headers[..block_count];
+            let expected_hash = headers
+                .last()
+                .map_or(entry.header_hash, |(_, header)| header.parent_hash);
+            if let Some(state) = self.read_snapshot(shard, height, source).await?
+                && state.final_header().hash() == expected_hash
+            {
+                return self.apply_blocks(state, headers).await;
+            }
+        }
+        Err(MissingData {
+            master_height: 0,
+            item: format!("a snapshot of shard {shard}"),
+        }
+        .into())
+    }
+
+    async fn apply_blocks(
+        &self,
+        mut state: PaymentsState,
+        headers: &[(u64, Header)],
+    ) -> Result<PaymentsState> {
+        let sources = self.branch.sources;
+        let engine = sources.create_engine(state.final_header().shard);
+        for (master_height, header) in headers.iter().rev() {
+            let block = sources.read_shard_block(header).await?;
+            let block =
+                block.ok_or_else(|| MissingData::for_shard_block(*master_height, header))?;
+            engine.apply_block(&mut state, &block)?;
+            state.finalize_oldest();
+        }
+        Ok(state)
+    }
+
+    /// The snapshots of the shard up to the height of `tip`, newest first.
+    async fn list_snapshots(&self, tip: &Header) -> Result<Vec<(u64, SnapshotSource<'a>)>> {
+        let (sources, mut snapshots) = (self.branch.sources, Vec::new());
+        for directory in &sources.directories {
+            let source = SnapshotSource::Directory(&directory.shards[tip.shard.index()]);
+            let heights = directory.store.list_snapshots(tip.shard.0);
+            snapshots.extend(heights.into_iter().map(|height| (height, source)));
+        }
+        let heights = sources
+            .read_archive(async |archive| archive.list_snapshots(tip.shard).await)
+            .await?;
+        snapshots.extend(
+            heights
+                .into_iter()
+                .map(|height| (height, SnapshotSource::Archive)),
+        );
+        snapshots.push((0, SnapshotSource::OpeningState));
+        snapshots.retain(|(height, _)| *height <= tip.height);
+        snapshots.sort_by_key(|(height, _)| Reverse(*height));
+        Ok(snapshots)
+    }
+
+    async fn read_snapshot(
+        &self,
+        shard: ShardId,
+        height: u64,
+        source: SnapshotSource<'_>,
+    ) -> Result<Option<PaymentsState>> {
+        let sources = self.branch.sources;
+        match source {
+            SnapshotSource::Directory(store) => Ok(store.read_snapshot(height).await),
+            SnapshotSource::Archive => {
+                sources
+                    .read_archive(async |archive| archive.read_snapshot(shard, height).await)
+                    .await
+            }
+            SnapshotSource::OpeningState => {
+                let bytes = sources
+                    .configs
+                    .iter()
+                    .find_map(|config| config.read_genesis_state(shard));
+                Ok(bytes.and_then(|bytes| PaymentsState::from_snapshot(&bytes).ok()))
+            }
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! Resumes a stopped or forked chain in a new epoch. `docs/recovery.md` is the runbook.
+//!
+//! 1. [`Survey`] verifies what the disks and the archive hold, and finds each branch's newest master
+//!    block for which every shard's state and every message in flight survive.
+//! 2. [`Plan::create`] writes that data, and an epoch start that follows the block, to a directory.
+//! 3. [`Plan::approve`] checks the plan again and signs its epoch start with validator keys.
+//! 4. [`Plan::apply`] gives each stopped process a new store with the plan's data.
+
+mod application;
+mod approval;
+mod assembly;
+mod branch;
+mod plan;
+mod sources;
+mod survey;
+
+pub use approval::read_validator_keys;
+pub use plan::Plan;
+pub use sources::{SourceOptions, Sources};
+pub use survey::{BlockReport, BranchReport, Choice, Loss, Report, SourceReport, Survey};

@@ -1,0 +1,207 @@
+//! The plan directory, which operators pass from machine to machine.
+
+use std::{
+    fs,
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use rubicon_deploy::{Deployment, files};
+use rubicon_master::FinalityVerifier;
+use rubicon_runtime::Runtime;
+use rubicon_store::{FileDisk, Store, StoreConfig};
+use rubicon_types::{
+    ApprovedEpochStart, Epoch, EpochStart, Genesis, MAX_DROPPED_BLOCKS, Outcome, ShardSet,
+    StartReason,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::{
+    Choice, Survey,
+    assembly::Assembly,
+    sources::check_stopped,
+    survey::{Candidate, DroppedBlock},
+};
+
+const FORMAT_VERSION: u32 = 1;
+const PLAN_FILE: &str = "plan.json";
+const DROPPED_PAYMENTS_FILE: &str = "dropped_payments.jsonl";
+const STORE_DIRECTORY: &str = "final_state";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlanFile {
+    format_version: u32,
+    start: EpochStart,
+    earlier_starts: Vec<ApprovedEpochStart>,
+}
+
+/// A proposed recovery: an epoch start, and the verified data from which the new epoch begins.
+pub struct Plan {
+    /// The plan directory.
+    pub directory: PathBuf,
+    /// What the validators approve.
+    pub start: EpochStart,
+    /// The epoch that ends.
+    pub(crate) previous: Epoch,
+    pub(crate) earlier_starts: Vec<ApprovedEpochStart>,
+    pub(crate) deployment: Deployment,
+}
+
+impl Plan {
+    /// Writes the plan for `choice` to `directory`, in place of any plan that is there.
+    pub async fn create(
+        runtime: &Runtime,
+        deployment: &Deployment,
+        survey: &Survey<'_>,
+        choice: Choice,
+        directory: &Path,
+    ) -> Result<Self> {
+        check_stopped(deployment)?;
+        let candidate = survey.select_candidate(choice)?;
+        let finality = &candidate.branch.sources.finality;
+        let previous = finality.latest_epoch();
+        let file = PlanFile {
+            format_version: FORMAT_VERSION,
+            start: create_start(previous, candidate),
+            earlier_starts: finality.list_epoch_starts(),
+        };
+        let store_directory = directory.join(STORE_DIRECTORY);
+        files::remove_directory(&store_directory)?;
+        let disk = FileDisk::open(store_directory)?;
+        let store = create_store(
+            runtime,
+            disk,
+            &deployment.genesis,
+            StoreConfig::default().budget_bytes,
+        )?;
+        rubicon_consensus::append_epoch_starts(&store, &file.earlier_starts, previous.number());
+        let shards = ShardSet::all(deployment.genesis.shard_count());
+        Assembly::write(&candidate.branch, &candidate.state, &store, shards).await?;
+        store.close().await?;
+        write_dropped_payments(candidate, &directory.join(DROPPED_PAYMENTS_FILE)).await?;
+        files::write_json(&directory.join(PLAN_FILE), &file)?;
+        Self::open(deployment, directory)
+    }
+
+    /// Reads the plan in `directory`, and checks that it changes nothing but the epoch.
+    pub fn open(deployment: &Deployment, directory: &Path) -> Result<Self> {
+        let PlanFile {
+            format_version,
+            start,
+            earlier_starts,
+        } = files::read_json(&directory.join(PLAN_FILE))?;
+        ensure!(
+            format_version == FORMAT_VERSION,
+            "the plan has format_version {format_version}; expected {FORMAT_VERSION}"
+        );
+        let finality = FinalityVerifier::new(&deployment.genesis);
+        finality.add_epoch_starts(&earlier_starts)?;
+        let previous = finality.latest_epoch().clone();
+        start.validate(&previous)?;
+        ensure!(
+            start.reason == StartReason::Recovery
+                && *start.config == previous.config.create_successor(),
+            "the plan is not a recovery with the configuration of epoch {}",
+            previous.number()
+        );
+        Ok(Self {
+            directory: directory.to_owned(),
+            start,
+            previous,
+            earlier_starts,
+            deployment: deployment.clone(),
+        })
+    }
+
+    pub(crate) fn get_store_directory(&self) -> PathBuf {
+        self.directory.join(STORE_DIRECTORY)
+    }
+}
+
+/// Creates a store on an empty `disk`. Nothing else uses the disk, so snapshots have no rate limit.
+pub(crate) fn create_store(
+    runtime: &Runtime,
+    disk: FileDisk,
+    genesis: &Genesis,
+    budget_bytes: u64,
+) -> Result<Store> {
+    let config = StoreConfig {
+        budget_bytes,
+        snapshot_bytes_per_s: u64::MAX,
+        ..StoreConfig::default()
+    };
+    Ok(Store::open(
+        runtime.clone(),
+        Arc::new(disk),
+        genesis.compute_chain_id(),
+        config,
+    )?
+    .0)
+}
+
+fn create_start(previous: &Epoch, Candidate { state, dropped, .. }: &Candidate) -> EpochStart {
+    let mut listed: Vec<&DroppedBlock> = dropped
+        .iter()
+        .filter(|block| block.height < state.height)
+        .collect();
+    // If not all fit, those that receipts rely on come first.
+    listed.sort_by_key(|block| block.count_payments() == 0);
+    let mut dropped_blocks: Vec<_> = listed
+        .iter()
+        .take(MAX_DROPPED_BLOCKS)
+        .map(|block| block.hash)
+        .collect();
+    dropped_blocks.sort();
+    EpochStart {
+        previous_id: previous.id,
+        reason: StartReason::Recovery,
+        config: Arc::new(previous.config.create_successor()),
+        parent_height: state.height,
+        parent_hash: state.block_hash,
+        dropped_blocks,
+    }
+}
+
+/// Writes one line for each dropped payment, and one for each dropped block whose payments are lost.
+async fn write_dropped_payments(candidate: &Candidate<'_>, path: &Path) -> Result<()> {
+    let file =
+        fs::File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+    let mut writer = BufWriter::new(file);
+    for dropped in &candidate.dropped {
+        for header in dropped
+            .headers
+            .iter()
+            .filter(|header| header.external_count > 0)
+        {
+            let location = json!({"master_height": dropped.height, "shard": header.shard, "height": header.height});
+            let Some(block) = candidate.branch.sources.read_shard_block(header).await? else {
+                writeln!(
+                    writer,
+                    "{}",
+                    json!({"block": location, "lost_payment_count": header.external_count})
+                )?;
+                continue;
+            };
+            for (payment, &outcome) in block.externals.iter().zip(&block.outcomes) {
+                let transfers: Vec<_> = (payment.recipients())
+                    .map(|recipient| json!({"to": recipient.address, "amount": recipient.amount.to_string()}))
+                    .collect();
+                let line = json!({
+                    "block": location,
+                    "id": payment.id(),
+                    "from": payment.sender(),
+                    "sequence": payment.sequence().to_string(),
+                    "expires_at_ms": payment.expires_at_ms().to_string(),
+                    "transfers": transfers,
+                    "outcome": Outcome::try_from(outcome)?,
+                });
+                writeln!(writer, "{line}")?;
+            }
+        }
+    }
+    Ok(writer.into_inner()?.sync_data()?)
+}

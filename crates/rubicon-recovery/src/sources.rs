@@ -1,0 +1,346 @@
+//! The data directories and the archive from which a recovery reads. Nothing in them is trusted.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use rubicon_archive::{Archive, ArchiveConfig, ArchiveError, ArchiveReader, ArchivedMasterBlock};
+use rubicon_collator::Block;
+use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
+use rubicon_master::{FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
+use rubicon_payments::{Payments, PaymentsEngine};
+use rubicon_replica::{ShardStore, protocol::ProvenSlice};
+use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
+use rubicon_types::{Genesis, Hash, Header, NodeId, ShardId, ShardSet};
+
+/// Selects what [`Sources::open`] reads, besides the deployment's data directories on this machine.
+#[derive(Clone, Debug, Default)]
+pub struct SourceOptions {
+    /// Further data directories, such as copies from other machines.
+    pub data_directories: Vec<PathBuf>,
+    /// A copy of the archive directory, to read in place of the configured archive.
+    pub archive_directory: Option<PathBuf>,
+    /// Reads no archive.
+    pub skips_archive: bool,
+}
+
+/// One opened data directory.
+pub(crate) struct DataDirectory {
+    pub path: PathBuf,
+    pub store: Store,
+    pub records: Vec<(RecordKey, Location)>,
+    /// Indexed by shard.
+    pub shards: Vec<ShardStore>,
+    /// The hash of the highest verified master block.
+    pub tip: Option<Hash>,
+    pub has_fork_evidence: bool,
+}
+
+impl DataDirectory {
+    pub fn open(path: &Path, genesis: &Genesis) -> Result<Self> {
+        let disk = Arc::new(FileDisk::open_read_only(path)?);
+        let (store, records) = Store::open_read_only(disk, genesis.compute_chain_id())
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        let shards = ShardSet::all(genesis.shard_count()).iter();
+        Ok(Self {
+            path: path.to_owned(),
+            shards: shards
+                .map(|shard| ShardStore::new(&store, &records, shard))
+                .collect(),
+            store,
+            records,
+            tip: None,
+            has_fork_evidence: false,
+        })
+    }
+}
+
+/// A verified final master block from a data directory.
+pub(crate) struct KnownBlock {
+    /// It has a state if the block is a checkpoint.
+    pub proven: ProvenBlock,
+    /// `None` if only the evidence of a fork shows the block.
+    pub full: Option<Arc<FinalMasterBlock>>,
+}
+
+/// Verified access to everything that has survived.
+pub struct Sources {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) chain_id: Hash,
+    pub(crate) finality: FinalityVerifier,
+    pub(crate) directories: Vec<DataDirectory>,
+    pub(crate) archive: Option<ArchiveReader>,
+    /// For each shard, the master height up to which it is archived.
+    pub(crate) archive_progress: Vec<u64>,
+    /// The local configurations, which locate the opening states.
+    pub(crate) configs: Vec<NodeConfig>,
+    pub(crate) blocks: BTreeMap<Hash, KnownBlock>,
+}
+
+impl Sources {
+    /// Reads the deployment's data directories, their retired stores and its archive.
+    pub async fn open(deployment: &Deployment, options: &SourceOptions) -> Result<Self> {
+        let mut paths = options.data_directories.clone();
+        let local_paths = list_local_replicas(deployment)?
+            .into_iter()
+            .map(|(_, config)| config.data_directory);
+        paths.extend(local_paths.filter(|path| path.is_dir()));
+        for path in paths.clone() {
+            paths.extend(list_retired_directories(&path)?);
+        }
+        let configs: Vec<_> = list_local_configs(deployment)?
+            .into_iter()
+            .map(|(_, config)| config)
+            .collect();
+        let archive = match &options.archive_directory {
+            _ if options.skips_archive => None,
+            Some(path) => {
+                anyhow::ensure!(path.is_dir(), "{} is not a directory", path.display());
+                Some(ArchiveConfig::Directory(path.clone()))
+            }
+            None => (configs.iter().filter_map(|config| config.archive.clone())).find(
+                |archive| !matches!(archive, ArchiveConfig::Directory(path) if !path.is_dir()),
+            ),
+        };
+        let sources = Self::read(&deployment.genesis, &paths, archive).await?;
+        Ok(Self { configs, ..sources })
+    }
+
+    /// Reads exactly the data directories at `paths`, and `archive`.
+    pub(crate) async fn read(
+        genesis: &Genesis,
+        paths: &[PathBuf],
+        archive: Option<ArchiveConfig>,
+    ) -> Result<Self> {
+        let (genesis, chain_id) = (Arc::new(genesis.clone()), genesis.compute_chain_id());
+        let archive = archive
+            .map(|config| Archive::open(&config, chain_id))
+            .transpose()?;
+        let archive = archive.map(|archive| ArchiveReader::new(archive, genesis.clone()));
+        let mut directories = paths
+            .iter()
+            .map(|path| DataDirectory::open(path, &genesis))
+            .collect::<Result<Vec<_>>>()?;
+        let mut sources = Self {
+            finality: match &archive {
+                Some(archive) => archive.verifier().clone(),
+                None => FinalityVerifier::new(&genesis),
+            },
+            genesis,
+            chain_id,
+            archive,
+            directories: Vec::new(),
+            archive_progress: Vec::new(),
+            configs: Vec::new(),
+            blocks: BTreeMap::new(),
+        };
+        sources.add_epoch_starts(&directories).await?;
+        sources.archive_progress = sources
+            .read_archive(async |archive| archive.read_progress().await)
+            .await?;
+        for directory in &mut directories {
+            sources.add_master_blocks(directory).await;
+            sources.add_fork_evidence(directory).await;
+        }
+        Ok(Self {
+            directories,
+            ..sources
+        })
+    }
+
+    async fn add_epoch_starts(&self, directories: &[DataDirectory]) -> Result<()> {
+        if let Some(archive) = &self.archive {
+            archive.read_epoch_starts().await.context(ARCHIVE_FAILURE)?;
+        }
+        for DataDirectory {
+            path,
+            store,
+            records,
+            ..
+        } in directories
+        {
+            let epochs = rubicon_consensus::read_epoch_starts(store, records, &self.genesis).await;
+            (self
+                .finality
+                .add_epoch_starts(&epochs.finality.list_epoch_starts()))
+            .with_context(|| format!("in {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Skips the blocks that are not final, which includes those that an earlier recovery dropped.
+    async fn add_master_blocks(&mut self, directory: &mut DataDirectory) {
+        let (store, records) = (&directory.store, &directory.records);
+        let mut blocks = rubicon_consensus::read_stored_blocks(store, records).await;
+        let checkpoints =
+            rubicon_consensus::read_stored_checkpoints(store, records, &self.genesis).await;
+        blocks.extend(
+            checkpoints
+                .iter()
+                .map(|(block, _)| (block.block.height, block.clone())),
+        );
+        for block in blocks.into_values() {
+            let proven = ProvenBlock::from(&*block);
+            let hash = proven.summary.hash();
+            if self
+                .blocks
+                .get(&hash)
+                .is_none_or(|known| known.full.is_none())
+            {
+                if self.finality.verify_block(&block).is_err() {
+                    continue;
+                }
+                self.blocks.insert(
+                    hash,
+                    KnownBlock {
+                        proven,
+                        full: Some(block),
+                    },
+                );
+            }
+            directory.tip = Some(hash);
+        }
+        for (block, state) in checkpoints {
+            if let Some(known) = self.blocks.get_mut(&state.block_hash)
+                && known.proven.state.is_none()
+            {
+                known.proven.state = StateProof::new(state, &block)
+                    .verify_state(&self.finality)
+                    .ok();
+            }
+        }
+    }
+
+    async fn add_fork_evidence(&mut self, directory: &mut DataDirectory) {
+        let evidence =
+            rubicon_consensus::read_fork_evidence(&directory.store, &directory.records).await;
+        if let Some(evidence) = evidence.filter(|evidence| evidence.verify(&self.finality)) {
+            directory.has_fork_evidence = true;
+            for proven in [evidence.known, evidence.conflicting] {
+                let proven = ProvenBlock {
+                    state: None,
+                    ..proven
+                };
+                self.blocks
+                    .entry(proven.summary.hash())
+                    .or_insert(KnownBlock { proven, full: None });
+            }
+        }
+    }
+
+    /// Calls `read` if there is an archive. A damaged object counts as missing, but an outage is an
+    /// error: it must not make a recovery choose an older state.
+    pub(crate) async fn read_archive<T: Default>(
+        &self,
+        read: impl AsyncFnOnce(&ArchiveReader) -> Result<T, ArchiveError>,
+    ) -> Result<T> {
+        let Some(archive) = &self.archive else {
+            return Ok(T::default());
+        };
+        match read(archive).await {
+            Err(ArchiveError::Invalid { .. }) => Ok(T::default()),
+            result => result.context(ARCHIVE_FAILURE),
+        }
+    }
+
+    pub(crate) fn get_max_archive_height(&self) -> u64 {
+        self.archive_progress.iter().copied().max().unwrap_or(0)
+    }
+
+    pub(crate) async fn read_archived_block(
+        &self,
+        height: u64,
+    ) -> Result<Option<Arc<ArchivedMasterBlock>>> {
+        self.read_archive(async |archive| archive.read_master_block(height).await)
+            .await
+    }
+
+    /// An engine that decodes and applies the blocks of `shard`, of any epoch.
+    pub(crate) fn create_engine(&self, shard: ShardId) -> PaymentsEngine {
+        let config = &self.finality.latest_epoch().config;
+        PaymentsEngine::new(Payments::new(config), shard, config)
+    }
+
+    pub(crate) async fn read_shard_block(
+        &self,
+        header: &Header,
+    ) -> Result<Option<Arc<Block<Payments>>>> {
+        let engine = self.create_engine(header.shard);
+        for directory in &self.directories {
+            let shard = &directory.shards[header.shard.index()];
+            if let Some(block) = shard.read_block(&engine, &self.chain_id, header).await {
+                return Ok(Some(block));
+            }
+        }
+        self.read_archive(async |archive| archive.read_shard_block(header).await)
+            .await
+    }
+
+    /// A slice whose block may have been pruned.
+    pub(crate) async fn read_slice(
+        &self,
+        header: &Header,
+        destination: ShardId,
+    ) -> Option<ProvenSlice> {
+        for directory in &self.directories {
+            let shard = &directory.shards[header.shard.index()];
+            if let Some(slice) = shard.read_slice(header, destination).await {
+                return Some(slice);
+            }
+        }
+        None
+    }
+}
+
+const ARCHIVE_FAILURE: &str = "cannot read the archive; if it is lost for good, pass --no-archive";
+
+/// The processes of `deployment` whose configuration is on this machine.
+fn list_local_configs(deployment: &Deployment) -> Result<Vec<(NodeId, NodeConfig)>> {
+    (deployment.topology.iter())
+        .map(|(node, _)| (node, deployment.get_config_path(node)))
+        .filter(|(_, path)| path.is_file())
+        .map(|(node, path)| Ok((node, NodeConfig::load(&path)?)))
+        .collect()
+}
+
+/// The collators and verifiers of `deployment` whose configuration and key are on this machine.
+pub(crate) fn list_local_replicas(deployment: &Deployment) -> Result<Vec<(NodeId, NodeConfig)>> {
+    let mut configs = list_local_configs(deployment)?;
+    configs.retain(|(_, config)| {
+        matches!(config.role, RoleKind::Collator | RoleKind::Verifier) && config.key_file.exists()
+    });
+    Ok(configs)
+}
+
+/// Fails if a collator or verifier of `deployment` is running on this machine.
+pub(crate) fn check_stopped(deployment: &Deployment) -> Result<()> {
+    for (_, config) in list_local_replicas(deployment)? {
+        if config.data_directory.is_dir() {
+            FileDisk::open(&config.data_directory)
+                .with_context(|| format!("{} must be stopped during a recovery", config.name))?;
+        }
+    }
+    Ok(())
+}
+
+fn list_retired_directories(data_directory: &Path) -> Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(data_directory)
+        .with_context(|| format!("cannot list {}", data_directory.display()))?;
+    let mut paths = Vec::new();
+    for entry in entries {
+        let entry = entry?;
+        if entry
+            .file_name()
+            .to_string_lossy()
+            .starts_with(RETIRED_DIRECTORY_PREFIX)
+        {
+            paths.push(entry.path());
+        }
+    }
+    paths.sort();
+    Ok(paths)
+}

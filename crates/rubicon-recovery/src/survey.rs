@@ -1,0 +1,376 @@
+//! Finds the branches of the final chain, how far each can be restored, and what choosing it drops.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use rubicon_master::{BlockSummary, MasterState, ProvenBlock};
+use rubicon_types::{Hash, Header};
+use serde::Serialize;
+
+use crate::{
+    Sources,
+    assembly::{Assembly, MissingData},
+    branch::Branch,
+};
+
+/// What the sources hold.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// The latest epoch that any source knows. A recovery starts the next one.
+    pub epoch: u32,
+    /// Each data directory, then the archive.
+    pub sources: Vec<SourceReport>,
+    /// Whether two of the branches hold conflicting final blocks.
+    pub is_forked: bool,
+    /// The branches, highest first. Without a fork, there are several only if history has a gap.
+    pub branches: Vec<BranchReport>,
+}
+
+/// One data directory, or the archive.
+#[derive(Debug, Serialize)]
+pub struct SourceReport {
+    /// The directory's path, or `archive`.
+    pub name: String,
+    /// The highest final master block.
+    pub tip: Option<BlockReport>,
+    /// The tip hash of each branch that contains `tip`.
+    pub branches: Vec<Hash>,
+    /// Whether the process halted with the evidence of a fork.
+    pub has_fork_evidence: bool,
+}
+
+/// A final master block.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BlockReport {
+    /// Its height.
+    pub height: u64,
+    /// Its hash.
+    pub hash: Hash,
+    /// Its chain time.
+    pub time_ms: u64,
+}
+
+impl From<&BlockSummary> for BlockReport {
+    fn from(summary: &BlockSummary) -> Self {
+        Self {
+            height: summary.height,
+            hash: summary.hash(),
+            time_ms: summary.time_ms,
+        }
+    }
+}
+
+/// A final master block without a known descendant, and the result of choosing it.
+#[derive(Debug, Serialize)]
+pub struct BranchReport {
+    /// That block.
+    pub tip: BlockReport,
+    /// The branch's newest block from which the chain can continue.
+    pub restorable: Option<BlockReport>,
+    /// Why it cannot continue from a later block.
+    pub missing_data: Vec<String>,
+    /// What continuing from `restorable` drops, of this branch and of the others.
+    pub loss: Loss,
+}
+
+/// The known final history that a recovery drops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Loss {
+    /// The number of master blocks.
+    pub master_block_count: usize,
+    /// The number of payments in the shard blocks that they list.
+    pub payment_count: u64,
+}
+
+impl Loss {
+    pub(crate) fn measure(dropped: &[DroppedBlock]) -> Self {
+        Self {
+            master_block_count: dropped.len(),
+            payment_count: dropped.iter().map(DroppedBlock::count_payments).sum(),
+        }
+    }
+
+    pub(crate) fn check_consent(self, drops_final_blocks: bool) -> Result<()> {
+        ensure!(
+            drops_final_blocks || self.master_block_count == 0,
+            "this recovery drops {self}; add the missing data, or accept the loss with --drop-final-blocks"
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.master_block_count {
+            0 => formatter.write_str("no known final block"),
+            count => write!(
+                formatter,
+                "{count} final master blocks with {} payments",
+                self.payment_count
+            ),
+        }
+    }
+}
+
+/// The operator's decisions.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Choice {
+    /// The tip hash of the branch to continue. A fork requires it.
+    pub branch: Option<Hash>,
+    /// Consents to dropping final blocks.
+    pub drops_final_blocks: bool,
+}
+
+/// A final master block that is not an ancestor of the chosen one.
+pub(crate) struct DroppedBlock {
+    pub height: u64,
+    pub hash: Hash,
+    pub headers: Vec<Header>,
+}
+
+impl DroppedBlock {
+    pub fn count_payments(&self) -> u64 {
+        self.headers
+            .iter()
+            .map(|header| u64::from(header.external_count))
+            .sum()
+    }
+}
+
+/// A branch with the newest state from which it can continue.
+pub(crate) struct Candidate<'a> {
+    pub branch: Branch<'a>,
+    pub state: Arc<MasterState>,
+    pub dropped: Vec<DroppedBlock>,
+}
+
+/// The result of examining [`Sources`].
+pub struct Survey<'a> {
+    /// What it found.
+    pub report: Report,
+    candidates: Vec<Candidate<'a>>,
+}
+
+impl<'a> Survey<'a> {
+    /// Restores each branch in memory, one shard at a time, to prove that its data is intact.
+    pub async fn run(sources: &'a Sources) -> Result<Self> {
+        let branches = list_branches(sources).await?;
+        let mut report = Report {
+            epoch: sources.finality.latest_epoch().number(),
+            sources: describe_sources(sources, &branches).await?,
+            is_forked: detect_fork(&branches).await?,
+            branches: Vec::new(),
+        };
+        report.is_forked |= report.sources.iter().any(|source| source.has_fork_evidence);
+        let mut candidates = Vec::new();
+        for branch in &branches {
+            let (state, missing_data) = find_restorable_state(branch).await?;
+            let mut entry = BranchReport {
+                tip: (&branch.tip).into(),
+                restorable: None,
+                missing_data,
+                loss: Loss::default(),
+            };
+            if let Some(state) = state {
+                let dropped = list_dropped_blocks(&branches, branch, state.height).await?;
+                entry.restorable = Some(BlockReport {
+                    height: state.height,
+                    hash: state.block_hash,
+                    time_ms: state.time_ms,
+                });
+                entry.loss = Loss::measure(&dropped);
+                candidates.push(Candidate {
+                    branch: branch.clone(),
+                    state,
+                    dropped,
+                });
+            }
+            report.branches.push(entry);
+        }
+        Ok(Self { report, candidates })
+    }
+
+    /// Never decides between conflicting blocks, or drops a final one, by itself.
+    pub(crate) fn select_candidate(&self, choice: Choice) -> Result<&Candidate<'a>> {
+        ensure!(
+            choice.branch.is_some() || !self.report.is_forked,
+            "the chain has forked; name the branch to continue with --branch"
+        );
+        let candidate = (self.candidates.iter())
+            .filter(|candidate| {
+                choice
+                    .branch
+                    .is_none_or(|hash| hash == candidate.branch.tip.hash())
+            })
+            .max_by_key(|candidate| candidate.state.height)
+            .with_context(|| match choice.branch {
+                Some(hash) => format!("no restorable branch has the tip {hash}"),
+                None => "no final state can be restored; add data with --disk or --archive".into(),
+            })?;
+        Loss::measure(&candidate.dropped).check_consent(choice.drops_final_blocks)?;
+        Ok(candidate)
+    }
+}
+
+/// The archive's highest master block that no earlier recovery has dropped.
+async fn read_archive_tip(sources: &Sources) -> Result<Option<BlockSummary>> {
+    for height in (1..=sources.get_max_archive_height()).rev() {
+        if let Some(block) = sources.read_archived_block(height).await? {
+            return Ok(Some(block.summary.clone()));
+        }
+    }
+    Ok(None)
+}
+
+/// One branch for each final master block that has no known descendant, highest first.
+pub(crate) async fn list_branches(sources: &Sources) -> Result<Vec<Branch<'_>>> {
+    let summaries = sources.blocks.values().map(|known| &known.proven.summary);
+    let parents: BTreeSet<_> = summaries
+        .clone()
+        .map(|summary| summary.parent_hash)
+        .collect();
+    let mut tips: Vec<_> = summaries
+        .filter(|summary| !parents.contains(&summary.hash()))
+        .cloned()
+        .collect();
+    tips.extend(read_archive_tip(sources).await?);
+    tips.sort_by_key(|tip| Reverse(tip.height));
+    let mut branches = Vec::new();
+    for tip in tips {
+        if list_containing_branches(&branches, &tip).await?.is_empty() {
+            branches.push(Branch::trace(sources, tip).await?);
+        }
+    }
+    Ok(branches)
+}
+
+async fn list_containing_branches(
+    branches: &[Branch<'_>],
+    block: &BlockSummary,
+) -> Result<Vec<Hash>> {
+    let mut tip_hashes = Vec::new();
+    for branch in branches {
+        if branch.read_hash(block.height).await? == Some(block.hash()) {
+            tip_hashes.push(branch.tip.hash());
+        }
+    }
+    Ok(tip_hashes)
+}
+
+async fn describe_sources(sources: &Sources, branches: &[Branch<'_>]) -> Result<Vec<SourceReport>> {
+    let mut entries = Vec::new();
+    for directory in &sources.directories {
+        let tip = directory
+            .tip
+            .map(|hash| sources.blocks[&hash].proven.summary.clone());
+        entries.push((
+            directory.path.display().to_string(),
+            tip,
+            directory.has_fork_evidence,
+        ));
+    }
+    if sources.archive.is_some() {
+        entries.push(("archive".into(), read_archive_tip(sources).await?, false));
+    }
+    let mut reports = Vec::new();
+    for (name, tip, has_fork_evidence) in entries {
+        let branches = match &tip {
+            Some(tip) => list_containing_branches(branches, tip).await?,
+            None => Vec::new(),
+        };
+        reports.push(SourceReport {
+            name,
+            tip: tip.as_ref().map(Into::into),
+            branches,
+            has_fork_evidence,
+        });
+    }
+    Ok(reports)
+}
+
+/// No branch contains the tip of a lower one. They conflict if it has another block at that height
+/// or, across a gap in history, if their times or states cannot be those of one chain.
+async fn detect_fork(branches: &[Branch<'_>]) -> Result<bool> {
+    let mut higher: Vec<(&Branch, ProvenBlock)> = Vec::new();
+    for branch in branches {
+        let height = branch.tip.height;
+        let tip = ProvenBlock {
+            summary: branch.tip.clone(),
+            finality: Default::default(),
+            state: Some(branch.compute_state(height).await?).filter(|state| state.height == height),
+        };
+        for (other, other_tip) in &higher {
+            if other.read_hash(height).await?.is_some() || other_tip.conflicts_with(&tip) {
+                return Ok(true);
+            }
+        }
+        higher.push((branch, tip));
+    }
+    Ok(false)
+}
+
+/// Also returns what is missing for each later state.
+async fn find_restorable_state(
+    branch: &Branch<'_>,
+) -> Result<(Option<Arc<MasterState>>, Vec<String>)> {
+    // Clients rely on an approved epoch start, so no recovery goes back beyond one.
+    let min_height = branch.sources.finality.latest_epoch().parent_height.max(1);
+    let (mut height, mut missing_data) = (branch.tip.height, Vec::new());
+    while height >= min_height {
+        let state = branch.compute_state(height).await?;
+        if state.height < height {
+            missing_data.push(format!(
+                "no surviving checkpoint leads to master block {height}"
+            ));
+            height = state.height;
+            continue;
+        }
+        let Err(error) = Assembly::verify(branch, &state).await else {
+            return Ok((Some(state), missing_data));
+        };
+        let missing = error.downcast::<MissingData>()?;
+        height = missing.master_height.saturating_sub(1);
+        missing_data.push(missing.to_string());
+    }
+    Ok((None, missing_data))
+}
+
+/// The blocks of `branches` that are neither block `parent_height` of `chosen` nor its ancestors,
+/// by ascending height. Below the surviving part of `chosen`, that cannot be told.
+pub(crate) async fn list_dropped_blocks(
+    branches: &[Branch<'_>],
+    chosen: &Branch<'_>,
+    parent_height: u64,
+) -> Result<Vec<DroppedBlock>> {
+    let mut dropped = BTreeMap::new();
+    for branch in branches {
+        for height in (1..=branch.tip.height).rev() {
+            let Some(hash) = branch.read_hash(height).await? else {
+                break;
+            };
+            if height <= parent_height
+                && chosen
+                    .read_hash(height)
+                    .await?
+                    .is_none_or(|kept| kept == hash)
+            {
+                break;
+            }
+            let headers = branch.read_headers(height).await?.unwrap_or_default();
+            dropped.insert(
+                (height, hash),
+                DroppedBlock {
+                    height,
+                    hash,
+                    headers,
+                },
+            );
+        }
+    }
+    Ok(dropped.into_values().collect())
+}

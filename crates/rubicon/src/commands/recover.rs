@@ -1,0 +1,268 @@
+//! `rubicon recover`. `docs/recovery.md` is the runbook.
+
+use std::path::{Path, PathBuf};
+
+use anstream::println;
+use anyhow::Result;
+use rubicon_deploy::Deployment;
+use rubicon_recovery::{
+    BlockReport, Choice, Plan, Report, SourceOptions, Sources, Survey, read_validator_keys,
+};
+use rubicon_runtime::{Runtime, RuntimeConfig};
+use rubicon_types::Hash;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A devnet's, a deployment's or a host's directory.
+    #[arg(long, global = true, default_value = ".")]
+    deployment: PathBuf,
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Show the final blocks that have survived, and what a recovery would drop. Changes nothing.
+    Inspect {
+        #[command(flatten)]
+        sources: SourceArguments,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Write a plan: the newest restorable final state, and the start of a new epoch.
+    Propose {
+        #[command(flatten)]
+        proposal: ProposalArguments,
+        /// The plan directory to write.
+        #[arg(long)]
+        plan: PathBuf,
+    },
+    /// Check a plan against this machine's data, and sign it. Needs no running chain.
+    Approve {
+        #[command(flatten)]
+        review: ReviewArguments,
+        /// The plan directory.
+        #[arg(long)]
+        plan: PathBuf,
+        /// A validator's key file. Defaults to every validator key in the deployment directory.
+        #[arg(long = "key", value_name = "KEY_FILE")]
+        key_files: Vec<PathBuf>,
+    },
+    /// Install an approved plan in the data directories on this machine.
+    Apply {
+        /// The plan directory.
+        #[arg(long)]
+        plan: PathBuf,
+    },
+    /// Propose, approve and apply, where one directory holds the keys of a quorum.
+    Resume(ProposalArguments),
+}
+
+#[derive(clap::Args)]
+struct SourceArguments {
+    /// A further data directory, such as a copy from another machine. Repeats.
+    #[arg(long = "disk", value_name = "DIRECTORY")]
+    data_directories: Vec<PathBuf>,
+    /// A copy of the archive directory, to read in place of the configured archive.
+    #[arg(long, value_name = "DIRECTORY")]
+    archive: Option<PathBuf>,
+    /// Do not read the archive.
+    #[arg(long, conflicts_with = "archive")]
+    no_archive: bool,
+}
+
+impl SourceArguments {
+    fn to_options(&self) -> SourceOptions {
+        SourceOptions {
+            data_directories: self.data_directories.clone(),
+            archive_directory: self.archive.clone(),
+            skips_archive: self.no_archive,
+        }
+    }
+}
+
+#[derive(clap::Args)]
+struct ReviewArguments {
+    #[command(flatten)]
+    sources: SourceArguments,
+    /// Accept that final blocks, and the payments in them, are undone.
+    #[arg(long)]
+    drop_final_blocks: bool,
+}
+
+#[derive(clap::Args)]
+struct ProposalArguments {
+    #[command(flatten)]
+    review: ReviewArguments,
+    /// After a fork, the branch to continue, as `inspect` names it.
+    #[arg(long, value_name = "HASH")]
+    branch: Option<Hash>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let deployment = Deployment::open(&arguments.deployment)?;
+    rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
+        run_step(&runtime, &deployment, arguments.step).await
+    })?
+}
+
+async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Result<()> {
+    match step {
+        Step::Inspect { sources, json } => {
+            let sources = Sources::open(deployment, &sources.to_options()).await?;
+            let report = Survey::run(&sources).await?.report;
+            match json {
+                true => println!("{}", serde_json::to_string(&report)?),
+                false => print_report(&report),
+            }
+            Ok(())
+        }
+        Step::Propose { proposal, plan } => {
+            propose_plan(runtime, deployment, &proposal, Some(&plan))
+                .await
+                .map(drop)
+        }
+        Step::Approve {
+            review,
+            plan,
+            key_files,
+        } => {
+            approve_plan(
+                deployment,
+                &Plan::open(deployment, &plan)?,
+                &review,
+                &key_files,
+            )
+            .await
+        }
+        Step::Apply { plan } => apply_plan(runtime, &Plan::open(deployment, &plan)?).await,
+        Step::Resume(proposal) => {
+            let plan = propose_plan(runtime, deployment, &proposal, None).await?;
+            approve_plan(deployment, &plan, &proposal.review, &[]).await?;
+            apply_plan(runtime, &plan).await
+        }
+    }
+}
+
+async fn propose_plan(
+    runtime: &Runtime,
+    deployment: &Deployment,
+    ProposalArguments { review, branch }: &ProposalArguments,
+    directory: Option<&Path>,
+) -> Result<Plan> {
+    let sources = Sources::open(deployment, &review.sources.to_options()).await?;
+    let survey = Survey::run(&sources).await?;
+    print_report(&survey.report);
+    let choice = Choice {
+        branch: *branch,
+        drops_final_blocks: review.drop_final_blocks,
+    };
+    let default_directory = deployment
+        .directory
+        .join(format!("recovery-{}", survey.report.epoch + 1));
+    let plan = Plan::create(
+        runtime,
+        deployment,
+        &survey,
+        choice,
+        directory.unwrap_or(&default_directory),
+    )
+    .await?;
+    println!(
+        "\nwrote {}: {}",
+        plan.directory.display(),
+        describe_plan(&plan)
+    );
+    Ok(plan)
+}
+
+async fn approve_plan(
+    deployment: &Deployment,
+    plan: &Plan,
+    review: &ReviewArguments,
+    key_files: &[PathBuf],
+) -> Result<()> {
+    let keys = read_validator_keys(deployment, key_files)?;
+    let loss = plan
+        .approve(
+            &keys,
+            &review.sources.to_options(),
+            review.drop_final_blocks,
+        )
+        .await?;
+    println!("approved {}, which drops {loss}", describe_plan(plan));
+    println!(
+        "the plan has {} approvals and needs {}",
+        plan.read_approvals().len(),
+        plan.quorum()
+    );
+    Ok(())
+}
+
+async fn apply_plan(runtime: &Runtime, plan: &Plan) -> Result<()> {
+    for name in plan.apply(runtime).await? {
+        println!("replaced the data of {name}");
+    }
+    println!(
+        "this machine is ready for epoch {}; start its processes",
+        plan.start.config.epoch
+    );
+    Ok(())
+}
+
+fn describe_plan(Plan { start, .. }: &Plan) -> String {
+    format!(
+        "epoch {} with id {}, after master block {}",
+        start.config.epoch,
+        start.hash(),
+        start.parent_height
+    )
+}
+
+fn describe_block(block: &BlockReport) -> String {
+    let time =
+        jiff::Timestamp::from_millisecond(block.time_ms as i64).unwrap_or(jiff::Timestamp::MAX);
+    format!("master block {} of {time:.0}", block.height)
+}
+
+fn print_report(report: &Report) {
+    println!("the chain is in epoch {}", report.epoch);
+    for source in &report.sources {
+        let content = source
+            .tip
+            .as_ref()
+            .map_or("no final block".into(), describe_block);
+        let halt = if source.has_fork_evidence {
+            ", halted on a fork"
+        } else {
+            ""
+        };
+        println!("  {}: {content}{halt}", source.name);
+    }
+    if report.is_forked {
+        println!("\nthe chain has FORKED: these branches hold conflicting final blocks");
+    }
+    for branch in &report.branches {
+        let holders = report
+            .sources
+            .iter()
+            .filter(|source| source.branches == [branch.tip.hash]);
+        println!("\nbranch {}", branch.tip.hash);
+        println!("  ends at:     {}", describe_block(&branch.tip));
+        if report.branches.len() > 1 {
+            holders.for_each(|source| println!("  held by:     {}", source.name));
+        }
+        for reason in &branch.missing_data {
+            println!("  missing:     {reason}");
+        }
+        match &branch.restorable {
+            Some(block) => println!(
+                "  restores to: {}\n  that drops:  {}",
+                describe_block(block),
+                branch.loss
+            ),
+            None => println!("  restores to: nothing"),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! The runbook `docs/recovery.md`, on real processes. The gateway, the indexer and the archiver
+//! keep running through each recovery.
+
+mod chain;
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::{fs, time::Duration};
+
+use chain::{Chain, wait_until};
+use common::parse_json;
+use rubicon_client::Verifier;
+use rubicon_deploy::{ChainSpec, RoleKind};
+use rubicon_types::ShardId;
+use serde_json::Value;
+
+fn find_source<'a>(report: &'a Value, name: &str) -> &'a Value {
+    let mut sources = report["sources"].as_array().unwrap().iter();
+    sources
+        .find(|source| source["name"].as_str().unwrap().ends_with(name))
+        .unwrap()
+}
+
+fn list_dropped_amounts(chain: &Chain, plan: &str) -> Vec<Value> {
+    let lines = fs::read_to_string(chain.get_path(plan).join("dropped_payments.jsonl")).unwrap();
+    (lines
+        .lines()
+        .map(|line| parse_json(line)["transfers"][0]["amount"].clone()))
+    .collect()
+}
+
+#[test]
+fn operators_with_one_key_each_recover_from_a_restored_quorum() {
+    let chain = Chain::start(ChainSpec::for_test_chain(1, 2, 4));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    let validators = chain.list_nodes(RoleKind::Verifier);
+    chain.back_up_disks(&validators[..2]);
+    let old_receipt = chain.fetch_receipt(&chain.settle_payment(payer, payee, 100));
+    chain.kill_replicas();
+    chain.restore_disks(&validators[..2]);
+    chain.wipe_disks(&validators[2..3]);
+    chain.wipe_disks(&chain.list_nodes(RoleKind::Collator));
+    // The only intact disk is on another machine, whose operator takes no part.
+    let (intact, remote) = (
+        chain.deployment().get_node_directory(validators[3]),
+        chain.get_path("remote"),
+    );
+    fs::rename(&intact, &remote).unwrap();
+    let approve = |plan: &str, index: usize| {
+        let key = chain
+            .deployment()
+            .get_node_directory(validators[index])
+            .join("key");
+        format!(
+            "recover approve --no-archive --plan {plan} --key {}",
+            key.display()
+        )
+    };
+
+    chain.run_command("recover propose --no-archive --plan outdated");
+    chain.assert_refusal(
+        &(approve("outdated", 0) + " --disk remote/data"),
+        "final master blocks with 1 payments",
+    );
+    chain.run_command("recover propose --no-archive --plan plan --disk remote/data");
+    chain.run_command(&approve("plan", 0));
+    chain.run_command(&approve("plan", 1));
+    chain.assert_refusal(
+        &approve("outdated", 0),
+        "has approved another start of epoch 2",
+    );
+    chain.assert_refusal(
+        "recover apply --plan plan",
+        "has 2 valid approvals; it needs 3",
+    );
+    chain.run_command(&approve("plan", 2));
+    assert_eq!(
+        chain
+            .run_command("recover apply --plan plan")
+            .matches("replaced")
+            .count(),
+        5
+    );
+    assert!(
+        !chain
+            .run_command("recover apply --plan plan")
+            .contains("replaced")
+    );
+
+    fs::rename(remote, intact).unwrap();
+    chain.start_all();
+    chain.assert_refusal("recover resume", "must be stopped");
+    // The validator that learned the epoch from its peers is now needed for a quorum.
+    chain.kill_nodes(&validators[..1]);
+    let new_receipt = chain.fetch_receipt(&chain.settle_payment(payer, payee, 20));
+    chain.assert_credits(payee, &[100, 20]);
+    chain.verify_receipt(&old_receipt);
+    chain.verify_receipt(&new_receipt);
+}
+
+#[test]
+fn forked_chain_continues_on_the_chosen_branch() {
+    let chain = Chain::start(ChainSpec::for_test_chain(2, 2, 4));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    let validators = chain.list_nodes(RoleKind::Verifier);
+    let restored = [&validators[..3], &chain.list_nodes(RoleKind::Collator)].concat();
+    chain.back_up_disks(&restored);
+    // The true branch is the longer one, so that its end alone does not exclude the other's blocks.
+    let amounts = [1, 2, 3, 4];
+    amounts
+        .iter()
+        .for_each(|&amount| drop(chain.settle_payment(payer, payee, amount)));
+    chain.kill_nodes(&chain.supervisor().list_nodes());
+
+    // The operators wrongly confirm the restored disks, and sequence number 0 settles again.
+    chain.restore_disks(&restored);
+    rubicon_node::confirm_start(chain.deployment(), &restored).unwrap();
+    let forked = [restored, chain.list_nodes(RoleKind::Gateway)].concat();
+    chain.start_nodes(&forked);
+    wait_until("the fork runs", || {
+        forked.iter().all(|&node| chain.is_ready(node))
+    });
+    let forked_receipt = chain.fetch_receipt(&chain.settle_payment(payer, payee, 500));
+    chain.supervisor().start_all().unwrap();
+    let intact_name = format!(
+        "{}/data",
+        chain.deployment().topology.nodes[validators[3].index()].name
+    );
+    wait_until("the intact validator halts", || {
+        find_source(&chain.inspect_sources(), &intact_name)["has_fork_evidence"] == true
+    });
+
+    chain.kill_replicas();
+    let report = chain.inspect_sources();
+    assert_eq!(report["is_forked"], true);
+    let branch = find_source(&report, &intact_name)["branches"][0]
+        .as_str()
+        .unwrap();
+    chain.assert_refusal("recover resume --drop-final-blocks", "the chain has forked");
+    chain.assert_refusal(
+        &format!("recover resume --branch {branch}"),
+        "with 1 payments",
+    );
+    chain.run_command(&format!(
+        "recover resume --branch {branch} --drop-final-blocks"
+    ));
+    assert_eq!(list_dropped_amounts(&chain, "recovery-2"), ["500"]);
+
+    chain.start_all();
+    let new_receipt = chain.fetch_receipt(&chain.settle_payment(payer, payee, 60));
+    chain.assert_credits(payee, &[&amounts[..], &[60]].concat());
+    let verifier = Verifier::new(chain.deployment().genesis.clone().into());
+    let verify = |receipt| verifier.verify_proof(&serde_json::from_str(receipt).unwrap());
+    verify(&new_receipt).unwrap();
+    let error = verify(&forked_receipt).unwrap_err().to_string();
+    assert!(error.contains("was dropped"), "{error}");
+}
+
+#[test]
+fn shard_without_replicas_is_revived_from_the_archive() {
+    let chain = Chain::start(ChainSpec {
+        committee_size: Some(1),
+        ..ChainSpec::for_test_chain(3, 4, 4)
+    });
+    let [lost, surviving] = [0, 1].map(|shard| chain.list_replicas(ShardId(shard)));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    let wait_for_archive = |id: &str| {
+        let height = Some(chain.fetch_status(id)["master_height"].as_u64().unwrap());
+        wait_until("the archive has the debit", || {
+            find_source(&chain.inspect_sources(), "archive")["tip"]["height"].as_u64() >= height
+        });
+    };
+    chain.settle_payment(payer, payee, 1);
+    // Without its committee, the payee's shard leaves the next credit in flight.
+    let mut committee = chain.list_nodes(RoleKind::Verifier);
+    committee.retain(|node| surviving.contains(node));
+    chain.kill_nodes(&committee);
+    let debit = chain.send_payment(payer, payee, 20, Duration::from_secs(5));
+    let id = debit["id"].as_str().unwrap();
+    wait_until("the debit is final", || {
+        chain.fetch_status(id)["status"] == "debited"
+    });
+    wait_for_archive(id);
+    // Collators prefetch slices, so the payee's lose their disks too. Only the archive has the credit.
+    let collators = chain.list_nodes(RoleKind::Collator);
+
+    chain.kill_replicas();
+    chain.wipe_disks(&[&lost[..], &collators].concat());
+
+    chain.assert_refusal("recover resume --no-archive", "with 2 payments");
+    chain.run_command("recover resume");
+    chain.start_all();
+    wait_for_archive(&chain.settle_payment(payer, payee, 300));
+    chain.assert_credits(payee, &[1, 20, 300]);
+
+    // The shard is lost again with a payment that the archive lacks, so every shard goes back.
+    chain.kill_nodes(&chain.list_nodes(RoleKind::Archiver));
+    chain.settle_payment(payer, payee, 4_000);
+    chain.assert_credits(payee, &[1, 20, 300, 4_000]);
+    chain.kill_replicas();
+    chain.wipe_disks(&lost);
+    chain.assert_refusal("recover resume", "with 1 payments");
+    chain.run_command("recover resume --drop-final-blocks");
+    chain.start_all();
+    let id = chain.settle_payment(payer, payee, 50_000);
+    chain.assert_credits(payee, &[1, 20, 300, 50_000]);
+    chain.verify_receipt(&chain.fetch_receipt(&id));
+    wait_for_archive(&id);
+}
