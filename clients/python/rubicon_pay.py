@@ -98,11 +98,14 @@ class Payment:
 
 
 class Client:
-    """Calls one gateway."""
+    """Calls one gateway, which verifies every result. This client trusts it to do so."""
 
-    def __init__(self, url: str = "http://127.0.0.1:7700") -> None:
+    def __init__(self, url: str = "http://127.0.0.1:7700", chain_id: str | None = None) -> None:
+        """Connect. Raise ApiError if `chain_id` is given and the gateway serves another chain."""
         self.url = url.rstrip("/")
         self.chain_id: str = self._send_request("/v1/chain")["chain_id"]
+        if chain_id not in (None, self.chain_id):
+            raise ApiError(f"the gateway's chain_id is {self.chain_id}; expected {chain_id}")
 
     def get_account(self, address: str) -> JsonObject:
         """Return the account's final `balance` (a decimal string) and `next_sequence`."""
@@ -134,7 +137,7 @@ class Client:
         payment = Payment(
             transfers=[(to, amount)],
             sequence=self.get_account(get_address(key))["next_sequence"],
-            expires_at_ms=time.time_ns() // 1_000_000 + 30_000,
+            expires_at_ms=self._send_request("/v1/status")["time_ms"] + 30_000,
             # Without it, two equal concurrent payments could share one id.
             reference=secrets.token_hex(8),
         )

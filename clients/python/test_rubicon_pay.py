@@ -68,6 +68,13 @@ def test_resent_payment_pays_once(devnet: tuple[Client, Path]) -> None:
     assert client.get_account(recipient)["balance"] == "250"
 
 
+def test_pinned_client_refuses_another_chain(devnet: tuple[Client, Path]) -> None:
+    client, _ = devnet
+    assert Client(client.url, client.chain_id).chain_id == client.chain_id
+    with pytest.raises(ApiError, match="chain_id"):
+        Client(client.url, "00" * 32)
+
+
 def test_errors_say_whether_money_moved(devnet: tuple[Client, Path]) -> None:
     client, accounts = devnet
     key = read_key_file(accounts / "1.key")

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anstream::eprintln;
 use anyhow::Result;
 use rubicon_client::{Client, DEFAULT_API_URL, is_key_file_exposed, read_key_file};
-use rubicon_types::SecretKey;
+use rubicon_types::{Hash, SecretKey};
 
 /// Where the API is.
 #[derive(clap::Args)]
@@ -13,6 +13,10 @@ pub struct ApiArguments {
     /// The gateway's URL
     #[arg(long, value_name = "URL", default_value = DEFAULT_API_URL)]
     api: String,
+    /// Refuse a server of any other chain. Without it, results are verified against the genesis
+    /// that the server reports
+    #[arg(long, value_name = "HEX", env = "RUBICON_CHAIN_ID")]
+    pub chain_id: Option<Hash>,
 }
 
 impl ApiArguments {
@@ -22,7 +26,15 @@ impl ApiArguments {
             .worker_threads(1)
             .enable_all()
             .build()?;
-        runtime.block_on(async { command(Client::connect(&self.api).await?).await })
+        runtime.block_on(async { command(self.connect().await?).await })
+    }
+
+    async fn connect(&self) -> Result<Client> {
+        let client = Client::connect(&self.api).await?;
+        Ok(match &self.chain_id {
+            Some(chain_id) => client.pin_chain(chain_id)?,
+            None => client,
+        })
     }
 }
 

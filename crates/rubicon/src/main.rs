@@ -7,9 +7,13 @@ mod allocator;
 mod batch;
 mod client_arguments;
 mod commands;
+mod interruption;
+mod json_log;
 mod output;
+mod payment_record;
 mod send_arguments;
 mod spreadsheet;
+mod state_directory;
 
 use std::process::ExitCode;
 
@@ -41,7 +45,9 @@ enum Command {
     Address(commands::address::Arguments),
     /// Pay one recipient or every row of a CSV file, and wait until settled.
     Pay(commands::pay::Arguments),
-    /// Print a signed payment without sending it.
+    /// List the payments of commands that were interrupted, failed or had an idempotency key.
+    Sent(commands::sent::Arguments),
+    /// Print a signed payment without sending it. With --chain-id, it needs no network.
     Sign(commands::sign::Arguments),
     /// Print an account's final balance.
     Balance(commands::balance::Arguments),
@@ -93,6 +99,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Keygen(arguments) => commands::keygen::run(arguments),
         Command::Address(arguments) => commands::address::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),
+        Command::Sent(arguments) => commands::sent::run(arguments),
         Command::Sign(arguments) => commands::sign::run(arguments),
         Command::Balance(arguments) => commands::balance::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),

@@ -48,6 +48,12 @@ fn print_line(line: &str) -> Result<()> {
     })
 }
 
+/// Formats Unix milliseconds as an RFC 3339 time in UTC, to the second.
+pub fn format_time(time_ms: u64) -> String {
+    let time = jiff::Timestamp::from_second((time_ms / 1000) as i64);
+    time.unwrap_or(jiff::Timestamp::MAX).to_string()
+}
+
 /// Aligns `rows` in columns under `header`.
 pub fn format_table<const N: usize>(
     header: [&str; N],

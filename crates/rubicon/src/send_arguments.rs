@@ -2,26 +2,37 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use rubicon_client::{
-    PayOptions,
+    Client, ClientError, Code, PayOptions, SentPayment,
     json::{Amount, PaymentJson, ResultJson},
     proto::{PaymentStatus, WaitLevel},
 };
-use rubicon_types::{Action, Address};
+use rubicon_types::{Action, Address, SecretKey};
 use serde::Serialize;
 
-use crate::client_arguments::{ApiArguments, KeyArguments};
-use crate::output::OutputArguments;
+use crate::{
+    client_arguments::{ApiArguments, KeyArguments},
+    interruption::run_until_interrupted,
+    output::OutputArguments,
+    payment_record::PaymentRecord,
+    state_directory::StateDirectory,
+};
 
 /// The arguments of every command that sends payments.
 #[derive(clap::Args)]
 pub struct SendArguments {
     #[command(flatten)]
     pub key: KeyArguments,
+    /// Any text that names this payment. Commands with the same text pay at most once, and report
+    /// that payment's result [default: random]
+    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    idempotency_key: Option<String>,
     /// How long to wait for a final result
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(5..))]
     timeout_s: u32,
+    #[command(flatten)]
+    pub state: StateDirectory,
     #[command(flatten)]
     pub api: ApiArguments,
     #[command(flatten)]
@@ -36,6 +47,8 @@ struct Report {
     /// The fee that was charged.
     fee: Amount,
     payment: PaymentJson,
+    /// Whether an earlier command with the same idempotency key signed the payment.
+    is_resent: bool,
 }
 
 impl SendArguments {
@@ -52,32 +65,79 @@ impl SendArguments {
             wait_level: WaitLevel::Settled,
             timeout: self.get_timeout(),
         };
+        let idempotency_key = (self.idempotency_key.clone())
+            .unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+        let advice = format!(
+            "To learn its result or retry safely, run the same command with --idempotency-key {idempotency_key}"
+        );
         self.api.run_command(async |client| {
-            let mut last_id = None;
-            let execution = client.execute_action(&key, action, &options, |payment| {
-                last_id = Some(*payment.id());
-                Ok(())
-            });
-            let sent = tokio::select! {
-                sent = execution => sent?,
-                _ = tokio::signal::ctrl_c() => match last_id {
-                    Some(id) => bail!("interrupted; the payment may still execute. Before paying again, run: rubicon status {id}"),
-                    None => bail!("interrupted; nothing was sent"),
-                },
-            };
+            let mut record = PaymentRecord::open(
+                &self.state,
+                client.chain_id(),
+                &key.address(),
+                &idempotency_key,
+            )?;
+            let stored_id = record.last_payment().map(|payment| *payment.id());
+            let execution = execute_once(&client, &key, action, &options, &mut record);
+            let sent = run_until_interrupted(execution).await.map_err(|error| {
+                match record.last_payment() {
+                    Some(payment) => {
+                        anyhow!("{error:#}. Payment {} was sent. {advice}", payment.id())
+                    }
+                    None => anyhow!("{error:#}. Nothing was sent"),
+                }
+            })?;
             let result = ResultJson::from(&sent.result);
-            let is_charged = result.is_debited == Some(true);
             let report = Report {
                 result,
                 from: key.address(),
-                fee: Amount(if is_charged { client.get_config().fee } else { 0 }),
+                fee: Amount(sent.result.fee),
                 payment: PaymentJson::new(client.chain_id(), &sent.payment),
+                is_resent: stored_id == Some(*sent.payment.id()),
             };
             // The exit code reports the payment, even if nobody reads the output.
             let printed = self.output.print_value(&report, format_report);
-            check_settled(sent.result.status(), &report.result).and(printed)
+            check_settled(sent.result.status(), &report.result, &advice)?;
+            if self.idempotency_key.is_none() {
+                record.delete();
+            }
+            printed
         })
     }
+}
+
+/// Resends the payment in `record`, or signs a new one if there is none that ran or can run.
+async fn execute_once(
+    client: &Client,
+    key: &SecretKey,
+    action: Action,
+    options: &PayOptions,
+    record: &mut PaymentRecord,
+) -> Result<SentPayment> {
+    if let Some(payment) = record.last_payment().cloned() {
+        let reference = options.reference.as_deref();
+        ensure!(
+            payment.action() == action && reference.is_none_or(|text| text == payment.reference()),
+            "the idempotency key was already used by a command with other arguments"
+        );
+        let result = client
+            .submit_until_final(&payment, options.wait_level, options.timeout)
+            .await;
+        if !matches!(
+            result.status(),
+            PaymentStatus::Expired | PaymentStatus::Superseded
+        ) {
+            return Ok(SentPayment { payment, result });
+        }
+    }
+    let store_payment = |payment: &_| {
+        record.store_payment(payment).map_err(|error| {
+            ClientError::new(Code::Aborted, format!("cannot store the payment: {error}"))
+        })
+    };
+    Ok(client
+        .execute_action(key, action, options, store_payment)
+        .await?)
 }
 
 fn format_report(report: &Report) -> String {
@@ -86,23 +146,30 @@ fn format_report(report: &Report) -> String {
         from,
         fee,
         payment,
+        is_resent,
     } = report;
     let mut text = format!("{} {}\n  from    {from}\n", result.status, result.id);
     for transfer in payment.transfers.iter().flatten() {
         text += &format!("  to      {}\n  amount  {}\n", transfer.to, transfer.amount);
     }
-    text + &format!(
-        "  fee     {fee}\n  block   {} of shard {}",
-        result.height, result.shard
-    )
+    if result.is_debited.is_some() {
+        text += &format!(
+            "  fee     {fee}\n  block   {} of shard {}\n",
+            result.height, result.shard
+        );
+    }
+    if *is_resent {
+        text += "An earlier command with this idempotency key signed this payment";
+    }
+    text
 }
 
-fn check_settled(status: PaymentStatus, result: &ResultJson) -> Result<()> {
-    let ResultJson { id, message, .. } = result;
-    match result.is_debited {
-        _ if status == PaymentStatus::Settled => Ok(()),
-        Some(true) => bail!("not settled yet: {message}. Do not pay again"),
-        Some(false) => bail!("not paid: {message}"),
-        None => bail!("no final result: {message}. Before paying again, run: rubicon status {id}"),
+fn check_settled(status: PaymentStatus, result: &ResultJson, advice: &str) -> Result<()> {
+    let message = &result.message;
+    match (status, result.is_debited) {
+        (PaymentStatus::Settled, _) => Ok(()),
+        (PaymentStatus::Debited, _) => bail!("not settled yet: {message}. Do not pay again"),
+        (_, Some(_)) => bail!("not paid: {message}"),
+        (_, None) => bail!("no final result: {message}. {advice}"),
     }
 }

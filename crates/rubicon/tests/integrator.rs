@@ -2,18 +2,10 @@
 
 mod common;
 
-use std::{
-    collections::HashSet,
-    fs,
-    path::Path,
-    process::Stdio,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{collections::HashSet, fs, path::Path, process::Stdio, thread};
 
-use common::{Devnet, TIMEOUT, create_command, parse_json, run_command};
+use common::{Devnet, create_address, create_command, parse_json, run_command, wait_until};
 use rubicon_client::{Proof, Verifier};
-use rubicon_types::{Address, Hash};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -29,21 +21,6 @@ fn integrator_scenarios_pass() {
         scope.spawn(|| check_altered_proofs_fail(&devnet, directory));
         scope.spawn(|| check_trace_follows_forward_and_bounce(&devnet, directory));
     });
-}
-
-fn create_address(index: u64) -> Address {
-    Address(Hash::of(&index.to_le_bytes()).0)
-}
-
-fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
-        assert!(
-            Instant::now() < deadline,
-            "timed out waiting until {description}"
-        );
-        thread::sleep(Duration::from_millis(10));
-    }
 }
 
 fn check_concurrent_equal_payments_all_pay(devnet: &Devnet) {

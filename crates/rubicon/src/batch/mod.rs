@@ -1,181 +1,269 @@
 //! `rubicon pay --batch`: pays every row of a CSV file exactly once, across interruptions.
 
+mod history;
 mod journal;
 mod payer;
+mod results;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rubicon_client::proto::PaymentStatus;
-use rubicon_types::{Hash, Signature};
+use rubicon_types::{Address, Hash};
 use serde::Serialize;
 
 use self::{
-    journal::{Attempt, BatchIdentity, Journal},
-    payer::{Payer, create_content},
+    history::History,
+    journal::{BatchIdentity, BatchState, Journal},
+    payer::Payer,
+    results::{check_results_path, is_results_file, write_results},
 };
 use crate::{
-    output::{OutputArguments, format_table},
+    interruption::run_until_interrupted,
+    output::{format_table, format_time},
     send_arguments::SendArguments,
-    spreadsheet::{PAYOUTS, Row, read_rows},
+    spreadsheet::{PAYOUTS, Row, Sheet, read_sheet},
 };
+
+const RERUN_ADVICE: &str = "Run the same command again to finish; it pays nobody twice";
+
+/// A checked payout file.
+pub struct Batch {
+    /// The file's canonical path.
+    path: PathBuf,
+    sheet: Sheet,
+    /// Whether the rows may be paid although another file has paid them.
+    is_repeat: bool,
+}
+
+/// What earlier runs of the same file did.
+#[derive(Serialize)]
+struct EarlierRuns {
+    /// Unknown for a journal of format version 1.
+    started_at_ms: Option<u64>,
+    settled_count: usize,
+}
 
 #[derive(Serialize)]
 struct Summary {
     row_count: usize,
     settled_count: usize,
     settled_amount: String,
+    bounced_count: usize,
     results_file: PathBuf,
+    earlier_runs: Option<EarlierRuns>,
 }
 
-/// Checks the file at `path`, and prints what it would pay.
-pub fn print_rows(path: &Path, output: &OutputArguments) -> Result<()> {
-    let rows = read_rows(path, &PAYOUTS)?;
-    let total_amount = sum_amounts(&rows).to_string();
-    let report = serde_json::json!({ "row_count": rows.len(), "total_amount": total_amount });
-    output.print_value(&report, |_| {
-        let cells = rows.iter().map(|row| {
-            [
-                row.recipient.to_string(),
-                row.amount.to_string(),
-                row.reference.clone(),
-            ]
-        });
-        let table = format_table(["TO", "AMOUNT", "REFERENCE"], cells);
-        format!(
-            "{table}\n{} rows, {total_amount} in total, before fees",
-            rows.len()
+#[derive(Serialize)]
+struct Preview {
+    row_count: usize,
+    total_amount: String,
+    earlier_runs: Option<EarlierRuns>,
+    /// Set if another file has paid the same rows.
+    warning: Option<String>,
+}
+
+impl Batch {
+    /// Reads and checks the file at `path`.
+    pub fn read(path: &Path, is_repeat: bool) -> Result<Self> {
+        let sheet = read_sheet(path, &PAYOUTS)?;
+        ensure!(
+            is_repeat || !is_results_file(&sheet),
+            "{} has the results of a batch that was already run. To pay its rows again, add --repeat",
+            path.display()
+        );
+        Ok(Self {
+            path: path.canonicalize()?,
+            sheet,
+            is_repeat,
+        })
+    }
+
+    /// Prints the rows, and what is known of earlier runs. Connects to nothing and writes nothing.
+    pub fn print_preview(&self, arguments: &SendArguments) -> Result<()> {
+        let (sender, rows) = (arguments.key.read_key()?.address(), &self.sheet.rows);
+        let state = BatchState::read(
+            &self.get_journal_path(),
+            self.compute_identity(None, sender),
         )
-    })
-}
-
-/// Pays the rows of the file at `path` that its journal does not show as paid.
-pub fn pay_file(
-    path: &Path,
-    results_path: Option<PathBuf>,
-    arguments: &SendArguments,
-) -> Result<()> {
-    let key = arguments.key.read_key()?;
-    let rows = read_rows(path, &PAYOUTS)?;
-    let results_path = results_path.unwrap_or_else(|| path.with_extension("results.csv"));
-    let journal_path = path.canonicalize()?.with_added_extension("journal");
-    arguments.api.run_command(async |client| {
-        let identity = BatchIdentity {
-            chain_id: *client.chain_id(),
-            sender: key.address(),
-            rows_hash: hash_rows(&rows),
+        .with_context(|| self.describe_journal())?;
+        let other_file = History::read_last_signing(&arguments.state, &sender, rows)?
+            .filter(|_| state.signing_count == 0);
+        let preview = Preview {
             row_count: rows.len(),
+            total_amount: sum_amounts(rows).to_string(),
+            earlier_runs: EarlierRuns::summarize(&state),
+            warning: other_file.map(|signing| {
+                format!(
+                    "{}, on chain {}. Paying them there again needs --repeat",
+                    signing.describe(),
+                    signing.chain_id
+                )
+            }),
         };
-        let journal = Journal::open(&journal_path, identity)
-            .with_context(|| format!("journal {}", journal_path.display()))?;
-        // The journal exists by now, so its path can be resolved.
-        check_results_path(&results_path, &[path, &journal_path, &arguments.key.from])?;
-        // Finds an unwritable path before any money moves, and leaves no stale results after a kill.
-        write_results(&results_path, &identity, &rows, journal.attempts())?;
-        let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} rows settled, {elapsed}")?;
-        let mut payer = Payer {
-            client: &client,
-            key: &key,
-            rows: &rows,
-            journal,
-            progress: ProgressBar::new(rows.len() as u64).with_style(style),
-            timeout: arguments.get_timeout(),
-        };
-        let outcome = tokio::select! {
-            outcome = payer.pay_rows() => outcome,
-            _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
-        };
-        payer.progress.finish_and_clear();
-        let summary = write_results(&results_path, &identity, &rows, payer.journal.attempts())?;
-        let printed = arguments.output.print_value(&summary, format_summary);
-        let cause = match outcome {
-            Ok(()) if summary.settled_count == summary.row_count => return printed,
-            Ok(()) => anyhow!("some rows failed for lack of funds"),
-            Err(error) => error,
-        };
-        Err(anyhow!(
-            "{cause:#}. Run the same command again to finish; it pays nobody twice"
-        ))
-    })
-}
+        (arguments.output).print_value(&preview, |preview| format_preview(preview, rows))
+    }
 
-fn check_results_path(results_path: &Path, input_paths: &[&Path]) -> Result<()> {
-    if let Ok(resolved_path) = results_path.canonicalize() {
-        for input_path in input_paths {
-            ensure!(
-                input_path.canonicalize().ok().as_ref() != Some(&resolved_path),
-                "--results would overwrite {}",
-                input_path.display()
-            );
+    /// Pays the rows that the journal does not show as paid.
+    pub fn pay_rows(&self, results_path: &Path, arguments: &SendArguments) -> Result<()> {
+        let (key, rows) = (arguments.key.read_key()?, &self.sheet.rows);
+        let (sender, journal_path) = (key.address(), self.get_journal_path());
+        arguments.api.run_command(async |client| {
+            let chain_id = *client.chain_id();
+            let journal =
+                Journal::open(&journal_path, self.compute_identity(Some(chain_id), sender))
+                    .with_context(|| self.describe_journal())?;
+            let history = History::open(&arguments.state, chain_id, &sender, rows, &self.path)?;
+            history.check_journal(journal.state(), self.is_repeat)?;
+            let earlier_runs = EarlierRuns::summarize(journal.state());
+            // The journal exists by now, so its path can be resolved.
+            check_results_path(
+                results_path,
+                &[&self.path, &journal_path, &arguments.key.from],
+            )?;
+            // Finds an unwritable path before any money moves, and leaves no stale results after a kill.
+            write_results(results_path, &chain_id, sender, rows, journal.attempts())?;
+            let style =
+                ProgressStyle::with_template("{wide_bar} {pos}/{len} rows settled, {elapsed}")?;
+            let mut payer = Payer {
+                client: &client,
+                key: &key,
+                rows,
+                journal,
+                history,
+                progress: ProgressBar::new(rows.len() as u64).with_style(style),
+                timeout: arguments.get_timeout(),
+            };
+            let outcome = run_until_interrupted(payer.pay_rows()).await;
+            payer.progress.finish_and_clear();
+            let state = payer.journal.state();
+            write_results(results_path, &chain_id, sender, rows, &state.attempts)?;
+            let summary = Summary::new(rows, state, results_path, earlier_runs);
+            let printed = arguments.output.print_value(&summary, format_summary);
+            outcome.map_err(|error| anyhow!("{error:#}. {RERUN_ADVICE}"))?;
+            summary.check_settled().and(printed)
+        })
+    }
+
+    fn get_journal_path(&self) -> PathBuf {
+        self.path.with_added_extension("journal")
+    }
+
+    fn describe_journal(&self) -> String {
+        format!("journal {}", self.get_journal_path().display())
+    }
+
+    fn compute_identity(&self, chain_id: Option<Hash>, sender: Address) -> BatchIdentity {
+        BatchIdentity {
+            chain_id,
+            sender,
+            rows_hash: Hash::of_value("rubicon/batch-rows", &list_payouts(&self.sheet.rows)),
+            row_count: self.sheet.rows.len(),
+            notes_hash: Some(self.sheet.notes_hash),
         }
     }
-    Ok(())
+}
+
+impl EarlierRuns {
+    fn summarize(state: &BatchState) -> Option<Self> {
+        (state.signing_count > 0).then(|| Self {
+            started_at_ms: state.started_at_ms,
+            settled_count: state.count_rows(PaymentStatus::Settled),
+        })
+    }
+
+    fn describe(&self) -> String {
+        let time = self
+            .started_at_ms
+            .map(|time_ms| format!(" at {}", format_time(time_ms)));
+        format!(
+            "\nThis file was already run{}: {} rows were paid earlier, and are not paid again",
+            time.unwrap_or_default(),
+            self.settled_count
+        )
+    }
+}
+
+impl Summary {
+    fn new(
+        rows: &[Row],
+        state: &BatchState,
+        results_path: &Path,
+        earlier_runs: Option<EarlierRuns>,
+    ) -> Self {
+        let settled_rows = (rows.iter().zip(&state.attempts))
+            .filter(|(_, attempt)| {
+                attempt.is_some_and(|attempt| attempt.status == PaymentStatus::Settled)
+            })
+            .map(|(row, _)| row);
+        Self {
+            row_count: rows.len(),
+            settled_count: state.count_rows(PaymentStatus::Settled),
+            settled_amount: sum_amounts(settled_rows).to_string(),
+            bounced_count: state.count_rows(PaymentStatus::Bounced),
+            results_file: results_path.to_owned(),
+            earlier_runs,
+        }
+    }
+
+    fn check_settled(&self) -> Result<()> {
+        let failed_count = self.row_count - self.settled_count - self.bounced_count;
+        ensure!(
+            failed_count == 0,
+            "{failed_count} rows failed for lack of funds. {RERUN_ADVICE}"
+        );
+        ensure!(
+            self.bounced_count == 0,
+            "{} rows bounced: their amounts return to the sender, and a rerun does not send them again",
+            self.bounced_count
+        );
+        Ok(())
+    }
 }
 
 fn sum_amounts<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u128 {
     rows.into_iter().map(|row| u128::from(row.amount)).sum()
 }
 
-/// Covers the payouts and their order, but not the file's formatting.
-fn hash_rows(rows: &[Row]) -> Hash {
-    let payouts: Vec<_> = rows
-        .iter()
-        .map(|row| (row.recipient, row.amount, &row.reference))
-        .collect();
-    Hash::of_value("rubicon/batch-rows", &payouts)
+/// The fields of `rows` that determine their payments.
+fn list_payouts(rows: &[Row]) -> Vec<(Address, u64, &str)> {
+    rows.iter()
+        .map(|row| (row.recipient, row.amount, row.reference.as_str()))
+        .collect()
 }
 
-fn write_results(
-    path: &Path,
-    identity: &BatchIdentity,
-    rows: &[Row],
-    attempts: &[Option<Attempt>],
-) -> Result<Summary> {
-    let write = || -> Result<()> {
-        let mut writer = csv::Writer::from_path(path)?;
-        writer.write_record(["row", "to", "amount", "reference", "status", "payment_id"])?;
-        for (row, attempt) in rows.iter().zip(attempts) {
-            let (status, id) = match attempt {
-                None => ("unsent".to_owned(), None),
-                Some(attempt) => {
-                    let content = create_content(identity.sender, row, attempt);
-                    let unsigned = content.seal(&identity.chain_id, |_| Signature([0; 64]))?;
-                    (attempt.status.to_name(), Some(unsigned.id().to_string()))
-                }
-            };
-            writer.serialize((
-                row.number,
-                row.recipient,
-                row.amount,
-                &row.reference,
-                status,
-                id,
-            ))?;
-        }
-        Ok(writer.flush()?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))?;
-    let settled: Vec<_> = (rows.iter().zip(attempts))
-        .filter(|(_, attempt)| {
-            attempt.is_some_and(|attempt| attempt.status == PaymentStatus::Settled)
-        })
-        .map(|(row, _)| row)
-        .collect();
-    Ok(Summary {
-        row_count: rows.len(),
-        settled_count: settled.len(),
-        settled_amount: sum_amounts(settled).to_string(),
-        results_file: path.to_owned(),
-    })
+fn format_preview(preview: &Preview, rows: &[Row]) -> String {
+    let cells = rows.iter().map(|row| {
+        [
+            row.recipient.to_string(),
+            row.amount.to_string(),
+            row.reference.clone(),
+        ]
+    });
+    let table = format_table(["TO", "AMOUNT", "REFERENCE"], cells);
+    let mut text = format!(
+        "{table}\n{} rows, {} in total, before fees",
+        preview.row_count, preview.total_amount
+    );
+    text.extend(preview.earlier_runs.as_ref().map(EarlierRuns::describe));
+    text.extend(
+        preview
+            .warning
+            .as_ref()
+            .map(|warning| format!("\nWarning: {warning}")),
+    );
+    text
 }
 
 fn format_summary(summary: &Summary) -> String {
-    format!(
+    let mut text = format!(
         "{} of {} rows settled, {} in total; results are in {}",
         summary.settled_count,
         summary.row_count,
         summary.settled_amount,
         summary.results_file.display()
-    )
+    );
+    text.extend(summary.earlier_runs.as_ref().map(EarlierRuns::describe));
+    text
 }

@@ -1,23 +1,24 @@
-//! Pays a batch in rounds. A row gets a new payment only after a final block ruled out its last,
-//! and an indexer, if there is one, has confirmed that.
+//! Pays a batch in rounds. A row gets a new payment only after a proof has ruled out its last.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
 use rubicon_client::{
-    Client, StreamOptions, Submission, get_unix_time_ms,
+    Client, StreamOptions, Submission,
     json::ResultJson,
-    proto::{PaymentLocator, PaymentResult, PaymentStatus},
+    proto::{PaymentResult, PaymentStatus},
 };
 use rubicon_types::{Action, Address, PaymentContent, Recipient, SecretKey, SignedPayment};
 use tokio::time::Instant;
 
-use super::journal::{Attempt, Journal};
+use super::{
+    history::History,
+    journal::{Attempt, Journal},
+};
 use crate::spreadsheet::Row;
 
 const PAYMENTS_PER_REQUEST: usize = 1024;
-const MAX_CONCURRENT_LOOKUPS: usize = 128;
 const MAX_UNANSWERED_BYTES: u32 = 16 << 20;
 /// Random, so that equal rows of two concurrent batches do not share a payment id.
 const LIFETIME_MS: std::ops::Range<u64> = 240_000..300_000;
@@ -28,6 +29,7 @@ pub struct Payer<'a> {
     pub key: &'a SecretKey,
     pub rows: &'a [Row],
     pub journal: Journal,
+    pub history: History,
     pub progress: ProgressBar,
     /// How long to go on without a row settling.
     pub timeout: Duration,
@@ -38,36 +40,37 @@ pub struct Payer<'a> {
 struct Undecided {
     last_answer: Option<PaymentResult>,
     retry_after_ms: u32,
-    pruned_indexes: Vec<usize>,
 }
 
 impl Payer<'_> {
-    /// Returns once every row has settled or failed.
+    /// Returns once every row has settled, bounced or failed.
     pub async fn pay_rows(&mut self) -> Result<()> {
-        let settled = self.select_rows(|status| status == Some(PaymentStatus::Settled));
-        self.progress.set_position(settled.len() as u64);
+        let settled_count = self.journal.state().count_rows(PaymentStatus::Settled);
+        self.progress.set_position(settled_count as u64);
         let mut deadline = Instant::now() + self.timeout;
-        let mut is_first_round = true;
+        // A row that fails for lack of funds is tried again by the next run, not in a loop.
+        let mut is_signed_by_this_run = vec![false; self.rows.len()];
         loop {
-            // A row that failed for lack of funds is tried again by the next run, not in a loop.
-            let is_unpaid = |status| match status {
-                None | Some(PaymentStatus::Expired | PaymentStatus::Superseded) => true,
-                Some(status) => status == PaymentStatus::Failed && is_first_round,
-            };
-            let confirmation_start = Instant::now();
-            self.confirm_rows(&self.select_rows(is_unpaid)).await?;
-            deadline += confirmation_start.elapsed();
-            self.sign_rows(self.select_rows(is_unpaid)).await?;
-            is_first_round = false;
-            let mut indexes = self.select_rows(|status| status == Some(PaymentStatus::Unknown));
+            let mut indexes =
+                self.select_rows(|attempt| attempt.is_none_or(|attempt| attempt.is_unpaid()));
+            indexes.retain(|&index| {
+                !(is_signed_by_this_run[index] && self.has_status(index, PaymentStatus::Failed))
+            });
+            for &index in &indexes {
+                is_signed_by_this_run[index] = true;
+            }
+            self.sign_rows(indexes).await?;
+            let mut indexes = self.select_rows(|attempt| {
+                attempt.is_some_and(|attempt| attempt.status == PaymentStatus::Unknown)
+            });
             if indexes.is_empty() {
                 return Ok(());
             }
             indexes.sort_by_key(|&index| {
                 self.journal.attempts()[index].map(|attempt| attempt.sequence)
             });
+            self.history.record_signing(self.journal.state())?;
             let undecided = self.send_rows(indexes, &mut deadline).await?;
-            self.look_up_rows(&undecided.pruned_indexes).await?;
             if Instant::now() >= deadline {
                 let answer = ResultJson::from(&undecided.last_answer.unwrap_or_default());
                 bail!("no row settled for {:?}: {}", self.timeout, answer.message);
@@ -79,56 +82,15 @@ impl Payer<'_> {
         }
     }
 
-    fn select_rows(&self, predicate: impl Fn(Option<PaymentStatus>) -> bool) -> Vec<usize> {
+    fn select_rows(&self, predicate: impl Fn(Option<Attempt>) -> bool) -> Vec<usize> {
         let attempts = self.journal.attempts();
         (0..attempts.len())
-            .filter(|&index| predicate(attempts[index].map(|attempt| attempt.status)))
+            .filter(|&index| predicate(attempts[index]))
             .collect()
     }
 
-    /// Journals an indexer's result for each sent row. A collator's has no proof, and a false one
-    /// would have the row paid twice.
-    async fn confirm_rows(&mut self, indexes: &[usize]) -> Result<()> {
-        for chunk in indexes.chunks(MAX_CONCURRENT_LOOKUPS) {
-            let lookups = chunk.iter().map(async |&index| {
-                let Some(attempt) = self.journal.attempts()[index] else {
-                    return anyhow::Ok(None);
-                };
-                let payment = sign_row(self.client, self.key, &self.rows[index], &attempt)?;
-                let result = loop {
-                    match self
-                        .client
-                        .get_status(&PaymentLocator::from_payment(&payment))
-                        .await
-                        .ok()
-                    {
-                        Some(result) if result.status() == PaymentStatus::Debited => {
-                            tokio::time::sleep(Duration::from_millis(MIN_ROUND_DELAY_MS.into()))
-                                .await;
-                        }
-                        result => break result,
-                    }
-                };
-                let correction = result.filter(|result| result.status() != attempt.status);
-                Ok(correction.map(|result| PaymentResult {
-                    index: index as u64,
-                    ..result
-                }))
-            });
-            let lookups =
-                tokio::time::timeout(self.timeout, futures::future::try_join_all(lookups));
-            let Ok(results) = lookups.await else {
-                bail!(
-                    "no indexer confirmed within {:?} that the remaining rows are unpaid",
-                    self.timeout
-                );
-            };
-            self.record_results(
-                results?.into_iter().flatten().collect(),
-                &mut Undecided::default(),
-            )?;
-        }
-        Ok(())
+    fn has_status(&self, index: usize, status: PaymentStatus) -> bool {
+        self.journal.attempts()[index].is_some_and(|attempt| attempt.status == status)
     }
 
     /// Checks the balance, and journals a new sequence number for each of the rows.
@@ -136,10 +98,10 @@ impl Payer<'_> {
         if indexes.is_empty() {
             return Ok(());
         }
-        let (sender, genesis) = (self.key.address(), self.client.genesis());
+        let (sender, config) = (self.key.address(), self.client.get_config());
         let account = self.client.get_account(&sender).await?;
         let get_cost =
-            |&index: &usize| u128::from(self.rows[index].amount) + u128::from(genesis.config.fee);
+            |&index: &usize| u128::from(self.rows[index].amount) + u128::from(config.fee);
         let cost: u128 = indexes.iter().map(get_cost).sum();
         ensure!(
             cost <= account.balance.into(),
@@ -151,10 +113,10 @@ impl Payer<'_> {
             .filter(|attempt| attempt.status == PaymentStatus::Unknown)
             .map(|attempt| attempt.sequence.saturating_add(1))
             .fold(account.next_sequence, u64::max);
-        let lifetime_ms =
-            rand::random_range(LIFETIME_MS).min(genesis.config.max_payment_lifetime_ms / 2);
+        let lifetime_ms = rand::random_range(LIFETIME_MS).min(config.max_payment_lifetime_ms / 2);
+        let expires_at_ms = self.client.estimate_time_ms().await + lifetime_ms;
         self.journal
-            .record_signed(indexes, first_sequence, get_unix_time_ms() + lifetime_ms)
+            .record_signed(indexes, first_sequence, expires_at_ms)
     }
 
     /// Sends the rows' payments in order, and journals their results as they arrive.
@@ -213,9 +175,6 @@ impl Payer<'_> {
                 finished.entry(status).or_default().push(index);
                 continue;
             }
-            if status == PaymentStatus::Pruned {
-                undecided.pruned_indexes.push(index);
-            }
             undecided.retry_after_ms = undecided.retry_after_ms.max(result.retry_after_ms);
             undecided.last_answer.get_or_insert(result);
         }
@@ -225,27 +184,6 @@ impl Payer<'_> {
             self.journal.record_finished(indexes, status)?;
         }
         Ok(settled_count)
-    }
-
-    /// Asks the history for outcomes that the collators no longer remember.
-    async fn look_up_rows(&mut self, indexes: &[usize]) -> Result<()> {
-        for chunk in indexes.chunks(MAX_CONCURRENT_LOOKUPS) {
-            let lookups = chunk.iter().map(async |&index| {
-                let attempt = self.journal.attempts()[index].expect("a sent row has an attempt");
-                let payment = sign_row(self.client, self.key, &self.rows[index], &attempt)?;
-                let result = self
-                    .client
-                    .get_status(&PaymentLocator::from_payment(&payment))
-                    .await?;
-                anyhow::Ok(PaymentResult {
-                    index: index as u64,
-                    ..result
-                })
-            });
-            let results = futures::future::try_join_all(lookups).await?;
-            self.record_results(results, &mut Undecided::default())?;
-        }
-        Ok(())
     }
 }
 

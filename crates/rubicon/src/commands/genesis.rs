@@ -11,7 +11,7 @@ use rubicon_deploy::{
 };
 use rubicon_types::VoteScheme;
 
-use crate::spreadsheet::{BALANCES, read_rows};
+use crate::spreadsheet::{BALANCES, read_sheet};
 
 /// The arguments of `rubicon genesis`.
 #[derive(clap::Args)]
@@ -186,7 +186,7 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
         spec.limits = read_limits_file(path)?;
     }
     if let Some(path) = &arguments.balances {
-        let rows = read_rows(path, &BALANCES)?;
+        let rows = read_sheet(path, &BALANCES)?.rows;
         spec.opening_balances = rows.iter().map(|row| (row.recipient, row.amount)).collect();
     }
     Ok(spec)

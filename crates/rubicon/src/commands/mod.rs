@@ -19,6 +19,7 @@ pub mod pay;
 pub mod receipt;
 pub mod recover;
 pub mod replay;
+pub mod sent;
 pub mod sign;
 pub mod statement;
 pub mod status;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use rubicon_types::{Action, Address, Recipient};
 
-use crate::{batch, send_arguments::SendArguments};
+use crate::{batch::Batch, send_arguments::SendArguments};
 
 /// The arguments of `rubicon pay`.
 #[derive(clap::Args)]
@@ -20,7 +20,7 @@ pub struct Arguments {
     reference: Option<String>,
     /// Pay every row of a file with the columns to, amount and optionally reference. A rerun
     /// resumes from CSV_FILE.journal and pays nobody twice
-    #[arg(long, value_name = "CSV_FILE", conflicts_with_all = ["to", "amount", "reference"])]
+    #[arg(long, value_name = "CSV_FILE", conflicts_with_all = ["to", "amount", "reference", "idempotency_key"])]
     batch: Option<PathBuf>,
     /// Where to write each row's result [default: CSV_FILE with the extension .results.csv]
     #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount"])]
@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Check the batch and print its rows and total, without connecting or paying
     #[arg(long, conflicts_with_all = ["to", "amount"])]
     dry_run: bool,
+    /// Pay the batch although another file has paid the same rows
+    #[arg(long, conflicts_with_all = ["to", "amount"])]
+    repeat: bool,
     #[command(flatten)]
     send: SendArguments,
 }
@@ -35,8 +38,15 @@ pub struct Arguments {
 /// Pays and waits until settled.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match (arguments.batch, arguments.to.zip(arguments.amount)) {
-        (Some(path), _) if arguments.dry_run => batch::print_rows(&path, &arguments.send.output),
-        (Some(path), _) => batch::pay_file(&path, arguments.results, &arguments.send),
+        (Some(path), _) => {
+            let batch = Batch::read(&path, arguments.repeat)?;
+            let results_path =
+                (arguments.results).unwrap_or_else(|| path.with_extension("results.csv"));
+            match arguments.dry_run {
+                true => batch.print_preview(&arguments.send),
+                false => batch.pay_rows(&results_path, &arguments.send),
+            }
+        }
         (None, Some((address, amount))) => {
             let action = Action::Transfers(vec![Recipient { address, amount }]);
             arguments.send.send_action(action, arguments.reference)

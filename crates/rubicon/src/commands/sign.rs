@@ -29,9 +29,6 @@ pub struct Arguments {
     /// Up to 32 bytes of text for both statements
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
-    /// Sign offline for this chain, instead of asking the API for its id
-    #[arg(long, value_name = "HEX")]
-    chain_id: Option<Hash>,
     #[command(flatten)]
     api: ApiArguments,
 }
@@ -52,7 +49,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let print_signed =
         |chain_id: &Hash| print_json(&PaymentJson::new(chain_id, &content.sign(chain_id, &key)?));
-    match &arguments.chain_id {
+    match &arguments.api.chain_id {
         Some(chain_id) => print_signed(chain_id),
         None => arguments
             .api

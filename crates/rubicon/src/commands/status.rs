@@ -2,14 +2,18 @@
 
 use anyhow::ensure;
 use rubicon_client::{
-    get_unix_time_ms,
+    Client, get_unix_time_ms,
     json::{ChainStatusJson, ResultJson},
-    proto::PaymentLocator,
+    proto::{PaymentLocator, PaymentResult},
 };
 use rubicon_types::Hash;
 
 use crate::client_arguments::ApiArguments;
 use crate::output::{OutputArguments, format_table};
+use crate::{
+    commands::sent::get_stored_result, payment_record::list_stored_payments,
+    state_directory::StateDirectory,
+};
 
 /// The arguments of `rubicon status`.
 #[derive(clap::Args)]
@@ -17,6 +21,8 @@ pub struct Arguments {
     /// A payment. Without it, every shard and indexer is shown, and the exit code is 1 if one is
     /// stalled or behind
     payment_id: Option<Hash>,
+    #[command(flatten)]
+    state: StateDirectory,
     #[command(flatten)]
     api: ApiArguments,
     #[command(flatten)]
@@ -27,9 +33,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.api.run_command(async |client| {
         if let Some(id) = &arguments.payment_id {
-            let result = client
-                .get_status(&PaymentLocator::from_id(id, None))
-                .await?;
+            let result = find_result(&client, id, &arguments.state).await?;
             return arguments
                 .output
                 .print_value(&(&result).into(), format_result);
@@ -49,6 +53,28 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         printed
     })
+}
+
+/// An id alone cannot show that a payment expired or was superseded, but a stored copy of it can.
+async fn find_result(
+    client: &Client,
+    id: &Hash,
+    state: &StateDirectory,
+) -> anyhow::Result<PaymentResult> {
+    let result = client.get_status(&PaymentLocator::from_id(id, None)).await;
+    if !result
+        .as_ref()
+        .is_ok_and(|result| result.status().is_final())
+    {
+        let stored_payments = list_stored_payments(state, client.chain_id())?;
+        if let Some(stored) = stored_payments
+            .iter()
+            .find(|stored| stored.payment.id == Some(*id))
+        {
+            return get_stored_result(client, stored).await;
+        }
+    }
+    Ok(result?)
 }
 
 /// Describes a result in one line.

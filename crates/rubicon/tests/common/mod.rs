@@ -14,7 +14,7 @@ use std::{
 };
 
 use rubicon_deploy::Deployment;
-use rubicon_types::Address;
+use rubicon_types::{Address, Hash};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -80,6 +80,21 @@ impl Devnet {
         )
     }
 
+    /// Runs a client command that must fail with `expected_error`, and returns its standard output.
+    pub fn run_failing_client(&self, arguments: &str, expected_error: &str) -> String {
+        let url = self.deployment.get_gateway_url().unwrap();
+        let directory = self.deployment.directory.parent().unwrap();
+        let output = create_command(directory, &format!("{arguments} --api {url}"))
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && message.contains(expected_error),
+            "rubicon {arguments}: {message}"
+        );
+        String::from_utf8(output.stdout).unwrap()
+    }
+
     pub fn get_balance(&self, address: &Address) -> Value {
         parse_json(&self.run_client(&format!("balance {address} --json")))["balance"].take()
     }
@@ -122,6 +137,7 @@ pub fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(EXECUTABLE);
     command
         .current_dir(directory)
+        .env("RUBICON_STATE_DIR", directory.join("client-state"))
         .args(arguments.split_whitespace());
     command
 }
@@ -140,6 +156,10 @@ pub fn run_command(directory: &Path, arguments: &str) -> String {
         String::from_utf8_lossy(&output.stderr)
     );
     String::from_utf8(output.stdout).unwrap()
+}
+
+pub fn create_address(index: u64) -> Address {
+    Address(Hash::of(&index.to_le_bytes()).0)
 }
 
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {

@@ -1,0 +1,149 @@
+//! Recognizes rows that another file has paid.
+//!
+//! A journal is found through its file's name, so a copy of the file has none, or an outdated
+//! one. The history is found through the sender and the rows, and has a line for every time that
+//! a journal signed payments for them.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rubicon_types::{Address, Hash};
+use serde::{Deserialize, Serialize};
+
+use super::journal::BatchState;
+use crate::{
+    json_log::JsonLog, output::format_time, spreadsheet::Row, state_directory::StateDirectory,
+};
+
+const FORMAT_VERSION: u32 = 1;
+const SUBDIRECTORY: &str = "batches";
+
+/// A journal has signed payments.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Signing {
+    format_version: u32,
+    pub chain_id: Hash,
+    file: String,
+    started_at_ms: Option<u64>,
+    /// [`BatchState::journal_id`].
+    journal_id: Option<u64>,
+    /// [`BatchState::signing_count`].
+    signing_count: u64,
+}
+
+impl Signing {
+    /// Says when and from which file the rows were paid.
+    pub fn describe(&self) -> String {
+        let time = self.started_at_ms.map_or("earlier".to_owned(), |time_ms| {
+            format!("at {}", format_time(time_ms))
+        });
+        format!(
+            "the same rows were paid, fully or in part, from {} {time}",
+            self.file
+        )
+    }
+}
+
+/// The locked history of one sender's set of rows.
+pub struct History {
+    log: JsonLog<Signing>,
+    signings: Vec<Signing>,
+    chain_id: Hash,
+    file: String,
+}
+
+impl History {
+    /// Opens or creates the history of `rows`, which were read from `file`.
+    pub fn open(
+        directory: &StateDirectory,
+        chain_id: Hash,
+        sender: &Address,
+        rows: &[Row],
+        file: &Path,
+    ) -> Result<Self> {
+        let path = directory
+            .create_subdirectory(SUBDIRECTORY)?
+            .join(compute_file_name(sender, rows));
+        let (log, mut signings) =
+            JsonLog::<Signing>::open(&path).with_context(|| path.display().to_string())?;
+        for Signing { format_version, .. } in &signings {
+            ensure!(
+                *format_version == FORMAT_VERSION,
+                "{}: format_version is {format_version}; expected {FORMAT_VERSION}",
+                path.display()
+            );
+        }
+        signings.retain(|signing| signing.chain_id == chain_id);
+        Ok(Self {
+            log,
+            signings,
+            chain_id,
+            file: file.display().to_string(),
+        })
+    }
+
+    /// Reads the last signing of `rows`, on any chain, and changes nothing.
+    pub fn read_last_signing(
+        directory: &StateDirectory,
+        sender: &Address,
+        rows: &[Row],
+    ) -> Result<Option<Signing>> {
+        let path = directory
+            .get_subdirectory(SUBDIRECTORY)?
+            .join(compute_file_name(sender, rows));
+        Ok(JsonLog::read_entries(&path)
+            .with_context(|| path.display().to_string())?
+            .pop())
+    }
+
+    /// Fails if paying from a journal in `state` could pay a row for a second time, unless the
+    /// journal is new and `is_repeat`.
+    pub fn check_journal(&self, state: &BatchState, is_repeat: bool) -> Result<()> {
+        let mut signings = self.signings.iter().rev();
+        if state.signing_count == 0 {
+            if let Some(signing) = signings.next().filter(|_| !is_repeat) {
+                bail!(
+                    "{}. To finish or review that batch, run it from that path. To pay everyone again, add --repeat",
+                    signing.describe()
+                );
+            }
+        } else if let Some(signing) = signings.find(|signing| {
+            signing.journal_id == state.journal_id && signing.signing_count > state.signing_count
+        }) {
+            bail!(
+                "the journal is an outdated copy: {}. Use that file's newest journal",
+                signing.describe()
+            );
+        }
+        Ok(())
+    }
+
+    /// Durably records the journal's newest signing. Call it before sending those payments.
+    pub fn record_signing(&mut self, state: &BatchState) -> Result<()> {
+        let signing = Signing {
+            format_version: FORMAT_VERSION,
+            chain_id: self.chain_id,
+            file: self.file.clone(),
+            started_at_ms: state.started_at_ms,
+            journal_id: state.journal_id,
+            signing_count: state.signing_count,
+        };
+        if self.signings.last() != Some(&signing) {
+            self.log.append(&signing)?;
+            self.log.sync()?;
+            self.signings.push(signing);
+        }
+        Ok(())
+    }
+}
+
+/// Does not depend on the order of `rows`, so that a sorted copy is recognized too.
+fn compute_file_name(sender: &Address, rows: &[Row]) -> PathBuf {
+    let mut payouts = super::list_payouts(rows);
+    payouts.sort_unstable();
+    format!(
+        "{}.jsonl",
+        Hash::of_value("rubicon/batch-history", &(sender, payouts))
+    )
+    .into()
+}

@@ -1,0 +1,76 @@
+//! An append-only JSON Lines file that survives a kill or a power loss at any moment.
+
+use std::{
+    fs::{File, TryLockError},
+    io::{self, Read, Write},
+    marker::PhantomData,
+    path::Path,
+};
+
+use anyhow::{Context, Result, bail};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A file of entries of type `T`, locked while it is open.
+pub struct JsonLog<T> {
+    file: File,
+    entry_type: PhantomData<T>,
+}
+
+impl<T: Serialize + DeserializeOwned> JsonLog<T> {
+    /// Opens or creates the file, and returns its entries once they are durable.
+    pub fn open(path: &Path) -> Result<(Self, Vec<T>)> {
+        let mut file = (File::options().read(true).append(true).create(true)).open(path)?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another process is making the same payments"),
+            outcome => outcome?,
+        }
+        let mut contents = Vec::new();
+        file.read_to_end(&mut contents)?;
+        let lines = strip_torn_line(&contents);
+        file.set_len(lines.len() as u64)?;
+        // A complete line may still be unsynced if its writer was killed.
+        file.sync_all()?;
+        let path = std::path::absolute(path)?;
+        File::open(path.parent().unwrap_or(&path))?.sync_all()?;
+        let log = Self {
+            file,
+            entry_type: PhantomData,
+        };
+        Ok((log, Self::parse_lines(lines)?))
+    }
+
+    /// Reads the entries without locking or changing the file. A missing file has none.
+    pub fn read_entries(path: &Path) -> Result<Vec<T>> {
+        match std::fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            contents => Self::parse_lines(strip_torn_line(&contents?)),
+        }
+    }
+
+    /// Appends `entry`, which is durable after the next [`sync`](Self::sync).
+    pub fn append(&mut self, entry: &T) -> io::Result<()> {
+        let mut line = serde_json::to_vec(entry)?;
+        line.push(b'\n');
+        self.file.write_all(&line)
+    }
+
+    /// Makes every appended entry durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn parse_lines(lines: &[u8]) -> Result<Vec<T>> {
+        (1..)
+            .zip(lines.split_inclusive(|&byte| byte == b'\n'))
+            .map(|(number, line)| {
+                serde_json::from_slice(line).with_context(|| format!("line {number} is damaged"))
+            })
+            .collect()
+    }
+}
+
+/// A line without its end was never synced, so nothing has acted on it.
+fn strip_torn_line(contents: &[u8]) -> &[u8] {
+    let last_end = contents.iter().rposition(|&byte| byte == b'\n');
+    &contents[..last_end.map_or(0, |index| index + 1)]
+}

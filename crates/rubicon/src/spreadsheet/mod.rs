@@ -1,0 +1,276 @@
+//! Reads payouts and opening balances as spreadsheets save them. Anything ambiguous is an error,
+//! never a guess:
+//!
+//! - Every line that contains an address is one row, or an error.
+//! - No row has more cells than the header.
+//! - An amount and the cell after it must not also read as one number.
+
+mod amount;
+mod records;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::StringRecord;
+use rubicon_types::{Address, Hash, MAX_REFERENCE_BYTES};
+
+use self::{
+    amount::{is_split_number, parse_amount},
+    records::{DELIMITERS, Record, read_records, remove_comments},
+};
+
+const RECIPIENT_NAMES: &[&str] = &["to", "address", "recipient"];
+/// How many title rows may precede the header.
+const MAX_TITLE_ROWS: usize = 20;
+const MAX_REPORTED_ERRORS: usize = 20;
+
+/// The rules that differ between the kinds of file.
+pub struct Schema {
+    /// The columns, for error messages.
+    description: &'static str,
+    amount_names: &'static [&'static str],
+    reference_names: &'static [&'static str],
+    min_amount: u64,
+    /// Whether a line that starts with `#` and contains no address is a comment.
+    has_comments: bool,
+}
+
+/// The file of `rubicon pay --batch`.
+pub const PAYOUTS: Schema = Schema {
+    description: "to, amount and optionally reference",
+    amount_names: &["amount"],
+    reference_names: &["reference", "ref", "memo"],
+    min_amount: 1,
+    has_comments: false,
+};
+
+/// The file of `rubicon genesis --balances`.
+pub const BALANCES: Schema = Schema {
+    description: "address and balance",
+    amount_names: &["balance"],
+    reference_names: &[],
+    min_amount: 0,
+    has_comments: true,
+};
+
+/// One payout or opening balance.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    /// The row's number in a spreadsheet, from 1.
+    pub number: usize,
+    pub recipient: Address,
+    pub amount: u64,
+    pub reference: String,
+}
+
+/// A checked file.
+#[derive(Debug)]
+pub struct Sheet {
+    /// The cells of the header row, if there is one.
+    pub column_names: Vec<String>,
+    pub rows: Vec<Row>,
+    /// Covers the text that `rows` omits: titles, the header and the other columns.
+    pub notes_hash: Hash,
+}
+
+/// The index of each column.
+struct Columns {
+    recipient: usize,
+    amount: usize,
+    reference: Option<usize>,
+    count: usize,
+}
+
+impl Columns {
+    const WITHOUT_HEADER: Self = Self {
+        recipient: 0,
+        amount: 1,
+        reference: None,
+        count: 2,
+    };
+
+    fn is_read(&self, index: usize) -> bool {
+        [Some(self.recipient), Some(self.amount), self.reference].contains(&Some(index))
+    }
+}
+
+/// Reads and checks a whole file. The error lists the invalid rows.
+pub fn read_sheet(path: &Path, schema: &Schema) -> Result<Sheet> {
+    let read = || parse_sheet(&std::fs::read(path)?, schema);
+    read().with_context(|| path.display().to_string())
+}
+
+fn parse_sheet(bytes: &[u8], schema: &Schema) -> Result<Sheet> {
+    let (mut text, _, _) = encoding_rs::UTF_8.decode(bytes);
+    if schema.has_comments {
+        text = remove_comments(&text).into();
+    }
+    let (delimiter, columns, first_index) = find_layout(&text, schema)?;
+    let records: Vec<_> = read_records(&text, delimiter).collect();
+    let (headings, records) = records.split_at(first_index);
+    let other_cells = (records.iter())
+        .flat_map(|record| record.cells.iter().enumerate())
+        .filter_map(|(index, cell)| (!columns.is_read(index)).then_some(cell));
+    let notes = headings
+        .iter()
+        .flat_map(|record| &record.cells)
+        .chain(other_cells);
+    let notes: Vec<_> = notes.filter(|cell| !cell.is_empty()).collect();
+    let header = headings.last().into_iter().flat_map(|record| &record.cells);
+    Ok(Sheet {
+        column_names: header.map(str::to_owned).collect(),
+        rows: parse_rows(records, &columns, schema)?,
+        notes_hash: Hash::of_value("rubicon/sheet-notes", &notes),
+    })
+}
+
+/// Returns the delimiter, the columns and the index of the first data record.
+fn find_layout(text: &str, schema: &Schema) -> Result<(char, Columns, usize)> {
+    let mut context = None;
+    for delimiter in DELIMITERS {
+        for (index, record) in read_records(text, delimiter)
+            .take(MAX_TITLE_ROWS + 1)
+            .enumerate()
+        {
+            if record.count_address_lines() > 0 {
+                let starts_with_address = record.get_cell(0).to_lowercase().starts_with("rub1");
+                if index == 0 && record.cells.len() == 2 && starts_with_address {
+                    return Ok((delimiter, Columns::WITHOUT_HEADER, 0));
+                }
+                context.get_or_insert(format!("row {} has an address; above it, ", record.number));
+                break;
+            }
+            if let Some(columns) = parse_header(&record.cells, schema)? {
+                return Ok((delimiter, columns, index + 1));
+            }
+        }
+    }
+    bail!(
+        "{}expected a CSV header row with the columns {}",
+        context.unwrap_or_default(),
+        schema.description
+    )
+}
+
+fn parse_header(record: &StringRecord, schema: &Schema) -> Result<Option<Columns>> {
+    let find_column = |names: &[&str]| {
+        let is_named = |index: &usize| {
+            names
+                .iter()
+                .any(|name| record[*index].eq_ignore_ascii_case(name))
+        };
+        match (0..record.len()).filter(is_named).collect::<Vec<_>>()[..] {
+            [first, second, ..] => bail!(
+                "the columns {:?} and {:?} mean the same; rename the one to ignore",
+                &record[first],
+                &record[second]
+            ),
+            ref indexes => Ok(indexes.first().copied()),
+        }
+    };
+    let (Some(recipient), Some(amount)) = (
+        find_column(RECIPIENT_NAMES)?,
+        find_column(schema.amount_names)?,
+    ) else {
+        return Ok(None);
+    };
+    Ok(Some(Columns {
+        recipient,
+        amount,
+        reference: find_column(schema.reference_names)?,
+        count: record.len(),
+    }))
+}
+
+fn parse_rows(records: &[Record], columns: &Columns, schema: &Schema) -> Result<Vec<Row>> {
+    let is_next_column_numeric = is_next_column_numeric(records, columns.amount);
+    let (mut rows, mut errors) = (Vec::with_capacity(records.len()), Vec::new());
+    for record in records {
+        let row = check_cells(record, columns, is_next_column_numeric)
+            .and_then(|()| parse_row(record, columns, schema));
+        match row {
+            Ok(row) => rows.push(row),
+            Err(error) => errors.push(format!("\n  row {}: {error}", record.number)),
+        }
+    }
+    match errors.len() {
+        0 if rows.is_empty() => bail!("the file has no rows below its header"),
+        0 => Ok(rows),
+        count => bail!(
+            "{count} of {} rows are invalid, so none was used:{}",
+            records.len(),
+            errors[..count.min(MAX_REPORTED_ERRORS)].concat()
+        ),
+    }
+}
+
+/// Whether the column after the amounts has numbers of its own, such as invoice numbers: one in
+/// every row, and not only such as could continue the amount.
+fn is_next_column_numeric(records: &[Record], amount_index: usize) -> bool {
+    let mut pairs = (records.iter()).map(|record| {
+        (
+            record.get_cell(amount_index),
+            record.get_cell(amount_index + 1),
+        )
+    });
+    pairs.clone().all(|(_, next)| next.parse::<u128>().is_ok())
+        && pairs.any(|(amount, next)| !is_split_number(amount, next))
+}
+
+/// Checks that the record's division into cells is the only one that a person could read.
+fn check_cells(record: &Record, columns: &Columns, is_next_column_numeric: bool) -> Result<()> {
+    ensure!(
+        record.count_address_lines() <= 1,
+        "a quoted cell runs on into the next row; check for an unclosed quote"
+    );
+    ensure!(
+        record.cells.len() <= columns.count,
+        "found {} cells, expected {}; quote values that contain the delimiter, and delete trailing delimiters",
+        record.cells.len(),
+        columns.count
+    );
+    let (amount, next) = (
+        record.get_cell(columns.amount),
+        record.get_cell(columns.amount + 1),
+    );
+    if !is_next_column_numeric && is_split_number(amount, next) {
+        let joined = format!("{amount},{next}");
+        ensure!(
+            !record.text.contains(&joined),
+            "{joined:?} could be one amount or two cells; write the amount in digits only, and \
+             either quote {next:?} or make the amount the last column"
+        );
+    }
+    Ok(())
+}
+
+fn parse_row(record: &Record, columns: &Columns, schema: &Schema) -> Result<Row> {
+    let reference = columns.reference.map_or("", |index| record.get_cell(index));
+    if reference.contains(char::REPLACEMENT_CHARACTER) {
+        bail!("reference {reference:?} is not UTF-8; save the file as \"CSV UTF-8\"");
+    }
+    if reference.len() > MAX_REFERENCE_BYTES {
+        bail!(
+            "reference {reference:?} has {} bytes; the limit is {MAX_REFERENCE_BYTES}",
+            reference.len()
+        );
+    }
+    Ok(Row {
+        number: record.number,
+        recipient: parse_recipient(record.get_cell(columns.recipient))?,
+        amount: parse_amount(record.get_cell(columns.amount), schema.min_amount)?,
+        reference: reference.to_owned(),
+    })
+}
+
+fn parse_recipient(text: &str) -> Result<Address> {
+    ensure!(
+        text.to_lowercase().starts_with("rub"),
+        "the recipient is {text:?}; expected an address (rub1...). Delete totals and notes"
+    );
+    let address: Address = text.parse().map_err(|error| anyhow!("{text:?}: {error}"))?;
+    address.check_recipient()?;
+    Ok(address)
+}

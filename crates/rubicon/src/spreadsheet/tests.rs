@@ -1,0 +1,183 @@
+use super::*;
+
+const RECIPIENT: Address = Address([9; 32]);
+
+fn parse_template(template: &str) -> Result<Vec<(usize, u64, String)>> {
+    parse_with_schema(template, &PAYOUTS)
+}
+
+fn parse_with_schema(template: &str, schema: &Schema) -> Result<Vec<(usize, u64, String)>> {
+    let rows = parse_sheet(
+        template.replace('@', &RECIPIENT.to_string()).as_bytes(),
+        schema,
+    )?
+    .rows;
+    assert!(rows.iter().all(|row| row.recipient == RECIPIENT));
+    Ok(rows
+        .into_iter()
+        .map(|row| (row.number, row.amount, row.reference))
+        .collect())
+}
+
+#[test]
+fn spreadsheet_layouts_give_the_same_payout() {
+    for (template, number) in [
+        ("to,amount,reference\n@,1500,May", 2),
+        (
+            "\u{feff}Address;Amount;Memo;;\r\n@;1.500,00;May;;\r\n;;;;\r\n",
+            2,
+        ),
+        (
+            "sep=\t\r\nPayouts\r\n\r\n name \t REFERENCE \tamount\tto\r\n\r\nAda\tMay\t1 500\t @ ",
+            6,
+        ),
+        ("name,to,amount,reference\n\"Ada\nLovelace\",@,1500,May", 2),
+        ("to,amount,reference\r\r\"@\",\"1,500.00\",\"May\"\r", 3),
+    ] {
+        let expected = [(number, 1500, "May".to_owned())];
+        assert_eq!(parse_template(template).unwrap(), expected, "{template:?}");
+    }
+    assert_eq!(parse_template("@,5\n@,6").unwrap().len(), 2);
+}
+
+#[test]
+fn balances_may_be_zero_and_have_comments_but_not_be_absent() {
+    for (template, number, balance) in [
+        ("address,balance\r\n# treasury, \"main\r\n@, 7\n", 3, 7),
+        ("customer,address,balance\n#1042,@,200", 2, 200),
+        ("#,address,balance\n1,@,200", 2, 200),
+        ("# reserved\n@,0", 2, 0),
+        (
+            "\u{feff}Balance;Memo;Address\r\n1 500;unused;@\r\n;;\r\n",
+            2,
+            1500,
+        ),
+    ] {
+        let expected = [(number, balance, String::new())];
+        assert_eq!(
+            parse_with_schema(template, &BALANCES).unwrap(),
+            expected,
+            "{template:?}"
+        );
+    }
+    for (template, expected) in [
+        ("@,7\n@,-1", "row 2"),
+        (
+            "address,balance,note\n@,250,000",
+            "row 2: \"250,000\" could be one",
+        ),
+        ("address,balance\n@,1\n# @,2", "row 3"),
+        ("address,balance\n", "no rows"),
+        ("", "address and balance"),
+    ] {
+        let message = parse_with_schema(template, &BALANCES)
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected), "{template:?}: {message}");
+    }
+}
+
+#[test]
+fn utf16_with_byte_order_mark_is_decoded() {
+    let text = format!("\u{feff}to\tamount\treference\r\n{RECIPIENT}\t9\tZoë\r\n");
+    let bytes: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(
+        parse_sheet(&bytes, &PAYOUTS).unwrap().rows[0].reference,
+        "Zoë"
+    );
+}
+
+#[test]
+fn ambiguous_or_invalid_files_name_the_cause() {
+    for (template, expected) in [
+        (
+            "to,amount\n@,5\n@,\"1,234\"",
+            "row 3: amount \"1,234\" could be a fraction",
+        ),
+        ("to,amount\n@,1.000", "could be a fraction"),
+        ("to,amount\n@,12.50", "expected a whole number"),
+        ("to,amount\n@,1.2E+15", "may have been rounded"),
+        ("to,amount,name\n@,5,\"Ada\n@,6,Bob", "unclosed quote"),
+        ("to,amount\n@,5\nTotal,5", "Delete totals"),
+        ("to,amount\n@,-5", "expected a whole number"),
+        ("to,amount\n@,0", "expected a whole number"),
+        ("to,amount\n@,1,000", "found 3 cells"),
+        ("to,amount,reference\n@,5,\n@,1,000,", "found 4 cells"),
+        ("to,amount\n@x,5", "checksum"),
+        ("@x,5\n@,6", "row 1"),
+        (
+            "@,5,May\nto,amount,reference\n@,6,June",
+            "expected a CSV header",
+        ),
+        ("Ada,@,5\nname,to,amount\nZoe,@,6", "expected a CSV header"),
+        ("Paid from,@\nto,amount\n@,5", "row 1 has an address"),
+        ("to,amount,\"note\n@,5,\"\n@,6,", "row 1 has an address"),
+        ("to,amount,reference\n@,1,700.00,", "row 2: found 4 cells"),
+        (
+            "to,invoice,amount,note\n@,1,2,5000,",
+            "row 2: found 5 cells",
+        ),
+        (
+            "to,amount,reference\n@,1,700.00",
+            "row 2: \"1,700.00\" could be one",
+        ),
+        (
+            "to,amount,reference\n@,12,50",
+            "row 2: \"12,50\" could be one",
+        ),
+        (
+            "to,amount,note\n@,1,500 EUR",
+            "row 2: \"1,500 EUR\" could be one",
+        ),
+        (
+            "to,amount,reference\n@,5,7\n@,6\n@,1,500",
+            "row 4: \"1,500\" could be one",
+        ),
+        ("to,amount,note\n@,100,\"\n@,200,\"", "row 2: a quoted cell"),
+        (
+            "name,to,amount\n\"Ada,@,5\nBob\",@,6",
+            "row 2: a quoted cell",
+        ),
+        ("to,address,amount\n@,@,5", "mean the same"),
+        ("to,amount\n", "no rows below its header"),
+    ] {
+        let message = parse_template(template).unwrap_err().to_string();
+        assert!(message.contains(expected), "{template:?}: {message}");
+    }
+}
+
+#[test]
+fn numeric_references_are_read_when_they_cannot_be_part_of_the_amounts() {
+    for template in [
+        "to,amount,reference\n@,250,\"101\"",
+        "to,amount,reference\n@, 250, 101",
+        "to;amount;reference\n@;250;101",
+        "to,amount,reference\n@,250,101\n@,5000,102",
+    ] {
+        let rows = parse_template(template).unwrap();
+        assert_eq!(rows[0], (2, 250, "101".to_owned()), "{template:?}");
+    }
+}
+
+#[test]
+fn notes_hash_covers_titles_and_other_columns_but_not_formatting() {
+    let hash_notes = |template: &str| {
+        let text = template.replace('@', &RECIPIENT.to_string());
+        parse_sheet(text.as_bytes(), &PAYOUTS).unwrap().notes_hash
+    };
+    let original = hash_notes("2027\nperiod,to,amount\nMay,@,1000");
+    assert_eq!(
+        original,
+        hash_notes("2027;;\r\n\r\nperiod;to;amount\r\n\"May\";@;1 000\r\n")
+    );
+    assert_ne!(original, hash_notes("2027\nperiod,to,amount\nJune,@,1000"));
+    assert_ne!(original, hash_notes("2028\nperiod,to,amount\nMay,@,1000"));
+}
+
+#[test]
+fn recipient_that_anyone_can_sign_for_is_refused() {
+    for schema in [&PAYOUTS, &BALANCES] {
+        let error = parse_with_schema(&format!("@,5\n{},5", Address([0; 32])), schema).unwrap_err();
+        assert!(error.to_string().contains("row 2"), "{error}");
+    }
+}
