@@ -2,7 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, join_all},
+    stream::FuturesUnordered,
+};
 use rubicon_master::MasterState;
 use rubicon_types::{CreditSet, ShardId, SignedPayment, decode, encode};
 use tokio::time::timeout;
@@ -18,7 +22,7 @@ use crate::{
 
 /// How long a status read waits for the master state that a gateway has reported.
 const STATE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a status read waits for the proofs of executed credits.
+/// How long a status or receipt waits for the proofs of executed credits.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A query with the logical times that bounced, and the master height of their proof.
@@ -110,24 +114,9 @@ impl<T> Settler<T> {
     }
 }
 
-/// Retries without limit: a final header has shown that the credits were executed.
 async fn answer_query(client: Client, query: CreditQuery) -> QueryAnswer {
-    let mut backoff = Backoff::default();
-    loop {
-        let permit = client
-            .get_call_limits(query.shard)
-            .settlements
-            .acquire()
-            .await;
-        match client.fetch_settlement(query.shard, &query.set).await {
-            Ok((evidence, bounced_lts)) => {
-                return (query, bounced_lts, evidence.block.master_height());
-            }
-            Err(error) => tracing::debug!(shard = %query.shard, %error, "no settlement proof"),
-        }
-        drop(permit);
-        backoff.wait().await;
-    }
+    let (evidence, bounced_lts) = client.wait_for_proof(&query).await;
+    (query, bounced_lts, evidence.block.master_height())
 }
 
 impl Client {
@@ -153,20 +142,23 @@ impl Client {
             .with_id(payment.id())
     }
 
-    /// Returns `debited`, or its settlement if the current master state shows every credit as
+    /// Returns `decided`, or its settlement if it is a debit whose credits the master state shows as
     /// executed. Behind a gateway, it first waits for the state at `reported_height`.
     pub(crate) async fn check_settlement(
         &self,
         payment: &SignedPayment,
-        debited: PaymentResult,
+        decided: PaymentResult,
         reported_height: u64,
     ) -> PaymentResult {
+        if decided.status() != PaymentStatus::Debited {
+            return decided;
+        }
         let mut position = self.verifier().get_newest_position();
         if !self.is_direct() && reported_height > position.height {
             position.height = reported_height;
         }
         let mut settler = Settler::new(self.clone());
-        settler.add_debit((), payment, debited.clone());
+        settler.add_debit((), payment, decided.clone());
         if let Ok(state) = timeout(STATE_TIMEOUT, self.wait_for_state(position)).await {
             settler.apply_state(&state);
         }
@@ -180,7 +172,7 @@ impl Client {
             .tracker
             .take_results()
             .pop()
-            .map_or(debited, |((), result)| result)
+            .map_or(decided, |((), result)| result)
     }
 
     /// Fetches and verifies the proof of which credits of one block their recipients took.
@@ -195,8 +187,33 @@ impl Client {
         })
     }
 
+    /// Returns the proofs for `queries`, whose credits have been executed, or none after a timeout.
+    pub(crate) async fn fetch_proofs(&self, queries: &[CreditQuery]) -> Vec<SettlementEvidence> {
+        let fetch_all = join_all(queries.iter().map(|query| self.wait_for_proof(query)));
+        let answers = timeout(PROOF_TIMEOUT, fetch_all).await.unwrap_or_default();
+        answers.into_iter().map(|(evidence, _)| evidence).collect()
+    }
+
+    /// Retries without limit: a final header has shown that the credits were executed.
+    async fn wait_for_proof(&self, query: &CreditQuery) -> (SettlementEvidence, Vec<u64>) {
+        let mut backoff = Backoff::default();
+        loop {
+            let permit = self
+                .get_call_limits(query.shard)
+                .settlements
+                .acquire()
+                .await;
+            match self.fetch_settlement(query.shard, &query.set).await {
+                Ok(answer) => return answer,
+                Err(error) => tracing::debug!(shard = %query.shard, %error, "no settlement proof"),
+            }
+            drop(permit);
+            backoff.wait().await;
+        }
+    }
+
     /// Returns a valid proof for `credits` to `shard`, and the logical times that bounced.
-    pub(crate) async fn fetch_settlement(
+    async fn fetch_settlement(
         &self,
         shard: ShardId,
         credits: &CreditSet,

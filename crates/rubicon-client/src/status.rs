@@ -33,7 +33,7 @@ pub(crate) struct Decision {
     pub result: PaymentResult,
     pub evidence: Evidence,
     /// The server's unproved `settled_master_height`.
-    reported_settlement_height: u64,
+    pub reported_settlement_height: u64,
 }
 
 pub(crate) enum Lookup {
@@ -121,11 +121,9 @@ impl Client {
             Lookup::Decided(decision) => *decision,
             Lookup::Undecided(result) => return Ok(result),
         };
-        if result.status() == PaymentStatus::Debited {
-            result = self
-                .check_settlement(&payment, result, reported_settlement_height)
-                .await;
-        }
+        result = self
+            .check_settlement(&payment, result, reported_settlement_height)
+            .await;
         result.evidence = encode(&evidence).into();
         Ok(result.with_id(payment.id()))
     }

@@ -1,6 +1,5 @@
 //! Assembles proofs from the evidence of collators and indexers.
 
-use futures::future::join_all;
 use rubicon_types::{Address, Hash, ShardSet, encode};
 
 use super::Subject;
@@ -30,7 +29,7 @@ impl Client {
             payment,
             result,
             mut evidence,
-            ..
+            reported_settlement_height,
         } = self.find_execution(locator).await?;
         evidence.payment = payment.as_bytes().to_vec();
         evidence.accounts.clear();
@@ -43,23 +42,14 @@ impl Client {
         });
         evidence.outcomes.truncate(1);
 
-        let mut tracker = self.verifier().track_credits(&payment, &result);
-        let shards = ShardSet::all(self.shard_count());
-        let queries: Vec<_> = shards
-            .iter()
-            .flat_map(|shard| tracker.take_queries(shard))
-            .collect();
-        let answers = join_all(
-            queries
-                .iter()
-                .map(|query| self.fetch_settlement(query.shard, &query.set)),
-        )
-        .await;
-        let settlements: Vec<_> = answers
-            .into_iter()
-            .flatten()
-            .map(|(settlement, _)| settlement)
-            .collect();
+        let status = self.check_settlement(&payment, result.clone(), reported_settlement_height);
+        let mut queries = Vec::new();
+        if status.await.status() != PaymentStatus::Debited {
+            let mut tracker = self.verifier().track_credits(&payment, &result);
+            let shards = ShardSet::all(self.shard_count());
+            queries.extend(shards.iter().flat_map(|shard| tracker.take_queries(shard)));
+        }
+        let settlements = self.fetch_proofs(&queries).await;
         let result = self
             .verifier()
             .apply_settlements(&payment, result, &settlements)?;

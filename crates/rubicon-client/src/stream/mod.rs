@@ -23,6 +23,9 @@ use crate::{
 
 /// The responses that wait for a lane's prover.
 const MAX_QUEUED_RESPONSES: usize = 4;
+/// By how much the evidence of a stream's unread results may exceed the size of their payments.
+/// Further results lose their evidence, which `GetStatus` still has.
+const MAX_EXCESS_EVIDENCE_BYTES: usize = 4 << 20;
 /// What an unanswered payment or an unread result occupies besides the payment's encoding.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
@@ -93,6 +96,7 @@ pub struct PaymentSender {
     lanes: Vec<Option<mpsc::UnboundedSender<Batch>>>,
     /// Bounds the lanes' queues and the result queue together.
     capacity: Arc<Semaphore>,
+    evidence_capacity: Arc<Semaphore>,
     results: mpsc::UnboundedSender<ResultBatch>,
 }
 
@@ -104,7 +108,8 @@ pub struct ResultReceiver {
 }
 
 type Batch = (Vec<Submission>, Capacity);
-type ResultBatch = (SubmitResponse, Capacity);
+/// A response with what its payments and its evidence occupy.
+type ResultBatch = (SubmitResponse, [Capacity; 2]);
 
 impl Client {
     /// Opens an ordered submission stream for any shards, with its own connections. It connects on
@@ -122,6 +127,7 @@ impl Client {
             options,
             lanes: vec![None; lane_count.into()],
             capacity: capacity.clone(),
+            evidence_capacity: Arc::new(Semaphore::new(MAX_EXCESS_EVIDENCE_BYTES)),
             results: result_sender,
         };
         (sender, ResultReceiver { results, capacity })
@@ -186,7 +192,14 @@ impl PaymentSender {
                 answer_sender,
             );
             tokio::spawn(lane.run());
-            tokio::spawn(Prover::new(self.client.clone(), self.results.clone()).run(answers));
+            tokio::spawn(
+                Prover::new(
+                    self.client.clone(),
+                    self.results.clone(),
+                    self.evidence_capacity.clone(),
+                )
+                .run(answers),
+            );
             sender
         }))
     }
@@ -202,7 +215,7 @@ impl ResultReceiver {
         Some(self.recv_with_evidence().await?.results)
     }
 
-    /// Like [`recv`](Self::recv), with the evidence of every result that did not wait for credits.
+    /// Like [`recv`](Self::recv), with the evidence of the results that did not wait for credits.
     pub async fn recv_with_evidence(&mut self) -> Option<SubmitResponse> {
         self.results
             .recv()
@@ -217,7 +230,7 @@ impl Drop for ResultReceiver {
     }
 }
 
-/// A part of a stream's `max_unanswered_bytes`, which is freed when it is dropped.
+/// A part of one of a stream's byte limits, which is freed when it is dropped.
 #[derive(Debug, Default)]
 struct Capacity(Option<OwnedSemaphorePermit>);
 

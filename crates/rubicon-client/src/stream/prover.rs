@@ -3,12 +3,15 @@
 //! A response's own evidence usually decides all of its payments. The others are looked up on every
 //! server, beside the remaining results.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use rubicon_types::{SignedPayment, decode, encode};
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::Instant,
+};
 
 use super::{Capacity, ResultBatch, Submission};
 use crate::{
@@ -47,18 +50,24 @@ pub(super) struct Prover {
     results: mpsc::UnboundedSender<ResultBatch>,
     /// What the payments without a delivered result occupy.
     capacity: Capacity,
+    evidence_capacity: Arc<Semaphore>,
     settler: Settler<Ticket>,
     queued_lookups: VecDeque<(Ticket, SignedPayment, Instant)>,
     lookups: FuturesUnordered<BoxFuture<'static, (Ticket, Lookup)>>,
 }
 
 impl Prover {
-    pub fn new(client: Client, results: mpsc::UnboundedSender<ResultBatch>) -> Self {
+    pub fn new(
+        client: Client,
+        results: mpsc::UnboundedSender<ResultBatch>,
+        evidence_capacity: Arc<Semaphore>,
+    ) -> Self {
         Self {
             settler: Settler::new(client.clone()),
             client,
             results,
             capacity: Capacity::default(),
+            evidence_capacity,
             queued_lookups: VecDeque::new(),
             lookups: FuturesUnordered::new(),
         }
@@ -174,13 +183,21 @@ impl Prover {
                             ..result
                         }
                     });
-            let response = SubmitResponse {
+            let mut response = SubmitResponse {
                 results: results.collect(),
-                evidence: evidence.clone(),
+                evidence: Bytes::new(),
             };
-            let _ = self
-                .results
-                .send((response, self.capacity.split(byte_count)));
+            let excess_bytes = evidence.len().saturating_sub(byte_count) as u32;
+            let permit = self
+                .evidence_capacity
+                .clone()
+                .try_acquire_many_owned(excess_bytes)
+                .ok();
+            if permit.is_some() {
+                response.evidence = evidence.clone();
+            }
+            let capacities = [self.capacity.split(byte_count), Capacity(permit)];
+            let _ = self.results.send((response, capacities));
         }
     }
 }
