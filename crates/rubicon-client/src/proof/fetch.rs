@@ -61,7 +61,6 @@ impl Client {
             result: Some(result.with_id(payment.id())),
             payment: payment.as_bytes().clone(),
             evidence: encode(&self.verifier().add_epoch_starts(subject)).into(),
-            ..Receipt::default()
         })
     }
 
