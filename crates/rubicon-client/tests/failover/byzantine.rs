@@ -45,7 +45,7 @@ fn create_false_summaries() -> [MasterSummary; 5] {
         ..MasterSummary::default()
     };
     let forged_block = finalize_state(&state, &SecretKey::from_seed(&[8; 32]));
-    let final_state = create_state(2, 0, 0);
+    let final_state = create_state(3, 0, 0);
     let final_block = finalize_state(&final_state, &key);
     let mut altered_state = final_state.clone();
     altered_state.shards[0].owner = 1;
