@@ -10,6 +10,7 @@ mod http;
 mod limits;
 mod multiplexer;
 mod router;
+mod stream_shares;
 mod submit_stream;
 
 use std::{sync::Arc, time::Duration};

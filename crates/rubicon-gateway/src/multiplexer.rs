@@ -11,30 +11,58 @@ use rubicon_client::{
     Client, ClientError, Code, PaymentSender, ResultReceiver, StreamOptions, Submission,
     proto::{PaymentResult, PaymentStatus, Reason, WaitLevel},
 };
-use rubicon_types::SignedPayment;
+use rubicon_types::{ShardId, SignedPayment, TICK_MS};
 use tokio::sync::watch;
+
+use crate::{
+    stream_shares::{Claim, StreamShares},
+    submit_stream::PAYMENT_OVERHEAD_BYTES,
+};
 
 const MAX_UNANSWERED_BYTES: u32 = 16 << 20;
 
 /// The payments on the streams. Callers that send the same bytes share one entry.
-#[derive(Default)]
 struct Submissions {
     next_tag: u64,
-    payments: HashMap<u64, Bytes>,
+    payments: HashMap<u64, (Bytes, ShardId, Claim)>,
+    /// By shard.
+    shares: Vec<StreamShares>,
     results: HashMap<Bytes, watch::Sender<PaymentResult>>,
 }
 
 impl Submissions {
-    fn add_payment(&mut self, payment: &Bytes) -> (u64, watch::Receiver<PaymentResult>) {
+    fn new(shard_count: u8) -> Self {
+        let create_shares = |_| StreamShares::new(MAX_UNANSWERED_BYTES as usize);
+        Self {
+            next_tag: 0,
+            payments: HashMap::new(),
+            shares: (0..shard_count).map(create_shares).collect(),
+            results: HashMap::new(),
+        }
+    }
+
+    /// Returns `None` if `claim` exceeds its share of the stream of `shard`.
+    fn add_payment(
+        &mut self,
+        payment: &Bytes,
+        shard: ShardId,
+        claim: Claim,
+    ) -> Option<(u64, watch::Receiver<PaymentResult>)> {
+        if !self.shares[shard.index()].add_claim(&claim) {
+            return None;
+        }
         let (sender, receiver) = watch::channel(PaymentResult::default());
         self.next_tag += 1;
-        self.payments.insert(self.next_tag, payment.clone());
+        self.payments
+            .insert(self.next_tag, (payment.clone(), shard, claim));
         self.results.insert(payment.clone(), sender);
-        (self.next_tag, receiver)
+        Some((self.next_tag, receiver))
     }
 
     fn remove_payment(&mut self, tag: u64) -> Option<watch::Sender<PaymentResult>> {
-        self.results.remove(&self.payments.remove(&tag)?)
+        let (payment, shard, claim) = self.payments.remove(&tag)?;
+        self.shares[shard.index()].remove_claim(&claim);
+        self.results.remove(&payment)
     }
 }
 
@@ -62,7 +90,7 @@ impl Multiplexer {
         Self {
             client: client.clone(),
             streams: (0..client.shard_count()).map(|_| None.into()).collect(),
-            submissions: Arc::default(),
+            submissions: Arc::new(Submissions::new(client.shard_count()).into()),
         }
     }
 
@@ -73,7 +101,12 @@ impl Multiplexer {
         payment: &SignedPayment,
         client_id: u64,
     ) -> Result<PaymentResult, ClientError> {
-        let mut result = self.send_once(payment, client_id).await?;
+        let Some(mut result) = self.send_once(payment, client_id).await? else {
+            return Ok(PaymentResult {
+                retry_after_ms: 2 * TICK_MS as u32,
+                ..PaymentResult::from_refusal(Reason::Overloaded)
+            });
+        };
         (result.changed().await)
             .map_err(|error| ClientError::new(Code::Internal, error.to_string()))?;
         Ok(result.borrow().clone())
@@ -83,13 +116,24 @@ impl Multiplexer {
         &self,
         payment: &SignedPayment,
         client_id: u64,
-    ) -> Result<watch::Receiver<PaymentResult>, ClientError> {
+    ) -> Result<Option<watch::Receiver<PaymentResult>>, ClientError> {
         let shard = payment.sender().shard(self.client.shard_count());
         let mut stream = self.streams[shard.index()].lock().await;
         if let Some(result) = self.submissions.lock().results.get(payment.as_bytes()) {
-            return Ok(result.subscribe());
+            return Ok(Some(result.subscribe()));
         }
-        let (tag, result) = self.submissions.lock().add_payment(payment.as_bytes());
+        let claim = Claim {
+            client: (client_id >> 32) as u32,
+            sender: payment.sender(),
+            byte_count: payment.as_bytes().len() + PAYMENT_OVERHEAD_BYTES,
+        };
+        let Some((tag, result)) =
+            self.submissions
+                .lock()
+                .add_payment(payment.as_bytes(), shard, claim)
+        else {
+            return Ok(None);
+        };
         let unsent = UnsentPayment {
             submissions: &self.submissions,
             tag,
@@ -103,7 +147,7 @@ impl Multiplexer {
             .send_to_shard(shard, vec![submission])
             .await?;
         std::mem::forget(unsent);
-        Ok(result)
+        Ok(Some(result))
     }
 
     fn open_stream(&self) -> PaymentSender {

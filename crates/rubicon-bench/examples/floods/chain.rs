@@ -27,7 +27,9 @@ pub fn create_spec(flood: Flood, payment_count: usize) -> (ChainSpec, Vec<Secret
             let accounts = spec.opening_balances[..FLOOD_ACCOUNT_COUNT].iter_mut();
             accounts.for_each(|(_, balance)| *balance = 1);
         }
-        Flood::BlockWork | Flood::BlockWorkViaGateway => spec.limits.max_external_work = 100_000,
+        Flood::BlockWork | Flood::BlockWorkViaGateway | Flood::BlockWorkViaHttp => {
+            spec.limits.max_external_work = 100_000
+        }
         Flood::BlockBytes => spec.limits.max_external_bytes = 256 << 10,
         _ => {}
     }

@@ -11,18 +11,21 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, future::try_join_all, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use rubicon_client::proto::{MAX_REQUEST_BYTES, SubmitRequest, rubicon_client::RubiconClient};
 use rubicon_deploy::RoleKind::{self, Collator, Gateway, Indexer};
-use rubicon_types::{Address, Hash};
+use rubicon_types::{Address, Hash, SignedPayment};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     time::sleep,
 };
 
-use crate::chain::{Chain, FLOOD_ACCOUNT_COUNT};
+use crate::{
+    chain::{Chain, FLOOD_ACCOUNT_COUNT},
+    ordinary::pay_over_http,
+};
 
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const PAYMENTS_PER_S: u32 = 400;
@@ -53,6 +56,8 @@ pub enum Flood {
     BlockWork,
     /// The same through the gateway.
     BlockWorkViaGateway,
+    /// The same as single HTTP submissions, each on a new connection.
+    BlockWorkViaHttp,
     /// Such payouts on one connection: 10 times what `max_external_bytes` allows.
     BlockBytes,
     /// Such payouts of 1 unit to new addresses.
@@ -71,6 +76,7 @@ impl Flood {
             Self::UnfinishedBodies => (&[Gateway], 11_000),
             Self::IdleConnections => (&[Collator, Indexer], 2500),
             Self::IdleStreams => (&[Gateway], 200),
+            Self::BlockWorkViaHttp => (&[Gateway], 1),
             Self::Exports => (&[Gateway], 300),
             Self::EmptyPayments => (&[Gateway, Collator], 16),
             Self::BlockWork => (&[Collator], 100),
@@ -134,7 +140,14 @@ impl Worker {
                 self.submit_batches(stream::iter([vec![Bytes::new(); 2_000_000]]))
                     .await
             }
-            _ => self.submit_batches(self.create_payouts()).await,
+            Flood::BlockWorkViaHttp => self.post_payouts().await,
+            _ => {
+                self.submit_batches(
+                    self.create_payouts()
+                        .map(|payment| vec![payment.as_bytes().clone()]),
+                )
+                .await
+            }
         }
     }
 
@@ -212,7 +225,19 @@ impl Worker {
         Ok(())
     }
 
-    fn create_payouts(&self) -> impl Stream<Item = Vec<Bytes>> + Send + use<> {
+    async fn post_payouts(&self) -> Result<()> {
+        let post_payout = |payment| async move {
+            let is_settled = pay_over_http(&self.chain, &payment).await?;
+            self.count_answer(format!("is_settled {is_settled}"));
+            Ok(())
+        };
+        self.create_payouts()
+            .map(Ok)
+            .try_for_each_concurrent(None, post_payout)
+            .await
+    }
+
+    fn create_payouts(&self) -> impl Stream<Item = SignedPayment> + Send + use<> {
         static NEXT_SEQUENCE: AtomicU64 = AtomicU64::new(0);
         let interval = Duration::from_secs(1) * self.flood.get_workers().1 / PAYMENTS_PER_S;
         let state = (self.clone(), tokio::time::interval(interval));
@@ -231,7 +256,7 @@ impl Worker {
                 sequence,
                 recipients,
             );
-            Some((vec![payment.as_bytes().clone()], (worker, schedule)))
+            Some((payment, (worker, schedule)))
         })
     }
 }

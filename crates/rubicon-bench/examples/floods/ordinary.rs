@@ -65,7 +65,8 @@ async fn pay_over_stream(client: &Client, payment: &SignedPayment) -> Result<boo
         .any(|result| result.status() == PaymentStatus::Settled))
 }
 
-async fn pay_over_http(chain: &Chain, payment: &SignedPayment) -> Result<bool> {
+/// Returns whether `payment` has settled.
+pub async fn pay_over_http(chain: &Chain, payment: &SignedPayment) -> Result<bool> {
     let body = serde_json::to_string(&PaymentJson::new(&chain.id, payment))?;
     let request = format!(
         "POST /v1/payments HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}",
