@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
-use rubicon_types::{Genesis, MAX_SHARDS};
+use rubicon_types::{EpochConfig, MAX_SHARDS};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::faults::Fault;
@@ -215,7 +215,11 @@ impl Workload {
     }
 
     /// Replaces the workload's description of a chain with that of the chain that it runs on.
-    pub(crate) fn adapt_to_chain(&mut self, genesis: &Genesis, account_count: u64) -> Result<()> {
+    pub(crate) fn adapt_to_chain(
+        &mut self,
+        config: &EpochConfig,
+        account_count: u64,
+    ) -> Result<()> {
         let describe = |workload: &Self| {
             let Self {
                 shards,
@@ -229,17 +233,16 @@ impl Workload {
             )
         };
         let expected = describe(self);
-        self.shards = genesis.shard_count();
+        self.shards = config.shard_count();
         self.accounts = account_count
             .try_into()
             .context("the chain has too many test accounts")?;
-        self.validators = genesis.config.validators.len() as u16;
-        self.committee_size = genesis
-            .config
+        self.validators = config.validators.len() as u16;
+        self.committee_size = config
             .shards
             .first()
             .map(|shard| shard.committee.len() as u16);
-        self.execution_rounds = genesis.config.execution_rounds;
+        self.execution_rounds = config.execution_rounds;
         if describe(self) != expected {
             eprintln!(
                 "warning: the chain has {}; the workload names {expected}",

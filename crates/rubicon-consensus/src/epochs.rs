@@ -23,6 +23,8 @@ pub const EPOCH_CHANNEL: Channel = Channel {
     id: 12,
     lane: Lane::Control,
 };
+/// In the data directory of a validator that has approved a recovery, until that is applied.
+pub const APPROVAL_MARKER_FILE: &str = "approved_recovery";
 const MAX_STARTS_PER_RESPONSE: usize = 16;
 const SYNCED_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const UNSYNCED_POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -31,7 +31,9 @@ use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Genesis, SecretKey, Topology};
 
 use chain::Chain;
-pub use epochs::{EPOCH_CHANNEL, StoredEpochs, append_epoch_starts, read_epoch_starts};
+pub use epochs::{
+    APPROVAL_MARKER_FILE, EPOCH_CHANNEL, StoredEpochs, append_epoch_starts, read_epoch_starts,
+};
 pub use fork::read_fork_evidence;
 pub use handle::MasterChain;
 pub use history::{StoredHeights, read_stored_blocks};

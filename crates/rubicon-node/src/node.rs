@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use rubicon_admission::Admission;
-use rubicon_consensus::MasterChain;
-use rubicon_master::VoteSigner;
+use rubicon_consensus::{APPROVAL_MARKER_FILE, MasterChain};
+use rubicon_master::{Committees, VoteSigner};
 use rubicon_network::Network;
 use rubicon_replica::{Duty, GenesisStateLoader, ReplicaConfig, Replicas};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Disk, Location, RecordKey, Store, StoreConfig};
-use rubicon_types::{Genesis, Role, SecretKey, Topology};
+use rubicon_types::{Genesis, Role, SecretKey, Topology, VoteScheme};
 
 /// What a [`Node`] runs on.
 pub struct NodeParts {
@@ -208,14 +208,19 @@ async fn open_store(
     let chain_id = genesis.compute_chain_id();
     let open = || Store::open(runtime.clone(), disk.clone(), chain_id, config.clone());
     let (store, records) = open()?;
+    ensure!(
+        disk.open_file(APPROVAL_MARKER_FILE).is_err(),
+        "this validator has approved a recovery, so new blocks would be dropped; run `rubicon recover apply`, or delete the file {APPROVAL_MARKER_FILE} if the plan is abandoned"
+    );
     let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
+    let epoch = epochs.finality.latest_epoch();
+    if epoch.config.vote_scheme == VoteScheme::Bls && !genesis.is_test_chain {
+        Committees::verify_possession(&epoch.config)?;
+    }
     if !epochs.is_log_obsolete {
         return Ok((store, records));
     }
-    let (starts, epoch) = (
-        epochs.finality.list_epoch_starts(),
-        epochs.finality.latest_epoch().number(),
-    );
+    let (starts, epoch) = (epochs.finality.list_epoch_starts(), epoch.number());
     tracing::warn!(epoch, "retiring the data from before a recovery");
     store.close().await?;
     rubicon_store::retire_files(&*disk, runtime.read_wall_clock_us() / 1000)?;

@@ -9,12 +9,10 @@ use rubicon_client::credential::set_process_key;
 use rubicon_collator::SlotPool;
 use rubicon_deploy::{NodeConfig, NodeSetup, RoleKind};
 use rubicon_gateway::{Gateway, GatewayConfig};
-use rubicon_master::Committees;
 use rubicon_network::{Identity, Network};
 use rubicon_replica::GenesisStateLoader;
 use rubicon_runtime::{Runtime, RuntimeConfig};
 use rubicon_store::{FileDisk, StoreConfig};
-use rubicon_types::VoteScheme;
 
 use crate::{
     Node, NodeParts,
@@ -81,9 +79,6 @@ async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         topology,
         ..
     } = setup;
-    if genesis.config.vote_scheme == VoteScheme::Bls && !genesis.is_test_chain {
-        Committees::verify_possession(&genesis.config)?;
-    }
     let disk = FileDisk::open(&config.data_directory)?;
     let network = bind_network(runtime, setup)?;
     let node = Node::start(NodeParts {

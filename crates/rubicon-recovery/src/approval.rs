@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rubicon_consensus::APPROVAL_MARKER_FILE;
 use rubicon_deploy::{Deployment, RoleKind, files};
 use rubicon_master::MasterState;
 use rubicon_types::{Approval, Hash, SecretKey, compute_quorum};
@@ -154,10 +155,25 @@ impl Plan {
             record_path.display()
         );
         files::write_json(&record_path, &approval)?;
+        self.write_marker(validator)?;
         files::write_json(
             &self.get_approval_path(&self.directory, validator),
             &approval,
         )
+    }
+
+    /// Keeps `validator`, if it runs on this machine, from voting again in the epoch that ends.
+    fn write_marker(&self, validator: u16) -> Result<()> {
+        let consensus_node = self.deployment.topology.find_consensus_node(validator);
+        for (node, config) in list_local_replicas(&self.deployment)? {
+            if Some(node) == consensus_node {
+                files::write_json(
+                    &config.data_directory.join(APPROVAL_MARKER_FILE),
+                    &self.start.hash(),
+                )?;
+            }
+        }
+        Ok(())
     }
 
     fn get_approval_path(&self, directory: &Path, validator: u16) -> PathBuf {

@@ -182,7 +182,7 @@ impl<'a> Reader<'a> {
 
     fn get_shard(&self, shard: ShardId) -> &StoredShard {
         self.shards[shard.index()].get_or_init(|| StoredShard {
-            engine: create_engine(&self.chain.genesis.config, shard),
+            engine: create_engine(&self.chain.finality.latest_epoch().config, shard),
             archives: (self.chain.stores.iter())
                 .map(|(store, records)| Archive::new(store.clone(), shard, records))
                 .collect(),

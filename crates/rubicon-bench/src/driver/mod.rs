@@ -159,7 +159,7 @@ impl<'a> Run<'a> {
             }
         };
         workload.adapt_to_chain(
-            cluster.client.genesis(),
+            cluster.client.get_config(),
             cluster.opening_accounts.test_account_count,
         )?;
         let part = options.part.unwrap_or(Part::WHOLE);

@@ -312,7 +312,7 @@ impl Injector {
             eprintln!("warning: no validator reports a master leader, so validator 0 stands in");
         }
         Ok(Duties {
-            genesis: self.cluster.client.genesis(),
+            config: self.cluster.client.get_config(),
             topology: &self.cluster.topology,
             owners: summary
                 .shards

@@ -1,12 +1,12 @@
 //! Chooses the processes that a fault hits.
 
-use rubicon_types::{Genesis, NodeId, Role as NodeRole, Topology};
+use rubicon_types::{EpochConfig, NodeId, Role as NodeRole, Topology};
 
 use super::{Fault, Role, Selection, list_shards};
 
 /// A chain, and who has which duty at one moment.
 pub(super) struct Duties<'a> {
-    pub genesis: &'a Genesis,
+    pub config: &'a EpochConfig,
     pub topology: &'a Topology,
     /// Each shard's owner, as a collator index.
     pub owners: Vec<u16>,
@@ -22,7 +22,7 @@ impl Duties<'_> {
         match fault.role {
             _ if fault.action.is_diff_fault() => self.list_collators(fault),
             Role::Collator | Role::Gateway => {
-                let shards = list_shards(fault.shard, self.genesis.shard_count());
+                let shards = list_shards(fault.shard, self.config.shard_count());
                 let owners = shards
                     .into_iter()
                     .map(|shard| self.owners[usize::from(shard)]);
@@ -48,7 +48,7 @@ impl Duties<'_> {
         match fault.role {
             Role::Collator | Role::Gateway => self.list_collators(fault),
             Role::MasterLeader => {
-                let validators = 0..self.genesis.config.validators.len() as u16;
+                let validators = 0..self.config.validators.len() as u16;
                 sort_nodes(
                     validators.filter_map(|validator| self.topology.find_consensus_node(validator)),
                 )
@@ -59,19 +59,19 @@ impl Duties<'_> {
 
     /// Lists the owners and standbys of the fault's shards.
     fn list_collators(&self, fault: &Fault) -> Vec<NodeId> {
-        let shards = list_shards(fault.shard, self.genesis.shard_count());
+        let shards = list_shards(fault.shard, self.config.shard_count());
         let collators = (shards.into_iter())
-            .flat_map(|shard| &self.genesis.config.shards[usize::from(shard)].collators);
+            .flat_map(|shard| &self.config.shards[usize::from(shard)].collators);
         sort_nodes(collators.filter_map(|collator| self.topology.find_collator(*collator)))
     }
 
     /// Prefers validators that no other fault is hitting, and then those that do not lead.
     fn choose_validators(&self, fault: &Fault, fault_index: usize) -> Vec<u16> {
         let mut validators: Vec<u16> = match fault.shard {
-            Some(Selection::Number(shard)) => self.genesis.config.shards[usize::from(shard)]
-                .committee
-                .clone(),
-            _ => (0..self.genesis.config.validators.len() as u16).collect(),
+            Some(Selection::Number(shard)) => {
+                self.config.shards[usize::from(shard)].committee.clone()
+            }
+            _ => (0..self.config.validators.len() as u16).collect(),
         };
         let rotation = fault_index % validators.len();
         validators.rotate_left(rotation);

@@ -73,6 +73,10 @@ fn operators_with_one_key_each_recover_from_a_restored_quorum() {
         "recover apply --plan plan",
         "has 2 valid approvals; it needs 3",
     );
+    chain.assert_refusal(
+        "verifier --config nodes/verifier-0-0/config.toml",
+        "has approved a recovery",
+    );
     chain.run_command(&approve("plan", 2));
     assert_eq!(
         chain
