@@ -1,5 +1,7 @@
 # What a client believes from a collator
 
+This describes releases up to 0.3.0. [Proved results](proved-results.md) replaced everything here but the routing.
+
 ## Problem
 
 Collators may be Byzantine, but the SDK, and so the gateway, believed them in three ways. All were found by reading.
