@@ -73,12 +73,6 @@ pub fn join_pair(left: &Hash, right: &Hash) -> [u8; 64] {
     block
 }
 
-/// Superseded by [`crate::build_outcome_tree`]; builds only the tree of protocol version 1.
-pub fn build_outcome_tree(outcomes: impl Iterator<Item = (Hash, u8)>) -> Tree {
-    let leaves = outcomes.map(|(id, outcome)| crate::v1::create_outcome_leaf(id, outcome));
-    crate::build_outcome_tree(crate::v1::EPOCH, leaves)
-}
-
 /// A tree with all of its levels, for making proofs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tree {
