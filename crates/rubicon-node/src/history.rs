@@ -3,10 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use rubicon_archive::{Archive, Archiver, History};
+use rubicon_archive::{Archive, ArchiveConfig, Archiver, History};
 use rubicon_deploy::NodeSetup;
 use rubicon_indexer::{Indexer, IndexerConfig};
+use rubicon_network::Network;
 use rubicon_runtime::Runtime;
+use rubicon_types::{Role, Topology};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -29,15 +31,27 @@ fn open_archive(setup: &NodeSetup) -> Result<Option<Archive>> {
         .context("archive")
 }
 
-pub(crate) fn start_archiver(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
-    let archiver = Archiver::start(
+fn spawn_archiver(
+    runtime: &Runtime,
+    network: Network,
+    setup: &NodeSetup,
+    topology: Topology,
+    archive: Archive,
+) -> Archiver {
+    Archiver::start(
         runtime.clone(),
-        bind_network(runtime, setup)?,
+        network,
         Arc::new(setup.genesis.clone()),
-        Arc::new(setup.topology.clone()),
-        open_archive(setup)?.expect("NodeSetup requires an archiver's archive"),
+        Arc::new(topology),
+        archive,
         create_genesis_loader(setup.config.clone()),
-    );
+    )
+}
+
+pub(crate) fn start_archiver(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
+    let archive = open_archive(setup)?.expect("NodeSetup requires an archiver's archive");
+    let network = bind_network(runtime, setup)?;
+    let archiver = spawn_archiver(runtime, network, setup, setup.topology.clone(), archive);
     let stopped_archiver = archiver.clone();
     Ok(Service {
         flush: Some(Box::pin(async move { stopped_archiver.stop().await })),
@@ -48,6 +62,29 @@ pub(crate) fn start_archiver(runtime: &Runtime, setup: &NodeSetup) -> Result<Ser
     })
 }
 
+/// In a topology without an archiver, such as one of version 0.3.0, an indexer archives to its own
+/// data directory. It goes on doing so while that archive exists, which may be the only copy.
+fn start_private_archiver(
+    runtime: &Runtime,
+    network: &Network,
+    setup: &NodeSetup,
+) -> Result<Option<(Archive, Archiver)>> {
+    let directory = setup.config.data_directory.join("archive");
+    let has_shared_archive =
+        setup.config.archive.is_some() || !setup.topology.list_archivers().is_empty();
+    if has_shared_archive && !directory.try_exists()? {
+        return Ok(None);
+    }
+    let archive = Archive::open(
+        &ArchiveConfig::Directory(directory),
+        setup.genesis.compute_chain_id(),
+    )?;
+    let mut topology = setup.topology.clone();
+    topology.nodes[setup.node_id.index()].role = Role::Archiver { shards: None };
+    let archiver = spawn_archiver(runtime, network.clone(), setup, topology, archive.clone());
+    Ok(Some((archive, archiver)))
+}
+
 pub(crate) fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     let NodeSetup {
         config,
@@ -55,12 +92,17 @@ pub(crate) fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Serv
         topology,
         ..
     } = setup;
+    let network = bind_network(runtime, setup)?;
+    let (archive, archiver) = match start_private_archiver(runtime, &network, setup)? {
+        Some((archive, archiver)) => (Some(archive), Some(archiver)),
+        None => (open_archive(setup)?, None),
+    };
     let history = History::new(
         runtime.clone(),
-        bind_network(runtime, setup)?,
+        network,
         Arc::new(genesis.clone()),
         Arc::new(topology.clone()),
-        open_archive(setup)?,
+        archive,
     );
     let indexer_config = IndexerConfig {
         data_directory: config.data_directory.clone(),
@@ -81,6 +123,9 @@ pub(crate) fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Serv
     };
     // The end of `task` stops the process earlier.
     let flush = async move {
+        if let Some(archiver) = archiver {
+            archiver.stop().await;
+        }
         let _ = shutdown.send(());
         tokio::time::sleep(CHECKPOINT_TIMEOUT).await;
     };

@@ -86,10 +86,8 @@ fn paused_indexer_is_reported_and_a_damaged_one_rebuilds_itself() {
     let status = create_client(&format!("status {} --json", "7".repeat(64)))
         .output()
         .unwrap();
-    assert_eq!(
-        parse_json(&String::from_utf8_lossy(&status.stdout))["status"],
-        "pruned"
-    );
+    let result = parse_json(&String::from_utf8_lossy(&status.stdout));
+    assert_eq!(result["reason"], "history_unavailable");
     let tables = supervisor
         .get_data_directory(indexer)
         .unwrap()

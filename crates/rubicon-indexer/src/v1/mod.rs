@@ -63,7 +63,7 @@ pub(crate) async fn read_imported_block(
 /// nothing if there is none, and can be repeated after an interruption.
 pub(crate) async fn migrate_history(data_directory: &Path, reader: &ArchiveReader) -> Result<()> {
     let directory = data_directory.join("history");
-    if !directory.try_exists()? {
+    if !directory.try_exists()? || directory.is_file() {
         return Ok(());
     }
     tracing::info!("copying the history of version 0.3.0 to the archive");
@@ -75,7 +75,9 @@ pub(crate) async fn migrate_history(data_directory: &Path, reader: &ArchiveReade
     }
     spawn_blocking(move || drop(database)).await?;
     let migrated = directory.with_extension("migrated");
-    fs::rename(directory, &migrated)?;
+    fs::rename(&directory, &migrated)?;
+    // Version 0.3.0 would otherwise create an empty database here.
+    fs::write(directory, "Migrated to the archive.\n")?;
     tracing::info!(directory = %migrated.display(), "archived the history of version 0.3.0; the directory can be deleted");
     Ok(())
 }
