@@ -142,7 +142,7 @@ impl Fixture {
             ("settled", PaymentStatus::Settled),
             ("failed", PaymentStatus::Failed),
             ("in_flight", PaymentStatus::Settled),
-            ("in_flight_bounce", PaymentStatus::Bounced),
+            ("in_flight_bounce", PaymentStatus::Settled),
             ("in_flight_forward", PaymentStatus::Settled),
             ("in_open_range", PaymentStatus::Settled),
         ] {
@@ -153,6 +153,11 @@ impl Fixture {
                 client.submit_until_final(&payment, WaitLevel::Settled, Duration::from_secs(30));
             let result = runtime.block_on(submission);
             assert_eq!(result.status(), expected, "{name}: {result:?}");
+            assert_eq!(
+                result.is_credit_unproved,
+                expected == PaymentStatus::Settled,
+                "{name}"
+            );
             let receipt = self.run_client(&format!("receipt {}", payment.id()));
             fs::write(self.directory().join("receipt.json"), receipt).unwrap();
             self.verify_proof("receipt.json");

@@ -4,4 +4,5 @@
 mod cluster;
 mod finality;
 mod following;
+mod migration;
 mod recovery;
