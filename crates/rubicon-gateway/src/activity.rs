@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_client::{Client, get_unix_time_ms, proto::MasterSummary};
+use rubicon_client::{Client, proto::MasterSummary};
 use rubicon_types::TICK_MS;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -100,7 +100,7 @@ impl Activity {
                     &mut self.samples.lock(),
                     previous,
                     current,
-                    get_unix_time_ms(),
+                    self.client.get_time_ms(),
                 );
             }
             previous = current;

@@ -3,7 +3,7 @@
 use axum::{Json, body::Body, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_client::{
-    Client, ClientError, Code, get_unix_time_ms,
+    Client, ClientError, Code,
     json::{Amount, BlockJson, ChainStatusJson},
     proto::{ExportBlocksRequest, ExportedBlock},
 };
@@ -83,7 +83,7 @@ pub(super) async fn get_chain_status(
         client,
         &summary,
         &indexers,
-        get_unix_time_ms(),
+        client.get_time_ms(),
     )))
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use rubicon_client::{
-    Client, get_unix_time_ms,
+    Client,
     json::{ChainStatusJson, ResultJson},
     proto::{PaymentLocator, PaymentResult},
 };
@@ -38,9 +38,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 .output
                 .print_value(&(&result).into(), format_result);
         }
+        let now_ms = client.estimate_time_ms().await;
         let indexers = client.get_indexer_statuses().await?;
         let summary = client.get_summary().await?;
-        let status = ChainStatusJson::new(&client, &summary, &indexers, get_unix_time_ms());
+        let status = ChainStatusJson::new(&client, &summary, &indexers, now_ms);
         let printed = arguments.output.print_value(&status, format_chain);
         ensure!(status.is_healthy, "a shard is stalled");
         for indexer in &status.indexers {
