@@ -24,6 +24,18 @@ one bounce per block would have cost a call per payment. A call now covers all c
 
 With over 128 open ranges, a header shows a credit as executed late, as in 0.3.0. The result is then late, never false.
 
+## Cost
+
+`standard.toml --duration-scale 0.4` on a quiet 32-core EPYC, three alternated runs. The second row also has the other changes of protocol version 2.
+
+| | Server and generator CPU, µs per payment | p99, ms |
+|---|---|---|
+| 0.3.0 | 144.5, 140.5, 144.0 | 1,347, 1,341, 1,339 |
+| With proofs | 145.7, 144.7, 145.8 | 1,353, 1,351, 1,356 |
+
+The medians rose by 1.7 µs and 12 ms, against a budget of 3 µs and 30 ms. By role, collators went from 39.4 to 40.2 µs and the generator,
+which includes the audit, from 23.9 to 26.4. Those two alone add 3.3 µs; verifiers fell from 80.3 to 78.9.
+
 ## Details that were nearly wrong
 
 - The cache of finality checks is keyed by block *and* proof. Keyed by block, it would let a collator put garbage signatures into a receipt that a gateway hands out.

@@ -54,3 +54,28 @@ fn version_1_receipts_verify_with_an_unproved_credit() {
         }
     ));
 }
+
+#[test]
+fn version_2_proofs_verify() {
+    let verify_v2 = |file: &[u8]| verify_file(include_bytes!("proofs_v2/genesis.json"), file);
+    assert!(matches!(
+        verify_v2(include_bytes!("proofs_v2/bounced.json")),
+        Claim::Receipt { status, bounced_transfers, .. } if status == "bounced" && bounced_transfers == [0]
+    ));
+    let claim = verify_v2(include_bytes!("proofs_v2/balance.json"));
+    assert!(matches!(
+        claim,
+        Claim::Balance {
+            is_absent: false,
+            ..
+        }
+    ));
+    let claim = verify_v2(include_bytes!("proofs_v2/absent.json"));
+    assert!(matches!(
+        claim,
+        Claim::Balance {
+            is_absent: true,
+            ..
+        }
+    ));
+}
