@@ -10,6 +10,8 @@
 mod archiver;
 mod config;
 mod error;
+#[doc(hidden)]
+pub mod fuzzing;
 mod history;
 mod import;
 mod master_blocks;

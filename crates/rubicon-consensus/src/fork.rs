@@ -79,7 +79,17 @@ async fn receive_evidence(chain: Arc<Chain>, mut inbox: Inbox) {
         }
         let verifier = chain.node.finality.clone();
         let verify = move || {
-            (ForkEvidence::decode(&payload).ok()).filter(|evidence| evidence.verify(&verifier))
+            // Blocks of an earlier epoch may be from a fork that a recovery has already abandoned.
+            let epoch = verifier.latest_epoch().number();
+            ForkEvidence::decode(&payload).ok().filter(|evidence| {
+                evidence
+                    .known
+                    .summary
+                    .epoch
+                    .min(evidence.conflicting.summary.epoch)
+                    == epoch
+                    && evidence.verify(&verifier)
+            })
         };
         if let Some(evidence) = chain
             .node

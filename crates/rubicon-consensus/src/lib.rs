@@ -9,6 +9,8 @@ mod clock;
 mod epochs;
 mod follower;
 mod fork;
+#[doc(hidden)]
+pub mod fuzzing;
 mod handle;
 mod history;
 mod message;

@@ -8,6 +8,8 @@
 mod connection;
 mod endpoint;
 mod frame;
+#[doc(hidden)]
+pub mod fuzzing;
 mod handshake;
 mod inbox;
 mod incarnations;

@@ -3,10 +3,11 @@
 use std::{fs, io, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use rubicon_archive::{Archive, ArchiveReader};
 use rubicon_consensus::StoredHeights;
 use rubicon_deploy::{Deployment, FIRST_START_FILE, NodeConfig, RoleKind};
 use rubicon_store::{CONFIRMATION_FILE, FileDisk, Store};
-use rubicon_types::{Hash, NodeId, Role, compute_quorum};
+use rubicon_types::{Genesis, Hash, NodeId, Role, compute_quorum};
 
 /// Confirms the current or next start of each validator among `nodes`. Returns their number.
 pub fn confirm_start(deployment: &Deployment, nodes: &[NodeId]) -> Result<usize> {
@@ -21,15 +22,18 @@ pub fn confirm_start(deployment: &Deployment, nodes: &[NodeId]) -> Result<usize>
 ///
 /// # Errors
 ///
-/// Fails unless over a third of the validators hold the newest final block of any process. Every
-/// quorum then includes one of them, and continues from that block.
+/// Fails unless over a third of the validators hold the newest final block of any log or archive.
+/// Every quorum then includes one of them, and continues from that block.
 pub fn confirm_local_start(deployment: &Deployment) -> Result<()> {
     let chain_id = deployment.genesis.compute_chain_id();
     let nodes: Vec<_> = deployment.topology.iter().map(|(node, _)| node).collect();
     let (mut final_height, mut validator_heights) = (0, Vec::new());
     for &node in &nodes {
         let config_path = deployment.get_config_path(node);
-        let heights = read_heights(&NodeConfig::load(&config_path)?, chain_id)?;
+        let config = NodeConfig::load(&config_path)?;
+        let heights = read_heights(&config, chain_id)?;
+        final_height =
+            final_height.max(read_archived_height(&config, &deployment.genesis).unwrap_or(0));
         final_height = final_height.max(heights.unwrap_or_default().final_height);
         if runs_consensus(deployment, node) {
             let is_unstarted = config_path.with_file_name(FIRST_START_FILE).exists();
@@ -95,4 +99,14 @@ fn read_heights(config: &NodeConfig, chain_id: Hash) -> Result<Option<StoredHeig
     let (_, records) = Store::open_read_only(Arc::new(disk), chain_id)
         .with_context(|| format!("cannot open {}", config.data_directory.display()))?;
     Ok(Some(StoredHeights::new(&records)))
+}
+
+/// Returns `None` if the archive is unreadable, which must not keep the chain from starting.
+fn read_archived_height(config: &NodeConfig, genesis: &Genesis) -> Option<u64> {
+    let archive_config = (config.archive.as_ref()).filter(|_| config.role == RoleKind::Archiver)?;
+    tokio::runtime::Runtime::new().ok()?.block_on(async {
+        let archive = Archive::open(archive_config, genesis.compute_chain_id()).ok()?;
+        let reader = ArchiveReader::new(archive, Arc::new(genesis.clone()));
+        reader.read_progress().await.ok()?.into_iter().max()
+    })
 }

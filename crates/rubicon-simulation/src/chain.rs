@@ -208,7 +208,7 @@ impl TestChain {
     }
 
     /// Returns the collator's or validator's key that `node` signs with.
-    pub(crate) fn get_signing_key(&self, node: NodeId) -> SecretKey {
+    pub fn get_signing_key(&self, node: NodeId) -> SecretKey {
         derive_role_key(self.topology.nodes[node.index()].role)
     }
 }

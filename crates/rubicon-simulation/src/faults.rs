@@ -32,9 +32,14 @@ pub enum Fault {
     SlowNetwork(LinkConditions),
     /// Kills the process and erases its disk.
     WipeDisk,
-    /// Copies the disk, runs for `age_ms`, then kills the process and restores the copy.
+    /// Copies the files, runs for `age_ms`, then kills the process and restores the copy.
     RollBackDisk {
         /// The age of the restored copy.
+        age_ms: u64,
+    },
+    /// The same with an image of the device, which the node cannot recognize as a copy.
+    RollBackDevice {
+        /// The age of the restored image.
         age_ms: u64,
     },
     /// Kills the process and flips bits in its files.
@@ -75,7 +80,10 @@ impl Fault {
     pub(crate) fn loses_synced_data(&self) -> bool {
         matches!(
             self,
-            Self::WipeDisk | Self::RollBackDisk { .. } | Self::DamageDisk { .. }
+            Self::WipeDisk
+                | Self::RollBackDisk { .. }
+                | Self::RollBackDevice { .. }
+                | Self::DamageDisk { .. }
         )
     }
 
@@ -123,8 +131,11 @@ impl Cluster {
     }
 
     async fn run_fault(&self, id: NodeId, fault: &Fault, duration_ms: u64) {
-        if let Fault::RollBackDisk { age_ms } = fault {
-            let copy = self.get_disk(id).fork();
+        if let Fault::RollBackDisk { age_ms } | Fault::RollBackDevice { age_ms } = fault {
+            let copy = match fault {
+                Fault::RollBackDisk { .. } => self.get_disk(id).create_backup(),
+                _ => self.get_disk(id).fork(),
+            };
             self.sleep_ms(*age_ms).await;
             self.kill_node(id);
             self.lock_machine(id).disk = copy;
@@ -154,7 +165,9 @@ impl Cluster {
     fn begin_fault(&self, id: NodeId, fault: &Fault) {
         let disk = self.get_disk(id);
         match fault {
-            Fault::Kill | Fault::RollBackDisk { .. } => self.kill_node(id),
+            Fault::Kill | Fault::RollBackDisk { .. } | Fault::RollBackDevice { .. } => {
+                self.kill_node(id)
+            }
             Fault::PowerLoss => {
                 self.set_links_blocked(id, &Fault::create_partition(self.chain.list_nodes()), true);
                 self.crash_node(id);
@@ -201,6 +214,7 @@ impl Cluster {
         match fault {
             Fault::Kill
             | Fault::RollBackDisk { .. }
+            | Fault::RollBackDevice { .. }
             | Fault::WipeDisk
             | Fault::DamageDisk { .. } => {}
             Fault::PowerLoss => {

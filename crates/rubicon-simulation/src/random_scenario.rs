@@ -279,6 +279,9 @@ fn draw_fault(cluster: &Cluster, kind: u64, targets: &[NodeId]) -> Fault {
             loss_percent: cluster.draw_number(0..=20) as u8,
         }),
         5 => Fault::WipeDisk,
+        6 if cluster.draw_percent(30) => Fault::RollBackDevice {
+            age_ms: cluster.draw_number(1..=10_000),
+        },
         6 => Fault::RollBackDisk {
             age_ms: cluster.draw_number(1..=10_000),
         },

@@ -11,6 +11,8 @@ mod engine;
 mod guard;
 mod intake;
 mod journal;
+#[cfg(test)]
+mod model;
 mod outbox;
 mod pacemaker;
 mod probe;

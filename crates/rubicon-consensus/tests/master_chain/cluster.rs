@@ -53,6 +53,8 @@ pub struct Observations {
     pub votes: BTreeMap<(NodeId, u64), BTreeSet<VoteSubject>>,
     /// The number of open ranges that new headers list, which sets their size.
     pub listed_range_count: usize,
+    /// Whether the test has left the fault model, so that double votes and forks are expected.
+    pub allows_conflicts: bool,
     /// Returns the payload to deliver, if any.
     pub filter: Option<Filter>,
 }
@@ -67,7 +69,7 @@ impl Observations {
                 (Notarize(_), Nullify(_) | Finalize(_)) | (Nullify(_) | Finalize(_), Notarize(_))
             );
             assert!(
-                is_compatible,
+                is_compatible || self.allows_conflicts,
                 "node {origin} voted {earlier:?} and {vote:?}"
             );
         }
@@ -79,7 +81,11 @@ impl Observations {
             .blocks
             .entry(state.height)
             .or_insert((state.block_hash, now_ms));
-        assert_eq!(*hash, state.block_hash, "fork at height {}", state.height);
+        assert!(
+            *hash == state.block_hash || self.allows_conflicts,
+            "fork at height {}",
+            state.height
+        );
     }
 }
 

@@ -4,5 +4,6 @@
 mod cluster;
 mod finality;
 mod following;
+mod forks;
 mod migration;
 mod recovery;

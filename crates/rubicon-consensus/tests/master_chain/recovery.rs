@@ -125,27 +125,67 @@ fn validator_with_an_empty_disk_abstains_until_it_has_surveyed_a_quorum() {
     });
 }
 
-#[test]
-fn wiped_leader_keeps_abstaining_in_a_stall_that_the_others_can_end() {
+/// Wipes the leader after a finalize vote that no peer has seen. Returns it, stopped.
+async fn erase_finalize_vote(cluster: &mut Cluster) -> usize {
     const RESOLVER_CHANNEL_ID: u8 = 1;
+    let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
+    cluster.runtime.sleep_until_ms(tick_ms + TICK_MS / 2).await;
+    // Only the leader learns of the next notarization, and of its own finalize vote.
+    cluster.observations.lock().filter = Some(Box::new(|delivery| {
+        let is_notarize = matches!(
+            decode_vote(&delivery.payload),
+            Some(VoteSubject::Notarize(_))
+        );
+        let is_lost = delivery.origin != delivery.recipient
+            && (delivery.channel.id == RESOLVER_CHANNEL_ID
+                || (delivery.channel == CONSENSUS_CHANNEL && !is_notarize));
+        (!is_lost).then(|| delivery.payload.clone())
+    }));
+    let leader = cluster.get_leader();
+    cluster.sleep_ms(TICK_MS).await;
+    cluster.wipe_node(leader);
+    leader
+}
+
+#[test]
+fn wiped_leader_does_not_nullify_a_view_that_it_may_have_finalized() {
     simulate(1, |context| async move {
         let mut cluster = Cluster::start(context, 4).await;
-        let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
-        cluster.runtime.sleep_until_ms(tick_ms + TICK_MS / 2).await;
-        // Only the leader learns of the next notarization, and of its own finalize vote.
-        cluster.observations.lock().filter = Some(Box::new(|delivery| {
-            let is_notarize = matches!(
-                decode_vote(&delivery.payload),
-                Some(VoteSubject::Notarize(_))
-            );
-            let is_lost = delivery.origin != delivery.recipient
-                && (delivery.channel.id == RESOLVER_CHANNEL_ID
-                    || (delivery.channel == CONSENSUS_CHANNEL && !is_notarize));
-            (!is_lost).then(|| delivery.payload.clone())
-        }));
-        let leader = cluster.get_leader();
-        cluster.sleep_ms(TICK_MS).await;
-        cluster.wipe_node(leader);
+        let leader = erase_finalize_vote(&mut cluster).await;
+        cluster.crash_node((leader + 1) % 4);
+        cluster.observations.lock().filter = None;
+        cluster.start_node(leader).await;
+        cluster.sleep_ms(10_000).await;
+        let reason = cluster.get_chain(leader).check_readiness().unwrap_err();
+        assert!(reason.contains("may have lost a vote"), "{reason}");
+        cluster.start_all().await;
+        cluster.wait_for_progress(5_000).await;
+    });
+}
+
+#[test]
+fn wiped_validator_ends_a_stall_in_a_view_without_a_notarization() {
+    for (stopped_offset, wiped_offset) in [(1, 0), (1, 2), (0, 1)] {
+        simulate(1, |context| async move {
+            let mut cluster = Cluster::start(context, 4).await;
+            let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
+            cluster.runtime.sleep_until_ms(tick_ms + TICK_MS / 2).await;
+            let [stopped, wiped] =
+                [stopped_offset, wiped_offset].map(|offset| (cluster.get_leader() + offset) % 4);
+            cluster.crash_node(stopped);
+            cluster.wipe_node(wiped);
+            cluster.sleep_ms(2_000).await;
+            cluster.start_node(wiped).await;
+            cluster.wait_for_progress(5_000).await;
+        });
+    }
+}
+
+#[test]
+fn wiped_leader_keeps_abstaining_in_a_stall_that_the_others_can_end() {
+    simulate(1, |context| async move {
+        let mut cluster = Cluster::start(context, 4).await;
+        let leader = erase_finalize_vote(&mut cluster).await;
         cluster.sleep_ms(1_500).await;
         cluster.start_node(leader).await;
         cluster.sleep_ms(1_500).await;

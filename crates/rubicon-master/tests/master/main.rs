@@ -5,6 +5,7 @@ mod congestion;
 mod encoding;
 mod epochs;
 mod fixture;
+mod forks;
 mod mempool;
 mod ownership;
 mod transition;

@@ -11,6 +11,7 @@ mod mock_collator;
 mod providers;
 mod queues;
 mod resources;
+mod restores;
 mod seeds;
 mod sync;
 mod votes;

@@ -300,6 +300,7 @@ fn validators_lose_their_disks_in_turn_under_load() {
         let faults = [
             Fault::WipeDisk,
             Fault::RollBackDisk { age_ms: 10_000 },
+            Fault::RollBackDevice { age_ms: 10_000 },
             Fault::DamageDisk { bit_count: 20 },
             Fault::Kill,
         ];

@@ -1,0 +1,25 @@
+//! Access to the message formats for the targets in `fuzz/`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::{decode, encode};
+
+use crate::message::{
+    ConsensusMessage, PeerRequest, ProviderRequest, Submission, SurveyResponse, Update,
+};
+
+/// Decodes `bytes` as each kind of message, and returns the encodings of those that succeed.
+pub fn reencode_messages(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    fn reencode_value<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<Vec<u8>> {
+        decode::<T>(bytes).ok().map(|value| encode(&value))
+    }
+
+    let encodings = [
+        reencode_value::<ConsensusMessage>(bytes),
+        reencode_value::<(u32, PeerRequest)>(bytes),
+        reencode_value::<SurveyResponse>(bytes),
+        reencode_value::<Submission>(bytes),
+        reencode_value::<ProviderRequest>(bytes),
+        reencode_value::<Update>(bytes),
+    ];
+    encodings.into_iter().flatten()
+}

@@ -1,0 +1,106 @@
+//! The configurations that are checked.
+
+use rubicon_types::Hash;
+use stateright::{Checker, HasDiscoveries, Model};
+
+use super::{Bug, ConsensusModel, Fault, Fault::*, NO_DOUBLE_VOTE, NO_FORK, VALIDATOR_COUNT};
+use crate::{TERM_LENGTH, schedule::Schedule};
+
+const NEXT_TERM: u64 = TERM_LENGTH + 1;
+
+/// The views with votes, and the faults. Each fault names its validator by the term that it leads.
+type Configuration = (&'static [u64], &'static [(u64, Fault)]);
+
+fn create_model((views, faults): Configuration, bug: Option<Bug>) -> ConsensusModel {
+    let schedule = Schedule::new(Hash::ZERO, VALIDATOR_COUNT);
+    let resolve_fault = |&(term, fault)| (schedule.get_leader(term * TERM_LENGTH + 1), fault);
+    ConsensusModel {
+        faults: faults.iter().map(resolve_fault).collect(),
+        schedule,
+        views,
+        bug,
+    }
+}
+
+fn check_exhaustively(configurations: &[Configuration]) {
+    for &configuration in configurations {
+        let checker = create_model(configuration, None)
+            .checker()
+            .spawn_dfs()
+            .join();
+        println!("{configuration:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+fn assert_violation(configuration: Configuration, bug: Option<Bug>, property: &'static str) {
+    let checker = create_model(configuration, bug).checker();
+    let checker = checker.finish_when(HasDiscoveries::AllOf([property].into()));
+    let path = checker.spawn_dfs().join().discovery(property);
+    let path = path.unwrap_or_else(|| panic!("{bug:?} keeps the property: {property}"));
+    println!("{bug:?}: {:?}", path.into_actions());
+}
+
+#[test]
+fn one_faulty_validator_never_votes_twice() {
+    check_exhaustively(&[
+        (&[1, 2], &[(0, PowerLoss)]),
+        (&[1, 2], &[(0, Restore)]),
+        (&[1, NEXT_TERM], &[(1, Wipe)]),
+    ]);
+}
+
+#[test]
+fn lost_disks_of_a_quorum_cause_no_fork() {
+    check_exhaustively(&[(&[1], &[(0, Wipe), (1, Wipe), (2, Restore)])]);
+}
+
+#[test]
+fn planted_bugs_are_found() {
+    let cases: [(Configuration, _); _] = [
+        ((&[1], &[(0, Wipe)]), Bug::NullifiesNotarizedView),
+        ((&[1], &[(0, Kill)]), Bug::IgnoresEnteredView),
+        ((&[1], &[(0, Kill)]), Bug::IgnoresLoggedVotes),
+        ((&[1], &[(0, PowerLoss)]), Bug::SendsBeforeSync),
+        (
+            (&[1, NEXT_TERM], &[(0, Wipe), (0, Kill)]),
+            Bug::IgnoresLoggedFloors,
+        ),
+    ];
+    for (configuration, bug) in cases {
+        assert_violation(configuration, Some(bug), NO_DOUBLE_VOTE);
+    }
+    let faults = &[(0, Wipe), (1, Wipe), (2, Wipe)];
+    assert_violation((&[1], faults), Some(Bug::TrustsEmptyLog), NO_FORK);
+}
+
+/// This is why the fault model counts such a validator as Byzantine.
+#[test]
+fn undetected_restore_can_cause_a_double_vote() {
+    assert_violation((&[1], &[(0, UndetectedRestore)]), None, NO_DOUBLE_VOTE);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn one_faulty_validator_never_votes_twice_in_larger_models() {
+    check_exhaustively(&[
+        (&[1, 2], &[(1, Wipe), (1, PowerLoss)]),
+        (&[1, NEXT_TERM], &[(0, Wipe), (0, PowerLoss)]),
+        (&[1, NEXT_TERM], &[(0, PowerLoss), (0, Restore)]),
+        (&[1, NEXT_TERM], &[(1, Wipe), (1, Kill)]),
+        (&[1, 2, NEXT_TERM], &[(0, Wipe)]),
+        (&[1, NEXT_TERM, NEXT_TERM + 1], &[(2, Wipe)]),
+    ]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_lost_disks_cause_no_double_vote_in_larger_models() {
+    let configuration: Configuration = (&[1, 2], &[(1, Wipe), (2, Wipe)]);
+    assert_violation(configuration, Some(Bug::CompletesLogEarly), NO_DOUBLE_VOTE);
+    check_exhaustively(&[
+        configuration,
+        (&[1, 2], &[(0, Wipe), (1, Wipe)]),
+        (&[1, NEXT_TERM], &[(0, Wipe), (1, Restore)]),
+    ]);
+}

@@ -1,0 +1,163 @@
+//! Detecting final blocks that are not on one chain.
+
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use rubicon_master::{
+    FinalityVerifier, ForkDetector, ForkEvidence, MAX_OUTAGES, MasterState, ProvenBlock,
+};
+use rubicon_types::{ApprovedEpochStart, EpochStart, Hash, StartReason, VoteScheme};
+
+use crate::fixture::{START_MS, create_genesis, create_validator_key};
+
+fn create_verifier() -> FinalityVerifier {
+    FinalityVerifier::new(&create_genesis(1, 1, VoteScheme::Ed25519))
+}
+
+/// Extends `prefix` by one block for each gap.
+fn extend_chain(prefix: &[ProvenBlock], gaps_ms: &[u64]) -> Vec<ProvenBlock> {
+    let genesis = create_genesis(1, 1, VoteScheme::Ed25519);
+    let (verifier, keys) = (FinalityVerifier::new(&genesis), [create_validator_key(0)]);
+    let mut state = (prefix.last().and_then(|block| block.state.clone()))
+        .unwrap_or_else(|| Arc::new(MasterState::genesis(&genesis)));
+    let mut blocks = prefix.to_vec();
+    for gap_ms in gaps_ms {
+        let time_ms = state.time_ms.max(START_MS) + gap_ms;
+        let (block, next) = (state.build_block(&state.config, time_ms, vec![], vec![])).unwrap();
+        state = Arc::new(next);
+        blocks.push(ProvenBlock {
+            summary: block.summarize(),
+            finality: verifier.sign_proof(&keys, block.height, block.hash()),
+            state: Some(Arc::clone(&state)),
+        });
+    }
+    blocks
+}
+
+/// A chain of 40 blocks, and a branch of 100 that resumes from its tenth after `gap_ms`.
+fn create_fork(gap_ms: u64) -> [Vec<ProvenBlock>; 2] {
+    let original = extend_chain(&[], &[600; 40]);
+    let branch = extend_chain(&original[..10], &[&[gap_ms][..], &[600; 89]].concat());
+    [original, branch]
+}
+
+fn remove_state(block: &ProvenBlock) -> ProvenBlock {
+    ProvenBlock {
+        state: None,
+        ..block.clone()
+    }
+}
+
+fn detect_fork(blocks: impl IntoIterator<Item = ProvenBlock>) -> Option<Arc<ForkEvidence>> {
+    let (verifier, mut detector) = (create_verifier(), ForkDetector::default());
+    let result =
+        (blocks.into_iter()).try_for_each(|block| detector.observe_block(&verifier, block));
+    result
+        .err()
+        .inspect(|evidence| assert!(evidence.verify(&verifier)))
+}
+
+#[test]
+fn any_two_states_show_a_branch_that_resumed_after_an_outage() {
+    // The shorter gap is that of a copy that runs beside its original.
+    for gap_ms in [3_000, 45_000] {
+        let [original, branch] = create_fork(gap_ms);
+        for (first, second) in [(10, 10), (10, 99), (39, 10), (39, 20), (39, 40), (39, 99)] {
+            let [first, second] = [original[first].clone(), branch[second].clone()];
+            assert!(detect_fork([first.clone(), second.clone()]).is_some());
+            assert!(detect_fork([second, first]).is_some());
+        }
+        assert_eq!(detect_fork([original[9].clone(), branch[99].clone()]), None);
+    }
+}
+
+#[test]
+fn blocks_without_states_conflict_by_hash_parent_or_time() {
+    for (gap_ms, first, second) in [
+        (601, 20, 20),
+        (601, 20, 21),
+        (601, 21, 20),
+        (45_000, 39, 12),
+    ] {
+        let [original, branch] = create_fork(gap_ms);
+        assert!(detect_fork([&original[first], &branch[second]].map(remove_state)).is_some());
+    }
+    let [original, branch] = create_fork(45_000);
+    assert!(detect_fork([remove_state(&original[39]), branch[99].clone()]).is_some());
+}
+
+#[test]
+fn fork_refuses_every_block_until_a_recovery_drops_one_branch() {
+    let [original, branch] = create_fork(45_000);
+    let (verifier, mut detector) = (create_verifier(), ForkDetector::default());
+    let mut accepts =
+        |block: &ProvenBlock| detector.observe_block(&verifier, block.clone()).is_ok();
+    let blocks = [&original[39], &branch[99], &original[39]];
+    assert_eq!(blocks.map(&mut accepts), [true, false, false]);
+    let start = EpochStart {
+        previous_id: verifier.latest_epoch().id,
+        reason: StartReason::Recovery,
+        config: Arc::new(verifier.latest_epoch().config.create_successor()),
+        parent_height: 40,
+        parent_hash: original[39].summary.hash(),
+        dropped_blocks: Vec::new(),
+    };
+    let approvals = vec![start.approve(0, &create_validator_key(0))];
+    (verifier.add_epoch_starts(&[ApprovedEpochStart { start, approvals }])).unwrap();
+    assert_eq!(blocks.map(&mut accepts), [true; 3]);
+}
+
+#[test]
+fn only_valid_evidence_is_adopted() {
+    let [original, branch] = create_fork(45_000);
+    let unsigned = ProvenBlock {
+        finality: original[20].finality.clone(),
+        ..branch[20].clone()
+    };
+    let foreign_state = ProvenBlock {
+        state: branch[20].state.clone(),
+        ..original[20].clone()
+    };
+    for (conflicting, expected) in [
+        (original[20].clone(), false),
+        (unsigned, false),
+        (foreign_state, false),
+        (branch[20].clone(), true),
+    ] {
+        let known = original[39].clone();
+        let evidence = ForkEvidence::decode(&ForkEvidence { known, conflicting }.encode()).unwrap();
+        let result = ForkDetector::default().observe_evidence(&create_verifier(), evidence);
+        assert_eq!(result.is_err(), expected);
+    }
+}
+
+#[test]
+fn evidence_keeps_its_layout() {
+    let block = [&[0; 152][..], &[1, 0, 0, 0, 7], &[0]].concat();
+    let bytes = [&[1][..], &block, &block].concat();
+    let evidence = ForkEvidence::decode(&bytes).unwrap();
+    assert_eq!(evidence.conflicting.finality.0, [7]);
+    assert_eq!(evidence.conflicting.summary.state_hash, Hash::ZERO);
+    assert_eq!(evidence.encode(), bytes);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 24,
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn blocks_of_one_chain_never_conflict(
+        gaps_ms in prop::collection::vec(1..8_000u64, 3 * MAX_OUTAGES),
+        samples in prop::collection::vec((0..3 * MAX_OUTAGES, any::<bool>()), 2..200),
+    ) {
+        let chain = extend_chain(&[], &gaps_ms);
+        let blocks = samples.into_iter().map(|(index, has_state)| match has_state {
+            true => chain[index].clone(),
+            false => remove_state(&chain[index]),
+        });
+        prop_assert_eq!(detect_fork(blocks), None);
+    }
+}

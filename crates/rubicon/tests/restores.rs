@@ -1,0 +1,188 @@
+//! Restored, wiped and duplicated validators, as real processes.
+
+mod common;
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use common::{Devnet, TIMEOUT, create_command, create_local_options, run_command, wait_until};
+use rubicon_deploy::{AdminClient, LocalCluster, Supervisor};
+use rubicon_types::{NodeId, Role, derive_account_key};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+const FLAGS: &str = "--shards 1 --no-indexer";
+const INTACT_VALIDATOR: u16 = 3;
+const IS_WAITING: &str = "\nrubicon_master_awaiting_confirmation 1";
+const HAS_FORKED: &str = "\nrubicon_master_fork_detected 1";
+
+fn run_script(directory: &Path, script: &str) {
+    let status = Command::new("sh")
+        .args(["-ec", script])
+        .current_dir(directory)
+        .status();
+    assert!(status.unwrap().success(), "{script}");
+}
+
+/// Runs the devnet for one payment of 100, and checks the recipient's balance after it.
+fn run_devnet(directory: &Path, expected_balance: &str) {
+    let (devnet, recipient) = (
+        Devnet::start(directory, FLAGS),
+        derive_account_key(0, 0).address(),
+    );
+    devnet.pay_from_first_account(&recipient, 100);
+    assert_eq!(devnet.get_balance(&recipient), expected_balance);
+    assert!(devnet.stop(Signal::TERM));
+}
+
+/// The processes of a devnet's directory, started as `rubicon host` would: without a confirmation.
+struct Hosts(LocalCluster);
+
+impl Hosts {
+    fn open(directory: &Path) -> Self {
+        Self(LocalCluster::resume(&directory.join("chain"), create_local_options()).unwrap())
+    }
+
+    fn supervisor(&self) -> &Supervisor {
+        &self.0.supervisor
+    }
+
+    fn get_validator(&self, index: u16) -> NodeId {
+        let topology = &self.supervisor().deployment().topology;
+        topology.find_consensus_node(index).unwrap()
+    }
+
+    fn get_admin_address(&self, node: NodeId) -> &str {
+        &self.supervisor().deployment().topology.nodes[node.index()].admin_address
+    }
+
+    fn get_height(&self, node: NodeId) -> Option<u64> {
+        let status = AdminClient::new(TIMEOUT).get_status(self.get_admin_address(node));
+        status.ok().map(|status| status.master_height)
+    }
+
+    /// Waits until the response to `GET path`, with its status line, contains `expected`.
+    fn wait_for_response(&self, node: NodeId, path: &str, expected: &str) {
+        let fetch_response = || {
+            let mut socket = TcpStream::connect(self.get_admin_address(node))?;
+            write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;
+            let mut response = String::new();
+            socket.read_to_string(&mut response).map(|_| response)
+        };
+        wait_until(&format!("{path} of node {node} has {expected:?}"), || {
+            fetch_response().is_ok_and(|response| response.contains(expected))
+        });
+    }
+}
+
+/// Runs `script`, which takes data from the first three validators, on a stopped chain. They must
+/// not start by themselves, and once operators force them to, the first intact process halts them.
+fn check_lost_quorum(script: &str, are_collators_intact: bool) {
+    let temporary = TempDir::new().unwrap();
+    let directory = temporary.path();
+    run_devnet(directory, "100");
+    // The second run is that of a copied devnet.
+    run_script(directory, "mv chain backup; cp -Rp backup chain");
+    run_devnet(directory, "200");
+    run_script(&directory.join("chain/nodes"), script);
+    let refused = create_command(directory, "devnet --data-dir chain --api-port 0").output();
+    let error = String::from_utf8(refused.unwrap().stderr).unwrap();
+    assert!(
+        error.contains("of 4 validators") && error.contains("rubicon recover"),
+        "{error}"
+    );
+
+    let hosts = Hosts::open(directory);
+    let (supervisor, intact) = (hosts.supervisor(), hosts.get_validator(INTACT_VALIDATOR));
+    supervisor.start_node(intact).unwrap();
+    wait_until("the intact validator starts", || {
+        hosts.get_height(intact) > Some(0)
+    });
+    let intact_height = hosts.get_height(intact).unwrap();
+    supervisor.kill_nodes(&[intact]).unwrap();
+    let nodes: Vec<_> = (supervisor.deployment().topology.iter())
+        .filter(|(_, entry)| matches!(entry.role, Role::Collator { .. } | Role::Verifier { .. }))
+        .map(|(node, _)| node)
+        .collect();
+    for &node in nodes.iter().filter(|&&node| node != intact) {
+        supervisor.start_node(node).unwrap();
+    }
+    for node in (0..INTACT_VALIDATOR).map(|index| hosts.get_validator(index)) {
+        hosts.wait_for_response(node, "/metrics", IS_WAITING);
+        hosts.wait_for_response(node, "/ready", "rubicon confirm-start");
+        assert!(hosts.get_height(node).unwrap() < intact_height);
+    }
+
+    run_command(directory, "confirm-start chain --name local");
+    if !are_collators_intact {
+        let is_longer = || hosts.get_height(nodes[0]) > Some(intact_height + 10);
+        wait_until("the fork is longer than the original", is_longer);
+        supervisor.start_node(intact).unwrap();
+        hosts.wait_for_response(intact, "/metrics", HAS_FORKED);
+        assert_eq!(hosts.get_height(intact), Some(intact_height));
+    }
+    for &node in nodes
+        .iter()
+        .filter(|&&node| supervisor.get_pid(node).is_some())
+    {
+        hosts.wait_for_response(node, "/metrics", HAS_FORKED);
+        hosts.wait_for_response(node, "/ready", "503 Service Unavailable");
+        hosts.wait_for_response(node, "/status", r#""is_synced":false"#);
+    }
+    supervisor.stop_all().unwrap();
+    supervisor.start_node(nodes[0]).unwrap();
+    hosts.wait_for_response(nodes[0], "/ready", "the chain has forked");
+}
+
+#[test]
+fn restored_quorum_and_collators_wait_and_are_halted_by_the_intact_validator() {
+    let script = "for node in verifier-[012]-0 collator-*; do \
+                  rm -r $node/data; cp -Rp ../../backup/nodes/$node/data $node; done";
+    check_lost_quorum(script, false);
+}
+
+#[test]
+fn wiped_quorum_waits_and_is_halted_by_the_intact_collators() {
+    check_lost_quorum("rm -r verifier-[012]-0/data", true);
+}
+
+#[test]
+fn second_process_with_a_validator_key_is_reported() {
+    let temporary = TempDir::new().unwrap();
+    let directory = temporary.path();
+    run_devnet(directory, "100");
+    let hosts = Hosts::open(directory);
+    hosts.supervisor().start_all().unwrap();
+    run_script(
+        directory,
+        "mkdir chain/nodes/duplicate; cp -p chain/nodes/verifier-0-0/key chain/nodes/duplicate",
+    );
+    let config =
+        fs::read_to_string(directory.join("chain/nodes/verifier-0-0/config.toml")).unwrap();
+    let addresses = "peer_listen_address = '127.0.0.1:0'\nadmin_listen_address = '127.0.0.1:0'";
+    fs::write(
+        directory.join("chain/nodes/duplicate/config.toml"),
+        format!("{addresses}\n{config}"),
+    )
+    .unwrap();
+    let mut command = create_command(
+        directory,
+        "verifier --config chain/nodes/duplicate/config.toml",
+    );
+    let mut duplicate = command.stderr(Stdio::null()).spawn().unwrap();
+    let log_path = directory.join("chain/nodes/verifier-1-0/log");
+    let result = std::panic::catch_unwind(|| {
+        wait_until("a peer reports the duplicate", || {
+            (fs::read_to_string(&log_path).unwrap())
+                .contains("two processes use the key of one peer")
+        });
+    });
+    duplicate.kill().unwrap();
+    duplicate.wait().unwrap();
+    result.unwrap();
+}

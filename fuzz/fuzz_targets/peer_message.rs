@@ -1,0 +1,24 @@
+//! The payloads that consensus, replicas and archivers exchange.
+
+#![no_main]
+
+use rubicon_archive::protocol::{
+    ArchiveProgress, HistoryRequest, HistoryResponse, MasterBlocks, SnapshotChunk,
+};
+use rubicon_fuzz::decode_canonical;
+use rubicon_replica::protocol::{BlockResponse, Proposal, ProvenSlice, Request, VoteMessage};
+
+fn check_input(bytes: &[u8]) {
+    assert!(rubicon_consensus::fuzzing::reencode_messages(bytes).all(|encoding| encoding == bytes));
+    decode_canonical::<Proposal>(bytes);
+    decode_canonical::<VoteMessage>(bytes);
+    decode_canonical::<Request>(bytes);
+    decode_canonical::<Option<BlockResponse>>(bytes);
+    decode_canonical::<Option<Vec<Option<ProvenSlice>>>>(bytes);
+    decode_canonical::<Option<SnapshotChunk>>(bytes);
+    decode_canonical::<HistoryRequest>(bytes);
+    decode_canonical::<HistoryResponse<MasterBlocks>>(bytes);
+    decode_canonical::<ArchiveProgress>(bytes);
+}
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| check_input(bytes));
