@@ -57,3 +57,6 @@ A validator now probes the responders before it leaves an abstention. If a quoru
 stall instead. Refusing the nullify vote outright was rejected: peers that are stuck in that view need it. So the same
 pair of votes remains possible when the others lack a quorum, which is why the fault model counts such a validator as
 faulty. The simulation's vote check makes no such exception, and may report it.
+
+
+That double vote is now closed for every loss that a validator can recognize: see [restored-quorum.md](restored-quorum.md).
