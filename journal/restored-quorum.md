@@ -46,5 +46,14 @@ what completes a certificate. The first version still passed 7 GB on three views
 
 Offering a second block only after a fault, and other certificates only where they complete a log, took three lost disks from 436,163 to 106,611 states.
 
+The largest models that were checked to the end, without a violation, each took 2.5 to 3 minutes on one core of a loaded machine:
+
+| Views with votes | Faults | States |
+|---|---|---|
+| 1, 2, 33 | The leader wiped | 5,030,217 |
+| 1, 2 | Two other validators wiped | 4,110,077 |
+| 1, 33 | One leader wiped, the next restored | 3,854,068 |
+| 1, 2 | The leader and another wiped | 2,836,914 |
+
 The model finds each of seven planted bugs, among them 0.3.0's double vote in 7 steps and its fork. One was a guess that it confirmed: a validator
 that ends a stall must not count as complete until it has passed the next term's first view, or a second wiped validator votes twice.

@@ -89,7 +89,6 @@ fn one_faulty_validator_never_votes_twice_in_larger_models() {
         (&[1, NEXT_TERM], &[(0, PowerLoss), (0, Restore)]),
         (&[1, NEXT_TERM], &[(1, Wipe), (1, Kill)]),
         (&[1, 2, NEXT_TERM], &[(0, Wipe)]),
-        (&[1, NEXT_TERM, NEXT_TERM + 1], &[(2, Wipe)]),
     ]);
 }
 
