@@ -21,11 +21,15 @@ fn find_source<'a>(report: &'a Value, name: &str) -> &'a Value {
         .unwrap()
 }
 
-fn list_dropped_amounts(chain: &Chain, plan: &str) -> Vec<Value> {
+fn list_dropped_amounts(chain: &Chain, plan: &str) -> Vec<u64> {
     let lines = fs::read_to_string(chain.get_path(plan).join("dropped_payments.jsonl")).unwrap();
-    (lines
-        .lines()
-        .map(|line| parse_json(line)["transfers"][0]["amount"].clone()))
+    (lines.lines().map(|line| {
+        parse_json(line)["transfers"][0]["amount"]
+            .as_str()
+            .unwrap()
+            .parse()
+            .unwrap()
+    }))
     .collect()
 }
 
@@ -103,18 +107,26 @@ fn operators_with_one_key_each_recover_from_a_restored_quorum() {
 }
 
 #[test]
-fn forked_chain_continues_on_the_chosen_branch() {
+fn forked_chain_continues_on_the_archived_branch() {
+    recover_from_fork(true);
+}
+
+#[test]
+fn forked_chain_continues_on_the_branch_that_the_archive_lacks() {
+    recover_from_fork(false);
+}
+
+fn recover_from_fork(keeps_original: bool) {
     let chain = Chain::start(ChainSpec::for_test_chain(2, 2, 4));
     let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
     let validators = chain.list_nodes(RoleKind::Verifier);
     let restored = [&validators[..3], &chain.list_nodes(RoleKind::Collator)].concat();
     chain.back_up_disks(&restored);
-    // The true branch is the longer one, so that its end alone does not exclude the other's blocks.
+    // The original branch is the longer one, so that its end alone does not exclude the other's blocks.
     let amounts = [1, 2, 3, 4];
-    amounts
-        .iter()
-        .for_each(|&amount| drop(chain.settle_payment(payer, payee, amount)));
-    chain.kill_nodes(&chain.supervisor().list_nodes());
+    let ids = amounts.map(|amount| chain.settle_payment(payer, payee, amount));
+    let original_receipt = chain.fetch_receipt(&ids[0]);
+    chain.supervisor().stop_all().unwrap();
 
     // The operators wrongly confirm the restored disks, and sequence number 0 settles again.
     chain.restore_disks(&restored);
@@ -137,26 +149,33 @@ fn forked_chain_continues_on_the_chosen_branch() {
     chain.kill_replicas();
     let report = chain.inspect_sources();
     assert_eq!(report["is_forked"], true);
-    let branch = find_source(&report, &intact_name)["branches"][0]
+    let original = (&*intact_name, &amounts[..], &original_receipt);
+    let fork = ("verifier-0-0/data", &[500][..], &forked_receipt);
+    let ((holder, kept_amounts, _), (_, dropped_amounts, dropped_receipt)) = if keeps_original {
+        (original, fork)
+    } else {
+        (fork, original)
+    };
+    let branch = find_source(&report, holder)["branches"][0]
         .as_str()
         .unwrap();
     chain.assert_refusal("recover resume --drop-final-blocks", "the chain has forked");
     chain.assert_refusal(
         &format!("recover resume --branch {branch}"),
-        "with 1 payments",
+        &format!("with {} payments", dropped_amounts.len()),
     );
     chain.run_command(&format!(
         "recover resume --branch {branch} --drop-final-blocks"
     ));
-    assert_eq!(list_dropped_amounts(&chain, "recovery-2"), ["500"]);
+    assert_eq!(list_dropped_amounts(&chain, "recovery-2"), dropped_amounts);
 
     chain.start_all();
     let new_receipt = chain.fetch_receipt(&chain.settle_payment(payer, payee, 60));
-    chain.assert_credits(payee, &[&amounts[..], &[60]].concat());
+    chain.assert_credits(payee, &[kept_amounts, &[60]].concat());
     let verifier = Verifier::new(chain.deployment().genesis.clone().into());
     let verify = |receipt| verifier.verify_proof(&serde_json::from_str(receipt).unwrap());
     verify(&new_receipt).unwrap();
-    let error = verify(&forked_receipt).unwrap_err().to_string();
+    let error = verify(dropped_receipt).unwrap_err().to_string();
     assert!(error.contains("was dropped"), "{error}");
 }
 
