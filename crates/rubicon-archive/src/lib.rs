@@ -24,6 +24,8 @@ mod shard_blocks;
 mod snapshots;
 mod storage;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 pub use archiver::{Archiver, OpeningStateLoader};
 pub use config::{ArchiveConfig, S3Config};

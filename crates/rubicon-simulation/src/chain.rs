@@ -37,6 +37,8 @@ pub struct ChainParameters {
     pub disk_budgets_bytes: Vec<u64>,
     /// The sizes of the inbound slice caches, assigned to the nodes in rotation.
     pub inbound_caches_bytes: Vec<usize>,
+    /// The archivers and indexers at the end of the topology. A script starts their processes.
+    pub history_roles: Vec<Role>,
 }
 
 impl Default for ChainParameters {
@@ -52,6 +54,7 @@ impl Default for ChainParameters {
             limits: Limits::default(),
             disk_budgets_bytes: vec![1 << 30],
             inbound_caches_bytes: vec![DEFAULT_INBOUND_CACHE_BYTES],
+            history_roles: Vec::new(),
         }
     }
 }
@@ -92,7 +95,7 @@ pub struct TestChain {
     /// The keys of the funded accounts, by shard.
     pub accounts: Vec<Vec<SecretKey>>,
     /// The opening state snapshots, by shard.
-    pub(crate) opening_snapshots: Vec<Bytes>,
+    pub opening_snapshots: Vec<Bytes>,
 }
 
 impl TestChain {
@@ -153,10 +156,7 @@ impl TestChain {
             .validate()
             .expect("the parameters give a valid genesis");
         Self {
-            topology: Arc::new(create_topology(
-                &genesis,
-                parameters.verifiers_per_validator,
-            )),
+            topology: Arc::new(create_topology(&genesis, &parameters)),
             chain_id: genesis.compute_chain_id(),
             genesis: Arc::new(genesis),
             parameters,
@@ -170,9 +170,10 @@ impl TestChain {
         ShardSet::all(self.parameters.shard_count).iter().collect()
     }
 
-    /// Returns every process.
+    /// Returns every collator and verifier.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        self.topology.iter().map(|(id, _)| id).collect()
+        let count = self.topology.nodes.len() - self.parameters.history_roles.len();
+        self.topology.iter().take(count).map(|(id, _)| id).collect()
     }
 
     /// Returns the preferred owner of `shard`, then its standby.
@@ -221,7 +222,7 @@ fn derive_role_key(role: Role) -> SecretKey {
     match role {
         Role::Collator { index } => derive_key("collator", index.into()),
         Role::Verifier { validator, .. } => derive_key("validator", validator.into()),
-        _ => unreachable!("a simulated chain has no {role:?}"),
+        _ => derive_key("service", 0),
     }
 }
 
@@ -232,7 +233,8 @@ fn derive_accounts(parameters: &ChainParameters, shard: ShardId) -> Vec<SecretKe
         .collect()
 }
 
-fn create_topology(genesis: &Genesis, verifiers_per_validator: u16) -> Topology {
+fn create_topology(genesis: &Genesis, parameters: &ChainParameters) -> Topology {
+    let verifiers_per_validator = parameters.verifiers_per_validator;
     let collators = (0..genesis.config.collators.len() as u16)
         .map(|index| (format!("collator-{index}"), Role::Collator { index }));
     let verifiers = (0..genesis.config.validators.len() as u16).flat_map(|validator| {
@@ -255,6 +257,8 @@ fn create_topology(genesis: &Genesis, verifiers_per_validator: u16) -> Topology 
             (format!("verifier-{validator}-{process}"), role)
         })
     });
+    let history_nodes = (parameters.history_roles.iter().enumerate())
+        .map(|(index, role)| (format!("history-{index}"), *role));
     let create_entry = |(name, role)| NodeEntry {
         name,
         role,
@@ -265,6 +269,10 @@ fn create_topology(genesis: &Genesis, verifiers_per_validator: u16) -> Topology 
     };
     Topology {
         format_version: Topology::FORMAT_VERSION,
-        nodes: collators.chain(verifiers).map(create_entry).collect(),
+        nodes: collators
+            .chain(verifiers)
+            .chain(history_nodes)
+            .map(create_entry)
+            .collect(),
     }
 }

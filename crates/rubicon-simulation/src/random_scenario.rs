@@ -85,6 +85,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         vec![small_budget, 4 * small_budget, 1 << 30],
     ];
     let mut parameters = ChainParameters {
+        history_roles: Vec::new(),
         shard_count,
         validator_count,
         committee_size: if rng.random_bool(0.3) {

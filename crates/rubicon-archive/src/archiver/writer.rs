@@ -78,7 +78,7 @@ impl<'a> EpochWriter<'a> {
         while !status.borrow().should_stop {
             let fetched = runtime.timeout(POLL_INTERVAL, fetches.next()).await;
             if history.verifier().latest_epoch().number() > start.epoch {
-                return Ok(());
+                break;
             }
             if let Some(Some(fetched)) = fetched {
                 let master_block = fetched.master_block.clone();

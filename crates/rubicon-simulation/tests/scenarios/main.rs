@@ -1,6 +1,7 @@
 //! Scripted fault scenarios. Each also ends with the full liveness and safety checks.
 
 mod admission;
+mod archive;
 mod byzantine;
 mod capacity;
 mod clocks;

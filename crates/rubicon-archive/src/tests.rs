@@ -1,0 +1,309 @@
+//! The stored format, imports and dropped branches, on a chain that the test signs itself.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::memory::InMemory;
+use rubicon_master::{
+    Certificate, CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterState, SignerSet,
+    derive_validator_keys,
+};
+use rubicon_types::{
+    ApprovedEpochStart, EpochConfig, EpochStart, Genesis, GenesisShard, Hash, Header, SecretKey,
+    ShardAssignment, ShardId, ShardSet, StartReason, encode,
+};
+
+use crate::{
+    Archive, ArchiveConfig, ArchiveError, ArchiveReader,
+    master_blocks::{FullEntry, MASTER_STREAM, MasterObject},
+    object::{decode_object, encode_object},
+    protocol::{ArchiveProgress, ShardProgress},
+    shard_blocks::{ShardObject, derive_idle_position},
+    stream::{DIRECTORY_HEIGHTS, Stream, StreamObject, StreamWriter},
+};
+
+const SHARD: ShardId = ShardId(0);
+
+fn create_key() -> SecretKey {
+    SecretKey::from_seed(&[1; 32])
+}
+
+fn create_reader() -> ArchiveReader {
+    let config = EpochConfig {
+        validators: vec![derive_validator_keys(&create_key())],
+        collators: vec![create_key().public_key()],
+        shards: vec![ShardAssignment {
+            collators: vec![0],
+            committee: vec![0],
+        }],
+        ..EpochConfig::new(1)
+    };
+    let genesis = Genesis {
+        name: "test".into(),
+        is_test_chain: true,
+        config,
+        shards: vec![GenesisShard::default()],
+    };
+    ArchiveReader::new(
+        Archive::from_store(Arc::new(InMemory::new()), Hash::ZERO),
+        Arc::new(genesis),
+    )
+}
+
+/// Builds `count` checkpoints after `state` in the latest epoch, each with one idle shard block.
+fn extend_chain(
+    verifier: &FinalityVerifier,
+    state: &MasterState,
+    interval_ms: u64,
+    count: usize,
+) -> Vec<FullEntry> {
+    let (config, mut state) = (&verifier.latest_epoch().config, state.clone());
+    let build_entry = |_| {
+        let (parent, time_ms) = (&state.shards[0].header, state.time_ms + interval_ms);
+        let mut header = Header {
+            epoch: config.epoch,
+            height: parent.height + 1,
+            parent_hash: parent.hash(),
+            chain_time_ms: time_ms,
+            master_ref: state.height,
+            retain_from_master_height: state.height.max(1),
+            record_hash: Hash::of(&[0, 0]),
+            ..Header::default()
+        };
+        header.position_hash = derive_idle_position(&header).hash();
+        let certificate = Certificate::Ed25519 {
+            signers: SignerSet::default(),
+            signatures: Vec::new(),
+        };
+        let headers = vec![CertifiedHeader {
+            header,
+            certificate,
+            certified_at_ms: 0,
+        }];
+        let block;
+        (block, state) = state
+            .build_block(config, time_ms, headers, Vec::new())
+            .unwrap();
+        let proof = verifier.sign_proof(&[create_key()], block.height, block.hash());
+        FullEntry {
+            block: Arc::new(FinalMasterBlock { block, proof }),
+            state: Some(Arc::new(state.clone())),
+        }
+    };
+    (0..count).map(build_entry).collect()
+}
+
+async fn append_blocks(
+    reader: &ArchiveReader,
+    epoch: u32,
+    entries: &[FullEntry],
+) -> crate::Result<()> {
+    let mut writer = StreamWriter::new(Stream::new(reader.archive(), epoch, MASTER_STREAM));
+    writer.append_entries::<MasterObject>(entries).await
+}
+
+fn create_progress(master_height: u64) -> ArchiveProgress {
+    let shard = ShardProgress {
+        height: 3,
+        replay_message_count: Some(4),
+    };
+    ArchiveProgress {
+        epoch: 1,
+        master_height,
+        master_hash: None,
+        shards: [(SHARD, shard)].into(),
+    }
+}
+
+#[tokio::test]
+async fn recovery_onto_another_branch_hides_the_archived_one() {
+    let reader = create_reader();
+    let verifier = reader.verifier();
+    let archived = extend_chain(verifier, &MasterState::genesis(reader.genesis()), 600, 9);
+    let chosen = extend_chain(verifier, archived[3].state.as_ref().unwrap(), 1200, 2);
+    append_blocks(&reader, 1, &archived).await.unwrap();
+    reader
+        .archive()
+        .write_progress("archiver-0", &create_progress(9))
+        .await
+        .unwrap();
+    assert!(matches!(
+        append_blocks(&reader, 1, &chosen).await,
+        Err(ArchiveError::Conflict(_))
+    ));
+
+    let start = EpochStart {
+        previous_id: verifier.latest_epoch().id,
+        reason: StartReason::Recovery,
+        config: Arc::new(EpochConfig {
+            epoch: 2,
+            ..reader.genesis().config.clone()
+        }),
+        parent_height: 6,
+        parent_hash: chosen[1].block.block.hash(),
+        dropped_blocks: vec![archived[4].block.block.hash()],
+    };
+    let approvals = vec![start.approve(0, &create_key())];
+    verifier
+        .add_epoch_starts(&[ApprovedEpochStart { start, approvals }])
+        .unwrap();
+    reader.write_epoch_starts().await.unwrap();
+    let progress = reader.merge_markers(ShardSet::all(1)).await.unwrap();
+    assert_eq!(
+        (
+            progress.epoch,
+            progress.master_height,
+            progress.shards[&SHARD].height
+        ),
+        (2, 4, 0)
+    );
+    let continuation = [
+        &chosen[..],
+        &extend_chain(verifier, chosen[1].state.as_ref().unwrap(), 600, 2),
+    ]
+    .concat();
+    append_blocks(&reader, 2, &continuation).await.unwrap();
+
+    let reader = ArchiveReader::new(reader.archive().clone(), reader.genesis().clone());
+    for FullEntry { block, .. } in archived[..4].iter().chain(&continuation) {
+        let stored = reader
+            .read_master_block(block.block.height)
+            .await
+            .unwrap()
+            .unwrap();
+        assert_eq!(stored.summary, block.block.summarize());
+    }
+    assert_eq!(reader.read_master_block(9).await, Ok(None));
+}
+
+#[tokio::test]
+async fn well_formed_object_with_an_altered_block_is_refused() {
+    let reader = create_reader();
+    let mut entries = extend_chain(
+        reader.verifier(),
+        &MasterState::genesis(reader.genesis()),
+        600,
+        5,
+    );
+    Arc::make_mut(&mut entries[1].block).block.headers[0]
+        .header
+        .fees = 1;
+    append_blocks(&reader, 1, &entries).await.unwrap();
+    assert!(matches!(
+        reader.read_master_block(2).await,
+        Err(ArchiveError::Invalid { .. })
+    ));
+    assert!(
+        reader
+            .read_master_block(3)
+            .await
+            .unwrap()
+            .unwrap()
+            .full
+            .is_none()
+    );
+}
+
+#[tokio::test]
+async fn second_import_fills_the_gaps_of_the_first() {
+    let reader = create_reader();
+    let heights = (1..3 * DIRECTORY_HEIGHTS).step_by(100);
+    let traces: Vec<_> = heights
+        .map(|height| (height, Bytes::from(encode(&height))))
+        .collect();
+    for range in [10..20, 50..60, 0..traces.len(), 0..traces.len()] {
+        reader
+            .archive()
+            .import_traces(SHARD, &traces[range])
+            .await
+            .unwrap();
+    }
+    for (height, trace) in traces {
+        let [header, idle_header] = [height, height + 1].map(|height| Header {
+            height,
+            ..Header::default()
+        });
+        assert_eq!(reader.read_imported_trace(&header).await, Ok(Some(trace)));
+        assert_eq!(reader.read_imported_trace(&idle_header).await, Ok(None));
+    }
+}
+
+#[test]
+fn objects_match_golden_bytes() {
+    let golden: Vec<_> = include_str!("golden_v1.txt")
+        .lines()
+        .map(|line| hex::decode(line).unwrap())
+        .collect();
+    if golden.is_empty() {
+        //GEN
+        let reader = create_reader(); //GEN
+        let mut entries = extend_chain(
+            reader.verifier(),
+            &MasterState::genesis(reader.genesis()),
+            600,
+            4,
+        );
+        entries[2].state = None; //GEN
+        std::fs::write(
+            "src/golden_v1.txt",
+            [
+                encode_object(&create_progress(2)),
+                encode_object(&ShardObject::pack_entries(&[(
+                    7,
+                    Bytes::from_static(b"ab"),
+                )])),
+                encode_object(&MasterObject::pack_entries(&entries)),
+            ]
+            .map(|b| hex::encode(b) + "\n")
+            .concat(),
+        )
+        .unwrap(); //GEN
+    } //GEN
+    assert_eq!(decode_object(&golden[0]), Ok(create_progress(2)));
+    let blocks = ShardObject::unpack_entries(decode_object(&golden[1]).unwrap());
+    assert_eq!(blocks.get_entry(7).unwrap(), "ab");
+    let master = MasterObject::unpack_entries(decode_object(&golden[2]).unwrap());
+    let [reduced, full, checkpoint] = [2, 3, 4].map(|height| master.get_block(height).unwrap());
+    assert_eq!(
+        (reduced.full, reduced.summary.hash()),
+        (None, full.summary.parent_hash)
+    );
+    assert!(
+        master
+            .get_state(4)
+            .unwrap()
+            .is_result_of(&checkpoint.full.unwrap().block)
+    );
+
+    let next_version = [&[2], &encode_object(&0u8)[1..]].concat();
+    assert!(
+        decode_object::<u8>(&next_version)
+            .unwrap_err()
+            .contains("format version")
+    );
+}
+
+#[test]
+fn s3_needs_an_endpoint_and_both_credentials() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "secret_access_key = 'do-not-print'").unwrap();
+    let table = format!(
+        "[s3]\nregion = 'r'\nbucket = 'b'\ncredentials_file = '{}'\n",
+        file.path().display()
+    );
+    assert!(
+        toml::from_str::<ArchiveConfig>(&table)
+            .unwrap_err()
+            .message()
+            .contains("endpoint")
+    );
+    let config = toml::from_str(&format!("{table}endpoint = 'http://127.0.0.1:1'")).unwrap();
+    let message = Archive::open(&config, Hash::ZERO)
+        .err()
+        .unwrap()
+        .to_string();
+    assert!(
+        message.contains("access_key_id") && !message.contains("do-not-print"),
+        "{message}"
+    );
+}

@@ -1,0 +1,129 @@
+//! Replicas keep what is not archived, and stop admission before a quorum's disks fill.
+
+use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
+use rubicon_types::NodeId;
+
+use super::{ArchiveDirectory, create_archived_parameters, start_traffic, wait_for_pruning};
+use crate::{SOURCE, assert_event};
+
+const BUDGET_BYTES: u64 = ChainParameters::SMALL_DISK_BUDGET_BYTES;
+/// Several seconds of a verifier's log, as the default budget is at full load.
+const LARGE_BUDGET_BYTES: u64 = 4 * BUDGET_BYTES;
+const RELEASE_EVENT: &str =
+    "the disk is nearly full; pruning unarchived blocks that a quorum keeps";
+
+fn create_large_parameters() -> ChainParameters {
+    ChainParameters {
+        disk_budgets_bytes: vec![LARGE_BUDGET_BYTES],
+        ..create_archived_parameters()
+    }
+}
+
+fn get_log_bytes(cluster: &Cluster, node: NodeId) -> u64 {
+    cluster
+        .get_node(node)
+        .map_or(0, |node| node.store.get_log_bytes())
+}
+
+fn is_storage_full(cluster: &Cluster) -> bool {
+    let owner = cluster
+        .get_replica(cluster.get_owner(SOURCE), SOURCE)
+        .unwrap();
+    owner.watch_status().borrow().is_storage_full
+}
+
+#[test]
+fn replicas_exceed_their_budget_during_an_archive_outage_even_across_restarts() {
+    run_scenario(1, create_archived_parameters(), async |cluster| {
+        let (directory, nodes) = (ArchiveDirectory::new(), cluster.chain.list_nodes());
+        let archiver = directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        wait_for_pruning(cluster).await;
+        directory.start_outage();
+        for factor in [2, 3] {
+            let is_over_budget = || {
+                nodes
+                    .iter()
+                    .all(|node| get_log_bytes(cluster, *node) > factor * BUDGET_BYTES)
+            };
+            cluster
+                .wait_until("every log exceeds its budget", 120_000, is_over_budget)
+                .await;
+            nodes.iter().for_each(|node| cluster.start_node(*node));
+        }
+        assert!(
+            archiver
+                .check_readiness()
+                .unwrap_err()
+                .contains("unavailable")
+        );
+        directory.end_outage();
+        directory.assert_complete(cluster).await;
+        assert_eq!(archiver.check_readiness(), Ok(()));
+        for node in nodes {
+            cluster
+                .wait_until("the log shrinks", 20_000, || {
+                    get_log_bytes(cluster, node) < 2 * BUDGET_BYTES
+                })
+                .await;
+        }
+    });
+}
+
+#[test]
+fn one_full_verifier_prunes_and_does_not_stop_admission() {
+    run_scenario(2, create_large_parameters(), async |cluster| {
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        cluster
+            .get_disk(verifiers[0])
+            .set_capacity_bytes(Some(2 * LARGE_BUDGET_BYTES));
+        start_traffic(cluster).await;
+        let has_exceeded_capacity = || {
+            assert!(!is_storage_full(cluster));
+            get_log_bytes(cluster, verifiers[1]) > 3 * LARGE_BUDGET_BYTES
+        };
+        cluster
+            .wait_until(
+                "the history exceeds the small disk",
+                200_000,
+                has_exceeded_capacity,
+            )
+            .await;
+        assert_event(cluster, RELEASE_EVENT);
+        let directory = ArchiveDirectory::new();
+        directory.start_archiver(cluster, 0);
+        directory.assert_complete(cluster).await;
+    });
+}
+
+#[test]
+fn admission_stops_before_a_quorum_fills_and_resumes_with_the_archiver() {
+    run_scenario(3, create_large_parameters(), async |cluster| {
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let set_capacities = |bytes| {
+            verifiers
+                .iter()
+                .for_each(|node| cluster.get_disk(*node).set_capacity_bytes(bytes))
+        };
+        set_capacities(Some(2 * LARGE_BUDGET_BYTES));
+        start_traffic(cluster).await;
+        cluster
+            .wait_until("admission stops", 100_000, || is_storage_full(cluster))
+            .await;
+        cluster.wait_for_blocks(4, 10_000).await;
+        for _ in 0..20 {
+            cluster.wait_for_blocks(1, 10_000).await;
+            assert_eq!(crate::get_header(cluster, SOURCE).external_count, 0);
+        }
+        let directory = ArchiveDirectory::new();
+        directory.start_archiver(cluster, 0);
+        cluster
+            .wait_until("admission resumes", 15_000, || {
+                crate::get_header(cluster, SOURCE).external_count > 0
+            })
+            .await;
+        directory.assert_complete(cluster).await;
+        assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
+        set_capacities(None);
+    });
+}
