@@ -7,13 +7,18 @@ use bytes::Bytes;
 use rubicon_collator::Block;
 use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_types::{
-    ByteReader, EpochConfig, Hash, Header, ProcessingPosition, ShardId, decode_payments,
+    ByteReader, EpochConfig, Hash, Header, ProcessingPosition, ShardId, decode_payments, v1,
 };
 
 use crate::{ArchiveError, Result, stream::StreamObject};
 
-/// The body of a commit record with no emitted message and no changed account.
-const IDLE_BODY: [u8; 2] = [0, 0];
+/// The body of a commit record that counts no emitted message, bounce or changed account.
+pub(crate) fn get_idle_body(epoch: u32) -> &'static [u8] {
+    match epoch {
+        v1::EPOCH => &[0; 2],
+        _ => &[0; 3],
+    }
+}
 
 pub(crate) fn format_block_stream(shard: ShardId) -> String {
     format!("shard-{shard}/blocks")
@@ -23,7 +28,7 @@ pub(crate) fn format_block_stream(shard: ShardId) -> String {
 pub fn is_idle(header: &Header) -> bool {
     header.external_count == 0
         && header.internal_count == 0
-        && header.record_hash == Hash::of(&IDLE_BODY)
+        && header.record_hash == Hash::of(get_idle_body(header.epoch))
         && header.position_hash == derive_idle_position(header).hash()
 }
 
@@ -38,7 +43,7 @@ pub(crate) fn derive_idle_position(header: &Header) -> ProcessingPosition {
 /// The encoding of the idle block with `header`.
 pub(crate) fn encode_idle_block(header: &Header) -> Bytes {
     let mut record = header.encode_prefix(&derive_idle_position(header));
-    record.extend(IDLE_BODY);
+    record.extend(get_idle_body(header.epoch));
     rubicon_types::encode(&record).into()
 }
 

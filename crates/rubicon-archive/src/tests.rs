@@ -18,7 +18,7 @@ use crate::{
     master_blocks::{FullEntry, MASTER_STREAM, MasterObject},
     object::{decode_object, encode_object},
     protocol::{ArchiveProgress, ShardProgress},
-    shard_blocks::{ShardObject, derive_idle_position},
+    shard_blocks::{ShardObject, derive_idle_position, get_idle_body},
     stream::{DIRECTORY_HEIGHTS, Stream, StreamObject, StreamWriter},
 };
 
@@ -67,7 +67,7 @@ fn extend_chain(
             chain_time_ms: time_ms,
             master_ref: state.height,
             retain_from_master_height: state.height.max(1),
-            record_hash: Hash::of(&[0, 0]),
+            record_hash: Hash::of(get_idle_body(config.epoch)),
             ..Header::default()
         };
         header.position_hash = derive_idle_position(&header).hash();

@@ -15,6 +15,7 @@ use std::{
 };
 
 use rubicon_archive::protocol::{ACKNOWLEDGEMENT_CHANNEL, ArchiveProgress};
+use rubicon_consensus::MasterChain;
 use rubicon_master::compute_quorum;
 use rubicon_types::{NodeId, decode, encode};
 
@@ -42,6 +43,18 @@ pub(crate) fn start(process: &Arc<Process>) {
     }
 }
 
+/// Whether `progress` is for the local epoch, and no local master block contradicts it.
+async fn is_on_local_chain(master: &MasterChain, progress: &ArchiveProgress) -> bool {
+    let is_reached = progress.master_height <= master.get_state().height;
+    let hashes = master
+        .read_block(progress.master_height)
+        .await
+        .zip(progress.master_hash);
+    is_reached
+        && progress.epoch == master.finality().latest_epoch().number()
+        && hashes.is_none_or(|(local, hash)| local.block.hash() == hash)
+}
+
 struct HistoryKeeper {
     process: Arc<Process>,
     policy: RetentionPolicy,
@@ -66,21 +79,21 @@ impl HistoryKeeper {
                     self.publish_status();
                     timer = runtime.sleep(UPDATE_INTERVAL);
                 }
-                Some((origin, bytes)) = acknowledgements.recv() => self.handle_acknowledgement(origin, &bytes),
+                Some((origin, bytes)) = acknowledgements.recv() => self.handle_acknowledgement(origin, &bytes).await,
                 Some((origin, bytes)) = reports.recv() => self.handle_report(origin, &bytes),
             }
         }
     }
 
-    /// Accepts only the shards that the topology assigns to `origin`, and only in the local epoch.
-    fn handle_acknowledgement(&mut self, origin: NodeId, bytes: &[u8]) {
+    /// Accepts only the shards that the topology assigns to `origin`, and only for the local chain.
+    async fn handle_acknowledgement(&mut self, origin: NodeId, bytes: &[u8]) {
         let process = &self.process;
         let shards = process
             .topology
             .list_archived_shards(origin, process.genesis.shard_count());
         if let Ok(mut progress) = decode::<ArchiveProgress>(bytes)
             && !shards.is_empty()
-            && progress.epoch == process.master.finality().latest_epoch().number()
+            && is_on_local_chain(&process.master, &progress).await
         {
             progress.shards.retain(|shard, _| shards.contains(*shard));
             self.acknowledgements.insert(origin, progress);

@@ -57,13 +57,14 @@ impl RetentionPolicy {
 
     /// Whether this process cannot be counted on to keep all history until it is archived.
     pub fn is_full(&self, usage: DiskUsage) -> bool {
-        usage.is_short_of(usage.budget_bytes) || self.archived_height < self.released_height
+        usage.is_short_of(usage.budget_bytes.saturating_mul(2))
+            || self.archived_height < self.released_height
     }
 
     /// Returns whether to prune unarchived blocks, because the disk is about to fill and
-    /// `is_kept_elsewhere`.
+    /// `is_kept_elsewhere`. Pruning itself needs up to a budget of free space for its copies.
     pub fn decide_release(&mut self, usage: DiskUsage, is_kept_elsewhere: bool) -> bool {
-        let should_release = is_kept_elsewhere && usage.is_short_of(usage.budget_bytes / 2);
+        let should_release = is_kept_elsewhere && usage.is_short_of(usage.budget_bytes);
         if should_release {
             self.released_height = self.master_height;
         }
@@ -117,11 +118,11 @@ mod tests {
         };
         let mut policy = RetentionPolicy::default();
         observe_log(&mut policy, 1, 50, 10);
-        assert!(!policy.is_full(create_usage(500, 100)) && !policy.is_full(create_usage(10, 10)));
-        assert!(policy.is_full(create_usage(500, 99)));
-        assert!(!policy.decide_release(create_usage(500, 99), true));
+        assert!(!policy.is_full(create_usage(500, 200)) && !policy.is_full(create_usage(10, 10)));
+        assert!(policy.is_full(create_usage(500, 199)));
+        assert!(!policy.decide_release(create_usage(500, 199), true));
         assert!(!policy.decide_release(create_usage(500, 1), false));
-        assert!(policy.decide_release(create_usage(500, 49), true));
+        assert!(policy.decide_release(create_usage(500, 99), true));
         assert!(policy.is_full(create_usage(40, 500)));
         observe_log(&mut policy, 2, 60, 50);
         assert!(!policy.is_full(create_usage(40, 500)));

@@ -9,19 +9,19 @@ use rubicon_types::{Role, ShardSet};
 
 use super::{
     ArchiveDirectory, assert_blocks_match, assert_states_restore, create_archived_parameters,
-    start_remote_history, start_traffic, wait_for_pruning,
+    get_first_segment, start_remote_history, start_traffic, wait_for_pruning,
 };
 use crate::{SOURCE, assert_event};
 
 #[test]
 fn overlapping_archivers_that_crash_keep_the_whole_history_for_a_remote_indexer() {
+    let directory = ArchiveDirectory::new();
     let mut parameters = create_archived_parameters();
     let archivers = [0b001, 0b110, 0b110].map(|bits| Role::Archiver {
         shards: Some(ShardSet(bits)),
     });
     parameters.history_roles.splice(1.., archivers);
     run_scenario(1, parameters, async |cluster| {
-        let directory = ArchiveDirectory::new();
         let mut archivers = [0, 1, 2].map(|index| directory.start_archiver(cluster, index));
         start_traffic(cluster).await;
         for index in [0, 1, 2, 1, 0] {
@@ -72,8 +72,8 @@ fn overlapping_archivers_that_crash_keep_the_whole_history_for_a_remote_indexer(
 
 #[test]
 fn idle_tick_of_three_shards_takes_under_200_bytes() {
+    let directory = ArchiveDirectory::new();
     run_scenario(2, create_archived_parameters(), async |cluster| {
-        let directory = ArchiveDirectory::new();
         let archiver = directory.start_archiver(cluster, 0);
         cluster.wait_for_blocks(200, 150_000).await;
         archiver.stop().await;
@@ -94,8 +94,8 @@ fn idle_tick_of_three_shards_takes_under_200_bytes() {
 
 #[test]
 fn altered_responses_and_damaged_objects_are_refused() {
+    let directory = ArchiveDirectory::new();
     run_scenario(3, create_archived_parameters(), async |cluster| {
-        let directory = ArchiveDirectory::new();
         let honest_node = cluster.chain.list_verifiers(SOURCE)[3];
         cluster.set_filter(move |delivery| {
             let mut bytes = delivery.payload.to_vec();
@@ -141,9 +141,10 @@ fn altered_responses_and_damaged_objects_are_refused() {
 fn archiver_refuses_a_conflicting_chain_and_acknowledges_none_of_it() {
     let directory = ArchiveDirectory::new();
     run_scenario(4, create_archived_parameters(), async |cluster| {
-        directory.start_archiver(cluster, 0);
+        let archiver = directory.start_archiver(cluster, 0);
         start_traffic(cluster).await;
-        directory.wait_until_archived(cluster, 30_000).await;
+        cluster.wait_for_blocks(40, 60_000).await;
+        archiver.stop().await;
     });
     let objects = directory.list_objects("");
     // The same genesis and keys, with other payments.
@@ -151,7 +152,14 @@ fn archiver_refuses_a_conflicting_chain_and_acknowledges_none_of_it() {
         let archiver = directory.start_archiver(cluster, 0);
         let progress = directory.create_reader(cluster).read_progress().await;
         start_traffic(cluster).await;
-        cluster.sleep_ms(15_000).await;
+        cluster.wait_for_blocks(60, 60_000).await;
+        assert!(
+            cluster
+                .chain
+                .list_nodes()
+                .iter()
+                .all(|node| get_first_segment(cluster, *node) == 0)
+        );
         assert!(
             archiver
                 .check_readiness()
@@ -168,18 +176,18 @@ fn archiver_refuses_a_conflicting_chain_and_acknowledges_none_of_it() {
 
 #[test]
 fn blocks_count_as_lost_only_once_every_replica_has_denied_them() {
+    let destroyed_directory = ArchiveDirectory::new();
+    let directory = ArchiveDirectory::new();
     let parameters = ChainParameters {
         shard_count: 2,
         ..create_archived_parameters()
     };
     run_scenario(6, parameters, async |cluster| {
-        let destroyed_directory = ArchiveDirectory::new();
         destroyed_directory.start_archiver(cluster, 0);
         start_traffic(cluster).await;
         let header = crate::get_header(cluster, SOURCE);
         wait_for_pruning(cluster).await;
 
-        let directory = ArchiveDirectory::new();
         let stopped_node = cluster.chain.list_verifiers(SOURCE)[0];
         cluster.kill_node(stopped_node);
         directory.start_archiver(cluster, 0);

@@ -3,12 +3,16 @@
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
 use rubicon_types::NodeId;
 
-use super::{ArchiveDirectory, create_archived_parameters, start_traffic, wait_for_pruning};
+use super::{
+    ArchiveDirectory, create_archived_parameters, get_first_segment, start_traffic,
+    wait_for_pruning,
+};
 use crate::{SOURCE, assert_event};
 
 const BUDGET_BYTES: u64 = ChainParameters::SMALL_DISK_BUDGET_BYTES;
-/// Several seconds of a verifier's log, as the default budget is at full load.
-const LARGE_BUDGET_BYTES: u64 = 4 * BUDGET_BYTES;
+/// Exceeds what a pruning copies forward, as the default budget does.
+const LARGE_BUDGET_BYTES: u64 = 8 * BUDGET_BYTES;
+const CAPACITY_BYTES: u64 = 3 * LARGE_BUDGET_BYTES;
 const RELEASE_EVENT: &str =
     "the disk is nearly full; pruning unarchived blocks that a quorum keeps";
 
@@ -34,8 +38,9 @@ fn is_storage_full(cluster: &Cluster) -> bool {
 
 #[test]
 fn replicas_exceed_their_budget_during_an_archive_outage_even_across_restarts() {
+    let directory = ArchiveDirectory::new();
     run_scenario(1, create_archived_parameters(), async |cluster| {
-        let (directory, nodes) = (ArchiveDirectory::new(), cluster.chain.list_nodes());
+        let nodes = cluster.chain.list_nodes();
         let archiver = directory.start_archiver(cluster, 0);
         start_traffic(cluster).await;
         wait_for_pruning(cluster).await;
@@ -57,13 +62,16 @@ fn replicas_exceed_their_budget_during_an_archive_outage_even_across_restarts() 
                 .unwrap_err()
                 .contains("unavailable")
         );
+        cluster.wait_for_blocks(1, 20_000).await;
+        let get_segment = |node: &NodeId| cluster.get_node(*node).unwrap().store.current_segment();
+        let last_segments: Vec<_> = nodes.iter().map(get_segment).collect();
         directory.end_outage();
         directory.assert_complete(cluster).await;
         assert_eq!(archiver.check_readiness(), Ok(()));
-        for node in nodes {
+        for (node, segment) in nodes.into_iter().zip(last_segments) {
             cluster
-                .wait_until("the log shrinks", 20_000, || {
-                    get_log_bytes(cluster, node) < 2 * BUDGET_BYTES
+                .wait_until("the outage's blocks are pruned", 20_000, || {
+                    get_first_segment(cluster, node) > segment
                 })
                 .await;
         }
@@ -72,25 +80,25 @@ fn replicas_exceed_their_budget_during_an_archive_outage_even_across_restarts() 
 
 #[test]
 fn one_full_verifier_prunes_and_does_not_stop_admission() {
+    let directory = ArchiveDirectory::new();
     run_scenario(2, create_large_parameters(), async |cluster| {
         let verifiers = cluster.chain.list_verifiers(SOURCE);
         cluster
             .get_disk(verifiers[0])
-            .set_capacity_bytes(Some(2 * LARGE_BUDGET_BYTES));
+            .set_capacity_bytes(Some(CAPACITY_BYTES));
         start_traffic(cluster).await;
         let has_exceeded_capacity = || {
             assert!(!is_storage_full(cluster));
-            get_log_bytes(cluster, verifiers[1]) > 3 * LARGE_BUDGET_BYTES
+            get_log_bytes(cluster, verifiers[1]) > CAPACITY_BYTES
         };
         cluster
             .wait_until(
                 "the history exceeds the small disk",
-                200_000,
+                300_000,
                 has_exceeded_capacity,
             )
             .await;
         assert_event(cluster, RELEASE_EVENT);
-        let directory = ArchiveDirectory::new();
         directory.start_archiver(cluster, 0);
         directory.assert_complete(cluster).await;
     });
@@ -98,6 +106,7 @@ fn one_full_verifier_prunes_and_does_not_stop_admission() {
 
 #[test]
 fn admission_stops_before_a_quorum_fills_and_resumes_with_the_archiver() {
+    let directory = ArchiveDirectory::new();
     run_scenario(3, create_large_parameters(), async |cluster| {
         let verifiers = cluster.chain.list_verifiers(SOURCE);
         let set_capacities = |bytes| {
@@ -105,7 +114,7 @@ fn admission_stops_before_a_quorum_fills_and_resumes_with_the_archiver() {
                 .iter()
                 .for_each(|node| cluster.get_disk(*node).set_capacity_bytes(bytes))
         };
-        set_capacities(Some(2 * LARGE_BUDGET_BYTES));
+        set_capacities(Some(CAPACITY_BYTES));
         start_traffic(cluster).await;
         cluster
             .wait_until("admission stops", 100_000, || is_storage_full(cluster))
@@ -115,7 +124,6 @@ fn admission_stops_before_a_quorum_fills_and_resumes_with_the_archiver() {
             cluster.wait_for_blocks(1, 10_000).await;
             assert_eq!(crate::get_header(cluster, SOURCE).external_count, 0);
         }
-        let directory = ArchiveDirectory::new();
         directory.start_archiver(cluster, 0);
         cluster
             .wait_until("admission resumes", 15_000, || {
