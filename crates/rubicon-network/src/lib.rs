@@ -57,7 +57,7 @@ impl Lane {
     }
 }
 
-/// Identifies one kind of message. Ids 0-15 belong to consensus and 16-31 to the replica.
+/// Identifies one kind of message. Ids 0-15 belong to consensus, 16-31 to the replica and 32-47 to the archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Channel {
     /// The channel number.

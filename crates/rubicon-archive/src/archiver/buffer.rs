@@ -7,7 +7,8 @@ use rubicon_master::{BlockSummary, MasterState};
 use rubicon_types::{Header, ShardId};
 
 use crate::{
-    ArchiveError, ArchivedMasterBlock, Result, master_blocks::FullEntry, progress::ArchiveProgress,
+    ArchiveError, ArchivedMasterBlock, Result, is_idle, master_blocks::FullEntry,
+    progress::ArchiveProgress,
 };
 
 /// Bounds the archiver's memory, and what a reader caches.
@@ -82,7 +83,8 @@ impl Buffer {
         } = fetched;
         self.check_parent(&master_block.summary)?;
         let follows_gap = master_block.summary.height > self.progress.master_height + 1;
-        if follows_gap || !shard_blocks.is_empty() {
+        // Another archiver's shards count too, since a replica's shards share one log.
+        if follows_gap || !master_block.headers.iter().all(is_idle) {
             self.deadline_us.get_or_insert(now_us + MAX_DELAY_US);
         }
         if follows_gap {
