@@ -24,7 +24,21 @@ pub enum ArchiveError {
     Conflict(String),
 }
 
+/// Reports a damaged object, and treats it as missing.
+pub(crate) fn ignore_invalid<T>(result: Result<Option<T>>) -> Result<Option<T>> {
+    if let Err(error @ ArchiveError::Invalid { .. }) = &result {
+        error.report_failure();
+        return Ok(None);
+    }
+    result
+}
+
 impl ArchiveError {
+    pub(crate) fn report_failure(&self) {
+        metrics::counter!("rubicon_archive_failures_total").increment(1);
+        tracing::warn!(error = %self, "an archive operation failed");
+    }
+
     pub(crate) fn new_invalid(name: impl Display, reason: impl Display) -> Self {
         Self::Invalid {
             name: name.to_string(),

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::FinalityVerifier;
 use rubicon_types::{Hash, ShardId, ShardSet};
 
-use crate::{Archive, ArchiveReader, Result, object::encode_object};
+use crate::{Archive, ArchiveReader, Result, error::ignore_invalid, object::encode_object};
 
 const DIRECTORY: &str = "progress";
 
@@ -109,11 +109,11 @@ impl ArchiveReader {
     async fn read_markers(&self) -> Result<Vec<ArchiveProgress>> {
         let mut markers: Vec<ArchiveProgress> = Vec::new();
         for name in self.archive().list_objects(DIRECTORY).await? {
-            markers.extend(
-                self.archive()
-                    .read_value(&format!("{DIRECTORY}/{name}"))
-                    .await?,
-            );
+            let marker = self
+                .archive()
+                .read_value(&format!("{DIRECTORY}/{name}"))
+                .await;
+            markers.extend(ignore_invalid(marker)?);
         }
         self.read_epoch_starts().await?;
         markers

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Archive, ArchiveError, Result, object::encode_object};
+use crate::{Archive, ArchiveError, Result, error::ignore_invalid, object::encode_object};
 
 /// The heights per directory. An object spans fewer, so a look-up lists at most two directories.
 pub(crate) const DIRECTORY_HEIGHTS: u64 = 4096;
@@ -127,7 +127,9 @@ impl StreamWriter {
             let was_at_boundary = std::mem::take(&mut self.is_at_boundary);
             let end_height = if was_at_boundary {
                 height + DIRECTORY_HEIGHTS
-            } else if let Some((first_height, object)) = stream.find_object::<T>(height).await? {
+            } else if let Some((first_height, object)) =
+                ignore_invalid(stream.find_object::<T>(height).await)?
+            {
                 let (stored, rest) =
                     entries.split_at(count_below(object.get_last_height().saturating_add(1)));
                 if let Some(entry) = stored.iter().find(|entry| !object.contains_entry(entry)) {

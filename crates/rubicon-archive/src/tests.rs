@@ -228,37 +228,37 @@ async fn second_import_fills_the_gaps_of_the_first() {
     }
 }
 
+#[tokio::test]
+async fn damaged_marker_and_last_object_do_not_stop_a_writer() {
+    let reader = create_reader();
+    let entries = extend_chain(
+        reader.verifier(),
+        &MasterState::genesis(reader.genesis()),
+        600,
+        5,
+    );
+    for name in [
+        "progress/archiver-0",
+        "epoch-1/master/000000000/000000000001",
+    ] {
+        reader
+            .archive()
+            .replace_object(name, Bytes::from_static(&[1, 2, 3]))
+            .await
+            .unwrap();
+    }
+    assert_eq!(reader.read_progress().await, Ok(vec![0]));
+    append_blocks(&reader, 1, &entries[3..]).await.unwrap();
+    assert!(reader.read_master_block(4).await.unwrap().is_some());
+    assert!(append_blocks(&reader, 1, &entries).await.is_err());
+}
+
 #[test]
 fn objects_match_golden_bytes() {
     let golden: Vec<_> = include_str!("golden_v1.txt")
         .lines()
         .map(|line| hex::decode(line).unwrap())
         .collect();
-    if golden.is_empty() {
-        //GEN
-        let reader = create_reader(); //GEN
-        let mut entries = extend_chain(
-            reader.verifier(),
-            &MasterState::genesis(reader.genesis()),
-            600,
-            4,
-        );
-        entries[2].state = None; //GEN
-        std::fs::write(
-            "src/golden_v1.txt",
-            [
-                encode_object(&create_progress(2)),
-                encode_object(&ShardObject::pack_entries(&[(
-                    7,
-                    Bytes::from_static(b"ab"),
-                )])),
-                encode_object(&MasterObject::pack_entries(&entries)),
-            ]
-            .map(|b| hex::encode(b) + "\n")
-            .concat(),
-        )
-        .unwrap(); //GEN
-    } //GEN
     assert_eq!(decode_object(&golden[0]), Ok(create_progress(2)));
     let blocks = ShardObject::unpack_entries(decode_object(&golden[1]).unwrap());
     assert_eq!(blocks.get_entry(7).unwrap(), "ab");

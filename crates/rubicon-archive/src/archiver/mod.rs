@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use crate::{
     Archive, ArchiveError, History, Result,
-    history::{FAILURE_DELAY, report_failure},
+    history::FAILURE_DELAY,
     import::IMPORT_EPOCH,
     protocol::{ACKNOWLEDGEMENT_CHANNEL, ArchiveProgress},
     remote::serve_objects,
@@ -130,7 +130,7 @@ impl Archiver {
                     .await;
                 metrics::gauge!("rubicon_master_fork_detected").set(0.0);
             } else {
-                report_failure(&error);
+                error.report_failure();
                 self.runtime.sleep(FAILURE_DELAY).await;
             }
         }

@@ -108,7 +108,7 @@ impl<'a> EpochWriter<'a> {
         };
         self.state = match self.state.take().and_then(advance) {
             Some(state) => Some(state),
-            None => history.fetch_master_state().await,
+            None => history.fetch_master_state(block.summary.height).await,
         };
     }
 

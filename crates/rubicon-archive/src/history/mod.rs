@@ -37,6 +37,8 @@ use crate::{
 };
 use peers::{Holders, Peers};
 
+/// The pause after a failed archive operation.
+pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the delay that a silent archive adds to data that a replica may have by then.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -238,11 +240,14 @@ impl History {
                         true,
                     );
                 }
-                Round::Pruned => {
-                    if let Ok(Some(value)) = read_archive().await {
-                        break (value, true);
+                Round::Pruned => match read_archive().await {
+                    Ok(Some(value)) => break (value, true),
+                    Ok(None) => {}
+                    Err(error) => {
+                        error.report_failure();
+                        runtime.sleep(FAILURE_DELAY).await;
                     }
-                }
+                },
                 Round::Pending => should_read_archive = false,
                 Round::Failed => should_read_archive = true,
             }
@@ -303,7 +308,7 @@ impl History {
         loop {
             match read().await {
                 Ok(value) => return value,
-                Err(error) => report_failure(&error),
+                Err(error) => error.report_failure(),
             }
             self.0.runtime.sleep(FAILURE_DELAY).await;
         }
@@ -372,12 +377,4 @@ enum Round<T> {
     Pending,
     /// No replica gave a valid answer.
     Failed,
-}
-
-/// The pause after a failed archive operation.
-pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
-
-pub(crate) fn report_failure(error: &ArchiveError) {
-    metrics::counter!("rubicon_archive_failures_total").increment(1);
-    tracing::warn!(%error, "an archive operation failed; retrying");
 }

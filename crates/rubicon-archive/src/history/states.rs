@@ -24,18 +24,21 @@ pub(crate) struct FetchedSnapshot {
 impl History {
     /// The verified height of one validator's latest master block, if it answers.
     pub async fn fetch_master_height(&self) -> Option<u64> {
-        Some(self.fetch_master_state().await?.height)
+        Some(self.fetch_master_state(0).await?.height)
     }
 
-    /// The latest master state of one validator, if it sends a valid one.
-    pub(crate) async fn fetch_master_state(&self) -> Option<Arc<MasterState>> {
+    /// The latest master state of one validator, if it sends a valid one from `min_height`.
+    pub(crate) async fn fetch_master_state(&self, min_height: u64) -> Option<Arc<MasterState>> {
         let peers = &self.0.peers;
         let peer = *peers.list_master_holders(&self.0.topology).nodes.first()?;
         let state = match peers
             .send_request::<StateProof>(peer, &HistoryRequest::MasterState)
             .await
         {
-            Some(Answer::Found(proof)) => proof.verify_state(self.verifier()).ok(),
+            Some(Answer::Found(proof)) => proof
+                .verify_state(self.verifier())
+                .ok()
+                .filter(|state| state.height >= min_height),
             _ => None,
         };
         if state.is_none() {
