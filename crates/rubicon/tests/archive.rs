@@ -4,7 +4,8 @@ mod common;
 
 use std::{
     env, fs,
-    net::TcpListener,
+    io::Write,
+    net::{TcpListener, TcpStream},
     path::Path,
     sync::Arc,
     thread,
@@ -76,6 +77,21 @@ fn create_account(directory: &Path, name: &str) -> Address {
     key["address"].as_str().unwrap().parse().unwrap()
 }
 
+/// Opens more endless exports than the collators accept.
+fn open_exports(deployment: &Deployment) -> Vec<TcpStream> {
+    let address = deployment
+        .get_gateway_url()
+        .unwrap()
+        .trim_start_matches("http://");
+    let open_export = |index| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        let target = format!("/v1/shards/{}/blocks?from=1000000&follow=true", index % 2);
+        write!(stream, "GET {target} HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
+        stream
+    };
+    (0..280).map(open_export).collect()
+}
+
 /// The balance of `address` in the newest state that the archive alone determines.
 async fn read_archived_balance(reader: &ArchiveReader, address: &Address) -> Option<u64> {
     let height = reader.read_progress().await.unwrap().into_iter().min()?;
@@ -86,7 +102,8 @@ async fn read_archived_balance(reader: &ArchiveReader, address: &Address) -> Opt
 }
 
 /// Pays while the archivers are down, lets the replicas prune, and reads the payment back from the
-/// archive and from a rebuilt indexer. `archive_table` starts the host list.
+/// archive and from a rebuilt indexer, while clients use up the exports.
+/// `archive_table` starts the host list.
 fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
     let first_port = find_free_ports();
     let hosts = format!(
@@ -152,6 +169,7 @@ fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
         &format!("pay --from payer.key --batch payouts.csv {api}"),
     );
     assert!(old_segments.iter().all(|path| path.exists()));
+    let _exports = open_exports(deployment);
     chain_host.start_all().unwrap();
     wait_until("the replicas prune the payment", || {
         !old_segments.iter().any(|path| path.exists())
