@@ -13,6 +13,7 @@ use crate::{
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
     routing::{Routing, StateWatch},
     server::Server,
+    stream::Predecessors,
 };
 
 /// The API URL of a default devnet.
@@ -42,6 +43,8 @@ struct Shared {
     routing: Routing,
     /// By shard, so that a stalled shard delays no other.
     call_limits: Vec<CallLimits>,
+    /// By shard.
+    predecessors: Vec<Predecessors>,
 }
 
 /// Bounds the calls in flight that fetch one shard's evidence for submitted payments.
@@ -117,6 +120,11 @@ impl Client {
             chain_id: genesis.compute_chain_id(),
             routing: Routing::new(master_sources, verifier.clone()),
             verifier,
+            predecessors: genesis
+                .shards
+                .iter()
+                .map(|_| Predecessors::default())
+                .collect(),
             call_limits: genesis
                 .shards
                 .iter()
@@ -230,6 +238,11 @@ impl Client {
 
     pub(crate) fn routing(&self) -> &Routing {
         &self.0.routing
+    }
+
+    pub(crate) fn get_predecessors(&self, shard: ShardId) -> Predecessors {
+        // A gateway's client has one lane for all shards.
+        self.0.predecessors[if self.is_direct() { shard.index() } else { 0 }].clone()
     }
 
     pub(crate) fn get_call_limits(&self, shard: ShardId) -> &CallLimits {

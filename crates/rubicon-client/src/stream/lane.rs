@@ -45,7 +45,7 @@ impl Lane {
         answers: mpsc::Sender<Answers>,
     ) -> Self {
         Self {
-            queue: SendQueue::new(*client.chain_id()),
+            queue: SendQueue::new(*client.chain_id(), client.get_predecessors(shard)),
             client,
             shard,
             options,

@@ -5,6 +5,7 @@
 //! each result from evidence, and waits for the credits.
 
 mod lane;
+mod predecessors;
 mod prover;
 mod send_queue;
 
@@ -15,6 +16,7 @@ use rubicon_types::{ShardId, SignedPayment};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::Code;
 
+pub(crate) use self::predecessors::Predecessors;
 use self::{lane::Lane, prover::Prover};
 use crate::{
     Client, ClientError,

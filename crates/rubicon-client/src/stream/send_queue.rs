@@ -2,15 +2,20 @@
 //!
 //! A payment is *retained* once it may have been accepted: it was unanswered when a call ended, or
 //! the stream [retains all](crate::StreamOptions::resends_under_load). A retained payment that is
-//! refused for load is *held*, with its sender's later payments, until the next round. Each payment
-//! names the retained one before it in `min_next_sequences`, so the owner refuses the successors
-//! that are already in flight instead of letting them overtake it.
+//! refused for load is *held*, with its sender's later payments, until the next round.
+//!
+//! A payment is *chained* if it is retained, held, or sent behind a chained one. Each payment names
+//! the chained one before it in `min_next_sequences`, so the owner refuses the successors that are
+//! already in flight instead of letting them overtake it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque, hash_map};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use rubicon_types::{Address, Hash, SignedPayment, verify_payments};
 
-use super::Submission;
+use super::{
+    Submission,
+    predecessors::{OrderKey, Predecessors},
+};
 use crate::proto::{PaymentResult, PaymentStatus, Reason, SubmitRequest, WaitLevel};
 
 const MAX_REQUEST_PAYLOAD_BYTES: usize = 256 << 10;
@@ -23,7 +28,8 @@ struct Entry {
     /// The order of submission.
     serial: u64,
     is_retained: bool,
-    /// Whether it was last sent behind a retained payment.
+    is_chained: bool,
+    /// Whether it was last sent behind a chained payment.
     has_predecessor: bool,
 }
 
@@ -31,16 +37,10 @@ impl Entry {
     fn get_sender(&self) -> Address {
         SignedPayment::peek_sender(&self.submission.payment).unwrap_or_default()
     }
-
-    fn get_sequence(&self) -> u64 {
-        SignedPayment::peek_sequence(&self.submission.payment).unwrap_or_default()
-    }
 }
 
 #[derive(Debug, Default)]
 struct Sender {
-    /// The sequence number and serial of each retained payment.
-    retained: BTreeSet<(u64, u64)>,
     /// By serial.
     held: BTreeMap<u64, Entry>,
     /// The payments of the last round that were not refused. The next resends twice as many, so
@@ -51,7 +51,9 @@ struct Sender {
 /// A lane's payments without a result.
 #[derive(Debug, Default)]
 pub(super) struct SendQueue {
+    id: u64,
     chain_id: Hash,
+    predecessors: Predecessors,
     next_serial: u64,
     /// Sent before `unsent`, and never held on the way.
     resends: VecDeque<Entry>,
@@ -60,17 +62,17 @@ pub(super) struct SendQueue {
     sent: VecDeque<Option<Entry>>,
     /// The stream index of the front of `sent`.
     first_index: u64,
-    /// The senders with a retained or held payment.
+    /// The senders with a payment that is held or was resent in the last round.
     senders: HashMap<Address, Sender>,
     held_count: usize,
 }
 
 impl SendQueue {
-    pub fn new(chain_id: Hash) -> Self {
-        Self {
-            chain_id,
-            ..Self::default()
-        }
+    pub fn new(chain_id: Hash, predecessors: Predecessors) -> Self {
+        let mut queue = Self::default();
+        (queue.chain_id, queue.predecessors) = (chain_id, predecessors);
+        queue.id = rand::random_range(1..=u64::MAX);
+        queue
     }
 
     pub fn is_empty(&self) -> bool {
@@ -89,12 +91,13 @@ impl SendQueue {
         let mut entry = Entry {
             submission,
             serial: self.next_serial,
-            is_retained: false,
+            is_retained,
+            is_chained: false,
             has_predecessor: false,
         };
         self.next_serial += 1;
         if is_retained {
-            self.retain_entry(&mut entry);
+            self.chain_entry(&mut entry);
         }
         self.unsent.push_back(entry);
     }
@@ -102,8 +105,15 @@ impl SendQueue {
     /// Starts a new call, on which the unanswered payments are resent first, in order.
     pub fn start_call(&mut self) {
         self.first_index = 0;
+        // These may wait for an owner, and another stream may reach it first.
+        if !self.sent.is_empty() {
+            let mut unsent = std::mem::take(&mut self.unsent);
+            unsent.iter_mut().for_each(|entry| self.chain_entry(entry));
+            self.unsent = unsent;
+        }
         for mut entry in std::mem::take(&mut self.sent).into_iter().flatten() {
-            self.retain_entry(&mut entry);
+            entry.is_retained = true;
+            self.chain_entry(&mut entry);
             self.resends.push_back(entry);
         }
         self.resends
@@ -113,11 +123,8 @@ impl SendQueue {
 
     /// Queues held payments for resending.
     pub fn start_round(&mut self) {
-        for sender in self
-            .senders
-            .values_mut()
-            .filter(|sender| !sender.held.is_empty())
-        {
+        self.senders.retain(|_, sender| !sender.held.is_empty());
+        for sender in self.senders.values_mut() {
             let limit = sender
                 .admitted_count
                 .map_or(usize::MAX, |count| MIN_ROUND_PAYMENTS.max(2 * count));
@@ -127,7 +134,6 @@ impl SendQueue {
             sender.admitted_count = Some(count);
             self.held_count -= count;
         }
-        self.senders.retain(|_, sender| !sender.is_empty());
         self.resends
             .make_contiguous()
             .sort_by_key(|entry| entry.serial);
@@ -143,8 +149,11 @@ impl SendQueue {
         while byte_count < MAX_REQUEST_PAYLOAD_BYTES
             && let Some(mut entry) = self.take_sendable()
         {
-            let predecessor = self.find_predecessor(&entry);
+            let predecessor = self.predecessors.find_sequence(self.get_key(&entry));
             entry.has_predecessor = predecessor.is_some();
+            if entry.has_predecessor {
+                self.chain_entry(&mut entry);
+            }
             let Submission {
                 payment,
                 min_next_sequence,
@@ -175,29 +184,18 @@ impl SendQueue {
     /// Returns the submission that `result` answers, unless it will be resent or `result` is stray.
     pub fn apply_result(&mut self, result: &PaymentResult) -> Option<Submission> {
         let offset = usize::try_from(result.index.checked_sub(self.first_index)?).ok()?;
-        let mut entry = self.sent.get_mut(offset)?.take()?;
+        let entry = self.sent.get_mut(offset)?.take()?;
         while self.sent.pop_front_if(|entry| entry.is_none()).is_some() {
             self.first_index += 1;
         }
         if result.status() == PaymentStatus::Refused && self.should_resend(&entry, result.reason())
         {
-            self.retain_entry(&mut entry);
-            let sender = self.senders.entry(entry.get_sender()).or_default();
+            let sender = self.hold_entry(entry);
             sender.admitted_count = sender.admitted_count.map(|count| count.saturating_sub(1));
-            sender.held.insert(entry.serial, entry);
-            self.held_count += 1;
             return None;
         }
-        if entry.is_retained
-            && let hash_map::Entry::Occupied(mut sender) = self.senders.entry(entry.get_sender())
-        {
-            sender
-                .get_mut()
-                .retained
-                .remove(&(entry.get_sequence(), entry.serial));
-            if sender.get().is_empty() {
-                sender.remove();
-            }
+        if entry.is_chained {
+            self.predecessors.lock_keys().remove(&self.get_key(&entry));
         }
         Some(entry.submission)
     }
@@ -226,10 +224,32 @@ impl SendQueue {
         sender.is_some_and(|sender| sender.held.range(..entry.serial).next().is_some())
     }
 
-    fn retain_entry(&mut self, entry: &mut Entry) {
-        entry.is_retained = true;
+    fn get_key(&self, entry: &Entry) -> OrderKey {
+        OrderKey {
+            // A gateway's streams belong to different clients, which must not delay each other.
+            scope: if entry.submission.client == 0 {
+                0
+            } else {
+                self.id
+            },
+            sender: entry.get_sender(),
+            sequence: SignedPayment::peek_sequence(&entry.submission.payment).unwrap_or_default(),
+            queue_id: self.id,
+            serial: entry.serial,
+        }
+    }
+
+    fn chain_entry(&self, entry: &mut Entry) {
+        entry.is_chained = true;
+        self.predecessors.lock_keys().insert(self.get_key(entry));
+    }
+
+    fn hold_entry(&mut self, mut entry: Entry) -> &mut Sender {
+        self.chain_entry(&mut entry);
+        self.held_count += 1;
         let sender = self.senders.entry(entry.get_sender()).or_default();
-        sender.retained.insert((entry.get_sequence(), entry.serial));
+        sender.held.insert(entry.serial, entry);
+        sender
     }
 
     fn take_sendable(&mut self) -> Option<Entry> {
@@ -241,22 +261,16 @@ impl SendQueue {
             if !self.is_behind_held(&entry) {
                 return Some(entry);
             }
-            let sender = self.senders.entry(entry.get_sender()).or_default();
-            sender.held.insert(entry.serial, entry);
-            self.held_count += 1;
+            self.hold_entry(entry);
         }
-    }
-
-    /// The highest sequence number below `entry`'s among its sender's retained payments.
-    fn find_predecessor(&self, entry: &Entry) -> Option<u64> {
-        let retained = &self.senders.get(&entry.get_sender())?.retained;
-        Some(retained.range(..(entry.get_sequence(), 0)).next_back()?.0)
     }
 }
 
-impl Sender {
-    fn is_empty(&self) -> bool {
-        self.retained.is_empty() && self.held.is_empty()
+impl Drop for SendQueue {
+    fn drop(&mut self) {
+        self.predecessors
+            .lock_keys()
+            .retain(|key| key.queue_id != self.id);
     }
 }
 
@@ -348,7 +362,32 @@ mod tests {
                 .tag
         });
         assert_eq!(tags.collect::<Vec<_>>(), [50, 10, 20, 30, 40]);
-        assert!(queue.is_empty() && queue.senders.is_empty());
+        assert!(queue.is_empty() && queue.predecessors.lock_keys().is_empty());
+    }
+
+    #[test]
+    fn successors_and_copies_on_other_streams_name_the_payment_before_them() {
+        let mut queue = SendQueue::default();
+        queue.push_submission(create_submission(1, 10), true);
+        [20, 30]
+            .into_iter()
+            .for_each(|sequence| queue.push_submission(create_submission(1, sequence), false));
+        assert_eq!(take_sequences(&mut queue), [(10, 0), (20, 11), (30, 21)]);
+
+        let mut other = SendQueue::new(Hash::ZERO, queue.predecessors.clone());
+        for client in [0, 7] {
+            other.push_submission(
+                Submission {
+                    client,
+                    ..create_submission(1, 30)
+                },
+                false,
+            );
+        }
+        assert_eq!(take_sequences(&mut other), [(30, 21), (30, 0)]);
+        drop(queue);
+        other.push_submission(create_submission(1, 25), false);
+        assert_eq!(take_sequences(&mut other), [(25, 0)]);
     }
 
     #[test]
@@ -369,7 +408,7 @@ mod tests {
 
     #[test]
     fn forgery_of_a_gateways_client_is_not_held() {
-        let mut queue = SendQueue::new(Hash([1; 32]));
+        let mut queue = SendQueue::new(Hash([1; 32]), Predecessors::default());
         queue.push_submission(
             Submission {
                 client: 7,
@@ -382,6 +421,6 @@ mod tests {
             refuse_payment(&mut queue, 0, Reason::DestinationCongested),
             Some(10)
         );
-        assert!(queue.senders.is_empty());
+        assert!(queue.predecessors.lock_keys().is_empty());
     }
 }
