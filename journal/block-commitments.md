@@ -59,8 +59,18 @@ keeps trees for as long as recent requests reached back, so traffic without rese
 The window was 90 s of chain time. After a longer outage, the first new block evicted all of it, just before clients resent their
 unanswered payments, which then read `pruned`. It is now 150 blocks.
 
+`hostile_traffic.toml --rate 16000 --accounts 100000`, on a busy shared machine: beside 8,000 expired or resent payments a second,
+each with evidence, good payments kept a p99 of 1,264 and 1,273 ms, against 1,275 ms beside valid ones.
+
 ## A woken owner's balance
 
 A paused owner served a balance up to 6.6 s old. Refusing reads when the master state is old would make balances unavailable
 whenever the chain stalls. So a read first asks a validator for its height. One validator is not enough when both were cut off together:
 if the head is still over 700 ms old, more than a third of the validators must confirm it. Concurrent reads share a round.
+
+## A failure in the simulation
+
+With small disk budgets, a seed left payments `debited` for good: the replicas had pruned the blocks that ran their credits
+before the client asked. The search also gave up when one of its probes was pruned, although the proof needed only newer blocks. It
+now continues above that height. Blocks that are really gone are an indexer's job, so the simulated clients fall back to the
+recorded history.

@@ -171,7 +171,7 @@ impl Admission {
         let (shard, newest_height) = (self.0.shard.shard(), self.get_final_height());
         // A credit runs after its debit, so this covers the windows of the senders' shards.
         let lowest_height = newest_height.saturating_sub(2 * WINDOW_BLOCKS);
-        let mut search = SettlementSearch::new(credits, lowest_height, newest_height);
+        let mut search = SettlementSearch::new(credits.clone(), lowest_height, newest_height);
         let mut master_heights = BTreeMap::new();
         let proof = loop {
             let step = match search.next_height() {
@@ -180,11 +180,18 @@ impl Admission {
                     &ProcessingPosition::default(),
                     &BounceList::default(),
                 ),
-                height => {
-                    let FinalBlock { block, finality } = &*self.read_block(height).await?;
-                    master_heights.insert(height, finality.master_height);
-                    search.add_block(&block.header, &block.position, &block.bounces)
-                }
+                height => match self.read_block(height).await {
+                    // The search may have gone further back than the proof needs.
+                    Err(EvidenceError::Pruned(_)) if height < newest_height => {
+                        search = SettlementSearch::new(credits.clone(), height + 1, newest_height);
+                        SearchStep::Continue
+                    }
+                    result => {
+                        let FinalBlock { block, finality } = &*result?;
+                        master_heights.insert(height, finality.master_height);
+                        search.add_block(&block.header, &block.position, &block.bounces)
+                    }
+                },
             };
             match step {
                 SearchStep::Continue => {}

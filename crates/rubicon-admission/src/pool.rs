@@ -384,6 +384,26 @@ mod tests {
     }
 
     #[test]
+    fn payment_with_gaps_skips_no_number_below_its_minimum() {
+        let mut pool = Pool::new(100);
+        let add_successor = |pool: &mut Pool| {
+            let payment = create_payment(1, 9);
+            let funding = Funding::new(&payment, Some(1), 1000, true);
+            let candidate = Candidate {
+                min_next_sequence: 5,
+                ..create_candidate(payment, 0, 9)
+            };
+            pool.add_payment(candidate, 0, &funding);
+            pool.release_gaps(1);
+        };
+        add_successor(&mut pool);
+        assert_eq!(take_refusals(&mut pool), [(9, Reason::SequenceGap)]);
+        add(&mut pool, create_payment(1, 4));
+        add_successor(&mut pool);
+        assert_eq!(take_sequences(&mut pool), [4, 9]);
+    }
+
+    #[test]
     fn gap_stays_open_past_the_barrier_while_a_predecessor_is_expected() {
         let mut pool = Pool::new(100);
         let payments = [2, 4, 6, 8].map(|sequence| create_payment(1, sequence));

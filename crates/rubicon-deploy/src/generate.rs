@@ -271,6 +271,8 @@ fn create_genesis(spec: &ChainSpec, nodes: &[PlannedNode], committees: Vec<Vec<u
         is_test_chain: spec.keys == KeySource::Seed,
         config: EpochConfig {
             fee: spec.fee,
+            free_account_count: spec.free_account_count,
+            min_opening_amount: spec.min_opening_amount,
             execution_rounds: spec.execution_rounds,
             limits: spec.limits.clone(),
             vote_scheme: spec.get_vote_scheme(),

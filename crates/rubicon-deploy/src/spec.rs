@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rubicon_types::{Address, Limits, MAX_SHARDS, VoteScheme};
+use rubicon_types::{Address, EpochConfig, Limits, MAX_SHARDS, VoteScheme};
 
 use crate::{KeySource, files};
 
@@ -47,6 +47,10 @@ pub struct ChainSpec {
     pub vote_scheme: Option<VoteScheme>,
     /// The fee per transfer.
     pub fee: u64,
+    /// See [`EpochConfig::free_account_count`].
+    pub free_account_count: u64,
+    /// See [`EpochConfig::min_opening_amount`].
+    pub min_opening_amount: u64,
     /// Chained hash calls per message.
     pub execution_rounds: u32,
     /// The block limits.
@@ -79,6 +83,8 @@ impl ChainSpec {
             shard_weights: Vec::new(),
             vote_scheme: None,
             fee: 1,
+            free_account_count: EpochConfig::DEFAULT_FREE_ACCOUNT_COUNT,
+            min_opening_amount: EpochConfig::DEFAULT_MIN_OPENING_AMOUNT,
             execution_rounds: 0,
             limits: Limits::default(),
             keys: KeySource::Seed,

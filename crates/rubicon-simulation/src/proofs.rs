@@ -4,14 +4,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rubicon_admission::EvidenceError;
 use rubicon_client::{
     evidence::{AccountEntry, Evidence},
     proto::{PaymentResult, PaymentStatus},
 };
 use rubicon_payments::Account;
 use rubicon_types::{
-    Address, CreditSet, ShardId, SignedPayment, SourceBlock, Verdict, is_expired_unused,
-    verify_outcomes,
+    Address, CreditSet, SearchStep, SettlementProof, SettlementSearch, ShardId, SignedPayment,
+    SourceBlock, Verdict, is_expired_unused, verify_outcomes,
 };
 
 use crate::Cluster;
@@ -105,27 +106,58 @@ impl Cluster {
                 recipients,
                 lts: first_lt..first_lt + payment.recipients().len() as u64,
             };
-            let admission = self.choose_admission(shard)?;
-            let evidence = self
-                .runtime
-                .timeout(timeout, admission.prove_settlement(credits.clone()))
-                .await?
-                .ok()?;
-            assert!(
-                evidence
-                    .block
-                    .inclusion
-                    .verify(&evidence.proof.blocks.last()?.header)
-            );
-            if !evidence
-                .proof
+            let proof = self.fetch_settlement(shard, &credits, timeout).await?;
+            if !proof
                 .verify(&credits)
-                .expect("the collator is honest")
+                .expect("the server is honest")
                 .is_empty()
             {
                 return Some(PaymentStatus::Bounced);
             }
         }
         Some(PaymentStatus::Settled)
+    }
+
+    async fn fetch_settlement(
+        &self,
+        shard: ShardId,
+        credits: &CreditSet,
+        timeout: Duration,
+    ) -> Option<SettlementProof> {
+        let admission = self.choose_admission(shard)?;
+        match self
+            .runtime
+            .timeout(timeout, admission.prove_settlement(credits.clone()))
+            .await?
+        {
+            Ok(evidence) => {
+                assert!(
+                    evidence
+                        .block
+                        .inclusion
+                        .verify(&evidence.proof.blocks.last()?.header)
+                );
+                Some(evidence.proof)
+            }
+            Err(EvidenceError::Pruned(_)) => self.search_history(shard, credits),
+            Err(_) => None,
+        }
+    }
+
+    /// Does the work of an indexer, which the simulation does not run.
+    fn search_history(&self, shard: ShardId, credits: &CreditSet) -> Option<SettlementProof> {
+        let blocks = self.history.list_blocks(shard);
+        let mut search =
+            SettlementSearch::new(credits.clone(), 1, blocks.last()?.block.header.height);
+        loop {
+            let index = blocks
+                .binary_search_by_key(&search.next_height(), |entry| entry.block.header.height);
+            let block = &blocks[index.ok()?].block;
+            match search.add_block(&block.header, &block.position, &block.bounces) {
+                SearchStep::Continue => {}
+                SearchStep::Found(proof) => return Some(proof),
+                SearchStep::Incomplete | SearchStep::Pruned => return None,
+            }
+        }
     }
 }

@@ -65,7 +65,8 @@ pub struct EpochConfig {
     /// The number of accounts in a shard up to which a credit of any amount opens one.
     #[serde(with = "crate::exact_u64")]
     pub free_account_count: u64,
-    /// The smallest credit that opens an account beyond `free_account_count`.
+    /// The smallest credit that opens an account at `free_account_count`. It doubles with each
+    /// further eighth of that count.
     #[serde(with = "crate::exact_u64")]
     pub min_opening_amount: u64,
     /// Chained BLAKE3 calls per message, standing in for a contract VM.
@@ -91,6 +92,11 @@ impl EpochConfig {
     /// The default of [`max_payment_lifetime_ms`](Self::max_payment_lifetime_ms): 24 hours.
     pub const DEFAULT_MAX_PAYMENT_LIFETIME_MS: u64 = 86_400_000;
 
+    /// The default of [`free_account_count`](Self::free_account_count).
+    pub const DEFAULT_FREE_ACCOUNT_COUNT: u64 = 1_500_000;
+    /// The default of [`min_opening_amount`](Self::min_opening_amount).
+    pub const DEFAULT_MIN_OPENING_AMOUNT: u64 = 10_000;
+
     /// Epoch 1 with the default parameters and no members. A block engine needs no more.
     pub fn new(shard_count: u8) -> Self {
         Self {
@@ -98,8 +104,8 @@ impl EpochConfig {
             protocol_version: PROTOCOL_VERSION,
             fee: 1,
             max_payment_lifetime_ms: Self::DEFAULT_MAX_PAYMENT_LIFETIME_MS,
-            free_account_count: 1_500_000,
-            min_opening_amount: 10_000,
+            free_account_count: Self::DEFAULT_FREE_ACCOUNT_COUNT,
+            min_opening_amount: Self::DEFAULT_MIN_OPENING_AMOUNT,
             execution_rounds: 0,
             limits: Limits::default(),
             vote_scheme: VoteScheme::Ed25519,

@@ -39,8 +39,14 @@ fn create_slice(destinations: &[u8]) -> Slice {
     builder.finish()
 }
 
-fn create_trace() -> Bytes {
-    let mut writer = TraceWriter::new(&Header::default(), &ProcessingPosition::default());
+fn create_trace(epoch: u32) -> Bytes {
+    let mut writer = TraceWriter::new(
+        &Header {
+            epoch,
+            ..Header::default()
+        },
+        &ProcessingPosition::default(),
+    );
     writer.start_group();
     writer.start_slot(&Address([1; 32]));
     writer.write_message(
@@ -50,7 +56,10 @@ fn create_trace() -> Bytes {
         },
         4,
         0,
-        Charge::default(),
+        Charge {
+            sequence_count: 3,
+            fee: 2,
+        },
         create_slice(&[3]).iter(),
     );
     writer.write_message(
@@ -85,11 +94,12 @@ fn encodings_match_their_golden_hashes() {
         ])
         .root(),
         Header::genesis(ShardId(3), Hash([1; 32]), 8).hash(),
-        Hash::of(&create_trace()),
+        Hash::of(&create_trace(v1::EPOCH)),
+        Hash::of(&create_trace(1)),
     ];
     assert_eq!(
         format!("{hashes:?}"),
-        "[96f3a582e293, 66c4d8e07706, b67a7e7b8402, ec3dec46854e, 45f24d3a21d9]"
+        "[96f3a582e293, 66c4d8e07706, b67a7e7b8402, ec3dec46854e, 45f24d3a21d9, 1b1a005cfcb7]"
     );
 }
 
@@ -240,7 +250,7 @@ proptest! {
             slice.iter().for_each(|message| message.write_to(&mut encoded));
             prop_assert_eq!(encoded, bytes);
         }
-        if let Ok(trace) = BlockTrace::decode(mutate(&create_trace())) {
+        if let Ok(trace) = BlockTrace::decode(mutate(&create_trace(1))) {
             prop_assert!(trace.events().skip_while(Result::is_ok).count() <= 1);
         }
     }

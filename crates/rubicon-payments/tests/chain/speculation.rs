@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rubicon_collator::{
     BlockInputs, Cost, Engine, Executor, InboundQueue, Outbox, ShardState, SlotContext,
 };
-use rubicon_payments::{Account, Payments};
+use rubicon_payments::{Account, OpeningRule, Payments, PaymentsState};
 use rubicon_types::{Address, EpochConfig, Hash, Limits, ShardId, SignedPayment, TICK_MS};
 
 use crate::harness::{
@@ -34,6 +34,42 @@ fn draw_guess(
         _ => {}
     }
     inputs
+}
+
+#[test]
+fn credit_that_was_guessed_in_a_smaller_shard_still_bounces() {
+    let opening_rule = OpeningRule {
+        free_account_count: 2,
+        min_opening_amount: 100,
+    };
+    let mut chain = Chain::new(
+        1,
+        2,
+        Payments {
+            opening_rule,
+            ..COSTLY
+        },
+        &Limits::default(),
+    );
+    chain.submit_transfers(0, 9, 1);
+    chain.run_tick();
+    let (inputs, shard) = (chain.take_inputs(0), &mut chain.shards[0]);
+    let (engine, empty_state) = (
+        &shard.engine,
+        PaymentsState::from_genesis_accounts(ShardId(0), []),
+    );
+    let speculation = engine
+        .speculate(&empty_state, inputs.clone(), &shard.queue, None)
+        .unwrap();
+    speculation.finish(engine.executor(), None);
+    let block = engine.build_speculated_block(
+        &mut shard.state,
+        &inputs,
+        &shard.queue,
+        None,
+        Some(&speculation),
+    );
+    assert_eq!(block.unwrap().header.bounce_count, 1);
 }
 
 #[test]

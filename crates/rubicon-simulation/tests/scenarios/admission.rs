@@ -314,7 +314,7 @@ fn sender_gets_only_the_block_space_that_its_balance_pays_for() {
         session.submit_payments((0..50).map(create)).await;
         session.wait_for_results(cluster).await;
         session.submit_payments((50..100).map(create)).await;
-        let mut expected = vec![(PaymentStatus::Settled, Reason::None)];
+        let mut expected = vec![(PaymentStatus::Debited, Reason::None)];
         expected.resize(3, (PaymentStatus::Failed, Reason::InsufficientFunds));
         expected.resize(100, (PaymentStatus::Refused, Reason::InsufficientFunds));
         assert_eq!(
@@ -372,7 +372,7 @@ fn payment_enters_the_next_block_beside_a_flood_from_its_own_address() {
                     .unwrap();
                 assert_eq!(
                     (result.status(), header.chain_time_ms),
-                    (PaymentStatus::Settled, expected_time_ms)
+                    (PaymentStatus::Debited, expected_time_ms)
                 );
                 // The flood also gets the space that was kept for late arrivals.
                 assert!(u64::from(header.external_count) > BLOCK_PAYMENTS * 9 / 10);

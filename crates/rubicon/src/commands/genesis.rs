@@ -9,7 +9,7 @@ use rubicon_deploy::{
     ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, OutputOptions, create_deployment,
     read_limits_file,
 };
-use rubicon_types::VoteScheme;
+use rubicon_types::{EpochConfig, VoteScheme};
 
 use crate::spreadsheet::{BALANCES, read_sheet};
 
@@ -67,6 +67,12 @@ pub struct Arguments {
     /// The fee per transfer.
     #[arg(long, value_name = "AMOUNT", default_value_t = 1)]
     fee: u64,
+    /// The accounts in a shard up to which a transfer of any amount opens another.
+    #[arg(long, value_name = "N", default_value_t = EpochConfig::DEFAULT_FREE_ACCOUNT_COUNT)]
+    free_account_count: u64,
+    /// The smallest transfer that then opens an account. It doubles as the shard grows; 0 removes the limit.
+    #[arg(long, value_name = "AMOUNT", default_value_t = EpochConfig::DEFAULT_MIN_OPENING_AMOUNT)]
+    min_opening_amount: u64,
     /// Chained hash calls per message, standing in for a contract VM.
     #[arg(long, value_name = "N", default_value_t = 0)]
     execution_rounds: u32,
@@ -180,6 +186,8 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
         shard_weights: arguments.shard_weights.clone(),
         vote_scheme: arguments.vote_scheme,
         fee: arguments.fee,
+        free_account_count: arguments.free_account_count,
+        min_opening_amount: arguments.min_opening_amount,
         ..chain
     };
     if let Some(path) = &arguments.limits {
