@@ -201,20 +201,27 @@ impl SendQueue {
     }
 
     fn should_resend(&self, entry: &Entry, reason: Reason) -> bool {
+        let decode_payment =
+            || SignedPayment::decode(&self.chain_id, entry.submission.payment.clone());
         let is_transient = match reason {
             // The pending payment soon supersedes this one, or frees its number.
             Reason::SequencePending => true,
-            Reason::SequenceGap => entry.has_predecessor,
+            // Once its predecessors have their results, only a payment with `allow_gaps` can pass.
+            Reason::SequenceGap => {
+                entry.has_predecessor
+                    && (self
+                        .predecessors
+                        .find_sequence(self.get_key(entry))
+                        .is_some()
+                        || decode_payment().is_ok_and(|payment| payment.allow_gaps()))
+            }
             Reason::DestinationCongested | Reason::Overloaded | Reason::Expiring => {
                 entry.is_retained
             }
             _ => false,
         };
         // A gateway's clients share streams, and one's forgery must not hold another's payments.
-        let is_authentic = || {
-            let payment = SignedPayment::decode(&self.chain_id, entry.submission.payment.clone());
-            payment.is_ok_and(|payment| verify_payments([&payment]))
-        };
+        let is_authentic = || decode_payment().is_ok_and(|payment| verify_payments([&payment]));
         is_transient
             && (entry.submission.client == 0 || self.is_behind_held(entry) || is_authentic())
     }
@@ -280,12 +287,14 @@ mod tests {
 
     use super::*;
 
+    const STRICT_SENDER_SEED: u8 = 9;
+
     fn create_submission(sender_seed: u8, sequence: u64) -> Submission {
         let key = SecretKey::from_seed(&[sender_seed; 32]);
         let content = PaymentContent {
             sender: key.address(),
             sequence,
-            allow_gaps: true,
+            allow_gaps: sender_seed != STRICT_SENDER_SEED,
             expires_at_ms: 1,
             reference: Vec::new(),
             action: Action::Close,
@@ -388,6 +397,17 @@ mod tests {
         drop(queue);
         other.push_submission(create_submission(1, 25), false);
         assert_eq!(take_sequences(&mut other), [(25, 0)]);
+    }
+
+    #[test]
+    fn strict_payments_behind_a_true_gap_are_refused_at_once() {
+        let mut queue = SendQueue::default();
+        for sequence in 5..8 {
+            queue.push_submission(create_submission(STRICT_SENDER_SEED, sequence), true);
+        }
+        take_sequences(&mut queue);
+        let tags = [0, 1, 2].map(|index| refuse_payment(&mut queue, index, Reason::SequenceGap));
+        assert_eq!(tags, [5, 6, 7].map(Some));
     }
 
     #[test]
