@@ -14,6 +14,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     )?;
     tonic_prost_build::configure()
         .bytes(".")
+        .codec_path("crate::codec::ApiCodec")
         .generate_default_stubs(true)
         .compile_fds(descriptors)?;
     Ok(())

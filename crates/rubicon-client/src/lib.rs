@@ -16,6 +16,7 @@
 
 mod client;
 mod clock;
+mod codec;
 pub mod credential;
 mod epochs;
 mod error;

@@ -97,7 +97,7 @@ impl Forwarder {
                 .iter()
                 .map(|payment| payment.len() + PAYMENT_OVERHEAD_BYTES);
             self.unanswered
-                .add_request(&request, byte_counts.sum())
+                .add_payments(request.payments.len(), byte_counts.sum())
                 .await?;
             let first_index = next_index;
             next_index += request.payments.len() as u64;

@@ -3,14 +3,10 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rubicon_client::proto::SubmitRequest;
 use tokio::sync::Notify;
 use tonic::Status;
 
 use crate::{Caller, Permit, WorkGuard};
-
-/// Bounds the memory that one request's results and bookkeeping can take.
-const MAX_PAYMENTS_PER_REQUEST: usize = 65_536;
 
 /// While a stream has unanswered payments, its caller counts as busy and is charged for them.
 /// Clones share the count.
@@ -47,21 +43,15 @@ impl UnansweredPayments {
         })))
     }
 
-    /// Adds the payments of `request`, which keep `byte_count` bytes until they are answered.
+    /// Adds `payment_count` payments, which keep `byte_count` bytes until they are answered.
     ///
     /// If the byte budget refuses them, it waits for earlier results, and fails if none is due. While
     /// the port drains it never returns, so that the stream's accepted payments can finish.
-    pub async fn add_request(
+    pub async fn add_payments(
         &self,
-        request: &SubmitRequest,
+        payment_count: usize,
         byte_count: usize,
     ) -> Result<(), Status> {
-        let payment_count = request.payments.len();
-        if payment_count > MAX_PAYMENTS_PER_REQUEST {
-            return Err(Status::invalid_argument(format!(
-                "payments has {payment_count} entries; the limit is {MAX_PAYMENTS_PER_REQUEST}"
-            )));
-        }
         if self.0.caller.connection.port.is_draining() {
             return std::future::pending().await;
         }

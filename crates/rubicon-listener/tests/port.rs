@@ -13,10 +13,7 @@ use futures::{
     StreamExt,
     stream::{self, FuturesUnordered},
 };
-use rubicon_client::{
-    credential::{CREDENTIAL_HEADER, create_credential},
-    proto::SubmitRequest,
-};
+use rubicon_client::credential::{CREDENTIAL_HEADER, create_credential};
 use rubicon_listener::{
     Acceptor, Caller, Limit, Peers, PortConfig, UnansweredPayments, bind_listener,
 };
@@ -213,24 +210,10 @@ async fn only_a_topology_key_signed_for_this_server_gets_reserved_capacity() {
 }
 
 #[tokio::test]
-async fn stream_waits_at_the_byte_budget_and_refuses_too_many_payments() {
+async fn stream_waits_at_the_byte_budget_until_results_free_enough() {
     let unanswered = UnansweredPayments::new().unwrap();
-    let create_request = |count| SubmitRequest {
-        payments: vec![Bytes::new(); count],
-        ..SubmitRequest::default()
-    };
-    let refusal = unanswered
-        .add_request(&create_request(65_537), 0)
-        .await
-        .unwrap_err();
-    assert_eq!(
-        refusal.message(),
-        "payments has 65537 entries; the limit is 65536"
-    );
-
-    let request = create_request(10);
-    unanswered.add_request(&request, 100 << 20).await.unwrap();
-    let mut second = std::pin::pin!(unanswered.add_request(&request, 100 << 20));
+    unanswered.add_payments(10, 100 << 20).await.unwrap();
+    let mut second = std::pin::pin!(unanswered.add_payments(10, 100 << 20));
     for (result_count, expected) in [(0, false), (5, false), (1, true)] {
         unanswered.remove_payments(result_count);
         assert_eq!(futures::poll!(&mut second).is_ready(), expected);

@@ -130,7 +130,7 @@ async fn forward_requests(
             is_this_chain = request.chain_id == chain_id;
         }
         // The queue and the pool bound the memory of admitted payments.
-        unanswered.add_request(&request, 0).await?;
+        unanswered.add_payments(request.payments.len(), 0).await?;
         let refusal = (!is_this_chain).then_some(Refusal::new(Reason::WrongChain, 0));
         if !is_forwarded {
             request.clients.clear();

@@ -204,6 +204,32 @@ async fn limits_refuse_and_name_their_key() {
 }
 
 #[tokio::test]
+async fn request_has_at_most_65536_payments() {
+    let (chain_info, _collators) = start_collators();
+    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    let mut stub = RubiconClient::connect(format!("http://{address}"))
+        .await
+        .unwrap();
+    for (payment_count, sequence_count, expected) in [
+        (65_536, 65_536, Ok(65_536)),
+        (65_537, 0, Err(Code::InvalidArgument)),
+        (2_000_000, 0, Err(Code::InvalidArgument)),
+        (1, 2_000_000, Err(Code::InvalidArgument)),
+    ] {
+        let request = SubmitRequest {
+            chain_id: vec![9; 32].into(),
+            payments: vec![Default::default(); payment_count],
+            min_next_sequences: vec![0; sequence_count],
+            ..SubmitRequest::default()
+        };
+        let responses = stub.submit(tokio_stream::once(request)).await.unwrap();
+        let response = wait_for(responses.into_inner().message()).await;
+        let result_count = response.map(|response| response.unwrap().results.len());
+        assert_eq!(result_count.map_err(|status| status.code()), expected);
+    }
+}
+
+#[tokio::test]
 async fn tls_serves_clients_that_trust_the_certificate() {
     let (chain_info, _collators) = start_collators();
     let directory = tempfile::tempdir().unwrap();

@@ -1,0 +1,77 @@
+//! The API's Protobuf codec, which counts a request's payments before decoding it.
+//!
+//! An empty payment has 2 encoded bytes and 32 decoded ones, so a limit on the encoded size alone would
+//! let one request allocate over 64 MB.
+
+use std::any::TypeId;
+
+use bytes::Buf;
+use prost::{
+    Message,
+    encoding::{DecodeContext, decode_key, skip_field},
+};
+use tonic::{
+    Status,
+    codec::{Codec, DecodeBuf, Decoder},
+};
+use tonic_prost::{ProstCodec, ProstDecoder, ProstEncoder};
+
+use crate::proto::SubmitRequest;
+
+const MAX_PAYMENTS_PER_REQUEST: usize = 65_536;
+/// The number of `SubmitRequest.payments`.
+const PAYMENTS_FIELD: u32 = 3;
+/// Room for the other fields' values for each payment.
+const MAX_OTHER_FIELD_BYTES: usize = 24 * MAX_PAYMENTS_PER_REQUEST;
+
+#[derive(Default)]
+pub(crate) struct ApiCodec<T, U>(ProstCodec<T, U>);
+
+pub(crate) struct ApiDecoder<U>(ProstDecoder<U>);
+
+impl<T: Message + 'static, U: Message + Default + 'static> Codec for ApiCodec<T, U> {
+    type Encode = T;
+    type Decode = U;
+    type Encoder = ProstEncoder<T>;
+    type Decoder = ApiDecoder<U>;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        self.0.encoder()
+    }
+
+    fn decoder(&mut self) -> Self::Decoder {
+        ApiDecoder(self.0.decoder())
+    }
+}
+
+impl<U: Message + Default + 'static> Decoder for ApiDecoder<U> {
+    type Item = U;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
+        if TypeId::of::<U>() == TypeId::of::<SubmitRequest>() {
+            // The buffer is contiguous, so its chunk is the whole message.
+            check_field_counts(buffer.chunk())?;
+        }
+        self.0.decode(buffer)
+    }
+}
+
+fn check_field_counts(mut message: &[u8]) -> Result<(), Status> {
+    let (mut payment_count, mut other_bytes) = (0, 0);
+    while let remaining_bytes @ 1.. = message.len() {
+        let field = decode_key(&mut message).and_then(|(field, wire_type)| {
+            skip_field(wire_type, field, &mut message, DecodeContext::default()).map(|()| field)
+        });
+        match field.map_err(|error| Status::invalid_argument(error.to_string()))? {
+            PAYMENTS_FIELD => payment_count += 1,
+            _ => other_bytes += remaining_bytes - message.len(),
+        }
+        if payment_count > MAX_PAYMENTS_PER_REQUEST || other_bytes > MAX_OTHER_FIELD_BYTES {
+            return Err(Status::invalid_argument(format!(
+                "the request has entries for over {MAX_PAYMENTS_PER_REQUEST} payments"
+            )));
+        }
+    }
+    Ok(())
+}
