@@ -27,7 +27,6 @@ use crate::{
     ordinary::pay_over_http,
 };
 
-const RESTART_DELAY: Duration = Duration::from_millis(500);
 const PAYMENTS_PER_S: u32 = 400;
 const TRANSFERS_PER_PAYMENT: u64 = 255;
 const UNFINISHED_MESSAGE_COUNT: usize = 1000;
@@ -76,28 +75,29 @@ impl Flood {
             Self::UnfinishedBodies => (&[Gateway], 11_000),
             Self::IdleConnections => (&[Collator, Indexer], 2500),
             Self::IdleStreams => (&[Gateway], 200),
-            Self::BlockWorkViaHttp => (&[Gateway], 1),
+            Self::BlockWorkViaHttp | Self::NewAccounts => (&[Gateway], 1),
             Self::Exports => (&[Gateway], 300),
             Self::EmptyPayments => (&[Gateway, Collator], 16),
             Self::BlockWork => (&[Collator], 100),
             Self::BlockWorkViaGateway => (&[Gateway], 100),
-            Self::Unfunded | Self::BlockBytes | Self::NewAccounts => (&[Collator], 1),
+            Self::Unfunded | Self::BlockBytes => (&[Collator], 1),
         }
     }
 
     /// Starts the workers, which run until their runtime is dropped.
-    pub fn start(self, chain: &Arc<Chain>) -> Tally {
+    pub fn start(self, chain: &Arc<Chain>, restart_delay: Duration) -> Tally {
         let (roles, worker_count) = self.get_workers();
         let tally = Tally::default();
         for &role in roles {
             let worker = Worker {
                 flood: self,
+                restart_delay,
                 role,
                 chain: chain.clone(),
                 tally: tally.clone(),
             };
             for index in 0..worker_count {
-                tokio::spawn(worker.clone().run(RESTART_DELAY * index / worker_count));
+                tokio::spawn(worker.clone().run(restart_delay * index / worker_count));
             }
         }
         tally
@@ -108,6 +108,7 @@ impl Flood {
 struct Worker {
     flood: Flood,
     role: RoleKind,
+    restart_delay: Duration,
     chain: Arc<Chain>,
     tally: Tally,
 }
@@ -119,7 +120,7 @@ impl Worker {
             if self.run_connection().await.is_err() {
                 self.count_answer("error or disconnection".to_owned());
             }
-            sleep(RESTART_DELAY).await;
+            sleep(self.restart_delay).await;
         }
     }
 
@@ -196,7 +197,7 @@ impl Worker {
             let code = response.await?.headers()["grpc-status"].clone();
             stream.send_reset(h2::Reason::CANCEL);
             self.count_answer(format!("gRPC {}", code.to_str()?));
-            sleep(RESTART_DELAY).await;
+            sleep(self.restart_delay).await;
         }
     }
 

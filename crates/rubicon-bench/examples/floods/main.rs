@@ -28,6 +28,9 @@ struct Arguments {
     /// How long the ordinary client pays.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..=120))]
     duration_s: u64,
+    /// How long a refused or disconnected worker of the flood waits before it starts again.
+    #[arg(long, default_value_t = 500)]
+    restart_delay_ms: u64,
     /// The servers' binary.
     #[arg(long, default_value = "target/release/rubicon")]
     executable: PathBuf,
@@ -77,7 +80,8 @@ fn run_flood(flood: Flood, arguments: &Arguments) -> Result<()> {
     };
     let (flood_runtime, client_runtime) = (create_runtime()?, create_runtime()?);
     let chain = Arc::new(Chain::new(supervisor.deployment(), keys));
-    let tally = flood_runtime.block_on(async { flood.start(&chain) });
+    let restart_delay = Duration::from_millis(arguments.restart_delay_ms);
+    let tally = flood_runtime.block_on(async { flood.start(&chain, restart_delay) });
     let measure_latency = async {
         sleep(FLOOD_LEAD).await;
         ordinary::measure_latency(&chain, payment_count).await

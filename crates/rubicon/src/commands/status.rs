@@ -38,12 +38,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 .output
                 .print_value(&(&result).into(), format_result);
         }
-        let now_ms = client.estimate_time_ms().await;
         let indexers = client.get_indexer_statuses().await?;
+        let now_ms = client.estimate_time_ms().await;
         let summary = client.get_summary().await?;
         let status = ChainStatusJson::new(&client, &summary, &indexers, now_ms);
         let printed = arguments.output.print_value(&status, format_chain);
-        ensure!(status.is_healthy, "a shard is stalled");
+        for shard in &status.shards {
+            ensure!(
+                shard.state != "stalled",
+                "shard {} is stalled: its newest final block is {} ms old, and the newest master block {} ms",
+                shard.shard,
+                shard.age_ms,
+                now_ms.saturating_sub(status.time_ms)
+            );
+        }
         for indexer in &status.indexers {
             ensure!(
                 indexer.state == "ok",
