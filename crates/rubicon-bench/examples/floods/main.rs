@@ -31,6 +31,10 @@ struct Arguments {
     /// How long a refused or disconnected worker of the flood waits before it starts again.
     #[arg(long, default_value_t = 500)]
     restart_delay_ms: u64,
+    /// The time from the chain's start to the flood's. An owner treats the payments of its first second
+    /// as resent, and holds their successors for them.
+    #[arg(long, default_value_t = 2000)]
+    start_delay_ms: u64,
     /// The servers' binary.
     #[arg(long, default_value = "target/release/rubicon")]
     executable: PathBuf,
@@ -70,6 +74,7 @@ fn run_flood(flood: Flood, arguments: &Arguments) -> Result<()> {
     let supervisor = &cluster.supervisor;
     supervisor.start_all()?;
     supervisor.wait_until_ready(Duration::from_secs(60))?;
+    std::thread::sleep(Duration::from_millis(arguments.start_delay_ms));
 
     // Separate runtimes keep the flood's tasks from delaying the ordinary client's.
     let create_runtime = || {
