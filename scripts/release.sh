@@ -12,7 +12,7 @@ output_directory=$target_directory/dist
 rm -rf "${output_directory:?}/$name"
 mkdir -p "$output_directory/$name"
 cp -R "$binary" README.md LICENSE-APACHE LICENSE-MIT docs journal ops workloads "$output_directory/$name"
-cp -R crates/rubicon-client/proto "$output_directory/$name"
+cp -R crates/rubicon-api/proto "$output_directory/$name"
 cd "$output_directory"
 tar -czf "$name.tar.gz" "$name"
 rm -r "$name"

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use rubicon_client::json::PaymentJson;
 use rubicon_fuzz::CHAIN_ID;
-use rubicon_types::{decode_payments, encode_payments, verify_payments};
+use rubicon_ledger::{decode_payments, encode_payments, verify_payments};
 
 fn check_input(bytes: &[u8]) {
     if let Ok(json) = serde_json::from_slice::<PaymentJson>(bytes) {

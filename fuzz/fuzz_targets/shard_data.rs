@@ -3,8 +3,8 @@
 #![no_main]
 
 use bytes::Bytes;
-use rubicon_payments::PaymentsState;
-use rubicon_types::{BlockTrace, Slice, Transfer};
+use rubicon_types::{BlockTrace, Slice};
+use rubicon_ledger::{PaymentsState, Transfer};
 
 fn check_input(bytes: &[u8]) {
     if let Ok(state) = PaymentsState::from_snapshot(bytes) {

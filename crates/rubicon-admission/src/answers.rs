@@ -3,8 +3,9 @@
 //! A collator has no blocks of the recipients' shards, so its best result is `DEBITED`. Clients
 //! derive settlement from those shards' headers.
 
-use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
-use rubicon_types::{ShardId, SignedPayment, Verdict};
+use rubicon_api::proto::{PaymentResult, PaymentStatus, Reason};
+use rubicon_ledger::{SignedPayment, Verdict};
+use rubicon_types::ShardId;
 
 use crate::{
     check::Refusal,

@@ -1,10 +1,10 @@
 //! The checks of a batch that run outside the actor: the senders' final state, then signatures.
 
-use rubicon_client::proto::Reason;
-use rubicon_payments::PaymentsState;
+use rubicon_api::proto::Reason;
+use rubicon_ledger::{PaymentsState, SignedPayment, verify_payments};
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::{Priority, Runtime};
-use rubicon_types::{SignedPayment, TICK_MS, verify_payments};
+use rubicon_types::TICK_MS;
 
 use crate::{
     session::{ConnectionId, Ticket},

@@ -7,16 +7,16 @@ use std::{
 };
 
 use futures::{FutureExt, future::join_all};
-use rubicon_client::evidence::{
+use rubicon_api::evidence::{
     AccountEntry, AccountEvidence, Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence,
 };
+use rubicon_ledger::{PaymentsState, SignedPayment};
 use rubicon_master::MasterState;
-use rubicon_payments::PaymentsState;
 use rubicon_replica::{FinalBlock, ReadError};
 use rubicon_runtime::Priority;
 use rubicon_types::{
     Address, BounceList, CreditSet, Header, ProcessingPosition, SearchStep, SettlementSearch,
-    ShardId, SignedPayment,
+    ShardId,
 };
 
 use crate::{

@@ -3,9 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
+use rubicon_ledger::{Outcome, SignedPayment};
 use rubicon_replica::{FinalBlock, ReadError, ShardHandle, ShardStatus};
 use rubicon_runtime::Runtime;
-use rubicon_types::{Outcome, OutcomeLeaf, SignedPayment};
+use rubicon_types::OutcomeLeaf;
 use tokio::sync::oneshot;
 
 use crate::window::BlockSummary;

@@ -3,7 +3,7 @@
 //! A failed payment pays its fee only up to the balance. So every pooled payment reserves its fee, and
 //! its amounts if the rest of the balance covers them, and one whose fee is not covered is refused.
 
-use rubicon_types::SignedPayment;
+use rubicon_ledger::SignedPayment;
 
 /// A payment's cost and its sender's final balance.
 #[derive(Clone, Copy, Debug)]

@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_client::proto::{PaymentResult, PaymentStatus};
+use rubicon_api::proto::{PaymentResult, PaymentStatus};
 use rubicon_consensus::MasterChain;
-use rubicon_payments::Payments;
+use rubicon_ledger::{Payments, SignedPayment};
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Runtime;
-use rubicon_types::{EpochConfig, Genesis, Hash, SignedPayment, encode};
+use rubicon_types::{EpochConfig, Genesis, Hash, encode};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{

@@ -3,11 +3,11 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use futures::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
-use rubicon_client::proto::Reason;
+use rubicon_api::proto::Reason;
+use rubicon_ledger::{DEBIT_WORK, Outcome, SignedPayment};
 use rubicon_master::{Congested, Congestion, MasterState, Throttle};
-use rubicon_payments::DEBIT_WORK;
 use rubicon_replica::ShardStatus;
-use rubicon_types::{Address, Limits, Outcome, SignedPayment, TICK_MS};
+use rubicon_types::{Address, Limits, TICK_MS};
 
 use crate::{
     answers::Answers,

@@ -6,8 +6,8 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use rubicon_client::evidence::{HeaderEvidence, OutcomeEvidence};
-use rubicon_payments::PaymentsBlock;
+use rubicon_api::evidence::{HeaderEvidence, OutcomeEvidence};
+use rubicon_ledger::PaymentsBlock;
 use rubicon_types::{Address, OutcomeLeaf, build_outcome_tree, merkle::Tree};
 
 use crate::{evidence::EvidenceError, window::WINDOW_BLOCKS};

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map::Entry};
 
 use foldhash::HashMap;
-use rubicon_client::proto::Reason;
-use rubicon_types::{Address, Hash, Outcome, SignedPayment, TICK_MS};
+use rubicon_api::proto::Reason;
+use rubicon_ledger::{Outcome, SignedPayment};
+use rubicon_types::{Address, Hash, TICK_MS};
 
 use crate::{
     check::{Candidate, Refusal},

@@ -7,8 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_client::proto::{PaymentResult, Reason, SubmitRequest};
-use rubicon_types::{RuleError, ShardId, SignedPayment, TICK_MS};
+use rubicon_api::proto::{PaymentResult, Reason, SubmitRequest};
+use rubicon_ledger::{RuleError, SignedPayment};
+use rubicon_types::{ShardId, TICK_MS};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::{

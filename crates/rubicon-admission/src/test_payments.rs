@@ -1,8 +1,7 @@
 //! Payments and blocks for unit tests.
 
-use rubicon_types::{
-    Action, Address, Hash, PaymentContent, Recipient, SignedPayment, TICK_MS, derive_account_key,
-};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_types::{Address, Hash, TICK_MS, derive_account_key};
 
 use crate::{check::Candidate, session::Ticket, window::BlockSummary};
 

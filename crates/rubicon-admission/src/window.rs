@@ -6,10 +6,8 @@ use std::{
 };
 
 use foldhash::{HashMap, HashMapExt, quality::FixedState};
-use rubicon_types::{
-    Address, Hash, Outcome, OutcomeLeaf, SignedPayment, TICK_MS, Verdict, decide_displaced,
-    is_expired_unused,
-};
+use rubicon_ledger::{Outcome, SignedPayment, Verdict, decide_displaced, is_expired_unused};
+use rubicon_types::{Address, Hash, OutcomeLeaf, TICK_MS};
 
 use crate::hash_chain::HashChain;
 

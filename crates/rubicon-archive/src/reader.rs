@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_collator::Block;
+use rubicon_engine::Block;
+use rubicon_ledger::Payments;
 use rubicon_master::{FinalMasterBlock, FinalityVerifier, MasterState, StateProof};
-use rubicon_payments::Payments;
 use rubicon_types::{ApprovedEpochStart, Genesis, Hash, Header, ShardId};
 use tokio::sync::OnceCell;
 

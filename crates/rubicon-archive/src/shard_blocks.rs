@@ -4,11 +4,9 @@
 //! it is neither sent nor archived.
 
 use bytes::Bytes;
-use rubicon_collator::Block;
-use rubicon_payments::{Payments, PaymentsEngine};
-use rubicon_types::{
-    ByteReader, EpochConfig, Hash, Header, ProcessingPosition, ShardId, decode_payments, v1,
-};
+use rubicon_engine::Block;
+use rubicon_ledger::{Payments, PaymentsEngine, decode_payments};
+use rubicon_types::{ByteReader, EpochConfig, Hash, Header, ProcessingPosition, ShardId, v1};
 
 use crate::{ArchiveError, Result, stream::StreamObject};
 

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use rubicon_payments::PaymentsState;
+use rubicon_ledger::PaymentsState;
 use rubicon_types::{Header, ShardId};
 
 use crate::{

@@ -9,7 +9,8 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use rubicon_types::{Address, Hash, Outcome, ShardId, SignedPayment};
+use rubicon_ledger::{Outcome, SignedPayment};
+use rubicon_types::{Address, Hash, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{

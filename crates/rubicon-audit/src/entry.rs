@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use rubicon_types::{Address, Hash, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{Address, Hash};
 
 /// One observation about a shard.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,10 +4,11 @@ use std::{collections::hash_map::Entry, sync::LazyLock};
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use foldhash::HashMap;
-use rubicon_types::{
-    Action, Address, Charge, FULL_SHARE_BASIS_POINTS, Genesis, Hash, MAX_FORWARD_HOPS, Outcome,
-    SignedPayment, Transfer, TransferKind, merkle, state_tree, v1,
+use rubicon_ledger::{
+    Action, FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, Outcome, SignedPayment, Transfer,
+    TransferKind,
 };
+use rubicon_types::{Address, Charge, Genesis, Hash, merkle, state_tree, v1};
 
 use crate::state_root::compute_state_root;
 

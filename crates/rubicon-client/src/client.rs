@@ -1,6 +1,6 @@
 //! Connecting to a chain, and choosing the server for each call.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use rubicon_master::MasterState;
 use rubicon_types::{Genesis, Hash, ShardId};
@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 use tonic::Code;
 
 use crate::{
-    ClientError, RoutingReceiver, Verifier,
+    ClientError, READ_TIMEOUT, RoutingReceiver, Verifier,
     evidence::MasterPosition,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
     routing::{Routing, StateWatch},
@@ -18,9 +18,6 @@ use crate::{
 
 /// The API URL of a default devnet.
 pub const DEFAULT_API_URL: &str = "http://127.0.0.1:7700";
-
-/// How long a read tries before it fails.
-pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A connection to one chain. Clones share their connections and routing.
 ///

@@ -1,10 +1,10 @@
 //! Estimates the chain's time, which does not follow steps of any wall clock.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 
-use crate::Client;
+use crate::{Client, get_unix_time_ms};
 
 /// A wall clock this close to the newest verified master block is used as it is.
 const MAX_WALL_CLOCK_OFFSET_MS: u64 = 3_000;
@@ -12,12 +12,6 @@ const MAX_WALL_CLOCK_OFFSET_MS: u64 = 3_000;
 const ADVANCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Slightly slow, so that drift cannot carry the estimate ahead of the chain.
 const CLOCK_RATE: f64 = 0.99;
-
-/// The wall clock, in the unit of `expires_at_ms`.
-pub fn get_unix_time_ms() -> u64 {
-    let elapsed = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    elapsed.as_millis() as u64
-}
 
 /// The time of a master block that was new when it arrived.
 #[derive(Clone, Copy, Debug)]

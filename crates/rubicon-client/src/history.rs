@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use rubicon_types::{Address, MAX_FORWARD_HOPS, ShardId, ShardSet};
+use rubicon_ledger::MAX_FORWARD_HOPS;
+use rubicon_types::{Address, ShardId, ShardSet};
 use tokio::time::timeout;
 use tonic::Code;
 
@@ -12,9 +13,9 @@ use crate::{
     hedging::call_any,
     parse_field,
     proto::{
-        EntryKind, GetIndexerStatusRequest, GetStatementRequest, GetTraceRequest, IndexerStatus,
-        LedgerEntry, PaymentLocator, PaymentTrace, PendingMessage, StatementPage,
-        WatchAccountRequest, payment_locator::Hint,
+        GetIndexerStatusRequest, GetStatementRequest, GetTraceRequest, IndexerStatus,
+        PaymentLocator, PaymentTrace, PendingMessage, StatementPage, WatchAccountRequest,
+        payment_locator::Hint,
     },
     server::{Backoff, Server},
     subscription::Output,
@@ -27,18 +28,6 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A set of shards, and the indexers that have exactly those.
 type IndexerGroup = (ShardSet, Vec<Arc<Server>>);
-
-impl LedgerEntry {
-    /// The change of the account's balance.
-    pub fn compute_change(&self) -> i128 {
-        let (amount, fee) = (i128::from(self.amount), i128::from(self.fee));
-        match self.kind() {
-            EntryKind::Debit if self.outcome == "executed" => -amount - fee,
-            EntryKind::Debit => -fee,
-            _ => amount - i128::from(self.emitted_amount),
-        }
-    }
-}
 
 impl Client {
     /// Each indexer with its shards. A gateway has every shard.

@@ -16,19 +16,13 @@
 
 mod client;
 mod clock;
-mod codec;
-pub mod credential;
 mod epochs;
-mod error;
 pub mod evidence;
 mod hedging;
 mod history;
 pub mod json;
-mod key_file;
-mod locator;
 mod pay;
 mod proof;
-pub mod proto;
 mod reads;
 mod routing;
 mod server;
@@ -36,17 +30,15 @@ mod settlement;
 mod status;
 mod stream;
 mod subscription;
-mod summary;
 
-pub use client::{Client, DEFAULT_API_URL, READ_TIMEOUT};
-pub use clock::get_unix_time_ms;
-pub use error::ClientError;
+pub use client::{Client, DEFAULT_API_URL};
 pub use evidence::{ClaimedBlock, ProofError, Verifier};
-pub use key_file::{KeyFileError, is_key_file_exposed, read_key_file, write_key_file};
-pub use locator::parse_field;
 pub use pay::{PayOptions, SentPayment};
 pub use proof::{Claim, Proof};
 pub use routing::RoutingReceiver;
+pub use rubicon_api::{
+    ClientError, Code, KeyFileError, READ_TIMEOUT, get_unix_time_ms, is_key_file_exposed,
+    parse_field, proto, read_key_file, write_key_file,
+};
 pub use stream::{PaymentSender, ResultReceiver, StreamOptions, Submission};
 pub use subscription::Subscription;
-pub use tonic::Code;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rubicon_types::{Action, Address, PaymentContent, Recipient, SecretKey, SignedPayment};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_types::{Address, SecretKey};
 use tonic::Code;
 
 use crate::{

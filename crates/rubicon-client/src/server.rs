@@ -10,9 +10,9 @@ use tonic::{
 
 use crate::{
     ClientError,
-    credential::CredentialInterceptor,
     proto::{MAX_RESPONSE_BYTES, rubicon_client::RubiconClient},
 };
+use rubicon_api::credential::CredentialInterceptor;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);

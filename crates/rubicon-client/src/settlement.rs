@@ -7,8 +7,9 @@ use futures::{
     future::{BoxFuture, join_all},
     stream::FuturesUnordered,
 };
+use rubicon_ledger::SignedPayment;
 use rubicon_master::MasterState;
-use rubicon_types::{CreditSet, ShardId, SignedPayment, decode, encode};
+use rubicon_types::{CreditSet, ShardId, decode, encode};
 use tokio::time::timeout;
 
 use crate::{

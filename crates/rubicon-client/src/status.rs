@@ -3,9 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use rubicon_types::{
-    Address, Hash, ShardId, ShardSet, SignedPayment, decode, encode, verify_payments,
-};
+use rubicon_ledger::{SignedPayment, verify_payments};
+use rubicon_types::{Address, Hash, ShardId, ShardSet, decode, encode};
 use tokio::time::{sleep, timeout};
 
 use crate::{

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
+use rubicon_api::read_key_file;
 use rubicon_archive::ArchiveConfig;
-use rubicon_client::read_key_file;
 use rubicon_types::{NodeEntry, NodeId, Role, SecretKey};
 
 use crate::{

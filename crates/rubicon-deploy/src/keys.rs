@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use rubicon_client::{is_key_file_exposed, read_key_file, write_key_file};
+use rubicon_api::{is_key_file_exposed, read_key_file, write_key_file};
 use rubicon_master::derive_validator_keys;
 use rubicon_types::{Hash, PublicKey, SecretKey, ValidatorKeys};
 

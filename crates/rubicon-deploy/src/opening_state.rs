@@ -4,8 +4,8 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
-use rubicon_payments::{Account, PaymentsState};
-use rubicon_types::{Address, Hash, ShardId, ShardSet, TestAccounts};
+use rubicon_ledger::{Account, PaymentsState, TestAccounts};
+use rubicon_types::{Address, Hash, ShardId, ShardSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{ChainSpec, deployment::get_snapshot_path, files};

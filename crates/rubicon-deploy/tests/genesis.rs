@@ -11,8 +11,8 @@ use rubicon_deploy::{
     ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, NodeSetup, OutputOptions, RoleKind,
     create_deployment, create_node_key,
 };
-use rubicon_payments::PaymentsState;
-use rubicon_types::{NodeId, Role, ShardId, TestAccounts, VoteScheme, derive_account_key};
+use rubicon_ledger::{PaymentsState, TestAccounts};
+use rubicon_types::{NodeId, Role, ShardId, VoteScheme, derive_account_key};
 use tempfile::TempDir;
 
 fn create_hosts(count: usize) -> HostList {

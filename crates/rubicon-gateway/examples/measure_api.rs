@@ -14,10 +14,8 @@ use rubicon_client::{
         rubicon_client::RubiconClient,
     },
 };
-use rubicon_types::{
-    Action, Address, BlockTrace, PaymentContent, Recipient, SignedPayment, TestAccounts,
-    TraceEvent, TracedSource,
-};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment, TestAccounts};
+use rubicon_types::{Address, BlockTrace, TraceEvent, TracedSource};
 
 const SEND_INTERVAL: Duration = Duration::from_millis(5);
 const READ_INTERVAL: Duration = Duration::from_millis(2);

@@ -13,7 +13,8 @@ use rubicon_client::{
         rubicon_server::{Rubicon, RubiconServer},
     },
 };
-use rubicon_types::{Address, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::Address;
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, service::Routes};
 
 use crate::Gateway;

@@ -19,8 +19,8 @@ use rubicon_client::{
     Client, ClientError,
     proto::{ChainInfo, PaymentLocator, PaymentResult, WaitLevel},
 };
+use rubicon_ledger::SignedPayment;
 use rubicon_listener::{Acceptor, Caller, PortConfig, TlsError};
-use rubicon_types::SignedPayment;
 use tokio::net::TcpListener;
 
 use crate::{activity::Activity, limits::Limits, multiplexer::Multiplexer};

@@ -11,7 +11,8 @@ use rubicon_client::{
     Client, ClientError, Code, PaymentSender, ResultReceiver, StreamOptions, Submission,
     proto::{PaymentResult, PaymentStatus, Reason, WaitLevel},
 };
-use rubicon_types::{ShardId, SignedPayment, TICK_MS};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{ShardId, TICK_MS};
 use tokio::sync::watch;
 
 use crate::{

@@ -9,7 +9,8 @@ use std::time::Instant;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
 use rubicon_client::{Client, proto::ExportBlocksRequest};
-use rubicon_types::{Address, BlockTrace, Hash, Outcome, SignedPayment, TraceEvent, TracedSource};
+use rubicon_ledger::{Outcome, SignedPayment};
+use rubicon_types::{Address, BlockTrace, Hash, TraceEvent, TracedSource};
 
 const MAX_RECEIPT_COUNT: usize = 30_000;
 const CONCURRENT_REQUEST_COUNT: usize = 32;

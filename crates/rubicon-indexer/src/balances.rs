@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rubicon_archive::{History, OpeningStateLoader};
-use rubicon_payments::PaymentsState;
+use rubicon_ledger::PaymentsState;
 use rubicon_types::{Address, Header, encode};
 
 use crate::{

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rubicon_client::{ClientError, Code};
+use rubicon_api::{ClientError, Code};
 use rubicon_types::Hash;
 use tonic::Status;
 

@@ -1,14 +1,15 @@
 //! The evidence for a payment's result. The caller verifies it, and need not trust the indexer.
 
 use bytes::Bytes;
-use rubicon_client::{
+use rubicon_api::{
     Code,
     evidence::{Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence},
     proto::{PaymentResult, PaymentStatus, Reason},
 };
+use rubicon_ledger::{SignedPayment, Verdict, decide_displaced, decide_payment};
 use rubicon_types::{
-    BounceList, CreditSet, Hash, SearchStep, SettlementSearch, ShardId, SignedPayment, SourceBlock,
-    Verdict, build_outcome_tree, decide_displaced, encode, merkle,
+    BounceList, CreditSet, Hash, SearchStep, SettlementSearch, ShardId, SourceBlock,
+    build_outcome_tree, encode, merkle,
 };
 
 use crate::{
@@ -106,7 +107,7 @@ impl Reader<'_> {
         let payment = query.payment.as_ref().unwrap_or(&execution.payment);
         let outcome = self.prove_outcome(execution)?;
         let (leaf, chain_time_ms) = (outcome.leaves[0].1, execution.block.chain_time_ms);
-        let leaf_verdict = leaf.decide_payment(payment, chain_time_ms);
+        let leaf_verdict = decide_payment(&leaf, payment, chain_time_ms);
         // A leaf of protocol version 1 names no sequence number, but the payment with its id does.
         let has_same_sequence = execution.payment.sequence() == payment.sequence();
         let verdict =

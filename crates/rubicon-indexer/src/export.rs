@@ -3,8 +3,8 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
+use rubicon_api::{Code, proto::ExportedBlock};
 use rubicon_archive::{ArchiveError, ArchivedMasterBlock, History};
-use rubicon_client::{Code, proto::ExportedBlock};
 use rubicon_types::{
     Address, BlockTrace, Header, Message, ShardId, TraceEvent, TracedSource, encode,
 };

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_archive::History;
-use rubicon_payments::Payments;
+use rubicon_ledger::Payments;
 use rubicon_types::{ShardId, encode};
 
 use crate::{

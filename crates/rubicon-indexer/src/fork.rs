@@ -7,7 +7,7 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use rubicon_client::Code;
+use rubicon_api::Code;
 use rubicon_master::{
     BlockSummary, FinalityProof, FinalityVerifier, ForkDetector, ForkEvidence, ProvenBlock,
 };

@@ -6,8 +6,8 @@ use std::{
 };
 
 use rubicon_archive::History;
-use rubicon_collator::{BlockError, InboundQueue, InboundSlice, PlanError, Segment, SliceContent};
-use rubicon_payments::{Payments, PaymentsBlock, PaymentsEngine};
+use rubicon_engine::{BlockError, InboundQueue, InboundSlice, PlanError, Segment, SliceContent};
+use rubicon_ledger::{Payments, PaymentsBlock, PaymentsEngine};
 use rubicon_types::{BlockTrace, Hash, Message, QueueKey, ShardId, ShardSet};
 use tokio::task::spawn_blocking;
 

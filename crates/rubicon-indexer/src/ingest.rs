@@ -1,11 +1,11 @@
 //! Turns one block's trace into rows.
 
 use borsh::BorshSerialize;
-use rubicon_client::proto::EntryKind;
-use rubicon_payments::Payments;
+use rubicon_api::proto::EntryKind;
+use rubicon_ledger::{Outcome, Payments, SignedPayment, Transfer, TransferKind};
 use rubicon_types::{
-    Address, BlockTrace, Hash, Message, Outcome, QueueKey, SignedPayment, SourceBlock, TraceEvent,
-    TracedMessage, TracedSource, Transfer, TransferKind, build_outcome_tree, encode,
+    Address, BlockTrace, Hash, Message, QueueKey, SourceBlock, TraceEvent, TracedMessage,
+    TracedSource, build_outcome_tree, encode,
 };
 
 use crate::{
@@ -277,9 +277,8 @@ impl BlockWriter<'_, '_> {
             ));
         }
         if header.bounce_count > 0 {
-            let bounces = trace
-                .list_bounces()
-                .map_err(IndexerError::new_invalid_block)?;
+            let bounces =
+                rubicon_ledger::list_bounces(trace).map_err(IndexerError::new_invalid_block)?;
             content.push(create_row(BlockPart::Bounces, encode(&bounces.as_slice())));
         }
         let entry = BlockEntry {

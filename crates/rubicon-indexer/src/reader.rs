@@ -6,7 +6,8 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use itertools::Itertools;
 use lsm_tree::{AbstractTree, Guard};
-use rubicon_types::{Address, Hash, ShardId, SignedPayment, SourceBlock};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{Address, Hash, ShardId, SourceBlock};
 
 use crate::{
     IndexerError,

@@ -3,10 +3,10 @@
 use std::{borrow::Cow, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_ledger::{Outcome, SignedPayment};
 use rubicon_master::HeaderProof;
 use rubicon_types::{
-    Address, Charge, Genesis, Hash, Header, Outcome, OutcomeLeaf, ProcessingPosition, ShardId,
-    SignedPayment, merkle,
+    Address, Charge, Genesis, Hash, Header, OutcomeLeaf, ProcessingPosition, ShardId, merkle,
 };
 
 use crate::{IndexerError, error::Result};

@@ -3,12 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::stream;
-use rubicon_client::{
+use rubicon_api::{
     ClientError, READ_TIMEOUT, parse_field,
     proto::{self, IndexerState, PaymentStatus, payment_locator::Hint, rubicon_server::Rubicon},
 };
+use rubicon_ledger::SignedPayment;
 use rubicon_listener::{Limit, Permit};
-use rubicon_types::{Address, Hash, ShardId, SignedPayment, encode};
+use rubicon_types::{Address, Hash, ShardId, encode};
 use tokio::{sync::Semaphore, time::timeout};
 use tonic::{Code, Request, Response, Status, codegen::BoxStream};
 

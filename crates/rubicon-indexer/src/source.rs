@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use rubicon_archive::{ArchivedMasterBlock, History};
-use rubicon_payments::PaymentsBlock;
-use rubicon_types::{Header, QueueDiff, SignedPayment};
+use rubicon_ledger::{PaymentsBlock, SignedPayment};
+use rubicon_types::{Header, QueueDiff};
 
 use crate::{rows::BlockHead, v1};
 

@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use rubicon_client::{
+use rubicon_api::{
     Code, parse_field,
     proto::{
         EntryKind, EntryTransfer, GetStatementRequest, HistoryGap, LedgerEntry, StatementPage,
     },
 };
-use rubicon_types::{Address, MAX_REFERENCE_BYTES, Outcome, ShardId};
+use rubicon_ledger::{MAX_REFERENCE_BYTES, Outcome};
+use rubicon_types::{Address, ShardId};
 
 use crate::{
     IndexerError,

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_client::{Code, get_unix_time_ms};
+use rubicon_api::{Code, get_unix_time_ms};
 use rubicon_master::{BlockSummary, FinalityProof};
 use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet};
 

@@ -1,12 +1,12 @@
 //! Follows a payment through every credit, forward and bounce in the indexed shards.
 
 use bytes::Bytes;
-use rubicon_client::{
+use rubicon_api::{
     Code, parse_field,
     proto::{PaymentTrace, PendingMessage},
 };
-use rubicon_payments::list_credits;
-use rubicon_types::{Address, Hash, MAX_TRANSFERS, ShardId, SourceBlock};
+use rubicon_ledger::{MAX_TRANSFERS, list_credits};
+use rubicon_types::{Address, Hash, ShardId, SourceBlock};
 
 use crate::{
     IndexerError,

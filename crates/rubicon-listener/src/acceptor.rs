@@ -11,7 +11,7 @@ use std::{
 };
 
 use axum::Router;
-use rubicon_client::credential::verify_credential;
+use rubicon_api::credential::verify_credential;
 use rubicon_types::{Hash, NodeId, Topology};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
@@ -62,7 +62,7 @@ impl Default for PortConfig {
     }
 }
 
-/// What a port needs to verify [credentials](rubicon_client::credential).
+/// What a port needs to verify [credentials](rubicon_api::credential).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peers {
     /// The chain id.

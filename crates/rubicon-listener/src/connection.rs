@@ -20,7 +20,7 @@ use hyper_util::{
     server::conn::auto,
 };
 use parking_lot::Mutex;
-use rubicon_client::credential::CREDENTIAL_HEADER;
+use rubicon_api::credential::CREDENTIAL_HEADER;
 use rubicon_types::NodeId;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{

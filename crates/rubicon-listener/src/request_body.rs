@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming};
-use rubicon_client::proto::MAX_REQUEST_BYTES;
+use rubicon_api::proto::MAX_REQUEST_BYTES;
 use tokio::time::{Sleep, sleep};
 use tonic::Status;
 

@@ -13,7 +13,7 @@ use futures::{
     StreamExt,
     stream::{self, FuturesUnordered},
 };
-use rubicon_client::credential::{CREDENTIAL_HEADER, create_credential};
+use rubicon_api::credential::{CREDENTIAL_HEADER, create_credential};
 use rubicon_listener::{
     Acceptor, Caller, Limit, Peers, PortConfig, UnansweredPayments, bind_listener,
 };

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
-use rubicon_client::proto::{
+use rubicon_api::proto::{
     MAX_REQUEST_BYTES,
     rubicon_server::{Rubicon, RubiconServer},
 };

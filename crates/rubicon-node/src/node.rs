@@ -31,7 +31,7 @@ pub struct NodeParts {
     /// Provides the opening states that this machine has.
     pub load_genesis_state: GenesisStateLoader,
     /// Runs a block's slots in parallel.
-    pub slot_pool: Option<Arc<rubicon_collator::SlotPool>>,
+    pub slot_pool: Option<Arc<rubicon_engine::SlotPool>>,
     /// The size of each shard's cache of inbound slices, beyond those that its next blocks read.
     pub inbound_cache_bytes: usize,
 }

@@ -7,8 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rubicon_collator::SlotPool;
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind, read_genesis};
+use rubicon_engine::SlotPool;
 use rubicon_master::FinalityVerifier;
 use rubicon_replica::{ReplayReport, StoredChain};
 use rubicon_store::{FileDisk, Store};

@@ -42,7 +42,7 @@ pub fn read_validator_keys(
     );
     paths
         .iter()
-        .map(|path| Ok(rubicon_client::read_key_file(path)?))
+        .map(|path| Ok(rubicon_api::read_key_file(path)?))
         .collect()
 }
 

@@ -4,8 +4,8 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use anyhow::Result;
+use rubicon_ledger::PaymentsState;
 use rubicon_master::{CertifiedHeader, MasterState, ShardEntry};
-use rubicon_payments::PaymentsState;
 use rubicon_replica::ShardStore;
 use rubicon_store::Store;
 use rubicon_types::{Header, ShardId, ShardSet};

@@ -9,12 +9,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rubicon_deploy::{Deployment, files};
+use rubicon_ledger::Outcome;
 use rubicon_master::FinalityVerifier;
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store, StoreConfig};
 use rubicon_types::{
-    ApprovedEpochStart, Epoch, EpochStart, Genesis, MAX_DROPPED_BLOCKS, Outcome, ShardSet,
-    StartReason,
+    ApprovedEpochStart, Epoch, EpochStart, Genesis, MAX_DROPPED_BLOCKS, ShardSet, StartReason,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;

@@ -9,10 +9,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveError, ArchiveReader, ArchivedMasterBlock};
-use rubicon_collator::Block;
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
+use rubicon_engine::Block;
+use rubicon_ledger::{Payments, PaymentsEngine};
 use rubicon_master::{FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
-use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_replica::{ShardStore, protocol::ProvenSlice};
 use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
 use rubicon_types::{Genesis, Hash, Header, NodeId, ShardId, ShardSet};

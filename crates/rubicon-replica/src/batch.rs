@@ -8,9 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_types::{
-    DecodeError, Hash, NodeId, ShardId, SignedPayment, decode_payments, verify_payments,
-};
+use rubicon_ledger::{SignedPayment, decode_payments, verify_payments};
+use rubicon_types::{DecodeError, Hash, NodeId, ShardId};
 use tokio::sync::watch;
 
 use crate::{
@@ -257,7 +256,8 @@ impl Shard {
 
 #[cfg(test)]
 mod tests {
-    use rubicon_types::{Action, PaymentContent, derive_account_key};
+    use rubicon_ledger::{Action, PaymentContent};
+    use rubicon_types::derive_account_key;
 
     use super::*;
 

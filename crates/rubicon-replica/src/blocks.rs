@@ -11,11 +11,11 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use rubicon_collator::{
+use rubicon_engine::{
     Block, BlockError, InboundQueue, InboundSlice, MissingInput, PlanError, Segment,
 };
+use rubicon_ledger::{Payments, PaymentsEngine};
 use rubicon_master::{CertifiedHeader, compute_quorum};
-use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, Header, NodeId, ProcessingPosition};
 

@@ -3,8 +3,8 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rubicon_collator::{Block, BlockInputs, BuildError, InboundQueue};
-use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
+use rubicon_engine::{Block, BlockInputs, BuildError, InboundQueue};
+use rubicon_ledger::{Payments, PaymentsEngine, PaymentsState};
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, MAX_UNFINALIZED_BLOCKS};
 

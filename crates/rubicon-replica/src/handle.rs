@@ -3,9 +3,9 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use bytes::Bytes;
-use rubicon_payments::PaymentsState;
+use rubicon_ledger::{PaymentsState, SignedPayment};
 use rubicon_runtime::Priority;
-use rubicon_types::{ShardId, SignedPayment};
+use rubicon_types::ShardId;
 use serde::Serialize;
 use tokio::sync::{OwnedRwLockReadGuard, watch};
 

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use rubicon_collator::Block;
+use rubicon_engine::Block;
+use rubicon_ledger::{Payments, PaymentsEngine, PaymentsState, SignedPayment};
 use rubicon_master::CertifiedHeader;
-use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
 use rubicon_store::{Location, RecordKey, Store, StoreError};
-use rubicon_types::{Hash, Header, ShardId, SignedPayment};
+use rubicon_types::{Hash, Header, ShardId};
 
 use crate::{
     Finality, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS,

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_payments::PaymentsState;
+use rubicon_ledger::PaymentsState;
 use rubicon_runtime::Priority;
 
 use crate::{ReadError, blocks, chain::Chain, shard::Shard, snapshot::decode_snapshot};

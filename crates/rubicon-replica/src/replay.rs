@@ -5,9 +5,9 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
+use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment};
+use rubicon_ledger::{PaymentsEngine, PaymentsState};
 use rubicon_master::{FinalMasterBlock, FinalityVerifier};
-use rubicon_payments::{PaymentsEngine, PaymentsState};
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, Slice};
 
@@ -81,7 +81,7 @@ impl StoredChain {
         &self,
         shard: ShardId,
         height: u64,
-        slot_pool: Option<&rubicon_collator::SlotPool>,
+        slot_pool: Option<&rubicon_engine::SlotPool>,
     ) -> Result<ReplayReport, ReplayError> {
         let reader = Reader::new(self);
         let stored = reader.read_block(shard, height).await?;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use rubicon_collator::{InboundSlice, Segment, SliceContent};
+use rubicon_engine::{InboundSlice, Segment, SliceContent};
 use rubicon_master::FinalMasterBlock;
 use rubicon_types::{Header, ShardId};
 

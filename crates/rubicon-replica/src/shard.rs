@@ -4,10 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
-use rubicon_collator::Speculation;
+use rubicon_engine::Speculation;
+use rubicon_ledger::{Payments, PaymentsEngine};
 use rubicon_master::{MasterState, ShardEntry, compute_quorum};
 use rubicon_network::Channel;
-use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_store::{Location, RecordKey};
 use rubicon_types::{EpochConfig, NodeId, ShardId, encode};
 use tokio::sync::{Notify, RwLock, watch};

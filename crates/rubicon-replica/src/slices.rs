@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use rubicon_collator::{InboundSlice, Segment, SliceContent};
+use rubicon_engine::{InboundSlice, Segment, SliceContent};
 use rubicon_types::{Header, NodeId, QueueDiff, ShardId, Slice};
 
 use crate::{

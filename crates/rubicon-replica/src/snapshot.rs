@@ -7,7 +7,7 @@ use std::{convert::Infallible, io::Write, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rubicon_archive::protocol::compute_max_snapshot_bytes;
-use rubicon_payments::PaymentsState;
+use rubicon_ledger::PaymentsState;
 use rubicon_runtime::Priority;
 use rubicon_store::StoreError;
 use rubicon_types::{ByteReader, NodeId};

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use rubicon_collator::{BlockInputs, InboundQueue, Speculation};
-use rubicon_payments::{Payments, PaymentsState};
+use rubicon_engine::{BlockInputs, InboundQueue, Speculation};
+use rubicon_ledger::{Payments, PaymentsState, SignedPayment};
 use rubicon_runtime::Priority;
-use rubicon_types::{SignedPayment, TICK_MS};
+use rubicon_types::TICK_MS;
 
 use crate::{
     ReplicaConfig,

@@ -1,6 +1,7 @@
 //! The work of payments, and how many batches fit in a block.
 
-use rubicon_types::{Limits, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::Limits;
 
 use crate::{batch::Batch, protocol::MAX_BLOCK_BATCHES, shard::Shard};
 

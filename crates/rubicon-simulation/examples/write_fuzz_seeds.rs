@@ -7,13 +7,14 @@ use rubicon_admission::PaymentQuery;
 use rubicon_client::evidence::{
     AccountEntry, AccountEvidence, Evidence, HeaderEvidence, SettlementEvidence,
 };
+use rubicon_ledger::encode_payments;
 use rubicon_master::{ForkEvidence, ProvenBlock};
 use rubicon_node::Node;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::Disk;
 use rubicon_types::{
     Address, ApprovedEpochStart, Bounce, EpochStart, Hash, SettlementBlock, SettlementProof,
-    ShardId, StartReason, encode, encode_payments,
+    ShardId, StartReason, encode,
 };
 
 const SHARD: ShardId = ShardId(0);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rubicon_ledger::{Account, PaymentsState};
 use rubicon_master::derive_validator_keys;
-use rubicon_payments::{Account, PaymentsState};
 use rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES;
 use rubicon_types::{
     Address, EpochConfig, Genesis, GenesisShard, Hash, Limits, NodeEntry, NodeId, Role, SecretKey,

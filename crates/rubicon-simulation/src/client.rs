@@ -11,7 +11,8 @@ use rubicon_admission::{Admission, PaymentQuery, ResultBatch};
 use rubicon_audit::{AnswerStatus, ClientAnswer};
 use rubicon_client::evidence::Evidence;
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
-use rubicon_types::{Address, ShardId, SignedPayment, decode};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{Address, ShardId, decode};
 
 use crate::{Cluster, TestChain, Traffic, proofs};
 

@@ -13,12 +13,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rubicon_audit::{Audit, AuditConfig, AuditReport, Entry, merge_summaries};
-use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
 use rubicon_consensus::{CONSENSUS_CHANNEL, decode_vote};
+use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment};
+use rubicon_ledger::{Payments, PaymentsEngine, PaymentsState};
 use rubicon_master::{MasterState, VoteSubject};
 use rubicon_network::Channel;
 use rubicon_network::simulated::Delivery;
-use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
 use rubicon_replica::FinalBlock;
 use rubicon_types::{Hash, NodeId, ShardId, ShardSet};
 

@@ -1,9 +1,9 @@
 //! The liveness checks, which run once the last fault has ended.
 
 use rubicon_client::proto::PaymentStatus;
-use rubicon_payments::CREDIT_WORK;
+use rubicon_ledger::{CREDIT_WORK, MAX_FORWARD_HOPS};
 use rubicon_replica::ShardStatus;
-use rubicon_types::{MAX_FORWARD_HOPS, NodeId, TICK_MS};
+use rubicon_types::{NodeId, TICK_MS};
 
 use crate::Cluster;
 

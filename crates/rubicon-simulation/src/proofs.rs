@@ -9,10 +9,10 @@ use rubicon_client::{
     evidence::{AccountEntry, Evidence},
     proto::{PaymentResult, PaymentStatus},
 };
-use rubicon_payments::Account;
+use rubicon_ledger::{Account, SignedPayment, Verdict, decide_payment, is_expired_unused};
 use rubicon_types::{
-    Address, CreditSet, SearchStep, SettlementProof, SettlementSearch, ShardId, SignedPayment,
-    SourceBlock, Verdict, is_expired_unused, verify_outcomes,
+    Address, CreditSet, SearchStep, SettlementProof, SettlementSearch, ShardId, SourceBlock,
+    verify_outcomes,
 };
 
 use crate::Cluster;
@@ -44,7 +44,7 @@ pub(crate) fn derive_status(
 ) -> Option<(PaymentStatus, u64)> {
     for proof in &evidence.outcomes {
         for (_, leaf) in &proof.leaves {
-            let status = match leaf.decide_payment(payment, proof.block.header.chain_time_ms) {
+            let status = match decide_payment(leaf, payment, proof.block.header.chain_time_ms) {
                 Some(Verdict::Executed) => PaymentStatus::Debited,
                 Some(Verdict::Failed) => PaymentStatus::Failed,
                 Some(Verdict::Superseded) => PaymentStatus::Superseded,

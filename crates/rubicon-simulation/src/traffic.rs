@@ -2,9 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use rubicon_types::{
-    Action, Address, Hash, PaymentContent, Recipient, SecretKey, ShardId, SignedPayment,
-};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_types::{Address, Hash, SecretKey, ShardId};
 
 use crate::chain::OPENING_BALANCE;
 use crate::{Cluster, PaymentIndex};

@@ -142,13 +142,13 @@ fn has_avx512_ifma() -> bool {
 
 /// Returns `None` if the processor lacks AVX2.
 fn verify_batch_with_avx2<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> Option<bool> {
-    let create_item = |check: &SignatureCheck<'a>| rubicon_ed25519::BatchItem {
+    let create_item = |check: &SignatureCheck<'a>| rubicon_crypto::BatchItem {
         public_key: check.public_key.0,
         signature: check.signature.0,
         message: check.message,
     };
     let prefix = [&namespace.len().encode(), namespace].concat();
-    rubicon_ed25519::verify_batch(&prefix, &checks.iter().map(create_item).collect::<Vec<_>>())
+    rubicon_crypto::verify_batch(&prefix, &checks.iter().map(create_item).collect::<Vec<_>>())
 }
 
 fn verify_batch_with_library<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> bool {

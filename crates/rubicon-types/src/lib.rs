@@ -1,9 +1,10 @@
 //! Identifiers, messages, headers and proofs of the Rubicon chain, with their canonical encodings.
 //!
-//! Payments and slices have a hand-written, zero-copy layout. Everything else is encoded with
+//! Slices have a hand-written, zero-copy layout. Everything else is encoded with
 //! [Borsh](https://borsh.io). This crate has no I/O, clock or async code.
 
 pub mod absence;
+mod account_state;
 mod address;
 mod block_size;
 mod bounce;
@@ -17,22 +18,19 @@ mod header;
 mod keys;
 mod limits;
 pub mod merkle;
-mod outcome;
 mod outcome_leaf;
-mod payment;
 mod position;
-mod rules;
 mod settlement;
 mod shard;
 mod slice;
 pub mod state_tree;
-mod test_accounts;
 mod topology;
 mod trace;
-mod transfer;
 pub mod v1;
+pub mod varint;
 
 pub use absence::AbsenceProof;
+pub use account_state::AccountState;
 pub use address::{Address, AddressError};
 pub use bounce::{Bounce, BounceList, BounceProof};
 pub use encoding::{ByteReader, DecodeError, decode, encode};
@@ -50,32 +48,24 @@ pub use keys::{
     PublicKey, SecretKey, Signature, SignatureCheck, derive_account_key, verify_signatures,
 };
 pub use limits::{CREDIT_WORK, DEBIT_WORK, Limits};
-pub use outcome::Outcome;
-pub use outcome_leaf::{
-    Charge, OutcomeLeaf, Verdict, build_outcome_tree, decide_displaced, is_expired_unused,
-    verify_outcomes,
-};
-pub use payment::{
-    Action, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
-    PaymentContent, Recipient, SignedPayment, decode_payments, encode_payments, verify_payments,
-};
+pub use outcome_leaf::{Charge, OutcomeLeaf, build_outcome_tree, verify_outcomes};
 pub use position::{
     CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey,
 };
-pub use rules::{MAX_GAP_SEQUENCE, RuleError};
 pub use settlement::{
     CreditSet, SearchStep, SettlementBlock, SettlementError, SettlementProof, SettlementSearch,
     SourceBlock,
 };
 pub use shard::{MAX_SHARDS, ShardId, ShardSet};
 pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};
-pub use test_accounts::{TestAccounts, TestSigner};
 pub use topology::{NodeEntry, NodeId, Role, Topology};
 pub use trace::{BlockTrace, TraceEvent, TraceReader, TraceWriter, TracedMessage, TracedSource};
-pub use transfer::{FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, Transfer, TransferKind};
 
 /// The block interval. Ticks are the multiples of this value on the wall clock.
 pub const TICK_MS: u64 = 600;
 
 /// The maximum number of blocks that a shard may build beyond its last final block.
 pub const MAX_UNFINALIZED_BLOCKS: usize = 4;
+
+/// A credit that has been forwarded this many times is kept whole by its receiver.
+pub const MAX_FORWARD_HOPS: u8 = 8;

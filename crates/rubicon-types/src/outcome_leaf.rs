@@ -1,4 +1,4 @@
-//! What a header commits to for each external, and what that proves about a payment.
+//! What a header commits to for each external.
 //!
 //! ```text
 //! leaf = BLAKE3(id:32 sender:32 first_sequence:u64 next_sequence:u64 fee:u64 lt:u64 outcome:u8 zeros:31)
@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, Hash, Header, Outcome, SignedPayment, merkle, v1};
+use crate::{Address, Hash, Header, merkle, v1};
 
 /// What an external took from its sender's account, apart from the amounts that it sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,21 +34,8 @@ pub struct OutcomeLeaf {
     pub fee: u64,
     /// The logical time of its execution. Its transfer `i` is emitted at `lt + 1 + i`.
     pub lt: u64,
-    /// The outcome code; an [`Outcome`] on a payments chain.
+    /// The outcome code; the application defines it.
     pub outcome: u8,
-}
-
-/// What the sender's shard has decided about a payment. It never changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// The sender was debited.
-    Executed,
-    /// The payment used its sequence number and paid a fee, but sent no amount.
-    Failed,
-    /// Another payment used the sequence number, at a chain time up to the expiry.
-    Superseded,
-    /// Chain time passed the expiry while the sequence number was unused.
-    Expired,
 }
 
 impl OutcomeLeaf {
@@ -96,21 +83,6 @@ impl OutcomeLeaf {
         first_lt..first_lt.saturating_add(transfer_count as u64)
     }
 
-    /// What this leaf, of a final block at `chain_time_ms`, proves about `payment`.
-    ///
-    /// Exactly one leaf ever uses a given sequence number of a sender, and only that leaf decides.
-    /// Others with the payment's id do not, since an owner can include a payment twice.
-    #[inline]
-    pub fn decide_payment(&self, payment: &SignedPayment, chain_time_ms: u64) -> Option<Verdict> {
-        let has_used_number = self.sender == payment.sender()
-            && (self.first_sequence..self.next_sequence).contains(&payment.sequence());
-        match Outcome::try_from(self.outcome).ok()? {
-            Outcome::Executed if self.id == *payment.id() => Some(Verdict::Executed),
-            Outcome::InsufficientFunds if self.id == *payment.id() => Some(Verdict::Failed),
-            _ => has_used_number.then(|| decide_displaced(payment, chain_time_ms)),
-        }
-    }
-
     #[inline]
     fn encode(self) -> [u8; 128] {
         let mut block = [0; 128];
@@ -121,22 +93,6 @@ impl OutcomeLeaf {
         block[96] = self.outcome;
         block
     }
-}
-
-/// The verdict on `payment` if another payment used its sequence number at `chain_time_ms`.
-#[inline]
-pub fn decide_displaced(payment: &SignedPayment, chain_time_ms: u64) -> Verdict {
-    match payment.expires_at_ms() < chain_time_ms {
-        true => Verdict::Expired,
-        false => Verdict::Superseded,
-    }
-}
-
-/// Whether `payment` is expired, given its sender's `next_sequence` after a final block at
-/// `chain_time_ms`.
-#[inline]
-pub fn is_expired_unused(payment: &SignedPayment, chain_time_ms: u64, next_sequence: u64) -> bool {
-    payment.expires_at_ms() < chain_time_ms && next_sequence <= payment.sequence()
 }
 
 fn hash_leaves(epoch: u32, leaves: impl Iterator<Item = OutcomeLeaf>) -> Vec<Hash> {

@@ -13,8 +13,7 @@
 use bytes::Bytes;
 
 use crate::{
-    Address, Bounce, BounceList, ByteReader, Charge, DecodeError, Header, Message, Outcome,
-    OutcomeLeaf, ProcessingPosition, QueueKey, SignedPayment, v1,
+    Address, ByteReader, Charge, DecodeError, Header, Message, ProcessingPosition, QueueKey, v1,
 };
 
 const GROUP_TAG: u8 = 0;
@@ -38,7 +37,7 @@ pub enum TracedSource<'a> {
         key: QueueKey,
         /// The logical time at which the source emitted it.
         emitted_lt: u64,
-        /// The payload; a [`Transfer`](crate::Transfer) on a payments chain.
+        /// The payload; the application defines it.
         payload: &'a [u8],
     },
 }
@@ -50,7 +49,7 @@ pub struct TracedMessage<'a> {
     pub source: TracedSource<'a>,
     /// The logical time of its execution. Its emitted messages have `lt + 1`, `lt + 2`, and so on.
     pub lt: u64,
-    /// The outcome code; an [`Outcome`](crate::Outcome) on a payments chain.
+    /// The outcome code; the application defines it.
     pub outcome: u8,
     /// What an external took from its sender. Zeros for an internal message, and in epoch 0.
     pub charge: Charge,
@@ -58,21 +57,6 @@ pub struct TracedMessage<'a> {
 }
 
 impl<'a> TracedMessage<'a> {
-    /// The leaf of this external, which is `payment`, in a block of `epoch`.
-    #[inline]
-    pub fn to_outcome_leaf(&self, epoch: u32, payment: &SignedPayment) -> OutcomeLeaf {
-        let (id, sender, sequence) = (*payment.id(), payment.sender(), payment.sequence());
-        OutcomeLeaf::new(
-            epoch,
-            id,
-            sender,
-            sequence,
-            self.lt,
-            self.outcome,
-            self.charge,
-        )
-    }
-
     /// The emitted messages in logical-time order.
     pub fn emitted(&self) -> impl Iterator<Item = Message<'a>> + use<'a> {
         let mut reader = ByteReader::new(self.emitted);
@@ -126,25 +110,6 @@ impl BlockTrace {
             reader: ByteReader::new(&self.bytes[self.events_offset..]),
             has_charges: self.header.epoch != v1::EPOCH,
         }
-    }
-
-    /// The bounces of a payments block. Empty in epoch 0, whose headers commit to none.
-    pub fn list_bounces(&self) -> Result<BounceList, DecodeError> {
-        let mut bounces = Vec::new();
-        for event in self.events().take_while(|_| self.header.epoch != v1::EPOCH) {
-            if let TraceEvent::Message(message) = event?
-                && let TracedSource::Internal {
-                    key, emitted_lt, ..
-                } = message.source
-                && message.outcome == u8::from(Outcome::Bounced)
-            {
-                bounces.push(Bounce {
-                    source_shard: key.source_shard,
-                    lt: emitted_lt,
-                });
-            }
-        }
-        Ok(BounceList::new(bounces))
     }
 }
 

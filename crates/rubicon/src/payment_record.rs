@@ -10,7 +10,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rubicon_client::json::PaymentJson;
-use rubicon_types::{Address, Hash, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{Address, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{json_log::JsonLog, state_directory::StateDirectory};

@@ -8,7 +8,8 @@ use rubicon_client::{
     json::{Amount, PaymentJson, ResultJson},
     proto::{PaymentStatus, WaitLevel},
 };
-use rubicon_types::{Action, Address, SecretKey};
+use rubicon_ledger::Action;
+use rubicon_types::{Address, SecretKey};
 use serde::Serialize;
 
 use crate::{

@@ -8,10 +8,8 @@ use rubicon_client::{
     proto::{MasterSummary, PaymentStatus},
 };
 use rubicon_deploy::{ChainSpec, LocalCluster};
-use rubicon_types::{
-    Action, Address, Limits, MAX_TRANSFERS, NodeId, PaymentContent, Recipient, Role, SecretKey,
-    ShardId, derive_account_key,
-};
+use rubicon_ledger::{Action, MAX_TRANSFERS, PaymentContent, Recipient};
+use rubicon_types::{Address, Limits, NodeId, Role, SecretKey, ShardId, derive_account_key};
 
 /// Each adds a block of backlog to the hot account.
 const FLOODER_COUNT: usize = 16;

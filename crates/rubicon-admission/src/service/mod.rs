@@ -6,14 +6,15 @@ mod submit;
 
 use std::collections::BTreeMap;
 
-use rubicon_client::{
+use rubicon_api::{
     parse_field,
     proto::{self, payment_locator::Hint, rubicon_server::Rubicon},
 };
 use rubicon_consensus::MasterChain;
+use rubicon_ledger::SignedPayment;
 use rubicon_listener::Limit;
 use rubicon_replica::ReadError;
-use rubicon_types::{Address, Genesis, Hash, Role, ShardId, SignedPayment, Topology};
+use rubicon_types::{Address, Genesis, Hash, Role, ShardId, Topology};
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream};
 
 use crate::{Admission, AdmissionError, OUTCOME_WINDOW_MS, PaymentQuery};

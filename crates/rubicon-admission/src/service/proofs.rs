@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use rubicon_client::{evidence::AccountEntry, proto};
+use rubicon_api::{evidence::AccountEntry, proto};
+use rubicon_ledger::Account;
 use rubicon_master::FinalMasterBlock;
-use rubicon_payments::Account;
 use rubicon_types::{Address, encode};
 use tonic::Status;
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use rubicon_client::proto;
+use rubicon_api::proto;
 use rubicon_consensus::MasterChain;
 use rubicon_replica::{ReadError, ShardHandle};
 use rubicon_types::encode;

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use rubicon_client::proto::{self, Reason};
+use rubicon_api::proto::{self, Reason};
+use rubicon_ledger::SignedPayment;
 use rubicon_listener::{Caller, UnansweredPayments};
-use rubicon_types::{SignedPayment, encode};
+use rubicon_types::encode;
 use tokio::sync::oneshot;
 use tonic::{Request, Status, Streaming, codegen::BoxStream};
 

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
+use rubicon_ledger::PaymentsState;
 use rubicon_master::MasterState;
-use rubicon_payments::PaymentsState;
 use rubicon_runtime::Priority;
 use rubicon_types::{Header, ShardId};
 

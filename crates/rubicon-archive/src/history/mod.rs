@@ -20,10 +20,10 @@ use std::{
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_collator::Block;
+use rubicon_engine::Block;
+use rubicon_ledger::Payments;
 use rubicon_master::FinalityVerifier;
 use rubicon_network::Network;
-use rubicon_payments::Payments;
 use rubicon_runtime::{Priority, Runtime};
 use rubicon_types::{Genesis, Header, Topology};
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rubicon_ledger::PaymentsState;
 use rubicon_master::{MasterState, StateProof};
-use rubicon_payments::PaymentsState;
 use rubicon_runtime::Priority;
 use rubicon_types::{Header, NodeId};
 

@@ -1,10 +1,8 @@
 //! Checks a block's header against its parent, its replay and its signed payments.
 
 use bytes::Bytes;
-use rubicon_types::{
-    BlockTrace, BounceList, Hash, Header, OutcomeLeaf, SignedPayment, build_outcome_tree,
-    encode_payments, v1, verify_payments,
-};
+use rubicon_ledger::{SignedPayment, encode_payments, verify_payments};
+use rubicon_types::{BlockTrace, BounceList, Hash, Header, OutcomeLeaf, build_outcome_tree, v1};
 
 use super::{BlockReplay, ShardAuditor};
 use crate::{

@@ -5,10 +5,10 @@ mod header;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use rubicon_ledger::{Outcome, SignedPayment, Transfer, TransferKind, create_outcome_leaf};
 use rubicon_types::{
     Address, BlockTrace, Bounce, DecodeError, Genesis, GenesisShard, Hash, Header, Limits, Message,
-    Outcome, OutcomeLeaf, QueueKey, ShardId, SignedPayment, TraceEvent, TracedMessage,
-    TracedSource, Transfer, TransferKind, v1,
+    OutcomeLeaf, QueueKey, ShardId, TraceEvent, TracedMessage, TracedSource, v1,
 };
 
 use crate::{
@@ -256,7 +256,7 @@ impl ShardAuditor {
                         self.ledger.charge,
                     );
                 }
-                let leaf = traced.to_outcome_leaf(epoch, &payment);
+                let leaf = create_outcome_leaf(traced, epoch, &payment);
                 replay.externals.push((input_index, payment, leaf));
                 outcome
             }

@@ -1,7 +1,8 @@
 //! False, premature and changed answers are violations, whenever they are added.
 
 use rubicon_audit::{AnswerStatus::*, *};
-use rubicon_types::{Hash, Outcome, SignedPayment, TICK_MS};
+use rubicon_ledger::{Outcome, SignedPayment};
+use rubicon_types::{Hash, TICK_MS};
 
 use crate::{chain::Scenario, record::*};
 

@@ -2,7 +2,8 @@
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rubicon_audit::{ViolationKind::*, *};
-use rubicon_types::{Address, Outcome, QueueKey, ShardId};
+use rubicon_ledger::Outcome;
+use rubicon_types::{Address, QueueKey, ShardId};
 
 use crate::{
     chain::Scenario,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
-use rubicon_payments::{Account, Payments, PaymentsEngine, PaymentsState};
+use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment};
+use rubicon_ledger::*;
 use rubicon_types::*;
 
 use crate::record::{Block, Record, ShardRecord};

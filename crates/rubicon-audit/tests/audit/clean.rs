@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, time::Instant};
 
 use rubicon_audit::*;
-use rubicon_types::{Limits, MAX_FORWARD_HOPS, ShardId, ShardSet};
+use rubicon_ledger::MAX_FORWARD_HOPS;
+use rubicon_types::{Limits, ShardId, ShardSet};
 
 use crate::{chain::Scenario, record::*};
 

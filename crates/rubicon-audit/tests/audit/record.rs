@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rubicon_audit::*;
+use rubicon_ledger::*;
 use rubicon_types::*;
 
 #[derive(Clone)]

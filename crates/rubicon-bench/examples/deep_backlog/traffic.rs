@@ -7,8 +7,8 @@ use clap::ValueEnum;
 use rubicon_client::get_unix_time_ms;
 use rubicon_client::proto::{PaymentStatus, WaitLevel};
 use rubicon_client::{Client, PaymentSender, ResultReceiver, StreamOptions, Submission};
-use rubicon_types::{Action, Address, Hash, PaymentContent, Recipient, ShardId, TICK_MS};
-use rubicon_types::{TestAccounts, TestSigner};
+use rubicon_ledger::{Action, PaymentContent, Recipient, TestAccounts, TestSigner};
+use rubicon_types::{Address, Hash, ShardId, TICK_MS};
 
 const TRANSFERS_PER_PAYMENT: u64 = 255;
 const SEND_OFFSET_MS: u64 = 300;

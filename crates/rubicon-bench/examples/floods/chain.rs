@@ -2,10 +2,8 @@
 
 use rubicon_client::get_unix_time_ms;
 use rubicon_deploy::{ChainSpec, Deployment, RoleKind};
-use rubicon_types::{
-    Action, Address, Hash, PaymentContent, Recipient, SecretKey, ShardId, SignedPayment, Topology,
-    derive_account_key,
-};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_types::{Address, Hash, SecretKey, ShardId, Topology, derive_account_key};
 
 use crate::flood::Flood;
 

@@ -15,7 +15,8 @@ use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use rubicon_client::proto::{MAX_REQUEST_BYTES, SubmitRequest, rubicon_client::RubiconClient};
 use rubicon_deploy::RoleKind::{self, Collator, Gateway, Indexer};
-use rubicon_types::{Address, Hash, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{Address, Hash};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use rubicon_client::{Client, StreamOptions, Submission, json::PaymentJson, proto::PaymentStatus};
 use rubicon_deploy::RoleKind;
-use rubicon_types::SignedPayment;
+use rubicon_ledger::SignedPayment;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,

@@ -9,9 +9,8 @@ use rayon::prelude::*;
 use rubicon_audit::{Audit, AuditConfig, ClientAnswer, Entry, ShardSummary};
 use rubicon_client::Client;
 use rubicon_client::proto::{ExportBlocksRequest, ExportedBlock, MasterSummary};
-use rubicon_types::{
-    Address, BlockTrace, Outcome, ShardId, ShardSet, SignedPayment, TraceEvent, TracedSource,
-};
+use rubicon_ledger::{Outcome, SignedPayment};
+use rubicon_types::{Address, BlockTrace, ShardId, ShardSet, TraceEvent, TracedSource};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 

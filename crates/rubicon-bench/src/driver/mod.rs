@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rubicon_client::get_unix_time_ms;
 use rubicon_client::proto::{PaymentStatus, WaitLevel};
-use rubicon_types::{ShardId, ShardSet, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{ShardId, ShardSet};
 use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rand::RngExt;
-use rubicon_types::SignedPayment;
+use rubicon_ledger::SignedPayment;
 
 use super::Random;
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rand::RngExt;
-use rubicon_types::{Action, Hash, PaymentContent, Recipient, ShardId, SignedPayment, TestSigner};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment, TestSigner};
+use rubicon_types::{Hash, ShardId};
 
 use super::arrivals::{Arrival, Arrivals};
 use super::duplicates::PaymentHistory;

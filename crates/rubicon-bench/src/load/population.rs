@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use rand::RngExt;
 use rayon::prelude::*;
-use rubicon_types::{Address, ShardId, TestAccounts};
+use rubicon_ledger::TestAccounts;
+use rubicon_types::{Address, ShardId};
 
 use super::create_random;
 use crate::workload::{Distribution, Workload};

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use rubicon_types::{Address, CreditSet, Header, ShardId, SignedPayment, SourceBlock};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{Address, CreditSet, Header, ShardId, SourceBlock};
 use slab::Slab;
 
 use super::MAX_SETTLEMENT_RECIPIENTS;
@@ -213,7 +214,8 @@ impl<T> Debits<T> {
 
 #[cfg(test)]
 mod tests {
-    use rubicon_types::{Action, Hash, OpenRange, PaymentContent, QueueKey, Recipient, SecretKey};
+    use rubicon_ledger::{Action, PaymentContent, Recipient};
+    use rubicon_types::{Hash, OpenRange, QueueKey, SecretKey};
 
     use super::*;
 

@@ -1,6 +1,7 @@
 //! Derives what a sender's shard decided about a payment from verified leaves and accounts.
 
-use rubicon_types::{Address, Outcome, OutcomeLeaf, SignedPayment, Verdict, is_expired_unused};
+use rubicon_ledger::{Outcome, SignedPayment, Verdict, decide_payment, is_expired_unused};
+use rubicon_types::{Address, OutcomeLeaf};
 
 use super::{ClaimedBlock, ProvedAccount};
 use crate::proto::{PaymentResult, PaymentStatus, Reason};
@@ -62,7 +63,7 @@ impl Facts {
             logical_time: leaf.lt,
             ..create_result(status, block)
         };
-        Some(match leaf.decide_payment(payment, block.chain_time_ms)? {
+        Some(match decide_payment(leaf, payment, block.chain_time_ms)? {
             Verdict::Executed => describe_execution(PaymentStatus::Debited, Reason::None),
             Verdict::Failed => describe_execution(PaymentStatus::Failed, Reason::InsufficientFunds),
             Verdict::Superseded => create_result(PaymentStatus::Superseded, block),

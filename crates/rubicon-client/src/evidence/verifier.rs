@@ -5,14 +5,14 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+use rubicon_api::{ClientError, Code};
+use rubicon_ledger::{Account, SignedPayment};
 use rubicon_master::{
     BlockSummary, FinalityError, FinalityProof, FinalityVerifier, ForkDetector, MasterState,
     ProvenBlock, StateProof,
 };
-use rubicon_payments::Account;
 use rubicon_types::{
-    Address, CreditSet, DecodeError, Genesis, Hash, Header, OutcomeLeaf, ShardId, SignedPayment,
-    verify_outcomes,
+    Address, CreditSet, DecodeError, Genesis, Hash, Header, OutcomeLeaf, ShardId, verify_outcomes,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -39,6 +39,12 @@ pub enum ProofError {
 impl ProofError {
     pub(crate) fn from_reason(reason: impl ToString) -> Self {
         Self::Invalid(reason.to_string())
+    }
+}
+
+impl From<ProofError> for ClientError {
+    fn from(error: ProofError) -> Self {
+        Self::new(Code::DataLoss, error.to_string())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Accounts in JSON.
 
-use rubicon_payments::Account;
+use rubicon_ledger::Account;
 use rubicon_types::Address;
 use serde::Serialize;
 use utoipa::ToSchema;

@@ -1,8 +1,9 @@
 //! Exported blocks in JSON. `docs/api.md` describes the fields.
 
+use rubicon_ledger::{Outcome, SignedPayment, Transfer, TransferKind};
 use rubicon_types::{
-    Address, BlockTrace, DecodeError, Hash, Header, Outcome, ProcessingPosition, QueueKey, ShardId,
-    SignedPayment, TraceEvent, TracedMessage, TracedSource, Transfer, TransferKind, decode,
+    Address, BlockTrace, DecodeError, Hash, Header, ProcessingPosition, QueueKey, ShardId,
+    TraceEvent, TracedMessage, TracedSource, decode,
 };
 use serde::Serialize;
 use utoipa::ToSchema;

@@ -2,9 +2,8 @@
 
 use std::{fmt, str::FromStr};
 
-use rubicon_types::{
-    Action, Address, DecodeError, Hash, PaymentContent, Recipient, Signature, SignedPayment,
-};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_types::{Address, DecodeError, Hash, Signature};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 

@@ -7,9 +7,8 @@ mod fetch;
 mod v1;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{
-    Address, ApprovedEpochStart, Hash, SignedPayment, decode, encode, verify_payments,
-};
+use rubicon_ledger::{SignedPayment, verify_payments};
+use rubicon_types::{Address, ApprovedEpochStart, Hash, decode, encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -42,7 +42,7 @@ pub(super) fn decode_evidence(chain_id: &Hash, bytes: &[u8]) -> Result<ProofEvid
             source,
             destinations,
         } => {
-            let id = *rubicon_types::SignedPayment::decode(chain_id, payment.clone().into())?.id();
+            let id = *rubicon_ledger::SignedPayment::decode(chain_id, payment.clone().into())?.id();
             // A multiproof omits the zeros that stand for missing siblings.
             siblings.retain(|sibling| *sibling != Hash::ZERO);
             let outcomes = vec![OutcomeEvidence {

@@ -12,7 +12,8 @@ mod send_queue;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use rubicon_types::{ShardId, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::ShardId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::Code;
 

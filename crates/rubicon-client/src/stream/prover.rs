@@ -7,7 +7,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use rubicon_types::{SignedPayment, decode, encode};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{decode, encode};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::Instant,
@@ -17,11 +18,11 @@ use super::{Capacity, ResultBatch, Submission};
 use crate::{
     Client,
     evidence::Facts,
-    locator::Refusal,
     proto::{PaymentResult, PaymentStatus, Reason, SubmitResponse, WaitLevel},
     settlement::Settler,
     status::Lookup,
 };
+use rubicon_api::Refusal;
 
 const MAX_CONCURRENT_LOOKUPS: usize = 64;
 /// A payment that has queued for longer is not looked up.

@@ -10,7 +10,8 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use rubicon_types::{Address, Hash, SignedPayment, verify_payments};
+use rubicon_ledger::{SignedPayment, verify_payments};
+use rubicon_types::{Address, Hash};
 
 use super::{
     Submission,
@@ -283,7 +284,8 @@ impl Drop for SendQueue {
 
 #[cfg(test)]
 mod tests {
-    use rubicon_types::{Action, PaymentContent, SecretKey};
+    use rubicon_ledger::{Action, PaymentContent};
+    use rubicon_types::SecretKey;
 
     use super::*;
 

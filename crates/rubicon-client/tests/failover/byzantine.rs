@@ -9,7 +9,8 @@ use rubicon_client::{
         PaymentStatus::*, ShardSummary,
     },
 };
-use rubicon_types::{Action, Outcome, SecretKey, SignedPayment, encode};
+use rubicon_ledger::{Action, Outcome, SignedPayment};
+use rubicon_types::{SecretKey, encode};
 use tonic::Status;
 
 use crate::{

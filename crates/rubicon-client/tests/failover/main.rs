@@ -20,7 +20,8 @@ use rubicon_client::{
         ExportBlocksRequest, ExportedBlock, PaymentLocator, PaymentResult, PaymentStatus, WaitLevel,
     },
 };
-use rubicon_types::{Address, Outcome};
+use rubicon_ledger::Outcome;
+use rubicon_types::Address;
 use tonic::Status;
 
 /// Submissions whose one payment byte is their tag.

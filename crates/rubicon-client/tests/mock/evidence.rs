@@ -4,10 +4,10 @@ use rubicon_client::{
     evidence::{Evidence, HeaderEvidence, OutcomeEvidence},
     proto::{GetAccountResponse, PaymentResult, SubmitResponse},
 };
+use rubicon_ledger::{Account, Outcome, SignedPayment};
 use rubicon_master::{FinalityVerifier, HeaderProof, MasterBlock};
-use rubicon_payments::Account;
 use rubicon_types::{
-    Address, Charge, Hash, Header, Outcome, OutcomeLeaf, SignedPayment, build_outcome_tree, encode,
+    Address, Charge, Hash, Header, OutcomeLeaf, build_outcome_tree, encode,
     state_tree::{AccountProof, LEAF_BYTES, encode_leaf},
 };
 

@@ -19,10 +19,10 @@ use rubicon_client::proto::{
     WatchRoutingRequest,
     rubicon_server::{Rubicon, RubiconServer},
 };
+use rubicon_ledger::{Action, PaymentContent, SignedPayment};
 use rubicon_master::{FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState, StateProof};
 use rubicon_types::{
-    Action, EpochConfig, Genesis, GenesisShard, PaymentContent, PublicKey, SecretKey,
-    ShardAssignment, SignedPayment, ValidatorKeys,
+    EpochConfig, Genesis, GenesisShard, PublicKey, SecretKey, ShardAssignment, ValidatorKeys,
 };
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio_stream::wrappers::{UnboundedReceiverStream, WatchStream};
@@ -105,7 +105,7 @@ pub fn create_payment(sequence: u64) -> SignedPayment {
 
 /// A payment of `transfer_count` transfers, whose credits the mock chain never executes.
 pub fn create_transfers(sequence: u64, transfer_count: usize) -> SignedPayment {
-    let recipient = rubicon_types::Recipient {
+    let recipient = rubicon_ledger::Recipient {
         address: get_validator_key().address(),
         amount: 1,
     };

@@ -12,7 +12,8 @@ use rubicon_client::{
     json::{PaymentJson, ResultJson, TraceJson},
     proto::{GetTraceRequest, PaymentLocator, PaymentResult, PaymentStatus, Reason, WaitLevel},
 };
-use rubicon_types::{Address, Hash, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{Address, Hash};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 

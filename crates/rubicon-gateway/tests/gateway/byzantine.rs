@@ -14,7 +14,7 @@ use rubicon_client::{
     },
 };
 use rubicon_gateway::GatewayConfig;
-use rubicon_types::Outcome;
+use rubicon_ledger::Outcome;
 
 use crate::{
     mock::{

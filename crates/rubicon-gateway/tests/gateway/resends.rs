@@ -4,7 +4,7 @@ use rubicon_client::proto::{
     PaymentStatus, SubmitPaymentRequest, SubmitRequest, rubicon_client::RubiconClient,
 };
 use rubicon_gateway::GatewayConfig;
-use rubicon_types::{MAX_TRANSFERS, SignedPayment};
+use rubicon_ledger::{MAX_TRANSFERS, SignedPayment};
 
 use crate::{
     mock::{

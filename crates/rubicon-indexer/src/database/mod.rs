@@ -14,7 +14,7 @@ use lsm_tree::{
     compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict, filter::Context},
     config::{BlockSizePolicy, CompressionPolicy, FilterPolicy},
 };
-use rubicon_client::Code;
+use rubicon_api::Code;
 use rubicon_types::encode;
 use tokio::sync::{SetOnce, watch};
 

@@ -1,4 +1,5 @@
-use rubicon_types::{Address, Charge, Hash, Outcome, ShardId, SourceBlock};
+use rubicon_ledger::Outcome;
+use rubicon_types::{Address, Charge, Hash, ShardId, SourceBlock};
 
 use super::*;
 use crate::{

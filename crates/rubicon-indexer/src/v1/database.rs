@@ -23,12 +23,11 @@ use std::{collections::HashMap, path::Path, rc::Rc, sync::Arc};
 use bytes::Bytes;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use rubicon_archive::is_idle;
-use rubicon_collator::varint;
+use rubicon_ledger::{SignedPayment, list_credits};
 use rubicon_master::FinalMasterBlock;
-use rubicon_payments::list_credits;
 use rubicon_types::{
     ByteReader, Charge, DecodeError, Genesis, Hash, Header, Message, ProcessingPosition, QueueKey,
-    ShardId, SignedPayment, SourceBlock, TraceWriter, TracedSource, decode, encode,
+    ShardId, SourceBlock, TraceWriter, TracedSource, decode, encode, varint,
 };
 
 use super::verify::verify_trace;

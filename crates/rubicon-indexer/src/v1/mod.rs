@@ -9,8 +9,8 @@ mod verify;
 use std::{fs, path::Path, sync::Arc};
 
 use rubicon_archive::{ArchiveError, ArchiveReader};
-use rubicon_payments::Payments;
-use rubicon_types::{Charge, Header, Outcome, ShardId, SignedPayment};
+use rubicon_ledger::{Outcome, Payments, SignedPayment};
+use rubicon_types::{Charge, Header, ShardId};
 use tokio::task::spawn_blocking;
 
 use self::database::HistoryDatabase;

@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
+use rubicon_ledger::{Outcome, SignedPayment, Transfer, TransferKind};
 use rubicon_types::{
-    BlockTrace, DecodeError, Hash, Header, Message, Outcome, QueueDiff, ShardId, SignedPayment,
-    SliceBuilder, TraceEvent, TracedMessage, TracedSource, Transfer, TransferKind,
-    build_outcome_tree, v1,
+    BlockTrace, DecodeError, Hash, Header, Message, QueueDiff, ShardId, SliceBuilder, TraceEvent,
+    TracedMessage, TracedSource, build_outcome_tree, v1,
 };
 
 /// A block of which only the trace is left.

@@ -4,16 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rubicon_client::get_unix_time_ms;
-use rubicon_collator::{BlockInputs, InboundQueue, InboundSlice, Segment};
+use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment};
+use rubicon_ledger::{
+    Account, Action, PaymentContent, Payments, PaymentsBlock, PaymentsEngine, PaymentsState,
+    Recipient, SignedPayment, encode_payments,
+};
 use rubicon_master::{
     Certificate, CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState,
     SignerSet, StateProof, derive_validator_keys,
 };
-use rubicon_payments::{Account, Payments, PaymentsBlock, PaymentsEngine, PaymentsState};
 use rubicon_types::{
-    Action, Address, EpochConfig, Genesis, GenesisShard, Limits, PaymentContent, PublicKey,
-    Recipient, SecretKey, ShardAssignment, ShardId, SignedPayment, TICK_MS, derive_account_key,
-    encode, encode_payments,
+    Address, EpochConfig, Genesis, GenesisShard, Limits, PublicKey, SecretKey, ShardAssignment,
+    ShardId, TICK_MS, derive_account_key, encode,
 };
 
 use crate::cluster::Cluster;

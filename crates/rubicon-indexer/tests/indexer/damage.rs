@@ -4,7 +4,8 @@ use std::{fs, path::Path};
 
 use rubicon_client::proto::{GetTraceRequest, rubicon_server::Rubicon};
 use rubicon_indexer::{Indexer, IndexerError};
-use rubicon_types::{Genesis, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::Genesis;
 use tempfile::{TempDir, tempdir};
 use tonic::{Code, Request};
 

@@ -4,7 +4,8 @@ use rubicon_client::{
     Code,
     proto::{EntryKind, PaymentLocator, PaymentStatus},
 };
-use rubicon_types::{Action, ShardSet};
+use rubicon_ledger::Action;
+use rubicon_types::ShardSet;
 use tempfile::tempdir;
 
 use crate::{

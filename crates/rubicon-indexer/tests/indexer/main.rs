@@ -18,7 +18,8 @@ use rubicon_client::{
         PaymentTrace, StatementPage,
     },
 };
-use rubicon_types::{Hash, SignedPayment};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::Hash;
 
 use crate::chain::get_address;
 

@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use rubicon_collator::{InboundQueue, MissingInput, Segment};
+use rubicon_engine::{InboundQueue, MissingInput, Segment};
 use rubicon_types::{Header, ProcessingPosition, QueueKey};
 
 use super::InboundView;

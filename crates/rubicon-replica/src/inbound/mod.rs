@@ -10,7 +10,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use rubicon_collator::{BuildError, InboundQueue, MissingInput, PlanError};
+use rubicon_engine::{BuildError, InboundQueue, MissingInput, PlanError};
 use rubicon_types::{Header, ProcessingPosition};
 use tokio::sync::watch;
 

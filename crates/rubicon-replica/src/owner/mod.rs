@@ -5,8 +5,9 @@ mod term;
 
 use std::{sync::Arc, time::Duration};
 
+use rubicon_ledger::SignedPayment;
 use rubicon_master::Readiness;
-use rubicon_types::{SecretKey, SignedPayment, TICK_MS};
+use rubicon_types::{SecretKey, TICK_MS};
 use tokio::sync::mpsc;
 
 use crate::{protocol::VoteMessage, recovery, shard::Shard};

@@ -2,7 +2,8 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rubicon_types::{Limits, SignedPayment, TICK_MS};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::{Limits, TICK_MS};
 
 use crate::{
     MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS,

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_admission::{Admission, PaymentQuery, SessionSender};
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
 use rubicon_replica::protocol::FLOW_CHANNEL;
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
-use rubicon_types::{Action, Address, Limits, PaymentContent, Recipient, SignedPayment, TICK_MS};
+use rubicon_types::{Address, Limits, TICK_MS};
 
 use crate::{DESTINATION, SOURCE, get_header, wait_for_answer};
 

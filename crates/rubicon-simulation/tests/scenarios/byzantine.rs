@@ -219,20 +219,20 @@ fn well_formed_wrong_snapshot_is_refused_and_fetched_elsewhere() {
             .unwrap();
         let mut state = replica.lock_state().await.unwrap().clone();
         let genesis = &cluster.chain.genesis;
-        let engine = rubicon_payments::PaymentsEngine::new(
-            rubicon_payments::Payments::new(&genesis.config),
+        let engine = rubicon_ledger::PaymentsEngine::new(
+            rubicon_ledger::Payments::new(&genesis.config),
             DESTINATION,
             &genesis.config,
         );
-        let mut queue = rubicon_collator::InboundQueue::default();
+        let mut queue = rubicon_engine::InboundQueue::default();
         let tip = state.tip_header().clone();
         (0..=tip.master_ref).for_each(|height| {
             queue.insert(
                 height,
-                std::sync::Arc::new(rubicon_collator::Segment { slices: Vec::new() }),
+                std::sync::Arc::new(rubicon_engine::Segment { slices: Vec::new() }),
             )
         });
-        let inputs = rubicon_collator::BlockInputs {
+        let inputs = rubicon_engine::BlockInputs {
             chain_time_ms: tip.chain_time_ms + 1,
             master_ref: tip.master_ref,
             externals: Vec::new(),

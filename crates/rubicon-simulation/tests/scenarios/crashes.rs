@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rubicon_client::proto::PaymentStatus;
+use rubicon_ledger::{Action, Recipient};
 use rubicon_replica::protocol::{VOTE_CHANNEL, VoteMessage};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::Store;
-use rubicon_types::{Action, Hash, NodeId, Recipient, TICK_MS, decode};
+use rubicon_types::{Hash, NodeId, TICK_MS, decode};
 
 use crate::{
     DESTINATION, SOURCE, assert_event, create_hot_traffic, create_pruning_parameters,

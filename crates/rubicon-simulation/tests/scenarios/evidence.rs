@@ -5,9 +5,9 @@ use rubicon_client::{
     evidence::{AccountEntry, Evidence},
     proto::PaymentStatus,
 };
-use rubicon_payments::Account;
+use rubicon_ledger::{Account, Action, PaymentContent, Verdict};
 use rubicon_simulation::{ChainParameters, Fault, run_scenario};
-use rubicon_types::{Action, Address, PaymentContent, SecretKey, Verdict, decode, verify_outcomes};
+use rubicon_types::{Address, SecretKey, decode, verify_outcomes};
 
 use crate::{DESTINATION, SOURCE, admission::get_admission, wait_for_answer};
 
@@ -102,9 +102,11 @@ fn skipped_number_and_unknown_sender_have_evidence() {
             &proof.nodes
         ));
         assert_eq!(
-            proof.leaves[0]
-                .1
-                .decide_payment(&skipped, proof.block.header.chain_time_ms),
+            rubicon_ledger::decide_payment(
+                &proof.leaves[0].1,
+                &skipped,
+                proof.block.header.chain_time_ms
+            ),
             Some(Verdict::Superseded)
         );
 

@@ -5,18 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_collator::{BlockInputs, InboundQueue, Segment};
+use rubicon_engine::{BlockInputs, InboundQueue, Segment};
+use rubicon_ledger::{Action, Payments, PaymentsEngine, Recipient, SignedPayment, encode_payments};
 use rubicon_master::{CertifiedHeader, Committees, VoteCollector};
 use rubicon_network::Network;
-use rubicon_payments::{Payments, PaymentsEngine};
 use rubicon_replica::protocol::{
     BATCH_CHANNEL, PROPOSAL_CHANNEL, Proposal, VOTE_CHANNEL, VoteMessage,
 };
 use rubicon_simulation::Cluster;
-use rubicon_types::{
-    Action, Hash, Header, NodeId, Recipient, SecretKey, SignedPayment, TICK_MS, decode, encode,
-    encode_payments,
-};
+use rubicon_types::{Hash, Header, NodeId, SecretKey, TICK_MS, decode, encode};
 
 use crate::{DESTINATION, SOURCE, get_header};
 

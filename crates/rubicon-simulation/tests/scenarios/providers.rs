@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rubicon_ledger::Action;
 use rubicon_replica::ReadError;
 use rubicon_replica::protocol::{BATCH_CHANNEL, REQUEST_CHANNEL, Request, SnapshotChunk};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
-use rubicon_types::{Action, NodeId, decode, encode};
+use rubicon_types::{NodeId, decode, encode};
 
 use crate::byzantine::decode_request;
 use crate::sync::{wait_for_pruning, wait_until_ready};

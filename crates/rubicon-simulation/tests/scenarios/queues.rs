@@ -2,9 +2,10 @@
 
 use rubicon_admission::PaymentQuery;
 use rubicon_client::proto::PaymentStatus;
+use rubicon_ledger::{Action, Recipient};
 use rubicon_replica::SliceFault;
 use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
-use rubicon_types::{Action, Address, Limits, Recipient, ShardSet, TICK_MS};
+use rubicon_types::{Address, Limits, ShardSet, TICK_MS};
 
 use crate::{
     DESTINATION, SOURCE, assert_event, create_hot_traffic, create_pruning_parameters,

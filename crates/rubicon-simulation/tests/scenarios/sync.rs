@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rubicon_payments::DEBIT_WORK;
+use rubicon_ledger::{Action, DEBIT_WORK, MAX_TRANSFERS, Recipient};
 use rubicon_replica::protocol::Request;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
-use rubicon_types::{Action, Address, Hash, Limits, MAX_TRANSFERS, NodeId, Recipient, TICK_MS};
+use rubicon_types::{Address, Hash, Limits, NodeId, TICK_MS};
 
 use crate::byzantine::decode_request;
 use crate::{

@@ -9,7 +9,8 @@ use rubicon_client::{
     json::ResultJson,
     proto::{PaymentResult, PaymentStatus},
 };
-use rubicon_types::{Action, Address, PaymentContent, Recipient, SecretKey, SignedPayment};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_types::{Address, SecretKey};
 use tokio::time::Instant;
 
 use super::{

@@ -1,6 +1,6 @@
 //! `rubicon close`: closes an account.
 
-use rubicon_types::Action;
+use rubicon_ledger::Action;
 
 use crate::send_arguments::SendArguments;
 

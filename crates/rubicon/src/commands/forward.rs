@@ -1,6 +1,7 @@
 //! `rubicon forward`: sets an account's forwarding rule.
 
-use rubicon_types::{Action, Address, FULL_SHARE_BASIS_POINTS};
+use rubicon_ledger::{Action, FULL_SHARE_BASIS_POINTS};
+use rubicon_types::Address;
 
 use crate::send_arguments::SendArguments;
 

@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use rubicon_types::{Action, Address, Recipient};
+use rubicon_ledger::{Action, Recipient};
+use rubicon_types::Address;
 
 use crate::{batch::Batch, send_arguments::SendArguments};
 

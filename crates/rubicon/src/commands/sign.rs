@@ -1,7 +1,8 @@
 //! `rubicon sign`: prints a signed payment without sending it.
 
 use rubicon_client::json::PaymentJson;
-use rubicon_types::{Action, Address, Hash, PaymentContent, Recipient};
+use rubicon_ledger::{Action, PaymentContent, Recipient};
+use rubicon_types::{Address, Hash};
 
 use crate::client_arguments::{ApiArguments, KeyArguments};
 use crate::output::print_json;

@@ -14,7 +14,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
-use rubicon_types::{Address, Hash, MAX_REFERENCE_BYTES};
+use rubicon_ledger::{MAX_REFERENCE_BYTES, check_recipient};
+use rubicon_types::{Address, Hash};
 
 use self::{
     amount::{is_split_number, parse_amount},
@@ -271,6 +272,6 @@ fn parse_recipient(text: &str) -> Result<Address> {
         "the recipient is {text:?}; expected an address (rub1...). Delete totals and notes"
     );
     let address: Address = text.parse().map_err(|error| anyhow!("{text:?}: {error}"))?;
-    address.check_recipient()?;
+    check_recipient(&address)?;
     Ok(address)
 }

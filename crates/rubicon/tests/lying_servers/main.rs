@@ -21,7 +21,8 @@ use rubicon_client::{
     read_key_file,
 };
 use rubicon_gateway::{Gateway, GatewayConfig};
-use rubicon_types::{Action, Address, PaymentContent, Recipient, SecretKey, SignedPayment};
+use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_types::{Address, SecretKey};
 use tokio::net::TcpListener;
 
 const OPENING_BALANCE: u64 = 10_000;

@@ -1,6 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use rubicon_types::{Address, verify_payments};
+use rubicon_ledger::verify_payments;
+use rubicon_types::Address;
 
 use super::*;
 use crate::workload::tests::{UNIFORM, parse_class};

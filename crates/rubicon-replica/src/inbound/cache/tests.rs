@@ -3,11 +3,10 @@
 use std::{collections::HashSet, mem::discriminant};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rubicon_collator::{BlockInputs, InboundSlice, SliceContent};
-use rubicon_payments::{Payments, PaymentsEngine, PaymentsState};
+use rubicon_engine::{BlockInputs, InboundSlice, SliceContent};
+use rubicon_ledger::{Payments, PaymentsEngine, PaymentsState, Transfer, TransferKind};
 use rubicon_types::{
     Address, EpochConfig, Hash, Limits, MAX_UNFINALIZED_BLOCKS, Message, ShardId, SliceBuilder,
-    Transfer, TransferKind,
 };
 
 use super::*;
@@ -17,7 +16,7 @@ const SLICE_LENGTH: u32 = 400;
 /// Less than one slice.
 const LIMIT_BYTES: usize = 32 << 10;
 const EXECUTOR: Payments = Payments {
-    opening_rule: rubicon_payments::OpeningRule::UNLIMITED,
+    opening_rule: rubicon_ledger::OpeningRule::UNLIMITED,
     fee: 1,
     max_payment_lifetime_ms: 1,
     execution_rounds: 96,

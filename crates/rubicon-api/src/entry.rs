@@ -1,0 +1,15 @@
+//! The effect of a statement entry on a balance.
+
+use crate::proto::{EntryKind, LedgerEntry};
+
+impl LedgerEntry {
+    /// The change of the account's balance.
+    pub fn compute_change(&self) -> i128 {
+        let (amount, fee) = (i128::from(self.amount), i128::from(self.fee));
+        match self.kind() {
+            EntryKind::Debit if self.outcome == "executed" => -amount - fee,
+            EntryKind::Debit => -fee,
+            _ => amount - i128::from(self.emitted_amount),
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! What the servers and clients of the Rubicon Pay API share: messages, evidence and credentials.
+
+mod codec;
+pub mod credential;
+mod entry;
+mod error;
+pub mod evidence;
+mod key_file;
+mod locator;
+pub mod proto;
+mod summary;
+mod time;
+
+pub use error::ClientError;
+pub use key_file::{KeyFileError, is_key_file_exposed, read_key_file, write_key_file};
+pub use locator::{Refusal, parse_field};
+pub use time::{READ_TIMEOUT, get_unix_time_ms};
+pub use tonic::Code;

@@ -1,0 +1,141 @@
+//! Every verdict equals that of an independent ZIP-215 implementation.
+
+use curve25519_dalek::{
+    EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY, traits::Identity,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rubicon_crypto::{BatchItem, verify_batch};
+use sha2::{Digest, Sha512};
+
+const PREFIX: &[u8] = b"prefix";
+const MESSAGE: &[u8] = b"message";
+
+fn create_item(public_key: [u8; 32], commitment: [u8; 32], s: Scalar) -> BatchItem<'static> {
+    let signature = [commitment, s.to_bytes()].concat().try_into().unwrap();
+    BatchItem {
+        public_key,
+        signature,
+        message: MESSAGE,
+    }
+}
+
+fn draw_scalar(rng: &mut StdRng) -> Scalar {
+    Scalar::from_bytes_mod_order(rng.random())
+}
+
+/// Signs with `torsion` added to the public key and to the commitment.
+fn sign_message(secret: Scalar, nonce: Scalar, torsion: [EdwardsPoint; 2]) -> BatchItem<'static> {
+    let public_key = (EdwardsPoint::mul_base(&secret) + torsion[0]).compress().0;
+    let commitment = (EdwardsPoint::mul_base(&nonce) + torsion[1]).compress().0;
+    let digest = Sha512::digest([&commitment, &public_key, PREFIX, MESSAGE].concat());
+    let challenge = Scalar::from_bytes_mod_order_wide(&digest.into());
+    create_item(public_key, commitment, nonce + challenge * secret)
+}
+
+fn draw_item(rng: &mut StdRng) -> BatchItem<'static> {
+    let torsion = [EdwardsPoint::identity(); 2];
+    sign_message(draw_scalar(rng), draw_scalar(rng), torsion)
+}
+
+/// Asserts that both implementations give `expected`.
+#[track_caller]
+fn assert_verdict(items: &[BatchItem<'_>], expected: bool) {
+    let verify_item = |item: &BatchItem<'_>| {
+        let signature = ed25519_zebra::Signature::from_bytes(&item.signature);
+        ed25519_zebra::VerificationKey::try_from(item.public_key)
+            .and_then(|key| key.verify(&signature, &[PREFIX, item.message].concat()))
+            .is_ok()
+    };
+    assert_eq!(items.iter().all(verify_item), expected, "reference");
+    if let Some(verdict) = verify_batch(PREFIX, items) {
+        assert_eq!(verdict, expected, "{} items", items.len());
+    }
+}
+
+#[test]
+fn one_forgery_fails_a_batch_of_any_size() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for length in (0..48).chain([100, 150, 350, 700, 2048]) {
+        let mut items: Vec<_> = (0..length).map(|_| draw_item(&mut rng)).collect();
+        assert_verdict(&items, true);
+        for index in [0, length / 2, length.max(1) - 1].into_iter().take(length) {
+            items[index].message = b"forged";
+            assert_verdict(&items, false);
+            items[index].message = MESSAGE;
+        }
+    }
+}
+
+#[test]
+fn every_flipped_bit_fails() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for bit in 0..768 {
+        let mut items = [(); 3].map(|()| draw_item(&mut rng));
+        let item = &mut items[bit % 3];
+        let mut bytes = item.public_key.iter_mut().chain(&mut item.signature);
+        *bytes.nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+        assert_verdict(&items, false);
+    }
+}
+
+#[test]
+fn errors_of_one_signer_do_not_cancel() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let (secret, torsion) = (draw_scalar(&mut rng), [EdwardsPoint::identity(); 2]);
+    let mut items = [(); 5].map(|()| sign_message(secret, draw_scalar(&mut rng), torsion));
+    assert_verdict(&items, true);
+    for (item, error) in items.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+        let s = Scalar::from_bytes_mod_order(*item.signature.last_chunk().unwrap());
+        item.signature[32..].copy_from_slice((s + error).as_bytes());
+    }
+    assert_verdict(&items, false);
+}
+
+#[test]
+fn unreduced_scalar_fails() {
+    let mut item = draw_item(&mut StdRng::seed_from_u64(4));
+    // Adds the group order: its predecessor, and a carry of one.
+    let mut carry = 1;
+    for (byte, addend) in (item.signature[32..].iter_mut()).zip((-Scalar::ONE).to_bytes()) {
+        let sum = u16::from(*byte) + u16::from(addend) + carry;
+        (*byte, carry) = (sum as u8, sum >> 8);
+    }
+    assert_verdict(&[item], false);
+}
+
+#[test]
+fn points_of_mixed_order_pass() {
+    let mut rng = StdRng::seed_from_u64(5);
+    for index in 0..64 {
+        let torsion = [EIGHT_TORSION[index / 8], EIGHT_TORSION[index % 8]];
+        let item = sign_message(draw_scalar(&mut rng), draw_scalar(&mut rng), torsion);
+        assert_verdict(&[item, draw_item(&mut rng)], true);
+    }
+}
+
+/// With s = 0, a signature is valid exactly if both points decode and have small order.
+#[test]
+fn small_order_and_non_canonical_encodings_follow_zip_215() {
+    let mut encodings = EIGHT_TORSION.map(|point| point.compress().0).to_vec();
+    for low_byte in 0xec..=0xff {
+        let mut near_modulus = [0xff; 32];
+        (near_modulus[0], near_modulus[31]) = (low_byte, 0x7f);
+        encodings.push(near_modulus);
+    }
+    for mut encoding in encodings.clone() {
+        encoding[31] ^= 0x80;
+        encodings.push(encoding);
+    }
+    let has_small_order = |bytes: [u8; 32]| {
+        (CompressedEdwardsY(bytes).decompress()).is_some_and(|point| point.is_small_order())
+    };
+    for &public_key in &encodings {
+        for &commitment in &encodings {
+            let expected = has_small_order(public_key) && has_small_order(commitment);
+            assert_verdict(
+                &[create_item(public_key, commitment, Scalar::ZERO)],
+                expected,
+            );
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Plugs a custom executor into the engine: a poll whose votes cross shards.
+//!
+//! `cargo run -p rubicon-engine --example custom_executor`
+
+use std::{error::Error, sync::Arc};
+
+use rubicon_engine::{
+    AccountState, BlockInputs, Cost, Engine, Executor, InboundQueue, InboundSlice, Outbox, Segment,
+    ShardState, SlotContext,
+};
+use rubicon_types::{
+    Address, ByteReader, DecodeError, EpochConfig, Hash, ShardId, TICK_MS, encode,
+};
+
+const SHARD_COUNT: u8 = 2;
+const ACCEPTED: u8 = 0;
+const REJECTED: u8 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Member {
+    has_ballot: bool,
+    vote_count: u64,
+}
+
+impl AccountState for Member {
+    fn write_to(&self, output: &mut Vec<u8>) {
+        output.extend(encode(&(self.has_ballot, self.vote_count)));
+    }
+
+    fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
+        let (has_ballot, vote_count) = reader.read_borsh()?;
+        Ok(Self {
+            has_ballot,
+            vote_count,
+        })
+    }
+}
+
+/// The voter's address, then the candidate's.
+#[derive(Clone, Debug)]
+struct Vote([[u8; 32]; 2]);
+
+impl AsRef<[u8]> for Vote {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+}
+
+struct Poll;
+
+impl Executor for Poll {
+    type External = Vote;
+    type Account = Member;
+
+    fn get_sender(vote: &Vote) -> Address {
+        Address(vote.0[0])
+    }
+
+    fn get_id(vote: &Vote) -> Hash {
+        Hash::of(vote.as_ref())
+    }
+
+    fn declare_external(&self, _vote: &Vote) -> Cost {
+        Cost {
+            work: 20,
+            max_emitted: 1,
+        }
+    }
+
+    fn declare_internal(&self, _payload: &[u8]) -> Cost {
+        Cost {
+            work: 4,
+            max_emitted: 0,
+        }
+    }
+
+    fn execute_external(&self, slot: &mut SlotContext<'_, Member>, _vote: &Vote) -> u8 {
+        let had_ballot = slot
+            .get_account()
+            .is_some_and(|member| std::mem::take(&mut member.has_ballot));
+        if had_ballot { ACCEPTED } else { REJECTED }
+    }
+
+    fn emit_external(&self, vote: &Vote, outcome: u8, outbox: &mut Outbox) {
+        if outcome == ACCEPTED {
+            outbox.send(Address(vote.0[1]), &[]);
+        }
+    }
+
+    fn execute_internal(
+        &self,
+        slot: &mut SlotContext<'_, Member>,
+        _payload: &[u8],
+        _outbox: &mut Outbox,
+    ) -> u8 {
+        slot.get_or_create_account().vote_count += 1;
+        ACCEPTED
+    }
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    // An address's first bytes select its shard: the voters are on shard 0, the candidate on shard 1.
+    let (voters, candidate) = ([0, 2, 4].map(|byte| Address([byte; 32])), Address([1; 32]));
+    let create_engine = |shard| Engine::new(Poll, ShardId(shard), &EpochConfig::new(SHARD_COUNT));
+
+    let members = voters.map(|voter| {
+        (
+            voter,
+            Member {
+                has_ballot: true,
+                vote_count: 0,
+            },
+        )
+    });
+    let mut voter_state = ShardState::from_genesis_accounts(ShardId(0), members);
+    let externals = [0, 1, 2, 0]
+        .map(|index| Vote([voters[index].0, candidate.0]))
+        .to_vec();
+    let inputs = BlockInputs {
+        chain_time_ms: TICK_MS,
+        master_ref: 0,
+        externals,
+    };
+    let block =
+        create_engine(0).build_block(&mut voter_state, &inputs, &InboundQueue::new(), None)?;
+    assert_eq!(block.outcomes, [ACCEPTED, ACCEPTED, ACCEPTED, REJECTED]);
+
+    // Once master block 1 finalizes that block, its slice joins the queue of shard 1.
+    let slice = block
+        .diff
+        .get_slice(ShardId(1))
+        .ok_or("the block sent nothing to shard 1")?
+        .clone();
+    let slices = vec![InboundSlice::new(ShardId(0), block.header.height, slice)];
+    let mut queue = InboundQueue::new();
+    queue.insert(1, Arc::new(Segment { slices }));
+
+    let mut candidate_state = ShardState::from_genesis_accounts(ShardId(1), []);
+    let inputs = BlockInputs {
+        chain_time_ms: 2 * TICK_MS,
+        master_ref: 1,
+        externals: Vec::new(),
+    };
+    create_engine(1).build_block(&mut candidate_state, &inputs, &queue, None)?;
+    let vote_count = candidate_state
+        .get_account(&candidate)
+        .map_or(0, |member| member.vote_count);
+    assert_eq!(vote_count, 3);
+    println!("the candidate has {vote_count} votes");
+    Ok(())
+}

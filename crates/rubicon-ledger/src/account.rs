@@ -1,0 +1,218 @@
+//! An account's state and its encodings.
+//!
+//! ```text
+//! account   = flags:u8 balance:u64 next_sequence:u64 extension
+//! extension = [target:32 share_basis_points:u16]     if flags & 2
+//!             [digest:32]                            if flags & 4
+//! change    = flags:u8 balance:delta [next_sequence:delta] [extension]
+//! ```
+//!
+//! Bit 0 of `flags` is set for a closed account. In a change, bit 3 says that `next_sequence` is
+//! present, and bit 4 that bits 0-2 and the extension are; otherwise they stay as they were.
+
+use rubicon_engine::AccountState;
+use rubicon_types::{Address, ByteReader, DecodeError, Hash, varint};
+
+const CLOSED: u8 = 1;
+const HAS_FORWARDING: u8 = 2;
+const HAS_DIGEST: u8 = 4;
+const SEQUENCE_CHANGED: u8 = 8;
+const EXTENSION_CHANGED: u8 = 16;
+
+/// Sends a share of each credit on to another account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ForwardingRule {
+    /// The account that receives the share.
+    pub target: Address,
+    /// The share, from 1 to 10,000.
+    pub share_basis_points: u16,
+}
+
+/// The state of a payments account.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Account {
+    /// The spendable amount.
+    pub balance: u64,
+    /// The lowest sequence number that a payment of this account may have.
+    pub next_sequence: u64,
+    /// `None` whenever it would be the default, so that equal states compare equal.
+    extension: Option<Box<Extension>>,
+}
+
+/// The fields that most accounts do not use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Extension {
+    pub is_closed: bool,
+    pub forwarding: Option<ForwardingRule>,
+    pub digest: Hash,
+}
+
+impl Account {
+    /// An open account with `balance` that has sent nothing.
+    pub fn new(balance: u64) -> Self {
+        Self {
+            balance,
+            ..Self::default()
+        }
+    }
+
+    /// Whether credits bounce.
+    #[inline]
+    pub fn is_closed(&self) -> bool {
+        self.extension
+            .as_ref()
+            .is_some_and(|extension| extension.is_closed)
+    }
+
+    /// The forwarding rule, if there is one.
+    #[inline]
+    pub fn forwarding(&self) -> Option<ForwardingRule> {
+        self.extension.as_ref()?.forwarding
+    }
+
+    /// The result of the last message's execution rounds; zeros on a chain without them.
+    pub fn digest(&self) -> Hash {
+        self.extension
+            .as_ref()
+            .map_or(Hash::ZERO, |extension| extension.digest)
+    }
+
+    /// The encoding to which an [`AccountProof`](rubicon_types::state_tree::AccountProof) refers.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.write_to(&mut bytes);
+        bytes
+    }
+
+    /// Decodes what [`to_bytes`](Self::to_bytes) returned.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = ByteReader::new(bytes);
+        let account = Self::read_from(&mut reader)?;
+        reader.expect_end()?;
+        Ok(account)
+    }
+
+    pub(crate) fn update_extension(&mut self, update: impl FnOnce(&mut Extension)) {
+        let extension = self.extension.get_or_insert_default();
+        update(extension);
+        if **extension == Extension::default() {
+            self.extension = None;
+        }
+    }
+
+    #[inline]
+    fn get_flags(&self) -> u8 {
+        self.extension
+            .as_ref()
+            .map_or(0, |extension| extension.get_flags())
+    }
+
+    #[inline]
+    fn write_extension(&self, output: &mut Vec<u8>) {
+        let Some(extension) = &self.extension else {
+            return;
+        };
+        if let Some(rule) = extension.forwarding {
+            output.extend_from_slice(&rule.target.0);
+            output.extend_from_slice(&rule.share_basis_points.to_le_bytes());
+        }
+        if extension.digest != Hash::ZERO {
+            output.extend_from_slice(&extension.digest.0);
+        }
+    }
+}
+
+impl Extension {
+    fn get_flags(&self) -> u8 {
+        (u8::from(self.is_closed) * CLOSED)
+            | (u8::from(self.forwarding.is_some()) * HAS_FORWARDING)
+            | (u8::from(self.digest != Hash::ZERO) * HAS_DIGEST)
+    }
+
+    #[inline]
+    fn read_from(reader: &mut ByteReader<'_>, flags: u8) -> Result<Option<Box<Self>>, DecodeError> {
+        if flags == 0 {
+            return Ok(None);
+        }
+        let mut extension = Self {
+            is_closed: flags & CLOSED != 0,
+            ..Self::default()
+        };
+        if flags & HAS_FORWARDING != 0 {
+            let (target, share_basis_points) = (Address(*reader.read_array()?), reader.read_u16()?);
+            extension.forwarding = Some(ForwardingRule {
+                target,
+                share_basis_points,
+            });
+        }
+        if flags & HAS_DIGEST != 0 {
+            extension.digest = Hash(*reader.read_array()?);
+        }
+        if extension.get_flags() != flags {
+            return Err(DecodeError(format!(
+                "account flags {flags} do not match the fields"
+            )));
+        }
+        Ok(Some(Box::new(extension)))
+    }
+}
+
+impl AccountState for Account {
+    #[inline]
+    fn write_to(&self, output: &mut Vec<u8>) {
+        let mut fixed = [self.get_flags(); 17];
+        fixed[1..9].copy_from_slice(&self.balance.to_le_bytes());
+        fixed[9..].copy_from_slice(&self.next_sequence.to_le_bytes());
+        output.extend_from_slice(&fixed);
+        self.write_extension(output);
+    }
+
+    #[inline]
+    fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
+        let (flags, balance, next_sequence) =
+            (reader.read_u8()?, reader.read_u64()?, reader.read_u64()?);
+        Ok(Self {
+            balance,
+            next_sequence,
+            extension: Extension::read_from(reader, flags)?,
+        })
+    }
+
+    #[inline]
+    fn write_change(&self, old: &Self, output: &mut Vec<u8>) {
+        let is_sequence_changed = self.next_sequence != old.next_sequence;
+        let is_extension_changed = self.extension != old.extension;
+        let extension_flags = if is_extension_changed {
+            EXTENSION_CHANGED | self.get_flags()
+        } else {
+            0
+        };
+        output.push(extension_flags | (u8::from(is_sequence_changed) * SEQUENCE_CHANGED));
+        varint::write_delta(output, old.balance, self.balance);
+        if is_sequence_changed {
+            varint::write_delta(output, old.next_sequence, self.next_sequence);
+        }
+        if is_extension_changed {
+            self.write_extension(output);
+        }
+    }
+
+    #[inline]
+    fn read_change(old: &Self, reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
+        let flags = reader.read_u8()?;
+        let balance = varint::read_delta(reader, old.balance)?;
+        let next_sequence = match flags & SEQUENCE_CHANGED {
+            0 => old.next_sequence,
+            _ => varint::read_delta(reader, old.next_sequence)?,
+        };
+        let extension = match flags & EXTENSION_CHANGED {
+            0 => old.extension.clone(),
+            _ => Extension::read_from(reader, flags & !(SEQUENCE_CHANGED | EXTENSION_CHANGED))?,
+        };
+        Ok(Self {
+            balance,
+            next_sequence,
+            extension,
+        })
+    }
+}

@@ -1,0 +1,311 @@
+//! The rules of payments and transfers.
+
+use rubicon_engine::{Cost, Executor, Outbox, SlotContext};
+use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, Hash};
+
+use crate::{
+    Account, Action, FULL_SHARE_BASIS_POINTS, ForwardingRule, MAX_FORWARD_HOPS, OpeningRule,
+    Outcome, SignedPayment, Transfer, TransferKind, v1,
+};
+
+/// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
+const MALFORMED_PAYLOAD: u8 = u8::MAX;
+
+/// The work that `payment` counts against `max_external_work` on a chain with `execution_rounds`.
+#[inline]
+pub fn declare_work(payment: &SignedPayment, execution_rounds: u32) -> u64 {
+    DEBIT_WORK * count_fees(payment) + u64::from(execution_rounds)
+}
+
+/// The credits that `payment` emits if its outcome code is `outcome`, with their destinations.
+#[inline]
+pub fn list_credits(
+    payment: &SignedPayment,
+    outcome: u8,
+) -> impl Iterator<Item = (Address, Transfer)> {
+    let (payment_id, sender) = (*payment.id(), payment.sender());
+    let count = if outcome == Outcome::Executed as u8 {
+        usize::MAX
+    } else {
+        0
+    };
+    payment.recipients().take(count).map(move |recipient| {
+        let credit = Transfer {
+            kind: TransferKind::Credit,
+            hops: 0,
+            payment_id,
+            sender,
+            amount: recipient.amount,
+        };
+        (recipient.address, credit)
+    })
+}
+
+/// A payment costs one fee per transfer, and one if it has none.
+#[inline]
+fn count_fees(payment: &SignedPayment) -> u64 {
+    payment.recipients().len().max(1) as u64
+}
+
+/// The payments executor, with the epoch's parameters that it needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Payments {
+    /// See [`EpochConfig::fee`].
+    pub fee: u64,
+    /// See [`EpochConfig::max_payment_lifetime_ms`].
+    pub max_payment_lifetime_ms: u64,
+    /// See [`EpochConfig::execution_rounds`].
+    pub execution_rounds: u32,
+    /// Which credits create an account.
+    pub opening_rule: OpeningRule,
+}
+
+impl Payments {
+    /// The executor of the epoch with `config`.
+    pub fn new(config: &EpochConfig) -> Self {
+        Self {
+            fee: config.fee,
+            max_payment_lifetime_ms: config.max_payment_lifetime_ms,
+            execution_rounds: config.execution_rounds,
+            opening_rule: OpeningRule {
+                free_account_count: config.free_account_count,
+                min_opening_amount: config.min_opening_amount,
+            },
+        }
+    }
+
+    /// The work that `payment` counts against `max_external_work`.
+    #[inline]
+    pub fn declare_work(&self, payment: &SignedPayment) -> u64 {
+        declare_work(payment, self.execution_rounds)
+    }
+
+    /// The work of one credit.
+    #[inline]
+    pub fn credit_work(&self) -> u64 {
+        CREDIT_WORK + u64::from(self.execution_rounds)
+    }
+
+    /// The fee of `payment`, or `None` if it exceeds 64 bits.
+    #[inline]
+    pub fn compute_fee(&self, payment: &SignedPayment) -> Option<u64> {
+        self.fee.checked_mul(count_fees(payment))
+    }
+
+    #[inline]
+    fn execute_payment(
+        &self,
+        slot: &mut SlotContext<'_, Account>,
+        payment: &SignedPayment,
+    ) -> Outcome {
+        if payment.check_rules().is_err() && !v1::is_in_force(slot) {
+            return Outcome::Invalid;
+        }
+        let is_failure_free = v1::is_in_force(slot);
+        let Some(lifetime_ms) = payment.expires_at_ms().checked_sub(slot.chain_time_ms()) else {
+            return Outcome::Expired;
+        };
+        if lifetime_ms > self.max_payment_lifetime_ms {
+            return Outcome::LifetimeTooLong;
+        }
+        let Some(account) = slot.get_account() else {
+            return Outcome::UnknownSender;
+        };
+        if payment.sequence() < account.next_sequence {
+            return Outcome::StaleSequence;
+        }
+        if payment.sequence() > account.next_sequence && !payment.allow_gaps() {
+            return Outcome::SequenceGap;
+        }
+        let sequence_count = payment.sequence() + 1 - account.next_sequence;
+        account.next_sequence = payment.sequence() + 1;
+        self.run_rounds(account, &payment.id().0);
+
+        let fee = self.compute_fee(payment);
+        let mut amounts = payment.recipients().map(|recipient| recipient.amount);
+        let total = fee.and_then(|fee| amounts.try_fold(fee, u64::checked_add));
+        let mut fee = fee.unwrap_or(u64::MAX).min(account.balance);
+        let outcome =
+            if let Some(balance) = total.and_then(|total| account.balance.checked_sub(total)) {
+                account.balance = balance;
+                if payment.recipients().len() == 0 {
+                    apply_setting(account, payment.action());
+                }
+                Outcome::Executed
+            } else {
+                if is_failure_free {
+                    fee = 0;
+                }
+                account.balance -= fee;
+                Outcome::InsufficientFunds
+            };
+        slot.collect_fee(fee);
+        slot.use_sequences(sequence_count);
+        outcome
+    }
+
+    /// Whether the slot's account does not take a credit of `amount`.
+    #[inline]
+    fn refuses_credit(&self, slot: &mut SlotContext<'_, Account>, amount: u64) -> bool {
+        let is_closed = slot.get_account().map(|account| account.is_closed());
+        if v1::is_in_force(slot) {
+            return is_closed == Some(true);
+        }
+        // Credits and forwarding rules from version 1 can still name such an address.
+        crate::has_small_order(&slot.address())
+            || is_closed.unwrap_or_else(|| {
+                !self
+                    .opening_rule
+                    .can_open_account(slot.parent_account_count(), amount)
+            })
+    }
+
+    #[inline]
+    fn accept_transfer(
+        account: &mut Account,
+        address: Address,
+        transfer: Transfer,
+        outbox: &mut Outbox,
+    ) -> Outcome {
+        let is_credit = transfer.kind == TransferKind::Credit;
+        let rule = account
+            .forwarding()
+            .filter(|_| is_credit && transfer.hops < MAX_FORWARD_HOPS);
+        let share = rule.map_or(0, |rule| {
+            compute_share(transfer.amount, rule.share_basis_points)
+        });
+        // The genesis supply fits in 64 bits, so this never saturates.
+        account.balance = account.balance.saturating_add(transfer.amount - share);
+        match rule {
+            Some(rule) if share > 0 => {
+                let forwarded = Transfer {
+                    hops: transfer.hops + 1,
+                    sender: address,
+                    amount: share,
+                    ..transfer
+                };
+                outbox.forward(rule.target, &forwarded.encode());
+                Outcome::Forwarded
+            }
+            _ => Outcome::Credited,
+        }
+    }
+
+    /// Chains `execution_rounds` hashes from the account's digest and `message`.
+    #[inline]
+    fn run_rounds(&self, account: &mut Account, message: &[u8]) {
+        if self.execution_rounds == 0 {
+            return;
+        }
+        let mut seed = [0; 32 + Transfer::ENCODED_BYTES];
+        seed[..32].copy_from_slice(&account.digest().0);
+        seed[32..][..message.len()].copy_from_slice(message);
+        let first = blake3::hash(&seed[..32 + message.len()]);
+        let last =
+            (1..self.execution_rounds).fold(first, |digest, _| blake3::hash(digest.as_bytes()));
+        account.update_extension(|extension| extension.digest = Hash(last.into()));
+    }
+}
+
+fn apply_setting(account: &mut Account, action: Action) {
+    account.update_extension(|extension| match action {
+        Action::Close => extension.is_closed = true,
+        Action::SetForwarding {
+            target,
+            share_basis_points,
+        } => {
+            extension.forwarding = (share_basis_points > 0).then_some(ForwardingRule {
+                target,
+                share_basis_points,
+            });
+        }
+        Action::Transfers(_) => {}
+    });
+}
+
+fn compute_share(amount: u64, share_basis_points: u16) -> u64 {
+    let share_basis_points = share_basis_points.min(FULL_SHARE_BASIS_POINTS);
+    (u128::from(amount) * u128::from(share_basis_points) / u128::from(FULL_SHARE_BASIS_POINTS))
+        as u64
+}
+
+impl Executor for Payments {
+    type External = SignedPayment;
+    type Account = Account;
+
+    #[inline]
+    fn get_sender(payment: &SignedPayment) -> Address {
+        payment.sender()
+    }
+
+    #[inline]
+    fn get_id(payment: &SignedPayment) -> Hash {
+        *payment.id()
+    }
+
+    #[inline]
+    fn get_sequence(payment: &SignedPayment) -> u64 {
+        payment.sequence()
+    }
+
+    #[inline]
+    fn is_bounce(outcome: u8) -> bool {
+        outcome == u8::from(Outcome::Bounced)
+    }
+
+    #[inline]
+    fn declare_external(&self, payment: &SignedPayment) -> Cost {
+        Cost {
+            work: self.declare_work(payment),
+            max_emitted: payment.recipients().len() as u8,
+        }
+    }
+
+    #[inline]
+    fn declare_internal(&self, _payload: &[u8]) -> Cost {
+        Cost {
+            work: self.credit_work(),
+            max_emitted: 1,
+        }
+    }
+
+    #[inline]
+    fn execute_external(&self, slot: &mut SlotContext<'_, Account>, payment: &SignedPayment) -> u8 {
+        self.execute_payment(slot, payment).into()
+    }
+
+    #[inline]
+    fn emit_external(&self, payment: &SignedPayment, outcome: u8, outbox: &mut Outbox) {
+        for (destination, credit) in list_credits(payment, outcome) {
+            outbox.send(destination, &credit.encode());
+        }
+    }
+
+    #[inline]
+    fn execute_internal(
+        &self,
+        slot: &mut SlotContext<'_, Account>,
+        payload: &[u8],
+        outbox: &mut Outbox,
+    ) -> u8 {
+        let Ok(transfer) = Transfer::decode(payload) else {
+            return MALFORMED_PAYLOAD;
+        };
+        let address = slot.address();
+        if transfer.kind == TransferKind::Credit && self.refuses_credit(slot, transfer.amount) {
+            if let Some(account) = slot.get_account() {
+                self.run_rounds(account, payload);
+            }
+            let bounce = Transfer {
+                kind: TransferKind::Bounce,
+                sender: address,
+                ..transfer
+            };
+            outbox.send(transfer.sender, &bounce.encode());
+            return Outcome::Bounced.into();
+        }
+        let account = slot.get_or_create_account();
+        self.run_rounds(account, payload);
+        Self::accept_transfer(account, address, transfer, outbox).into()
+    }
+}

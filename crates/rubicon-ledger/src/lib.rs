@@ -1,0 +1,46 @@
+//! The formats and rules of payments. The feature `executor` adds their execution by the engine.
+//!
+//! [`Outcome`] and [`TransferKind`] state the rules, and
+//! `docs/protocol.md` has the formats. This crate has no I/O, clock or async code.
+
+mod account;
+#[cfg(feature = "executor")]
+mod executor;
+#[cfg(feature = "executor")]
+mod opening;
+mod outcome;
+mod payment;
+mod rules;
+mod test_accounts;
+mod trace;
+mod transfer;
+#[cfg(feature = "executor")]
+mod v1;
+mod verdict;
+
+pub use account::{Account, ForwardingRule};
+#[cfg(feature = "executor")]
+pub use executor::{Payments, declare_work, list_credits};
+#[cfg(feature = "executor")]
+pub use opening::OpeningRule;
+pub use outcome::Outcome;
+pub use payment::{
+    Action, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
+    PaymentContent, Recipient, SignedPayment, decode_payments, encode_payments, verify_payments,
+};
+pub use rubicon_types::{CREDIT_WORK, DEBIT_WORK, MAX_FORWARD_HOPS};
+pub use rules::{MAX_GAP_SEQUENCE, RuleError, check_recipient, has_small_order};
+pub use test_accounts::{TestAccounts, TestSigner};
+pub use trace::{create_outcome_leaf, list_bounces};
+pub use transfer::{FULL_SHARE_BASIS_POINTS, Transfer, TransferKind};
+pub use verdict::{Verdict, decide_displaced, decide_payment, is_expired_unused};
+
+/// The engine of a payments shard.
+#[cfg(feature = "executor")]
+pub type PaymentsEngine = rubicon_engine::Engine<Payments>;
+/// The state of a payments shard.
+#[cfg(feature = "executor")]
+pub type PaymentsState = rubicon_engine::ShardState<Payments>;
+/// A block of a payments shard.
+#[cfg(feature = "executor")]
+pub type PaymentsBlock = rubicon_engine::Block<Payments>;

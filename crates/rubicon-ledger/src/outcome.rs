@@ -1,0 +1,76 @@
+//! What executing one message did.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use rubicon_types::DecodeError;
+
+/// The outcome of one message in one block.
+///
+/// A payment is checked in this order: [`Invalid`](Self::Invalid), [`Expired`](Self::Expired),
+/// [`LifetimeTooLong`](Self::LifetimeTooLong), [`UnknownSender`](Self::UnknownSender),
+/// [`StaleSequence`](Self::StaleSequence), [`SequenceGap`](Self::SequenceGap). These change no
+/// state. Otherwise the sender's next sequence becomes `sequence + 1`, and the outcome is
+/// [`Executed`](Self::Executed) or [`InsufficientFunds`](Self::InsufficientFunds).
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum Outcome {
+    /// The amounts and the fee were debited, and the action applied.
+    Executed = 0,
+    /// The balance is below the amounts plus the fee. The sequence number is consumed, and the fee
+    /// is charged up to the balance.
+    InsufficientFunds = 1,
+    /// `expires_at_ms < chain_time_ms`.
+    Expired = 2,
+    /// `expires_at_ms > chain_time_ms + max_payment_lifetime_ms`.
+    LifetimeTooLong = 3,
+    /// The sender's account does not exist.
+    UnknownSender = 4,
+    /// `sequence` is below the sender's next sequence.
+    StaleSequence = 5,
+    /// `sequence` is above the sender's next sequence, and `allow_gaps` is not set.
+    SequenceGap = 6,
+    /// The whole amount of a credit or bounce was added to the account, which was created if missing.
+    Credited = 7,
+    /// A share of a credit was sent on under the account's forwarding rule, and the rest was added.
+    Forwarded = 8,
+    /// The account is closed or cannot be opened, and the whole amount was sent back as a bounce.
+    Bounced = 9,
+    /// The payment fails [`check_rules`](crate::SignedPayment::check_rules).
+    Invalid = 10,
+}
+
+impl Outcome {
+    /// Whether a payment with this outcome consumed its sequence number, and so can never run again.
+    pub fn consumes_sequence(self) -> bool {
+        matches!(self, Self::Executed | Self::InsufficientFunds)
+    }
+}
+
+impl From<Outcome> for u8 {
+    fn from(outcome: Outcome) -> Self {
+        outcome as u8
+    }
+}
+
+impl TryFrom<u8> for Outcome {
+    type Error = DecodeError;
+
+    #[inline]
+    fn try_from(code: u8) -> Result<Self, DecodeError> {
+        rubicon_types::decode(&[code])
+    }
+}

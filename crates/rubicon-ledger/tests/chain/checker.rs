@@ -1,0 +1,248 @@
+//! Checks each final block against P1, P5, P7 and the rules of groups, logical times and positions.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rubicon_ledger::{Outcome, PaymentsBlock, Transfer};
+use rubicon_types::{
+    Address, BlockTrace, Hash, Limits, QueueKey, ShardId, TraceEvent, TracedMessage, TracedSource,
+};
+
+struct QueuedMessage {
+    key: QueueKey,
+    lt: u64,
+    transfer: Transfer,
+}
+
+#[derive(Default)]
+pub struct Checker {
+    supply: u64,
+    fees: u64,
+    /// The unexecuted messages of each shard's accounts, in key order.
+    in_flight: BTreeMap<(ShardId, Address), VecDeque<QueuedMessage>>,
+    last_lts: BTreeMap<ShardId, u64>,
+    consumed_ids: BTreeSet<Hash>,
+    /// Which outcomes occurred, and how many ranges were open at once, to show what a test reached.
+    pub outcome_codes: BTreeSet<u8>,
+    pub peak_open_ranges: usize,
+}
+
+impl Checker {
+    pub fn new(supply: u64) -> Self {
+        Self {
+            supply,
+            ..Self::default()
+        }
+    }
+
+    pub fn count_in_flight(&self) -> usize {
+        self.in_flight.values().map(VecDeque::len).sum()
+    }
+
+    pub fn check_supply(&self, balance_sum: u64) {
+        let in_flight: u64 = self
+            .in_flight
+            .values()
+            .flatten()
+            .map(|message| message.transfer.amount)
+            .sum();
+        assert_eq!(
+            balance_sum + in_flight + self.fees,
+            self.supply,
+            "P7: money is conserved"
+        );
+    }
+
+    pub fn check_block(
+        &mut self,
+        trace: &BlockTrace,
+        block: &PaymentsBlock,
+        master_height: u64,
+        limits: &Limits,
+    ) {
+        let (mut group_accounts, mut sender_accounts) = (BTreeSet::new(), BTreeSet::new());
+        let (mut account, mut emitted, mut message_count) = (Address::default(), Vec::new(), 0);
+        for event in trace.events() {
+            match event.unwrap() {
+                TraceEvent::Group => group_accounts.clear(),
+                TraceEvent::Slot(address) => {
+                    assert!(
+                        group_accounts.insert(address),
+                        "an account has one slot per group"
+                    );
+                    assert!(group_accounts.len() <= limits.max_group_slots.max(1) as usize);
+                    account = address;
+                }
+                TraceEvent::Message(message) => {
+                    match message.source {
+                        TracedSource::External { .. } => drop(sender_accounts.insert(account)),
+                        _ => assert!(
+                            !sender_accounts.contains(&account),
+                            "internals run before externals"
+                        ),
+                    }
+                    self.check_message(block, account, &message);
+                    emitted.extend(message.emitted());
+                    message_count += 1;
+                }
+            }
+        }
+        assert_eq!(
+            message_count,
+            block.header.external_count + block.header.internal_count
+        );
+        let mut in_diff: Vec<_> = block
+            .diff
+            .iter()
+            .flat_map(|(_, slice)| slice.iter())
+            .collect();
+        in_diff.sort_by_key(|message| message.lt);
+        assert_eq!(
+            in_diff, emitted,
+            "the diff holds exactly the emitted messages"
+        );
+        self.fees += block.header.fees;
+        self.enqueue_diff(block, master_height);
+        self.check_position(block, limits);
+    }
+
+    fn check_message(
+        &mut self,
+        block: &PaymentsBlock,
+        account: Address,
+        message: &TracedMessage<'_>,
+    ) {
+        let header = &block.header;
+        self.outcome_codes.insert(message.outcome);
+        let last_lt = self.last_lts.entry(header.shard).or_default();
+        assert!(message.lt > *last_lt, "logical times rise");
+        *last_lt = message.lt + message.emitted().count() as u64;
+        assert!(*last_lt < header.end_lt);
+        assert!(
+            message
+                .emitted()
+                .zip(1..)
+                .all(|(emitted, offset)| emitted.lt == message.lt + offset)
+        );
+        match message.source {
+            TracedSource::Internal {
+                key,
+                emitted_lt,
+                payload,
+            } => {
+                let expected = self
+                    .in_flight
+                    .get_mut(&(header.shard, account))
+                    .and_then(VecDeque::pop_front)
+                    .unwrap();
+                let executed = (key, emitted_lt, Transfer::decode(payload).unwrap());
+                assert_eq!(
+                    executed,
+                    (expected.key, expected.lt, expected.transfer),
+                    "P1: in order, exactly once"
+                );
+                assert!(emitted_lt < message.lt && key.master_height <= header.master_ref);
+            }
+            TracedSource::External { input_index, .. } => {
+                let payment = &block.externals[input_index as usize];
+                let outcome = Outcome::try_from(message.outcome).unwrap();
+                assert_eq!(
+                    (payment.sender(), message.outcome),
+                    (account, block.outcomes[input_index as usize])
+                );
+                let is_expired = payment.expires_at_ms() < header.chain_time_ms;
+                assert_eq!(
+                    outcome == Outcome::Expired,
+                    is_expired,
+                    "P5: an expired payment never runs"
+                );
+                assert!(
+                    !outcome.consumes_sequence() || self.consumed_ids.insert(*payment.id()),
+                    "a payment runs once"
+                );
+                let get_message = |credit: rubicon_engine::Credit| {
+                    block
+                        .diff
+                        .get_slice(credit.shard)
+                        .unwrap()
+                        .get_message(credit.index_in_slice as usize)
+                };
+                assert!(
+                    block
+                        .get_credits(input_index as usize)
+                        .map(get_message)
+                        .eq(message.emitted())
+                );
+            }
+        }
+    }
+
+    fn enqueue_diff(&mut self, block: &PaymentsBlock, master_height: u64) {
+        let (source_shard, source_height) = (block.header.shard, block.header.height);
+        for (destination, slice) in block.diff.iter() {
+            assert_eq!(
+                &rubicon_types::Slice::decode(slice.as_bytes().clone()).unwrap(),
+                slice
+            );
+            for (index_in_slice, message) in (0..).zip(slice.iter()) {
+                let key = QueueKey {
+                    master_height,
+                    source_shard,
+                    source_height,
+                    index_in_slice,
+                };
+                let queued = QueuedMessage {
+                    key,
+                    lt: message.lt,
+                    transfer: Transfer::decode(message.payload).unwrap(),
+                };
+                self.in_flight
+                    .entry((destination, message.destination))
+                    .or_default()
+                    .push_back(queued);
+            }
+        }
+    }
+
+    /// The position and its published summary must agree with a recount of the queue.
+    fn check_position(&mut self, block: &PaymentsBlock, limits: &Limits) {
+        let (position, progress) = (&block.position, &block.header.progress);
+        assert!(position.open_ranges.len() <= limits.max_open_ranges as usize);
+        assert!(
+            position
+                .open_ranges
+                .is_sorted_by(|left, right| left.account < right.account)
+        );
+        self.peak_open_ranges = self.peak_open_ranges.max(position.open_ranges.len());
+        let mut backlog_count = 0;
+        for ((_, account), messages) in self
+            .in_flight
+            .iter()
+            .filter(|((shard, _), _)| *shard == block.header.shard)
+        {
+            let range = position
+                .open_ranges
+                .iter()
+                .find(|range| range.account == *account);
+            let pending_count = messages
+                .iter()
+                .filter(|message| message.key < position.read_to)
+                .count() as u64;
+            assert_eq!(
+                range.map(|range| range.pending_count),
+                (pending_count > 0).then_some(pending_count)
+            );
+            assert!(range.is_none_or(|range| range.from <= messages[0].key));
+            assert!(
+                messages
+                    .iter()
+                    .all(|message| !progress.is_executed(account, &message.key))
+            );
+            backlog_count += messages
+                .iter()
+                .filter(|message| message.key.master_height <= block.header.master_ref)
+                .count();
+        }
+        assert!(progress.backlog_count <= backlog_count as u64);
+        assert!(progress.backlog_count == backlog_count as u64 || progress.is_shard_congested);
+    }
+}

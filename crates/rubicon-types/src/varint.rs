@@ -1,0 +1,41 @@
+//! LEB128 integers, for commit records and account changes.
+
+use crate::{ByteReader, DecodeError};
+
+/// Appends `value`, seven bits per byte, lowest first.
+#[inline]
+pub fn write(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+/// Reads a value that [`write()`] wrote.
+#[inline]
+pub fn read(reader: &mut ByteReader<'_>) -> Result<u64, DecodeError> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = reader.read_u8()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(value);
+        }
+    }
+    Err(DecodeError("varint is longer than 10 bytes".into()))
+}
+
+/// Appends the wrapping difference `new - old` in zigzag encoding.
+#[inline]
+pub fn write_delta(output: &mut Vec<u8>, old: u64, new: u64) {
+    let delta = new.wrapping_sub(old) as i64;
+    write(output, ((delta << 1) ^ (delta >> 63)) as u64);
+}
+
+/// Reads a difference that [`write_delta`] wrote, and returns the new value.
+#[inline]
+pub fn read_delta(reader: &mut ByteReader<'_>, old: u64) -> Result<u64, DecodeError> {
+    let zigzag = read(reader)?;
+    Ok(old.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()))
+}
