@@ -17,8 +17,16 @@ under congestion, as the manual advised, lost 18%.
 | Each payment names its predecessor in `min_next_sequences` | Chosen. The owner treats it as strict until the predecessor is in its pool: one comparison, no state, and the pipeline stays full |
 
 The SDK cannot know whether an unanswered payment was accepted, so it retains all that were in flight when a call failed.
-A new payment behind them is retained only if it is itself refused as a gap. Otherwise a busy sender would stay retained for good,
-and a stream that asked for refusals would never get one.
+A new payment behind them is chained, but not retained. Otherwise a busy sender would stay retained for good, and a stream that
+asked for refusals would never get one.
+
+**Wrong at first:** new payments named only the last retained one, and each stream had its own chain. With a lifetime of 3 s and
+all owners killed for 5 s, 6 of 49,062 payments were superseded: a resend let a payment pass while its predecessor's refusal was
+still on its way. With 10% duplicates on a second stream it was 498 of 44,038, because a copy passed everything that was held.
+Now every payment sent behind a chained one is chained, and a client's streams share the chain. Both counts became 0.
+
+That run settles 34,528 payments, against 37,778 in 0.3.0, and the rest expire or are refused. Payments with so short a lifetime can expire
+behind a held one. The builds also differed in optimization, and the causes were not separated.
 
 A sender with 100,000 payments behind one congested recipient would resend them all each tick, and the owner would check every signature.
 A round therefore resends twice as many as the last one got admitted, and at least 64.
@@ -33,11 +41,11 @@ could thus have held the true sender's payments. The gateway checks the signatur
 | | Ordinary payments refused | Payments to the congested recipient refused |
 |---|---|---|
 | 0.3.0 | 639 of 12,350 | 634 of 12,375 |
-| With ordered resends | 0 | 651 |
+| With ordered resends | 0 | 391 |
 
 The generator does not retry a first refusal, which is what the last column counts.
 
 ## Limits
 
-A copy of a later payment on *another* connection can still overtake. So can a later payment after a plain gRPC client's own
+A copy of a later payment from *another* SDK client, or on another stream of a gateway, can still overtake. So can a later payment after a plain gRPC client's own
 stream broke, unless that client sets `min_next_sequences` or uses strict numbers.

@@ -49,7 +49,7 @@ which includes the audit, from 23.9 to 26.4. Those two alone add 3.3 µs; verifi
 
 `crates/rubicon/tests/lying_servers` alters, withholds or substitutes 30% of the replies of every collator, the indexer and the gateway.
 Seeds 1 to 7 had 690 to 787 false replies each and no false result, in 6 to 9 s. The seed fixes the sequence of lies, but which
-reply gets which depends on timing.
+reply gets which depends on timing. With the Merkle checks disabled, the test fails on a false `next_sequence`.
 
 ## Large integers in JSON
 
