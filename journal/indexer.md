@@ -1,5 +1,7 @@
 # The indexer's storage
 
+This entry describes versions 0.1.0 to 0.3.0. [The indexer as a cache](indexer-cache.md) replaced its gaps, its journal and its schema.
+
 The indexer must keep every block at 150,000 payments/s, and find payments by id and entries by account.
 An exported trace has about 450 bytes per payment, because a credit appears when it is emitted and again
 when it runs.

@@ -85,14 +85,7 @@ pub(crate) async fn follow_chain(
         if checkpoints.is_due() {
             checkpoints.start_checkpoint().await?;
         }
-        report_progress(&database.get_tip());
     }
-}
-
-fn report_progress(tip: &Tip) {
-    metrics::gauge!("rubicon_indexer_master_height").set(tip.get_master_height() as f64);
-    metrics::gauge!("rubicon_indexer_lag_seconds")
-        .set(tip.compute_lag_ms().unwrap_or(0) as f64 / 1000.0);
 }
 
 /// Writes the rows of the next master block, and then publishes the tip that includes them.

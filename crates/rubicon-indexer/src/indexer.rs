@@ -4,6 +4,7 @@
 //! so work that is still running on the previous one cannot reach it.
 
 use std::{
+    convert::Infallible,
     fs::{self, File, TryLockError},
     path::{Path, PathBuf},
     sync::Arc,
@@ -11,6 +12,7 @@ use std::{
 };
 
 use rubicon_archive::{History, OpeningStateLoader};
+use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, ShardSet};
 use tokio::{sync::watch, task::spawn_blocking};
 
@@ -29,8 +31,12 @@ use crate::{
 /// How often a halted indexer looks for a recovery.
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+const METRICS_INTERVAL: Duration = Duration::from_millis(250);
+
 /// What an indexer keeps, and where.
 pub struct IndexerConfig {
+    /// The clock against which lag is measured. It ignores steps of the wall clock.
+    pub runtime: Runtime,
     /// The process's data directory.
     pub data_directory: PathBuf,
     /// The shards to index.
@@ -110,7 +116,7 @@ impl Indexer {
             .0
             .forks
             .check_chain()
-            .and(self.get_database().get_tip().check_lag());
+            .and(self.get_database().get_tip().check_lag(self.get_time_ms()));
         result.map_err(|error| error.to_string())
     }
 
@@ -136,6 +142,7 @@ impl Indexer {
             let exit = tokio::select! {
                 exit = follow_chain(&database, history, forks, &mut shutdown) => exit,
                 Err(error) = maintain_anchors(&database, history, &config.load_opening_state) => Err(error),
+                never = self.report_progress() => match never {},
                 reason = database.damage.wait() => Err(IndexerError::Damaged(reason.clone())),
             };
             match exit {
@@ -151,6 +158,21 @@ impl Indexer {
                 Err(IndexerError::Damaged(reason)) => self.start_rebuild(reason).await?,
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    pub(crate) fn get_time_ms(&self) -> u64 {
+        self.0.config.runtime.now_ms()
+    }
+
+    /// Runs beside the follower, so that the lag rises while that waits for a block.
+    async fn report_progress(&self) -> Infallible {
+        loop {
+            let tip = self.get_database().get_tip();
+            let lag_ms = tip.compute_lag_ms(self.get_time_ms()).unwrap_or(0);
+            metrics::gauge!("rubicon_indexer_master_height").set(tip.get_master_height() as f64);
+            metrics::gauge!("rubicon_indexer_lag_seconds").set(Duration::from_millis(lag_ms));
+            tokio::time::sleep(METRICS_INTERVAL).await;
         }
     }
 

@@ -56,22 +56,24 @@ impl Default for Limits {
 }
 
 impl Indexer {
+    /// Calls `read` with a reader and the current time, on a thread that may block.
     async fn run_read<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&mut Reader<'_>) -> Result<T> + Send + 'static,
+        read: impl FnOnce(&mut Reader<'_>, u64) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let permit = self.0.limits.running_reads.clone().acquire_owned().await;
         self.0.forks.check_chain()?;
+        let now_ms = self.get_time_ms();
         let job = move |reader: &mut Reader<'_>| {
             let _permit = permit;
-            read(reader)
+            read(reader, now_ms)
         };
         self.get_database().run_job(job).await
     }
 
     async fn answer_call<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&mut Reader<'_>) -> Result<T> + Send + 'static,
+        read: impl FnOnce(&mut Reader<'_>, u64) -> Result<T> + Send + 'static,
     ) -> Reply<T> {
         let _permit = self.0.limits.calls.acquire_permit()?;
         Ok(Response::new(self.run_read(read).await?))
@@ -96,12 +98,12 @@ fn parse_status_query(tip: &Tip, request: proto::GetStatusRequest) -> Result<Sta
 }
 
 /// The error for something that no indexed block executed. It is `NOT_FOUND` only near the chain's end.
-fn describe_absence(tip: &Tip, what: &str) -> IndexerError {
+fn describe_absence(tip: &Tip, now_ms: u64, what: &str) -> IndexerError {
     let message = format!(
         "no block up to master height {} executed {what}",
         tip.get_master_height()
     );
-    tip.check_lag()
+    tip.check_lag(now_ms)
         .err()
         .unwrap_or_else(|| IndexerError::new_request(Code::NotFound, message))
 }
@@ -131,7 +133,7 @@ impl AccountWatch {
             let request = self.request.clone();
             let page = self
                 .indexer
-                .run_read(move |reader| reader.read_statement(&request))
+                .run_read(move |reader, now_ms| reader.read_statement(&request, now_ms))
                 .await?;
             self.request.cursor = page.next_cursor.clone();
             self.exhausted_height = (!page.has_more).then_some(page.height);
@@ -149,11 +151,11 @@ impl Rubicon for Indexer {
         &self,
         request: Request<proto::GetStatusRequest>,
     ) -> Reply<proto::PaymentResult> {
-        self.answer_call(|reader| {
+        self.answer_call(|reader, now_ms| {
             let result =
                 reader.get_status(&parse_status_query(reader.tip, request.into_inner())?)?;
             if result.status() == PaymentStatus::Unknown {
-                reader.tip.check_lag()?;
+                reader.tip.check_lag(now_ms)?;
             }
             Ok(result)
         })
@@ -164,7 +166,7 @@ impl Rubicon for Indexer {
         &self,
         request: Request<proto::GetSettlementRequest>,
     ) -> Reply<proto::GetSettlementResponse> {
-        self.answer_call(move |reader| {
+        self.answer_call(move |reader, now_ms| {
             let (shard, credits) = request
                 .get_ref()
                 .parse(reader.tip.shard_count)
@@ -173,7 +175,7 @@ impl Rubicon for Indexer {
                 Some(evidence) => Ok(proto::GetSettlementResponse {
                     evidence: encode(&evidence).into(),
                 }),
-                None => Err(describe_absence(reader.tip, "all of the credits")),
+                None => Err(describe_absence(reader.tip, now_ms, "all of the credits")),
             }
         })
         .await
@@ -187,17 +189,21 @@ impl Rubicon for Indexer {
         let id = Hash(parse_field("id", &id)?);
         if !pending.is_empty() {
             return self
-                .answer_call(|reader| reader.trace_messages(pending))
+                .answer_call(|reader, _| reader.trace_messages(pending))
                 .await;
         }
-        self.answer_call(move |reader| match reader.trace_payment(id)? {
+        self.answer_call(move |reader, now_ms| match reader.trace_payment(id)? {
             Some(trace) => Ok(trace),
             None if reader.has_gaps(None)? => {
                 let message =
                     format!("payment {id} is not indexed, and part of the history is unavailable");
                 Err(IndexerError::new_request(Code::OutOfRange, message))
             }
-            None => Err(describe_absence(reader.tip, &format!("payment {id}"))),
+            None => Err(describe_absence(
+                reader.tip,
+                now_ms,
+                &format!("payment {id}"),
+            )),
         })
         .await
     }
@@ -206,7 +212,7 @@ impl Rubicon for Indexer {
         &self,
         request: Request<proto::GetStatementRequest>,
     ) -> Reply<proto::StatementPage> {
-        self.answer_call(move |reader| reader.read_statement(request.get_ref()))
+        self.answer_call(move |reader, now_ms| reader.read_statement(request.get_ref(), now_ms))
             .await
     }
 
@@ -244,8 +250,8 @@ impl Rubicon for Indexer {
         &self,
         _: Request<proto::GetIndexerStatusRequest>,
     ) -> Reply<proto::GetIndexerStatusResponse> {
-        let tip = self.get_database().get_tip();
-        let state = match (self.0.forks.check_chain(), tip.check_lag()) {
+        let (tip, now_ms) = (self.get_database().get_tip(), self.get_time_ms());
+        let state = match (self.0.forks.check_chain(), tip.check_lag(now_ms)) {
             (Err(_), _) => IndexerState::Halted,
             (_, Err(_)) => IndexerState::Lagging,
             _ => IndexerState::Ok,
@@ -255,7 +261,7 @@ impl Rubicon for Indexer {
             shards: tip.list_shards().0,
             state: state.into(),
             master_height: tip.get_master_height(),
-            lag_ms: tip.compute_lag_ms().unwrap_or(0),
+            lag_ms: tip.compute_lag_ms(now_ms).unwrap_or(0),
         }];
         Ok(Response::new(proto::GetIndexerStatusResponse { indexers }))
     }

@@ -56,7 +56,11 @@ fn check_filters(request: &GetStatementRequest) -> Result<()> {
 }
 
 impl Reader<'_> {
-    pub fn read_statement(&mut self, request: &GetStatementRequest) -> Result<StatementPage> {
+    pub fn read_statement(
+        &mut self,
+        request: &GetStatementRequest,
+        now_ms: u64,
+    ) -> Result<StatementPage> {
         check_filters(request)?;
         let account = Address(parse_field("address", &request.address)?);
         let shard = self.get_shard(&account);
@@ -69,7 +73,7 @@ impl Reader<'_> {
             next_cursor: request.cursor.clone(),
             height: tip.height,
             chain_time_ms: tip.chain_time_ms,
-            is_lagging: self.tip.check_lag().is_err(),
+            is_lagging: self.tip.check_lag(now_ms).is_err(),
             gaps: tip.gaps.iter().map(describe_gap).collect(),
             ..StatementPage::default()
         };

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_api::{Code, get_unix_time_ms};
+use rubicon_api::Code;
 use rubicon_master::{BlockSummary, FinalityProof};
 use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet};
 
@@ -90,13 +90,13 @@ impl Tip {
     }
 
     /// The age of the newest indexed master block, if there is one.
-    pub fn compute_lag_ms(&self) -> Option<u64> {
-        Some(get_unix_time_ms().saturating_sub(self.get_summary()?.time_ms))
+    pub fn compute_lag_ms(&self, now_ms: u64) -> Option<u64> {
+        Some(now_ms.saturating_sub(self.get_summary()?.time_ms))
     }
 
     /// Fails with `UNAVAILABLE` if the indexer is lagging.
-    pub fn check_lag(&self) -> Result<()> {
-        let message = match self.compute_lag_ms() {
+    pub fn check_lag(&self, now_ms: u64) -> Result<()> {
+        let message = match self.compute_lag_ms(now_ms) {
             Some(..=MAX_LAG_MS) => return Ok(()),
             Some(lag_ms) => format!(
                 "the indexer's newest master block, {}, is {lag_ms} ms old",

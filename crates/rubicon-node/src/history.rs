@@ -105,6 +105,7 @@ pub(crate) fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Serv
         archive,
     );
     let indexer_config = IndexerConfig {
+        runtime: runtime.clone(),
         data_directory: config.data_directory.clone(),
         shards: topology.list_indexed_shards(setup.node_id, genesis.shard_count()),
         retention: (config.retention_hours)

@@ -274,6 +274,7 @@ impl Cluster {
     /// The configuration of an indexer that keeps everything.
     pub fn create_config(&self, data_directory: &Path) -> IndexerConfig {
         IndexerConfig {
+            runtime: self.runtime.clone(),
             data_directory: data_directory.to_owned(),
             shards: ShardSet::all(self.genesis.shard_count()),
             retention: None,
