@@ -143,8 +143,8 @@ fn needs_anchor(shard: &ShardTip, retention_ms: u64) -> bool {
         .is_none_or(|anchor| shard.chain_time_ms - anchor.chain_time_ms > retention_ms / 2)
 }
 
-/// Gives each shard an anchor, and replaces it before it expires. Runs until the database fails.
-pub(crate) async fn maintain_anchors(
+/// Anchors each shard that has no anchor at its opening state, if this machine has that.
+pub(crate) async fn write_opening_anchors(
     database: &Arc<Database>,
     history: &History,
     load_opening_state: &OpeningStateLoader,
@@ -168,6 +168,12 @@ pub(crate) async fn maintain_anchors(
         });
         job.await?;
     }
+    Ok(())
+}
+
+/// Gives each shard an anchor from the archive if it has none or that is about to expire. Runs
+/// until the database fails.
+pub(crate) async fn maintain_anchors(database: &Arc<Database>, history: &History) -> Result<()> {
     loop {
         tokio::time::sleep(ANCHOR_RETRY_DELAY).await;
         for header in select_anchors(database, history).await {

@@ -18,7 +18,7 @@ use crate::{
     prefetch::{Prefetched, Prefetcher},
     rows::BlockRow,
     source::{LoadedMasterBlock, find_parent},
-    tip::{ShardTip, Tip},
+    tip::ShardTip,
 };
 
 /// Shard blocks that are indexed at the same time.

@@ -18,7 +18,7 @@ use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
     IndexerError,
-    balances::maintain_anchors,
+    balances::{maintain_anchors, write_opening_anchors},
     database::Database,
     error::Result,
     follower::{Exit, follow_chain},
@@ -139,9 +139,14 @@ impl Indexer {
         }
         loop {
             let database = self.get_database();
+            // A subscriber gets each entry once, so its balance must be known by then.
+            let index_blocks = async {
+                write_opening_anchors(&database, history, &config.load_opening_state).await?;
+                follow_chain(&database, history, forks, &mut shutdown).await
+            };
             let exit = tokio::select! {
-                exit = follow_chain(&database, history, forks, &mut shutdown) => exit,
-                Err(error) = maintain_anchors(&database, history, &config.load_opening_state) => Err(error),
+                exit = index_blocks => exit,
+                Err(error) = maintain_anchors(&database, history) => Err(error),
                 never = self.report_progress() => match never {},
                 reason = database.damage.wait() => Err(IndexerError::Damaged(reason.clone())),
             };
