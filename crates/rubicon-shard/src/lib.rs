@@ -1,0 +1,1 @@
+//! The decisions of a shard replica, free of I/O, clocks, locks and tasks.
