@@ -3,8 +3,8 @@
 #![no_main]
 
 use rubicon_fuzz::{CHAIN_ID, GENESIS};
-use rubicon_types::{ByteReader, Hash, Header, ShardId};
 use rubicon_ledger::{Payments, PaymentsEngine, PaymentsState, decode_payments};
+use rubicon_types::{ByteReader, Hash, Header, ShardId};
 
 static SNAPSHOT: std::sync::LazyLock<Vec<u8>> =
     std::sync::LazyLock::new(|| rubicon_fuzz::read_corpus_file("snapshot"));

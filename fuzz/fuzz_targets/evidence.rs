@@ -9,8 +9,8 @@ use rubicon_client::{
     evidence::{Evidence, SettlementEvidence},
 };
 use rubicon_fuzz::{CHAIN_ID, GENESIS, V1_GENESIS, decode_canonical};
+use rubicon_ledger::SignedPayment;
 use rubicon_types::{Address, CreditSet, ShardId, SourceBlock};
-use rubicon_ledger::{SignedPayment};
 
 static VERIFIER: LazyLock<Verifier> = LazyLock::new(|| Verifier::new(GENESIS.clone()));
 static V1_VERIFIER: LazyLock<Verifier> = LazyLock::new(|| Verifier::new(V1_GENESIS.clone()));

@@ -3,8 +3,8 @@
 #![no_main]
 
 use bytes::Bytes;
-use rubicon_types::{BlockTrace, Slice};
 use rubicon_ledger::{PaymentsState, Transfer};
+use rubicon_types::{BlockTrace, Slice};
 
 fn check_input(bytes: &[u8]) {
     if let Ok(state) = PaymentsState::from_snapshot(bytes) {
@@ -20,7 +20,7 @@ fn check_input(bytes: &[u8]) {
         }
     }
     if let Ok(trace) = BlockTrace::decode(Bytes::copy_from_slice(bytes)) {
-        let _ = trace.list_bounces();
+        let _ = trace.events().find(Result::is_err);
     }
 }
 
