@@ -111,20 +111,26 @@ impl Client {
         &self,
         locator: &PaymentLocator,
     ) -> Result<PaymentResult, ClientError> {
-        let Decision {
-            payment,
-            mut result,
-            evidence,
-            reported_settlement_height,
-        } = match self.look_up_payment(locator).await? {
-            Lookup::Decided(decision) => *decision,
-            Lookup::Undecided(result) => return Ok(result),
-        };
-        result = self
-            .check_settlement(&payment, result, reported_settlement_height)
-            .await;
-        result.evidence = encode(&evidence).into();
-        Ok(result.with_id(payment.id()))
+        loop {
+            let Decision {
+                payment,
+                mut result,
+                evidence,
+                reported_settlement_height,
+            } = match self.look_up_payment(locator).await? {
+                Lookup::Decided(decision) => *decision,
+                Lookup::Undecided(result) => return Ok(result),
+            };
+            let epoch = self.get_config().epoch;
+            result = self
+                .check_settlement(&payment, result, reported_settlement_height)
+                .await;
+            // An epoch start that was learned meanwhile may have dropped the debit's block.
+            if self.get_config().epoch == epoch {
+                result.evidence = encode(&evidence).into();
+                return Ok(result.with_id(payment.id()));
+            }
+        }
     }
 
     /// Finds the evidence for a submission that a server did not refuse. Without any, the

@@ -158,6 +158,9 @@ impl Fixture {
                 expected == PaymentStatus::Settled,
                 "{name}"
             );
+            // A new client learns of epoch 1 only after it has proved the debit.
+            let status = parse_json(&self.run_client(&format!("status {} --json", payment.id())));
+            assert_eq!(status["status"], expected.to_name(), "{name}");
             let receipt = self.run_client(&format!("receipt {}", payment.id()));
             fs::write(self.directory().join("receipt.json"), receipt).unwrap();
             self.verify_proof("receipt.json");
