@@ -8,6 +8,7 @@
 //! The crate has no I/O, clock or async code. `docs/protocol.md` specifies its rules and formats,
 //! and `examples/custom_executor.rs` shows an executor other than payments.
 
+mod application;
 mod block;
 mod diff;
 mod engine;
@@ -24,6 +25,10 @@ mod trace;
 mod v1;
 mod workers;
 
+pub use application::{
+    AccountOf, Application, Debit, EngineOf, ExternalOf, ExternalSummary, OutcomeClass,
+    RuleViolation, SenderStatus,
+};
 pub use block::{Block, BlockInputs, Credit};
 pub use engine::Engine;
 pub use error::{BlockError, BuildError, MissingInput, PlanError, SnapshotError};

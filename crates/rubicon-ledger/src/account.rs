@@ -10,8 +10,7 @@
 //! Bit 0 of `flags` is set for a closed account. In a change, bit 3 says that `next_sequence` is
 //! present, and bit 4 that bits 0-2 and the extension are; otherwise they stay as they were.
 
-use rubicon_engine::AccountState;
-use rubicon_types::{Address, ByteReader, DecodeError, Hash, varint};
+use rubicon_types::{AccountState, Address, ByteReader, DecodeError, Hash, varint};
 
 const CLOSED: u8 = 1;
 const HAS_FORWARDING: u8 = 2;

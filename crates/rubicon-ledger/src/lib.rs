@@ -5,6 +5,8 @@
 
 mod account;
 #[cfg(feature = "executor")]
+mod application;
+#[cfg(feature = "executor")]
 mod executor;
 #[cfg(feature = "executor")]
 mod opening;
@@ -19,6 +21,8 @@ mod v1;
 mod verdict;
 
 pub use account::{Account, ForwardingRule};
+#[cfg(feature = "executor")]
+pub use application::PaymentsApplication;
 #[cfg(feature = "executor")]
 pub use executor::{Payments, declare_work, list_credits};
 #[cfg(feature = "executor")]

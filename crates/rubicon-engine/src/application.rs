@@ -1,0 +1,181 @@
+//! What a node needs from an application, besides its [`Executor`].
+
+use bytes::Bytes;
+use rubicon_types::{Address, ByteReader, DecodeError, EpochConfig, Hash};
+
+use crate::{Engine, Executor};
+
+/// The client messages of the application `A`.
+pub type ExternalOf<A> = <<A as Application>::Executor as Executor>::External;
+/// The accounts of the application `A`.
+pub type AccountOf<A> = <<A as Application>::Executor as Executor>::Account;
+
+/// The formats, signatures and admission rules of a chain's messages.
+///
+/// Every method must be a pure function of its arguments, and must not panic on any input.
+/// Decoding and signatures decide whether a block is valid. The other methods only guide an honest
+/// owner's mempool, so the executor must enforce expiry, sequence numbers, authorization and fees
+/// itself.
+pub trait Application: Sized + Send + Sync + 'static {
+    /// Applies this application's messages to its accounts.
+    type Executor: Executor;
+
+    /// An upper bound on the encoding of an account. It limits the size of a snapshot download.
+    const MAX_ACCOUNT_BYTES: u64;
+
+    /// Creates the executor of the epoch with `config`.
+    fn create_executor(&self, config: &EpochConfig) -> Self::Executor;
+
+    /// Decodes the external at the start of `bytes`, and advances past it. Its `as_ref` must return
+    /// exactly the bytes that were read, and its id must cover `chain_id`.
+    fn decode_prefix(chain_id: &Hash, bytes: &mut Bytes) -> Result<ExternalOf<Self>, DecodeError>;
+
+    /// Decodes exactly one external.
+    fn decode_external(chain_id: &Hash, mut bytes: Bytes) -> Result<ExternalOf<Self>, DecodeError> {
+        let external = Self::decode_prefix(chain_id, &mut bytes)?;
+        ByteReader::new(&bytes).expect_end()?;
+        Ok(external)
+    }
+
+    /// Decodes a concatenation of externals.
+    fn decode_externals(
+        chain_id: &Hash,
+        mut bytes: Bytes,
+    ) -> Result<Vec<ExternalOf<Self>>, DecodeError> {
+        std::iter::from_fn(|| {
+            (!bytes.is_empty()).then(|| Self::decode_prefix(chain_id, &mut bytes))
+        })
+        .collect()
+    }
+
+    /// Returns `external` as a view of `_copy`, which equals its encoding, so that the buffer from
+    /// which it was decoded can be freed.
+    fn move_external(external: &ExternalOf<Self>, _copy: Bytes) -> ExternalOf<Self> {
+        external.clone()
+    }
+
+    /// Whether each of `externals` is signed by the keys that it names. It runs ahead of the block
+    /// and without state; [`read_sender`](Self::read_sender) and the executor decide whether those
+    /// keys may act for the sender.
+    fn verify_signatures<'a>(externals: impl Iterator<Item = &'a ExternalOf<Self>>) -> bool;
+
+    /// The owner's check of the same signatures. If it uses another library, a defect in one of the
+    /// two cannot admit a forgery.
+    fn verify_signatures_at_admission<'a>(
+        externals: impl Iterator<Item = &'a ExternalOf<Self>>,
+    ) -> bool {
+        Self::verify_signatures(externals)
+    }
+
+    /// The last chain time at which `external` may execute.
+    fn get_expiry_ms(external: &ExternalOf<Self>) -> u64;
+
+    /// Whether `_external` may skip sequence numbers.
+    fn allows_gaps(_external: &ExternalOf<Self>) -> bool {
+        false
+    }
+
+    /// The accounts to which `_external` is known to send messages, for back-pressure.
+    fn list_destinations(_external: &ExternalOf<Self>) -> impl Iterator<Item = Address> {
+        std::iter::empty()
+    }
+
+    /// Fails if `_external` cannot execute in any state.
+    fn check_rules(_external: &ExternalOf<Self>) -> Result<(), RuleViolation> {
+        Ok(())
+    }
+
+    /// What `external` takes from its sender's balance.
+    fn compute_debit(executor: &Self::Executor, external: &ExternalOf<Self>) -> Debit;
+
+    /// Reads what admission needs from `account`, the sender of `external`.
+    fn read_sender(account: &AccountOf<Self>, external: &ExternalOf<Self>) -> SenderStatus;
+
+    /// What the outcome code of an external means. It is also called with the engine's own codes.
+    fn classify_outcome(outcome: u8) -> OutcomeClass;
+
+    /// The work of a typical internal message.
+    fn estimate_internal_work(executor: &Self::Executor) -> u64 {
+        executor.declare_internal(&[]).work
+    }
+
+    /// The work of `external` and of the messages that it may emit.
+    #[inline]
+    fn estimate_total_work(executor: &Self::Executor, external: &ExternalOf<Self>) -> u64 {
+        let cost = executor.declare_external(external);
+        cost.work + u64::from(cost.max_emitted) * Self::estimate_internal_work(executor)
+    }
+}
+
+/// The engine of the application `A`.
+pub type EngineOf<A> = Engine<<A as Application>::Executor>;
+
+/// The fields of an external by which a mempool orders and expires it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExternalSummary {
+    /// See [`Executor::get_id`].
+    pub id: Hash,
+    /// See [`Executor::get_sender`].
+    pub sender: Address,
+    /// See [`Executor::get_sequence`].
+    pub sequence: u64,
+    /// See [`Application::allows_gaps`].
+    pub allows_gaps: bool,
+    /// See [`Application::get_expiry_ms`].
+    pub expires_at_ms: u64,
+}
+
+impl ExternalSummary {
+    /// Reads the fields of `external`.
+    #[inline]
+    pub fn new<A: Application>(external: &ExternalOf<A>) -> Self {
+        Self {
+            id: A::Executor::get_id(external),
+            sender: A::Executor::get_sender(external),
+            sequence: A::Executor::get_sequence(external),
+            allows_gaps: A::allows_gaps(external),
+            expires_at_ms: A::get_expiry_ms(external),
+        }
+    }
+}
+
+/// What an external takes from its sender's balance. Both amounts saturate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Debit {
+    /// The amount that it pays even if it fails.
+    pub fee: u64,
+    /// The amount that it pays if it succeeds, including `fee`.
+    pub total: u64,
+}
+
+/// A sender's account, as admission sees it for one external.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SenderStatus {
+    /// The lowest unused sequence number.
+    pub next_sequence: u64,
+    /// The amount that covers [`Debit`]s.
+    pub balance: u64,
+    /// Whether the keys that signed the external may act for the account. If not, admission refuses
+    /// it, so that it cannot hold one of the account's sequence numbers.
+    pub is_authorized: bool,
+}
+
+/// What an external's outcome means for its sequence number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutcomeClass {
+    /// It used its sequence number and took effect.
+    Succeeded,
+    /// It used its sequence number and paid its fee, without another effect.
+    Failed,
+    /// It changed nothing, and may run again.
+    Skipped,
+}
+
+/// Why an external cannot execute in any state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RuleViolation {
+    /// Its sequence number could use up the sender's.
+    SequenceTooHigh,
+    /// It names an address for which anyone can sign.
+    UnsafeAddress,
+}

@@ -1,0 +1,93 @@
+//! Payments as an application of a node.
+
+use bytes::Bytes;
+use rubicon_engine::{Application, Debit, OutcomeClass, RuleViolation, SenderStatus};
+use rubicon_types::{Address, DecodeError, EpochConfig, Hash};
+
+use crate::{
+    Account, Outcome, Payments, RuleError, SignedPayment, decode_payments, verify_payments,
+};
+
+/// The application that the `rubicon` command runs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PaymentsApplication;
+
+impl Application for PaymentsApplication {
+    type Executor = Payments;
+
+    const MAX_ACCOUNT_BYTES: u64 = 128;
+
+    fn create_executor(&self, config: &EpochConfig) -> Payments {
+        Payments::new(config)
+    }
+
+    #[inline]
+    fn decode_prefix(chain_id: &Hash, bytes: &mut Bytes) -> Result<SignedPayment, DecodeError> {
+        SignedPayment::decode_prefix(chain_id, bytes)
+    }
+
+    fn decode_externals(chain_id: &Hash, bytes: Bytes) -> Result<Vec<SignedPayment>, DecodeError> {
+        decode_payments(chain_id, bytes)
+    }
+
+    #[inline]
+    fn move_external(payment: &SignedPayment, copy: Bytes) -> SignedPayment {
+        payment.move_to(copy)
+    }
+
+    fn verify_signatures<'a>(payments: impl Iterator<Item = &'a SignedPayment>) -> bool {
+        verify_payments(payments)
+    }
+
+    #[inline]
+    fn get_expiry_ms(payment: &SignedPayment) -> u64 {
+        payment.expires_at_ms()
+    }
+
+    #[inline]
+    fn allows_gaps(payment: &SignedPayment) -> bool {
+        payment.allow_gaps()
+    }
+
+    #[inline]
+    fn list_destinations(payment: &SignedPayment) -> impl Iterator<Item = Address> {
+        payment.recipients().map(|recipient| recipient.address)
+    }
+
+    #[inline]
+    fn check_rules(payment: &SignedPayment) -> Result<(), RuleViolation> {
+        payment.check_rules().map_err(|error| match error {
+            RuleError::SequenceJump(_) => RuleViolation::SequenceTooHigh,
+            RuleError::UnsafeAddress(_) => RuleViolation::UnsafeAddress,
+        })
+    }
+
+    #[inline]
+    fn compute_debit(executor: &Payments, payment: &SignedPayment) -> Debit {
+        let fee = executor.compute_fee(payment).unwrap_or(u64::MAX);
+        let amounts = payment.recipients().map(|recipient| recipient.amount);
+        Debit {
+            fee,
+            total: amounts.fold(fee, u64::saturating_add),
+        }
+    }
+
+    #[inline]
+    fn read_sender(account: &Account, _payment: &SignedPayment) -> SenderStatus {
+        SenderStatus {
+            next_sequence: account.next_sequence,
+            balance: account.balance,
+            // The address is the key.
+            is_authorized: true,
+        }
+    }
+
+    #[inline]
+    fn classify_outcome(outcome: u8) -> OutcomeClass {
+        match Outcome::try_from(outcome) {
+            Ok(Outcome::Executed) => OutcomeClass::Succeeded,
+            Ok(Outcome::InsufficientFunds) => OutcomeClass::Failed,
+            _ => OutcomeClass::Skipped,
+        }
+    }
+}
