@@ -50,7 +50,10 @@ impl Cluster {
             ..workload.to_chain_spec()
         };
         let opening_accounts = OpeningAccounts::from(&spec);
-        let (options, has_faults) = (options.clone(), !workload.faults.is_empty());
+        let (options, has_faults) = (
+            options.clone(),
+            !workload.faults.is_empty() || workload.round_trip_ms > 0,
+        );
         let local =
             tokio::task::spawn_blocking(move || start_processes(&spec, &options, has_faults))
                 .await??;

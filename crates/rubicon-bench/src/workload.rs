@@ -32,6 +32,9 @@ pub struct Workload {
     /// Chained hash calls per message, which stand in for a contract VM.
     #[serde(default)]
     pub execution_rounds: u32,
+    /// A local cluster delays every message between two servers by half of this.
+    #[serde(default)]
+    pub round_trip_ms: u16,
     /// The kinds of traffic.
     #[serde(rename = "class")]
     pub classes: Vec<Class>,

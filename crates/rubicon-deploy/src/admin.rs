@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rubicon_types::{Hash, ShardId, ShardSet};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::ProcessUsage;
 
@@ -54,20 +54,18 @@ pub struct ReplicaStatus {
 pub struct FaultSettings {
     /// Cuts the process off from its peers.
     pub partitioned: bool,
-    /// Withholds inbound slices. The JSON is a list, or a single fault.
-    #[serde(deserialize_with = "deserialize_slice_faults")]
+    /// Withholds inbound slices.
     pub slices: Vec<SliceFault>,
     /// Makes a collator admit payments to congested destinations, as a Byzantine owner can.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub ignores_back_pressure: bool,
+    /// Delays everything that the process sends to its peers.
+    pub send_delay_us: u32,
 }
 
 /// A fault in the delivery of slices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case")]
 pub enum SliceFault {
-    /// Slices are delivered.
-    None,
     /// Deliveries are held until the fault ends, and then released newest first.
     Delay {
         /// The destinations.
@@ -82,22 +80,6 @@ pub enum SliceFault {
         /// The sources.
         from_shards: ShardSet,
     },
-}
-
-fn deserialize_slice_faults<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Vec<SliceFault>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(untagged, expecting = "expected a slice fault or a list of them")]
-    enum SliceFaults {
-        Single(SliceFault),
-        List(Vec<SliceFault>),
-    }
-
-    Ok(match SliceFaults::deserialize(deserializer)? {
-        SliceFaults::Single(fault) => vec![fault],
-        SliceFaults::List(faults) => faults,
-    })
 }
 
 /// A blocking client. Each `admin_address` is a `host:port` from the topology.
@@ -141,24 +123,5 @@ impl AdminClient {
             .send(serde_json::to_vec(settings)?)
             .with_context(|| format!("POST {url} failed"))?;
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slices_is_a_single_fault_or_a_list() {
-        let fault = r#"{"action": "drop", "shards": [0], "from_shards": [1, 2]}"#;
-        for (slices, expected_count) in [
-            (fault.to_owned(), 1),
-            (format!("[{fault}, {fault}]"), 2),
-            ("[]".to_owned(), 0),
-        ] {
-            let body = format!(r#"{{"slices": {slices}}}"#);
-            let settings: FaultSettings = serde_json::from_str(&body).unwrap();
-            assert_eq!(settings.slices.len(), expected_count);
-        }
     }
 }

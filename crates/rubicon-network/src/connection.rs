@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
+use rubicon_runtime::Runtime;
 use tokio::sync::Notify;
 
-use crate::endpoint::{Endpoint, count_dropped_message};
-use crate::frame::{FrameDecoder, FrameEncoder};
-use crate::link::Link;
+use crate::channel::{Lane, count_dropped_message};
+use crate::frame::{Frame, FrameDecoder, FrameEncoder};
+use crate::reassembly::ReassemblyBudget;
 use crate::transport::{RecordReader, RecordStream, RecordWriter};
 
 const PING_INTERVAL_US: u64 = 1_000_000;
@@ -42,12 +43,34 @@ struct RecordHeader {
     incarnation: Option<u64>,
 }
 
+/// The link that a connection serves.
+pub(crate) trait ConnectionOwner: Sync {
+    /// Returns the next frame that `connection` should write.
+    fn dequeue_frame(&self, connection: &Arc<Connection>, now_us: u64) -> Option<Frame>;
+    /// Whether input is to be discarded.
+    fn is_partitioned(&self) -> bool;
+    /// A record has arrived. The first one has the peer's `incarnation`.
+    fn handle_record(&self, incarnation: Option<u64>);
+    fn handle_frame(&self, frame: Frame);
+    /// A reply is overdue by [`REPLY_TIMEOUT_US`].
+    fn handle_silence(&self, now_us: u64);
+}
+
+/// What a running connection uses of its process and link.
+pub(crate) struct ConnectionContext<'a> {
+    pub(crate) runtime: &'a Runtime,
+    pub(crate) incarnation: u64,
+    pub(crate) lane: Lane,
+    pub(crate) reassembly: &'a ReassemblyBudget,
+    pub(crate) owner: &'a dyn ConnectionOwner,
+}
+
 pub(crate) struct Connection {
     pub(crate) direction: Direction,
     state: Mutex<ConnectionState>,
     writer_signal: Notify,
     ping_signal: Notify,
-    close_signal: Notify,
+    close_signal: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -66,7 +89,7 @@ impl Connection {
             state: Mutex::default(),
             writer_signal: Notify::new(),
             ping_signal: Notify::new(),
-            close_signal: Notify::new(),
+            close_signal: Arc::default(),
         })
     }
 
@@ -86,33 +109,34 @@ impl Connection {
     /// Serves the connection until it ends, and returns the reason.
     pub(crate) async fn run(
         self: &Arc<Self>,
-        endpoint: &Arc<Endpoint>,
-        link: &Link,
+        context: &ConnectionContext<'_>,
         stream: RecordStream,
     ) -> io::Error {
-        tokio::select! {
+        let error = tokio::select! {
             biased;
             () = self.close_signal.notified() => io::Error::other("replaced, or over the reassembly budget"),
-            Err(error) = self.run_reader(endpoint, link, stream.reader) => error,
-            Err(error) = self.run_writer(endpoint, link, stream.writer) => error,
-            error = self.run_watchdog(endpoint, link) => error,
-        }
+            Err(error) = self.run_reader(context, stream.reader) => error,
+            Err(error) = self.run_writer(context, stream.writer) => error,
+            error = self.run_watchdog(context) => error,
+        };
+        context.reassembly.set_usage(&self.close_signal, 0);
+        error
     }
 
     async fn run_reader(
         self: &Arc<Self>,
-        endpoint: &Arc<Endpoint>,
-        link: &Link,
+        context: &ConnectionContext<'_>,
         mut reader: Box<dyn RecordReader>,
     ) -> io::Result<Infallible> {
-        let mut decoder = FrameDecoder::new(link.lane);
+        let mut decoder = FrameDecoder::new(context.lane);
         let received_bytes = metrics::counter!("rubicon_network_received_bytes_total");
         let mut frame_started_at_us: Option<u64> = None;
         loop {
             let record = match frame_started_at_us.zip(decoder.get_unfinished_bytes()) {
                 Some((started_at_us, byte_count)) => {
                     let allowed_us = FRAME_TIMEOUT_US + byte_count as u64 * FRAME_US_PER_BYTE;
-                    read_record_before(endpoint, &mut *reader, started_at_us + allowed_us).await?
+                    read_record_before(context.runtime, &mut *reader, started_at_us + allowed_us)
+                        .await?
                 }
                 None => reader.read_record().await?,
             };
@@ -120,28 +144,28 @@ impl Connection {
             received_bytes.increment(record.len() as u64);
             let mut input = &record[..];
             let header = RecordHeader::deserialize(&mut input)?;
-            let is_partitioned = endpoint.is_partitioned();
+            let is_partitioned = context.owner.is_partitioned();
             if !is_partitioned {
-                self.handle_header(endpoint, link, &header);
+                self.handle_header(context, &header);
             }
             while let Some(frame) = decoder.decode_frame(&mut input)? {
                 frame_started_at_us = None;
                 if !is_partitioned {
-                    endpoint.handle_frame(link.peer_id, frame);
+                    context.owner.handle_frame(frame);
                 }
             }
             if let Some(byte_count) = decoder.get_unfinished_bytes() {
-                frame_started_at_us.get_or_insert_with(|| endpoint.runtime.monotonic_us());
-                endpoint.reassembly.set_usage(self, byte_count);
+                frame_started_at_us.get_or_insert_with(|| context.runtime.monotonic_us());
+                context.reassembly.set_usage(&self.close_signal, byte_count);
             } else if was_unfinished {
-                endpoint.reassembly.set_usage(self, 0);
+                context.reassembly.set_usage(&self.close_signal, 0);
             }
         }
     }
 
-    fn handle_header(&self, endpoint: &Endpoint, link: &Link, header: &RecordHeader) {
+    fn handle_header(&self, context: &ConnectionContext<'_>, header: &RecordHeader) {
         let mut state = self.state.lock();
-        state.next_ping_at_us = endpoint.runtime.monotonic_us() + PING_INTERVAL_US;
+        state.next_ping_at_us = context.runtime.monotonic_us() + PING_INTERVAL_US;
         state.unanswered_since_us = None;
         state.is_reply_due |= header.is_reply_requested;
         state.peer_incarnation = header.incarnation.or(state.peer_incarnation);
@@ -149,32 +173,28 @@ impl Connection {
         if header.is_reply_requested {
             self.wake_writer();
         }
-        let peer = link.get_peer(endpoint);
-        peer.mark_reachable();
-        if let Some(incarnation) = header.incarnation {
-            peer.close_other_incarnations(incarnation);
-        }
+        context.owner.handle_record(header.incarnation);
     }
 
     async fn run_writer(
         self: &Arc<Self>,
-        endpoint: &Endpoint,
-        link: &Link,
+        context: &ConnectionContext<'_>,
         mut writer: Box<dyn RecordWriter>,
     ) -> io::Result<Infallible> {
         let mut encoder = FrameEncoder::default();
-        let mut incarnation = Some(endpoint.incarnation);
+        let mut incarnation = Some(context.incarnation);
         let sent_bytes = metrics::counter!("rubicon_network_sent_bytes_total");
         loop {
-            let now_us = endpoint.runtime.monotonic_us();
-            let Some(record) = self.build_record(link, &mut encoder, incarnation, now_us) else {
+            let now_us = context.runtime.monotonic_us();
+            let Some(record) = self.build_record(context.owner, &mut encoder, incarnation, now_us)
+            else {
                 self.writer_signal.notified().await;
                 continue;
             };
             incarnation = None;
             sent_bytes.increment(record.len() as u64);
             let timeout = Duration::from_micros(CLOSE_TIMEOUT_US);
-            let result = endpoint
+            let result = context
                 .runtime
                 .timeout(timeout, writer.write_record(record))
                 .await;
@@ -185,7 +205,7 @@ impl Connection {
     /// Returns the next record, or `None` if there is neither data nor a reply to send.
     fn build_record(
         self: &Arc<Self>,
-        link: &Link,
+        owner: &dyn ConnectionOwner,
         encoder: &mut FrameEncoder,
         incarnation: Option<u64>,
         now_us: u64,
@@ -196,7 +216,7 @@ impl Connection {
         };
         let mut record = rubicon_types::encode(&header);
         let header_length = record.len();
-        encoder.fill_record(&mut record, || link.dequeue(self, now_us));
+        encoder.fill_record(&mut record, || owner.dequeue_frame(self, now_us));
         let mut state = self.state.lock();
         if !std::mem::take(&mut state.is_reply_due) && record.len() == header_length {
             return None;
@@ -209,35 +229,31 @@ impl Connection {
         Some(record)
     }
 
-    async fn run_watchdog(&self, endpoint: &Endpoint, link: &Link) -> io::Error {
+    async fn run_watchdog(&self, context: &ConnectionContext<'_>) -> io::Error {
         loop {
             let Some(since_us) = self.state.lock().unanswered_since_us else {
                 self.ping_signal.notified().await;
                 continue;
             };
-            let now_us = endpoint.runtime.monotonic_us();
+            let now_us = context.runtime.monotonic_us();
             let silence_us = now_us - since_us;
             if silence_us >= CLOSE_TIMEOUT_US {
                 return create_timeout_error("ping");
             }
             if silence_us >= REPLY_TIMEOUT_US {
-                link.get_peer(endpoint).mark_unreachable(now_us);
+                context.owner.handle_silence(now_us);
             }
             let delay_us = REPLY_TIMEOUT_US - silence_us % REPLY_TIMEOUT_US;
-            endpoint
-                .runtime
-                .sleep(Duration::from_micros(delay_us))
-                .await;
+            context.runtime.sleep(Duration::from_micros(delay_us)).await;
         }
     }
 }
 
 async fn read_record_before(
-    endpoint: &Endpoint,
+    runtime: &Runtime,
     reader: &mut dyn RecordReader,
     deadline_us: u64,
 ) -> io::Result<Vec<u8>> {
-    let runtime = &endpoint.runtime;
     let timeout = Duration::from_micros(deadline_us.saturating_sub(runtime.monotonic_us()));
     let record = runtime.timeout(timeout, reader.read_record()).await;
     record.unwrap_or_else(|| {

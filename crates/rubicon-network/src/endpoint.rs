@@ -3,30 +3,34 @@
 use std::future::Future;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::RwLock;
 use rubicon_runtime::Runtime;
 use rubicon_types::{NodeId, PublicKey};
 use tokio::sync::oneshot;
 
+use crate::channel::count_dropped_message;
+use crate::delay_line::DelayLine;
+use crate::delivery::{Delivery, DeliveryFilter, DeliveryKind};
 use crate::frame::{Frame, FrameKind};
-use crate::inbox::{Responder, Router};
-use crate::link::Peer;
-use crate::multicast::{self, MulticastState};
+use crate::inbox::{ReplySender, Responder, Router};
+use crate::link::{LinkHost, Peer};
 use crate::reassembly::ReassemblyBudget;
-use crate::simulated::{Delivery, DeliveryKind};
+use crate::relays::MulticastState;
 use crate::transport::Dialer;
 use crate::{Channel, Identity, Lane, RequestError};
 
-/// Inspects a payload before delivery, and can replace or drop it. Only the fabric sets one.
-pub(crate) type DeliveryFilter = Box<dyn Fn(Delivery) -> Option<Bytes> + Send + Sync>;
+/// Handles [`FrameKind::Relay`] and [`FrameKind::Forward`] frames.
+type MulticastHandler = fn(&Arc<Endpoint>, NodeId, Frame);
 
 pub(crate) struct Endpoint {
     pub(crate) runtime: Runtime,
     pub(crate) identity: Identity,
     /// Distinguishes this run of the process from earlier ones.
-    pub(crate) incarnation: u64,
-    pub(crate) dialer: Arc<dyn Dialer>,
+    incarnation: u64,
+    dialer: Arc<dyn Dialer>,
     pub(crate) messages: Router<(NodeId, Bytes)>,
     pub(crate) requests: Router<(NodeId, Bytes, Responder)>,
     pub(crate) multicast: MulticastState,
@@ -34,6 +38,8 @@ pub(crate) struct Endpoint {
     peers: Vec<Peer>,
     next_request_id: AtomicU64,
     is_partitioned: AtomicBool,
+    delay_line: RwLock<Option<DelayLine<(NodeId, Frame)>>>,
+    multicast_handler: MulticastHandler,
     filter: Option<DeliveryFilter>,
 }
 
@@ -43,6 +49,7 @@ impl Endpoint {
         identity: Identity,
         public_keys: &[PublicKey],
         dialer: Arc<dyn Dialer>,
+        multicast_handler: MulticastHandler,
         filter: Option<DeliveryFilter>,
     ) -> Arc<Self> {
         // An alert on an increase needs a sample from before it.
@@ -61,16 +68,19 @@ impl Endpoint {
             // Random, so that a response to an earlier incarnation matches no request.
             next_request_id: AtomicU64::new(runtime.random_u64()),
             is_partitioned: AtomicBool::new(false),
+            delay_line: RwLock::default(),
+            multicast_handler,
             filter,
         })
     }
 
-    pub(crate) fn get_peer(&self, id: NodeId) -> Option<&Peer> {
-        self.peers.get(id.index())
-    }
-
-    pub(crate) fn is_partitioned(&self) -> bool {
-        self.is_partitioned.load(Ordering::Relaxed)
+    pub(crate) fn set_send_delay(self: &Arc<Self>, delay: Duration) {
+        let mut line = self.delay_line.write();
+        if line.as_ref().map_or(Duration::ZERO, |line| line.delay) != delay {
+            let endpoint = Arc::clone(self);
+            let release = move |(recipient, frame)| endpoint.enqueue_frame(recipient, frame);
+            *line = (!delay.is_zero()).then(|| DelayLine::start(&self.runtime, delay, release));
+        }
     }
 
     pub(crate) fn set_partitioned(&self, is_partitioned: bool) {
@@ -84,7 +94,15 @@ impl Endpoint {
             count_dropped_message("oversized");
         } else if recipient == self.identity.local_id {
             self.handle_frame(recipient, frame);
-        } else if let Some(peer) = self.get_peer(recipient)
+        } else if let Some(line) = &*self.delay_line.read() {
+            line.push((recipient, frame));
+        } else {
+            self.enqueue_frame(recipient, frame);
+        }
+    }
+
+    fn enqueue_frame(self: &Arc<Self>, recipient: NodeId, frame: Frame) {
+        if let Some(peer) = self.get_peer(recipient)
             && !self.is_partitioned()
         {
             peer.get_link(frame.channel.lane).enqueue(self, frame);
@@ -118,16 +136,6 @@ impl Endpoint {
         async move {
             let _guard = guard;
             receiver.await.unwrap_or(Err(RequestError::Unreachable))
-        }
-    }
-
-    /// Dispatches a frame from the authenticated peer `sender`.
-    pub(crate) fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) {
-        match frame.kind {
-            FrameKind::Message => self.deliver_message(sender, frame.channel, frame.payload),
-            FrameKind::Request => self.deliver_request(sender, frame),
-            FrameKind::Response | FrameKind::Refusal => self.deliver_response(sender, frame),
-            FrameKind::Relay | FrameKind::Forward => multicast::handle_frame(self, sender, frame),
         }
     }
 
@@ -194,6 +202,47 @@ impl Endpoint {
     }
 }
 
+impl LinkHost for Endpoint {
+    fn runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
+    fn incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    fn dialer(&self) -> &dyn Dialer {
+        &*self.dialer
+    }
+
+    fn reassembly(&self) -> &ReassemblyBudget {
+        &self.reassembly
+    }
+
+    fn get_peer(&self, id: NodeId) -> Option<&Peer> {
+        self.peers.get(id.index())
+    }
+
+    fn is_partitioned(&self) -> bool {
+        self.is_partitioned.load(Ordering::Relaxed)
+    }
+
+    fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) {
+        match frame.kind {
+            FrameKind::Message => self.deliver_message(sender, frame.channel, frame.payload),
+            FrameKind::Request => self.deliver_request(sender, frame),
+            FrameKind::Response | FrameKind::Refusal => self.deliver_response(sender, frame),
+            FrameKind::Relay | FrameKind::Forward => (self.multicast_handler)(self, sender, frame),
+        }
+    }
+}
+
+impl ReplySender for Endpoint {
+    fn send_reply(self: Arc<Self>, recipient: NodeId, frame: Frame) {
+        self.send_frame(recipient, frame);
+    }
+}
+
 /// Removes a pending request when its future is dropped.
 struct RequestGuard {
     endpoint: Arc<Endpoint>,
@@ -208,8 +257,4 @@ impl Drop for RequestGuard {
         self.endpoint
             .complete_request(self.recipient, self.lane, self.request_id, result);
     }
-}
-
-pub(crate) fn count_dropped_message(reason: &'static str) {
-    metrics::counter!("rubicon_network_dropped_messages_total", "reason" => reason).increment(1);
 }

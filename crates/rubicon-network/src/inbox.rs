@@ -9,7 +9,7 @@ use rubicon_types::NodeId;
 use tokio::sync::mpsc;
 
 use crate::Channel;
-use crate::endpoint::{Endpoint, count_dropped_message};
+use crate::channel::count_dropped_message;
 use crate::frame::{Frame, FrameKind};
 
 /// Charged per queued message in addition to its payload.
@@ -39,18 +39,27 @@ impl<T> Receiver<T> {
     }
 }
 
+/// Where a [`Responder`] sends its reply.
+pub(crate) trait ReplySender: Send + Sync {
+    fn send_reply(self: Arc<Self>, recipient: NodeId, frame: Frame);
+}
+
 /// Answers one request. Dropping it gives the caller [`crate::RequestError::Refused`].
 pub struct Responder {
-    endpoint: Weak<Endpoint>,
+    endpoint: Weak<dyn ReplySender>,
     caller: NodeId,
     /// The frame that `drop` sends.
     reply: Frame,
 }
 
 impl Responder {
-    pub(crate) fn new(endpoint: &Arc<Endpoint>, caller: NodeId, request: &Frame) -> Self {
+    pub(crate) fn new(
+        endpoint: &Arc<impl ReplySender + 'static>,
+        caller: NodeId,
+        request: &Frame,
+    ) -> Self {
         Self {
-            endpoint: Arc::downgrade(endpoint),
+            endpoint: Arc::downgrade(endpoint) as _,
             caller,
             reply: Frame {
                 request_id: request.request_id,
@@ -69,7 +78,7 @@ impl Responder {
 impl Drop for Responder {
     fn drop(&mut self) {
         if let Some(endpoint) = self.endpoint.upgrade() {
-            endpoint.send_frame(self.caller, self.reply.clone());
+            endpoint.send_reply(self.caller, self.reply.clone());
         }
     }
 }

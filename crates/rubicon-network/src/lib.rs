@@ -5,17 +5,22 @@
 //! the in-memory [`simulated::Fabric`]. Any message can be lost, so every protocol above this
 //! crate retries or repairs.
 
+mod channel;
 mod connection;
+mod delay_line;
+mod delivery;
 mod endpoint;
 mod frame;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handshake;
+mod identity;
 mod inbox;
 mod incarnations;
 mod link;
 mod multicast;
 mod reassembly;
+mod relays;
 pub mod simulated;
 mod tcp;
 mod transport;
@@ -24,75 +29,16 @@ use std::future::Future;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rubicon_runtime::Runtime;
-use rubicon_types::{Hash, NodeId, SecretKey, Topology};
+use rubicon_types::{NodeId, Topology};
 
+pub use channel::{Channel, Lane, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES, RequestError};
 use endpoint::Endpoint;
 use frame::{Frame, FrameKind};
+pub use identity::Identity;
 pub use inbox::{Inbox, Receiver, Requests, Responder};
-
-/// The maximum payload on [`Lane::Bulk`].
-pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// The maximum payload on [`Lane::Control`].
-pub const MAX_CONTROL_MESSAGE_BYTES: usize = 8 << 20;
-
-/// A traffic class. Lanes use separate connections, so neither queues behind the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Lane {
-    /// Small, latency-critical messages, such as votes and certificates.
-    Control,
-    /// Large messages, such as payment batches, slices and snapshots.
-    Bulk,
-}
-
-impl Lane {
-    /// Returns the maximum payload length on this lane.
-    pub const fn get_max_message_bytes(self) -> usize {
-        match self {
-            Self::Control => MAX_CONTROL_MESSAGE_BYTES,
-            Self::Bulk => MAX_MESSAGE_BYTES,
-        }
-    }
-}
-
-/// Identifies one kind of message. Ids 0-15 belong to consensus, 16-31 to the replica and 32-47 to the archive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Channel {
-    /// The channel number.
-    pub id: u8,
-    /// The lane that carries this channel's messages, requests and responses.
-    pub lane: Lane,
-}
-
-/// Why a request has no response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RequestError {
-    /// The timeout elapsed.
-    #[error("request timed out")]
-    Timeout,
-    /// The connection could not be established, or was lost.
-    #[error("peer is unreachable")]
-    Unreachable,
-    /// The peer does not serve the channel, is overloaded, or dropped the [`Responder`].
-    #[error("peer refused the request")]
-    Refused,
-    /// The payload exceeds [`Lane::get_max_message_bytes`].
-    #[error("request of {0} bytes exceeds the lane's limit")]
-    TooLarge(usize),
-}
-
-/// The identity of the local process within a chain.
-#[derive(Clone, Debug)]
-pub struct Identity {
-    /// Peers of another chain cannot connect.
-    pub chain_id: Hash,
-    /// The local process's index in the topology.
-    pub local_id: NodeId,
-    /// The secret key for the local process's `public_key` in the topology.
-    pub secret_key: SecretKey,
-}
+use link::LinkHost;
 
 /// One process's handle to its peers. Cloning is cheap.
 #[derive(Clone)]
@@ -179,6 +125,11 @@ impl Network {
         let now_us = self.endpoint.runtime.monotonic_us();
         let peer = self.endpoint.get_peer(peer);
         peer.is_some_and(|peer| peer.is_reachable(now_us))
+    }
+
+    /// Fault hook: everything that is sent to other processes leaves after `delay`.
+    pub fn set_send_delay(&self, delay: Duration) {
+        self.endpoint.set_send_delay(delay);
     }
 
     /// Fault hook: while set, all traffic to and from other processes is silently discarded.

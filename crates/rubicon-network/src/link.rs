@@ -11,14 +11,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rubicon_runtime::Runtime;
 use rubicon_types::{NodeId, PublicKey};
 use tokio::sync::oneshot;
 
-use crate::connection::{Connection, Direction, REPLY_TIMEOUT_US};
-use crate::endpoint::{Endpoint, count_dropped_message};
+use crate::channel::count_dropped_message;
+use crate::connection::{
+    Connection, ConnectionContext, ConnectionOwner, Direction, REPLY_TIMEOUT_US,
+};
 use crate::frame::Frame;
 use crate::incarnations::Incarnations;
-use crate::transport::RecordStream;
+use crate::reassembly::ReassemblyBudget;
+use crate::transport::{Dialer, RecordStream};
 use crate::{Lane, RequestError};
 
 const DIAL_INTERVAL_US: u64 = 200_000;
@@ -32,6 +36,19 @@ const MAX_CONNECTED_AGE_US: u64 = 10_000_000;
 const MAX_QUEUED_FRAMES: usize = 1 << 16;
 
 type ResponseSender = oneshot::Sender<Result<Bytes, RequestError>>;
+
+/// The process to which links belong.
+pub(crate) trait LinkHost: Send + Sync + 'static {
+    fn runtime(&self) -> &Runtime;
+    /// Distinguishes this run of the process from earlier ones.
+    fn incarnation(&self) -> u64;
+    fn dialer(&self) -> &dyn Dialer;
+    fn reassembly(&self) -> &ReassemblyBudget;
+    fn get_peer(&self, id: NodeId) -> Option<&Peer>;
+    fn is_partitioned(&self) -> bool;
+    /// Dispatches a frame from the authenticated peer `sender`.
+    fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame);
+}
 
 pub(crate) struct Peer {
     pub(crate) public_key: PublicKey,
@@ -145,7 +162,7 @@ impl LinkState {
 }
 
 impl Link {
-    pub(crate) fn get_peer<'a>(&self, endpoint: &'a Endpoint) -> &'a Peer {
+    pub(crate) fn get_peer<'a>(&self, endpoint: &'a Arc<impl LinkHost>) -> &'a Peer {
         endpoint
             .get_peer(self.peer_id)
             .expect("a link belongs to a peer")
@@ -168,8 +185,8 @@ impl Link {
     }
 
     /// Queues `frame`, dropping the oldest frames if the queue is full.
-    pub(crate) fn enqueue(self: &Arc<Self>, endpoint: &Arc<Endpoint>, frame: Frame) {
-        let now_us = endpoint.runtime.monotonic_us();
+    pub(crate) fn enqueue(self: &Arc<Self>, endpoint: &Arc<impl LinkHost>, frame: Frame) {
+        let now_us = endpoint.runtime().monotonic_us();
         let mut state = self.state.lock();
         state.queued_bytes += frame.get_encoded_length();
         state.queue.push_back((now_us, frame));
@@ -196,7 +213,7 @@ impl Link {
     }
 
     /// Starts dialing unless the link is connected or dialing already.
-    pub(crate) fn connect(self: &Arc<Self>, endpoint: &Arc<Endpoint>) {
+    pub(crate) fn connect(self: &Arc<Self>, endpoint: &Arc<impl LinkHost>) {
         let mut state = self.state.lock();
         if state.is_dialing || !state.connections.is_empty() {
             return;
@@ -204,12 +221,12 @@ impl Link {
         state.is_dialing = true;
         drop(state);
         let task = Arc::clone(self).run_dialer(Arc::clone(endpoint));
-        endpoint.runtime.spawn("network_dialer", task);
+        endpoint.runtime().spawn("network_dialer", task);
     }
 
     /// Dials until the link is connected or nothing waits for it.
-    async fn run_dialer(self: Arc<Self>, endpoint: Arc<Endpoint>) {
-        let runtime = &endpoint.runtime;
+    async fn run_dialer(self: Arc<Self>, endpoint: Arc<impl LinkHost>) {
+        let runtime = endpoint.runtime();
         loop {
             let next_dial_at_us = self.state.lock().next_dial_at_us;
             if let delay_us @ 1.. = next_dial_at_us.saturating_sub(runtime.monotonic_us()) {
@@ -244,8 +261,8 @@ impl Link {
 
     /// A paused peer accepts the socket and stalls the handshake. Once it has failed, its callers
     /// should not wait for [`DIAL_TIMEOUT`] again at each request.
-    async fn run_redial_watchdog(&self, endpoint: &Endpoint) -> Infallible {
-        let runtime = &endpoint.runtime;
+    async fn run_redial_watchdog(&self, endpoint: &Arc<impl LinkHost>) -> Infallible {
+        let runtime = endpoint.runtime();
         loop {
             runtime.sleep(Duration::from_micros(REPLY_TIMEOUT_US)).await;
             let mut state = self.state.lock();
@@ -256,16 +273,21 @@ impl Link {
     }
 
     /// Marks the peer, and fails the requests that started at or before `cutoff_us`.
-    fn report_unreachable(&self, endpoint: &Endpoint, state: &mut LinkState, cutoff_us: u64) {
+    fn report_unreachable(
+        &self,
+        endpoint: &Arc<impl LinkHost>,
+        state: &mut LinkState,
+        cutoff_us: u64,
+    ) {
         self.get_peer(endpoint)
-            .mark_unreachable(endpoint.runtime.monotonic_us());
+            .mark_unreachable(endpoint.runtime().monotonic_us());
         (state.pending_requests).retain(|_, (started_at_us, _)| *started_at_us > cutoff_us);
     }
 
-    async fn dial(self: &Arc<Self>, endpoint: &Arc<Endpoint>) {
+    async fn dial(self: &Arc<Self>, endpoint: &Arc<impl LinkHost>) {
         let (peer, lane) = (self.peer_id, self.lane);
-        let attempt = endpoint.dialer.dial(peer, lane);
-        match endpoint.runtime.timeout(DIAL_TIMEOUT, attempt).await {
+        let attempt = endpoint.dialer().dial(peer, lane);
+        match endpoint.runtime().timeout(DIAL_TIMEOUT, attempt).await {
             Some(Ok(stream)) => self.add_connection(endpoint, Direction::Dialed, stream),
             Some(Err(error)) => tracing::debug!(%peer, ?lane, %error, "dial failed"),
             None => tracing::debug!(%peer, ?lane, "dial timed out"),
@@ -275,7 +297,7 @@ impl Link {
     /// Starts a connection, which replaces any earlier one in the same direction.
     pub(crate) fn add_connection(
         self: &Arc<Self>,
-        endpoint: &Arc<Endpoint>,
+        endpoint: &Arc<impl LinkHost>,
         direction: Direction,
         stream: RecordStream,
     ) {
@@ -288,15 +310,28 @@ impl Link {
         metrics::counter!("rubicon_network_connections_total").increment(1);
 
         let (link, task_endpoint) = (Arc::clone(self), Arc::clone(endpoint));
-        endpoint.runtime.spawn("network_connection", async move {
-            let error = connection.run(&task_endpoint, &link, stream).await;
+        endpoint.runtime().spawn("network_connection", async move {
+            let context = ConnectionContext {
+                runtime: task_endpoint.runtime(),
+                incarnation: task_endpoint.incarnation(),
+                lane: link.lane,
+                reassembly: task_endpoint.reassembly(),
+                owner: &HostedLink {
+                    endpoint: &task_endpoint,
+                    link: &link,
+                },
+            };
+            let error = connection.run(&context, stream).await;
             tracing::debug!(peer = %link.peer_id, lane = ?link.lane, %error, "connection closed");
-            task_endpoint.reassembly.set_usage(&connection, 0);
             link.remove_connection(&task_endpoint, &connection);
         });
     }
 
-    fn remove_connection(self: &Arc<Self>, endpoint: &Arc<Endpoint>, connection: &Arc<Connection>) {
+    fn remove_connection(
+        self: &Arc<Self>,
+        endpoint: &Arc<impl LinkHost>,
+        connection: &Arc<Connection>,
+    ) {
         let mut state = self.state.lock();
         let was_last = matches!(&state.connections[..], [only] if Arc::ptr_eq(only, connection));
         state.close_connections(|other| Arc::ptr_eq(other, connection));
@@ -304,10 +339,42 @@ impl Link {
         drop(state);
         if was_last {
             self.get_peer(endpoint)
-                .mark_unreachable(endpoint.runtime.monotonic_us());
+                .mark_unreachable(endpoint.runtime().monotonic_us());
         }
         if has_frames {
             self.connect(endpoint);
         }
+    }
+}
+
+/// A link as its connections see it.
+struct HostedLink<'a, H> {
+    endpoint: &'a Arc<H>,
+    link: &'a Link,
+}
+
+impl<H: LinkHost> ConnectionOwner for HostedLink<'_, H> {
+    fn dequeue_frame(&self, connection: &Arc<Connection>, now_us: u64) -> Option<Frame> {
+        self.link.dequeue(connection, now_us)
+    }
+
+    fn is_partitioned(&self) -> bool {
+        self.endpoint.is_partitioned()
+    }
+
+    fn handle_record(&self, incarnation: Option<u64>) {
+        let peer = self.link.get_peer(self.endpoint);
+        peer.mark_reachable();
+        if let Some(incarnation) = incarnation {
+            peer.close_other_incarnations(incarnation);
+        }
+    }
+
+    fn handle_frame(&self, frame: Frame) {
+        self.endpoint.handle_frame(self.link.peer_id, frame);
+    }
+
+    fn handle_silence(&self, now_us: u64) {
+        self.link.get_peer(self.endpoint).mark_unreachable(now_us);
     }
 }

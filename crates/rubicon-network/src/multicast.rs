@@ -1,11 +1,11 @@
 //! Multicast through a two-level relay tree.
 //!
 //! The sorted recipients form about `sqrt(n)` fixed groups, so a process connects to few others.
-//! The origin sends each message to one relay per group, in rotation, and tries the next member if
+//! The origin sends each message to a random one of each group's faster members, and tries the next if
 //! the acknowledgement fails or is late. The origin's signature covers the recipients, a timestamp
 //! and the payload: a relay can withhold a message but cannot alter, redirect or replay it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +13,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
 use rubicon_types::{Hash, NodeId, Signature};
 
-use crate::endpoint::{Endpoint, count_dropped_message};
+use crate::channel::count_dropped_message;
+use crate::endpoint::Endpoint;
 use crate::frame::{Frame, FrameKind};
 use crate::inbox::Responder;
+use crate::link::LinkHost;
+use crate::relays::{GroupLatencies, MAX_CLOCK_DIFFERENCE_US};
 use crate::{Channel, Lane};
 
 const SIGNATURE_NAMESPACE: &[u8] = b"rubicon/multicast/1";
@@ -28,11 +30,6 @@ const BASE_ACK_TIMEOUT_US: u64 = 60_000;
 const MAX_ACK_LATENCY_US: u64 = 500_000;
 /// The uplink rate assumed when estimating transmission time: 50 MB/s.
 const UPLINK_BYTES_PER_US: u64 = 50;
-/// How long a relay that timed out is avoided.
-const SUSPICION_DURATION_US: u64 = 10_000_000;
-/// Envelopes whose timestamp differs from the local clock by more than this are dropped.
-const MAX_CLOCK_DIFFERENCE_US: u64 = 30_000_000;
-const MAX_REMEMBERED_PER_ORIGIN: usize = 256;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Envelope {
@@ -49,34 +46,6 @@ impl Envelope {
 
     fn list_groups(&self) -> impl Iterator<Item = &[NodeId]> {
         self.recipients.chunks(self.recipients.len().isqrt() + 1)
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct MulticastState {
-    sender: Mutex<SenderState>,
-    /// The newest delivered timestamps of each origin.
-    delivered: Mutex<BTreeMap<NodeId, BTreeSet<u64>>>,
-}
-
-#[derive(Default)]
-struct SenderState {
-    last_timestamp_us: u64,
-    /// A moving average per lane, without the estimated transmission time.
-    ack_latency_us: [u64; 2],
-    suspected_until_us: BTreeMap<NodeId, u64>,
-}
-
-impl MulticastState {
-    /// Records a message. Returns `false` if it was, or may have been, delivered before.
-    fn record_delivery(&self, envelope: &Envelope) -> bool {
-        let mut delivered = self.delivered.lock();
-        let timestamps = delivered.entry(envelope.origin).or_default();
-        let is_new = timestamps.insert(envelope.timestamp_us);
-        if timestamps.len() > MAX_REMEMBERED_PER_ORIGIN {
-            return timestamps.pop_first() != Some(envelope.timestamp_us);
-        }
-        is_new
     }
 }
 
@@ -112,22 +81,11 @@ pub(crate) fn send_multicast(
 
 fn sign_message(endpoint: &Endpoint, recipients: Vec<NodeId>, message: Frame) -> (Envelope, Frame) {
     let identity = &endpoint.identity;
-    let now_us = endpoint.runtime.now_us();
-    let mut sender = endpoint.multicast.sender.lock();
-    // After a large backward step of the clock, follow it rather than stay in the future.
-    let is_ahead = sender.last_timestamp_us > now_us + MAX_CLOCK_DIFFERENCE_US;
-    let floor_us = if is_ahead {
-        0
-    } else {
-        sender.last_timestamp_us + 1
-    };
-    sender.last_timestamp_us = now_us.max(floor_us);
     let envelope = Envelope {
         origin: identity.local_id,
-        timestamp_us: sender.last_timestamp_us,
+        timestamp_us: endpoint.multicast.take_timestamp(endpoint.runtime.now_us()),
         recipients,
     };
-    drop(sender);
     let content =
         envelope.encode_signed_content(identity.chain_id, message.channel, &message.payload);
     let signature = identity.secret_key.sign(SIGNATURE_NAMESPACE, &content);
@@ -149,11 +107,14 @@ async fn send_to_group(
 ) {
     let (runtime, lane) = (&endpoint.runtime, frame.channel.lane);
     let mut attempts = FuturesUnordered::new();
-    for relay in rank_relays(endpoint, group, lane) {
+    let latencies = endpoint
+        .multicast
+        .get_latencies(group, runtime.monotonic_us());
+    let latency_us = latencies.median_us.min(MAX_ACK_LATENCY_US);
+    for relay in rank_relays(endpoint, group, lane, &latencies) {
         let sent_at_us = runtime.monotonic_us();
         let ack = endpoint.send_request(relay, frame.clone());
         attempts.push(ack.map(move |result| (result.is_ok(), relay, sent_at_us)));
-        let latency_us = endpoint.multicast.sender.lock().ack_latency_us[lane as usize];
         let timeout_us =
             (BASE_ACK_TIMEOUT_US + 2 * latency_us + transmission_us) * attempts.len() as u64;
         let outcome = runtime
@@ -161,28 +122,26 @@ async fn send_to_group(
             .await;
 
         let now_us = runtime.monotonic_us();
-        let mut sender = endpoint.multicast.sender.lock();
         match outcome.flatten() {
             Some((true, relay, sent_at_us)) => {
-                let sample_us = (now_us - sent_at_us).saturating_sub(transmission_us);
-                let average_us = &mut sender.ack_latency_us[lane as usize];
-                *average_us = (*average_us * 15 + sample_us.min(MAX_ACK_LATENCY_US)) / 16;
-                sender.suspected_until_us.remove(&relay);
-                return;
+                return endpoint
+                    .multicast
+                    .record_latency(relay, now_us - sent_at_us, now_us);
             }
             Some((false, ..)) => {}
-            None => drop(
-                sender
-                    .suspected_until_us
-                    .insert(relay, now_us + SUSPICION_DURATION_US),
-            ),
+            None => endpoint.multicast.record_latency(relay, timeout_us, now_us),
         }
         metrics::counter!("rubicon_network_relay_failures_total").increment(1);
     }
 }
 
 /// Orders `group` from the best relay to the worst, starting at a random member.
-fn rank_relays(endpoint: &Arc<Endpoint>, group: &[NodeId], lane: Lane) -> Vec<NodeId> {
+fn rank_relays(
+    endpoint: &Arc<Endpoint>,
+    group: &[NodeId],
+    lane: Lane,
+    latencies: &GroupLatencies,
+) -> Vec<NodeId> {
     let now_us = endpoint.runtime.monotonic_us();
     let mut relays = group.to_vec();
     relays.rotate_left(endpoint.runtime.random_u64() as usize % group.len());
@@ -190,17 +149,12 @@ fn rank_relays(endpoint: &Arc<Endpoint>, group: &[NodeId], lane: Lane) -> Vec<No
     if let Some(peer) = endpoint.get_peer(relays[0]) {
         peer.get_link(lane).connect(endpoint);
     }
-    let sender = endpoint.multicast.sender.lock();
     relays.sort_by_cached_key(|relay| {
-        let is_suspected = sender
-            .suspected_until_us
-            .get(relay)
-            .is_some_and(|until_us| now_us < *until_us);
         endpoint.get_peer(*relay).map(|peer| {
             (
                 !peer.is_reachable(now_us),
                 !peer.get_link(lane).is_connected(),
-                is_suspected,
+                latencies.is_slow(*relay),
             )
         })
     });
@@ -230,7 +184,10 @@ pub(crate) fn handle_frame(endpoint: &Arc<Endpoint>, sender: NodeId, frame: Fram
         }
         responder.respond(Bytes::new());
     }
-    if endpoint.multicast.record_delivery(&envelope) {
+    if endpoint
+        .multicast
+        .record_delivery(envelope.origin, envelope.timestamp_us)
+    {
         endpoint.deliver_message(envelope.origin, frame.channel, payload);
     }
 }
@@ -258,6 +215,7 @@ mod tests {
     use rubicon_runtime::{SimulatedProcess, simulate};
 
     use super::*;
+    use crate::relays::MAX_REMEMBERED_PER_ORIGIN;
     use crate::simulated::Fabric;
 
     const CHANNEL: Channel = Channel {

@@ -3,31 +3,31 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::MAX_MESSAGE_BYTES;
-use crate::connection::Connection;
-use crate::endpoint::count_dropped_message;
+use crate::channel::count_dropped_message;
 
 const MAX_UNFINISHED_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
 
-/// The connections with an unfinished frame, each with the bytes received of it.
+/// The close signals of the connections with an unfinished frame, each with the bytes received of it.
 #[derive(Default)]
-pub(crate) struct ReassemblyBudget(Mutex<Vec<(Arc<Connection>, usize)>>);
+pub(crate) struct ReassemblyBudget(Mutex<Vec<(Arc<Notify>, usize)>>);
 
 impl ReassemblyBudget {
-    /// Records that `connection` holds `byte_count` bytes. Over the budget, the connection that
+    /// Records that the connection with `close_signal` holds `byte_count` bytes. Over the budget, the connection that
     /// holds the most is closed, so that no peer can displace a smaller frame than its own.
-    pub(crate) fn set_usage(&self, connection: &Arc<Connection>, byte_count: usize) {
+    pub(crate) fn set_usage(&self, close_signal: &Arc<Notify>, byte_count: usize) {
         let mut usages = self.0.lock();
-        usages.retain(|(other, _)| !Arc::ptr_eq(other, connection));
+        usages.retain(|(other, _)| !Arc::ptr_eq(other, close_signal));
         if byte_count > 0 {
             let index = usages.partition_point(|(_, other_bytes)| *other_bytes < byte_count);
-            usages.insert(index, (Arc::clone(connection), byte_count));
+            usages.insert(index, (Arc::clone(close_signal), byte_count));
         }
         let total_bytes: usize = usages.iter().map(|(_, byte_count)| byte_count).sum();
         if let Some((largest, _)) = usages.pop_if(|_| total_bytes > MAX_UNFINISHED_BYTES) {
             count_dropped_message("reassembly_full");
-            largest.close();
+            largest.notify_one();
         }
     }
 }
@@ -44,6 +44,7 @@ mod tests {
     use super::*;
     use crate::connection::Direction;
     use crate::frame::{Frame, FrameEncoder, FrameKind};
+    use crate::link::LinkHost;
     use crate::simulated::Fabric;
     use crate::transport::{MAX_RECORD_BYTES, RecordReader, RecordStream, RecordWriter};
     use crate::{Channel, Lane, Network};

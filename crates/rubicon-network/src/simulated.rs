@@ -34,9 +34,12 @@ use rubicon_types::{Hash, NodeId, PublicKey, SecretKey};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::connection::Direction;
+pub use crate::delivery::{Delivery, DeliveryKind};
 use crate::endpoint::Endpoint;
+use crate::link::LinkHost;
+use crate::multicast;
 use crate::transport::{Dialer, RecordReader, RecordStream, RecordWriter};
-use crate::{Channel, Identity, Lane, Network};
+use crate::{Identity, Lane, Network};
 
 const RETRANSMISSION_DELAY_US: u64 = 200_000;
 /// Records in flight per connection and direction before a write blocks.
@@ -61,32 +64,6 @@ impl Default for LinkConditions {
             loss_percent: 0,
         }
     }
-}
-
-/// What a [`Delivery`] carries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DeliveryKind {
-    /// A message or multicast.
-    Message,
-    /// A request.
-    Request,
-    /// A non-empty response.
-    Response,
-}
-
-/// A payload about to be handed to its recipient. See [`Fabric::set_filter`].
-#[derive(Clone, Debug)]
-pub struct Delivery {
-    /// The kind of payload.
-    pub kind: DeliveryKind,
-    /// The authenticated origin.
-    pub origin: NodeId,
-    /// The receiving node.
-    pub recipient: NodeId,
-    /// The channel.
-    pub channel: Channel,
-    /// The payload.
-    pub payload: Bytes,
 }
 
 type Filter = Arc<dyn Fn(Delivery) -> Option<Bytes> + Send + Sync>;
@@ -142,7 +119,14 @@ impl Fabric {
         });
         let fabric = self.clone();
         let filter = Box::new(move |delivery| fabric.apply_filter(delivery));
-        let endpoint = Endpoint::new(runtime, identity, &self.public_keys, dialer, Some(filter));
+        let endpoint = Endpoint::new(
+            runtime,
+            identity,
+            &self.public_keys,
+            dialer,
+            multicast::handle_frame,
+            Some(filter),
+        );
         let (sender, receiver) = mpsc::unbounded_channel();
         self.state
             .lock()

@@ -21,6 +21,8 @@ use tokio::task::JoinHandle;
 use crate::connection::Direction;
 use crate::endpoint::Endpoint;
 use crate::handshake::{Authenticator, SessionKeys};
+use crate::link::LinkHost;
+use crate::multicast;
 use crate::transport::{
     Dialer, MAX_RECORD_BYTES, RECORD_TRAILER_BYTES, RecordReader, RecordStream, RecordWriter,
     create_invalid_data_error,
@@ -63,7 +65,14 @@ pub(crate) fn start_endpoint(
             .map(|node| node.peer_address.clone())
             .collect(),
     });
-    let endpoint = Endpoint::new(runtime, identity, &public_keys, transport.clone(), None);
+    let endpoint = Endpoint::new(
+        runtime,
+        identity,
+        &public_keys,
+        transport.clone(),
+        multicast::handle_frame,
+        None,
+    );
     runtime.spawn(
         "network_listener",
         run_listener(Arc::clone(&endpoint), transport, listener),
@@ -108,6 +117,10 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     // Failure is tolerated because some sandboxed kernels lack the option.
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(4 * MAX_RECORD_BYTES as u32);
+    // Links are idle for most of a tick. CUBIC then restarts from its initial window, which costs a
+    // batch several round trips, while BBR keeps its estimate. A kernel without BBR keeps its default.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(socket).set_tcp_congestion(b"bbr");
     socket.set_nodelay(true)
 }
 

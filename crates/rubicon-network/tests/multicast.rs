@@ -25,7 +25,10 @@ struct Measurement {
     origin_copy_count: f64,
 }
 
-fn measure_multicast(seed: u64, inject_fault: fn(&SimulatedProcess)) -> Measurement {
+fn measure_multicast(
+    seed: u64,
+    inject_fault: fn(&Fabric, NodeId, &SimulatedProcess),
+) -> Measurement {
     simulate(seed, |context| async move {
         let fabric = Fabric::new(RECIPIENT_COUNT + 1);
         let runtime = SimulatedProcess::start(&context).runtime();
@@ -43,13 +46,15 @@ fn measure_multicast(seed: u64, inject_fault: fn(&SimulatedProcess)) -> Measurem
                     arrivals.lock()[usize::from(payload[0])].push(clock.now_ms());
                 }
             });
-            processes.push(process);
+            processes.push((*id, process));
         }
         processes.sort_by_cached_key(|_| runtime.random_u64());
         let mut send_times_ms = Vec::new();
         for index in 0..MESSAGE_COUNT {
             if index == FAULT_MESSAGE_INDEX {
-                processes[..FAILED_COUNT].iter().for_each(inject_fault);
+                processes[..FAILED_COUNT]
+                    .iter()
+                    .for_each(|(id, process)| inject_fault(&fabric, *id, process));
             }
             send_times_ms.push(runtime.now_ms());
             origin.multicast(
@@ -99,20 +104,24 @@ fn check_delivery(name: &str, measurement: &Measurement, live_count: usize) -> V
 
 #[test]
 fn origin_sends_one_copy_per_group() {
-    let latencies_ms = check_delivery("healthy", &measure_multicast(1, |_| {}), RECIPIENT_COUNT);
+    let latencies_ms = check_delivery(
+        "healthy",
+        &measure_multicast(1, |_, _, _| {}),
+        RECIPIENT_COUNT,
+    );
     assert!(latencies_ms.iter().all(|latency_ms| *latency_ms <= 15));
 }
 
 #[test]
 fn killed_relays_cost_no_timeout() {
-    let measurement = measure_multicast(2, SimulatedProcess::kill);
+    let measurement = measure_multicast(2, |_, _, process| process.kill());
     let latencies_ms = check_delivery("killed", &measurement, RECIPIENT_COUNT - FAILED_COUNT);
     assert!(latencies_ms.iter().all(|latency_ms| *latency_ms <= 30));
 }
 
 #[test]
 fn silent_relays_are_bypassed_and_remembered() {
-    let measurement = measure_multicast(3, |process| process.set_paused(true));
+    let measurement = measure_multicast(3, |_, _, process| process.set_paused(true));
     let latencies_ms = check_delivery("silent", &measurement, RECIPIENT_COUNT - FAILED_COUNT);
     let delayed_count = latencies_ms
         .iter()
@@ -122,4 +131,42 @@ fn silent_relays_are_bypassed_and_remembered() {
         delayed_count * 100 < latencies_ms.len() * 15,
         "{delayed_count} delayed"
     );
+}
+
+#[test]
+fn relays_that_are_slow_but_within_the_timeout_are_avoided() {
+    let measurement = measure_multicast(4, |fabric, id, _| {
+        let conditions = rubicon_network::simulated::LinkConditions {
+            latency: Duration::from_millis(55),
+            ..Default::default()
+        };
+        fabric.set_link_conditions(NodeId(0), id, conditions);
+    });
+    let latencies_ms = check_delivery("slow", &measurement, RECIPIENT_COUNT);
+    let delayed_count = latencies_ms
+        .iter()
+        .filter(|latency_ms| **latency_ms > 30)
+        .count();
+    // A random choice delays a third of the deliveries.
+    assert!(
+        delayed_count * 100 < latencies_ms.len() * 20,
+        "{delayed_count} delayed"
+    );
+}
+
+#[test]
+fn send_delay_applies_until_it_is_cleared() {
+    simulate(5, |context| async move {
+        let runtime = SimulatedProcess::start(&context).runtime();
+        let fabric = Fabric::new(2);
+        let [sender, recipient] = [0, 1].map(|id| fabric.start_node(&runtime, NodeId(id)));
+        let mut inbox = recipient.register(BATCHES);
+        for delay_ms in [100, 0] {
+            sender.set_send_delay(Duration::from_millis(delay_ms));
+            let sent_at_ms = runtime.now_ms();
+            sender.multicast(&[NodeId(1)], BATCHES, vec![1].into());
+            inbox.recv().await.unwrap();
+            assert!((delay_ms..delay_ms + 20).contains(&(runtime.now_ms() - sent_at_ms)));
+        }
+    });
 }

@@ -186,10 +186,13 @@ async fn set_faults(admin: AdminState, Json(settings): Json<FaultSettings>) -> S
     };
     tracing::warn!(?settings, "fault hooks changed");
     node.network.set_partitioned(settings.partitioned);
+    node.network
+        .set_send_delay(std::time::Duration::from_micros(
+            settings.send_delay_us.into(),
+        ));
     node.replicas
         .set_ignores_back_pressure(settings.ignores_back_pressure);
-    let slice_faults = settings.slices.iter().filter_map(|fault| match *fault {
-        SliceFault::None => None,
+    let slice_faults = settings.slices.iter().map(|fault| match *fault {
         SliceFault::Delay {
             shards,
             from_shards,
@@ -197,11 +200,11 @@ async fn set_faults(admin: AdminState, Json(settings): Json<FaultSettings>) -> S
         | SliceFault::Drop {
             shards,
             from_shards,
-        } => Some(rubicon_replica::SliceFault {
+        } => rubicon_replica::SliceFault {
             destinations: shards,
             sources: from_shards,
             discards: matches!(fault, SliceFault::Drop { .. }),
-        }),
+        },
     });
     node.replicas.set_slice_faults(slice_faults.collect());
     StatusCode::NO_CONTENT

@@ -189,7 +189,8 @@ impl<'a> Run<'a> {
         } else {
             Vec::new()
         };
-        let injector = Injector::new(self.cluster.clone(), faults)?;
+        let injector = Injector::new(self.cluster.clone(), faults, self.workload.round_trip_ms)?;
+        tokio::task::block_in_place(|| injector.start_send_delay())?;
         let client = &self.cluster.client;
         let (population, mut generators) =
             tokio::task::block_in_place(|| self.create_generators())?;

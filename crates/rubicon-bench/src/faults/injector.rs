@@ -27,6 +27,8 @@ const SETTINGS_RETRY_DELAY: Duration = Duration::from_millis(20);
 pub(crate) struct Injector {
     cluster: Arc<Cluster>,
     faults: Vec<Fault>,
+    /// Applies to every server for the whole run.
+    send_delay_us: u32,
     /// The processes of each fault in force, by fault index.
     active: Mutex<BTreeMap<usize, Vec<NodeId>>>,
     /// Held while a fault chooses, stops or starts processes, so that simultaneous faults see each
@@ -38,7 +40,7 @@ pub(crate) struct Injector {
 
 impl Injector {
     /// Fails if `cluster` does not allow one of `faults`.
-    pub fn new(cluster: Arc<Cluster>, faults: Vec<Fault>) -> Result<Self> {
+    pub fn new(cluster: Arc<Cluster>, faults: Vec<Fault>, round_trip_ms: u16) -> Result<Self> {
         for fault in faults
             .iter()
             .filter(|fault| fault.action.needs_supervisor())
@@ -51,12 +53,25 @@ impl Injector {
             );
         }
         Ok(Self {
+            send_delay_us: cluster
+                .get_local()
+                .map_or(0, |_| u32::from(round_trip_ms) * 500),
             cluster,
             faults,
             active: Mutex::default(),
             transition_lock: Mutex::default(),
             start_times_unix_ms: Mutex::default(),
         })
+    }
+
+    /// Starts the workload's `round_trip_ms`. Blocks.
+    pub fn start_send_delay(&self) -> Result<()> {
+        let mut nodes = self
+            .cluster
+            .topology
+            .iter()
+            .filter(|_| self.send_delay_us > 0);
+        nodes.try_for_each(|(node, _)| self.send_node_settings(node))
     }
 
     pub fn count_faults(&self) -> usize {
@@ -274,7 +289,10 @@ impl Injector {
                 .map(ShardId)
                 .collect()
         };
-        let mut settings = FaultSettings::default();
+        let mut settings = FaultSettings {
+            send_delay_us: self.send_delay_us,
+            ..FaultSettings::default()
+        };
         for fault in self.list_active_faults(node) {
             let (shards, from_shards) = (list(fault.shard), list(fault.from_shard));
             match fault.action {
