@@ -36,6 +36,93 @@ struct SortEntry {
     emission_index: u32,
 }
 
+/// Collects a block's outgoing messages, one batch of externals at a time.
+#[derive(Clone)]
+pub(crate) struct DiffBuilder {
+    outbox: Outbox,
+    /// The messages of `outbox`, by destination shard.
+    buckets: Vec<Vec<SortEntry>>,
+    message_count: u32,
+    /// See [`CreditIndex::ends`].
+    ends: Vec<u32>,
+}
+
+impl DiffBuilder {
+    pub fn new(shard_count: u8) -> Self {
+        Self {
+            outbox: Outbox::default(),
+            buckets: vec![Vec::new(); shard_count.into()],
+            message_count: 0,
+            ends: Vec::new(),
+        }
+    }
+
+    /// Adds the messages of the next `externals` in input order, which ran at `lts` with `outcomes`.
+    pub fn add_externals<E: Executor>(
+        &mut self,
+        executor: &E,
+        externals: &[E::External],
+        outcomes: &[u8],
+        lts: &[u64],
+    ) {
+        const TYPICAL_MESSAGE_BYTES: usize = 120;
+        (self.outbox.bytes).reserve(externals.len() * TYPICAL_MESSAGE_BYTES);
+        self.ends.reserve(externals.len());
+        let bucket_capacity = externals.len() * 3 / 2 / self.buckets.len();
+        for bucket in &mut self.buckets {
+            bucket.reserve(bucket_capacity);
+        }
+        for ((external, &outcome), &lt) in externals.iter().zip(outcomes).zip(lts) {
+            let start = self.outbox.bytes.len();
+            self.outbox.start_message(lt, u8::MAX);
+            executor.emit_external(external, outcome, &mut self.outbox);
+            self.add_to_buckets(start);
+            self.ends.push(self.message_count);
+        }
+    }
+
+    /// Adds the messages of the outbox from byte `start` on to their buckets.
+    #[inline]
+    fn add_to_buckets(&mut self, start: usize) {
+        let shard_count = self.buckets.len() as u8;
+        for (offset, message) in iterate_messages(&self.outbox.bytes[start..]) {
+            let prefix = (message.destination.0.first_chunk()).expect("an address has 32 bytes");
+            self.buckets[message.destination.shard(shard_count).index()].push(SortEntry {
+                key: [u64::from_be_bytes(*prefix), message.lt],
+                offset: (start + offset) as u32,
+                emission_index: self.message_count,
+            });
+            self.message_count += 1;
+        }
+    }
+
+    /// Adds `emitted`, the encoded messages that the commit record stores, and builds the slices.
+    pub fn finish(mut self, emitted: &[u8], workers: Workers<'_>) -> (QueueDiff, CreditIndex) {
+        let start = self.outbox.bytes.len();
+        self.outbox.bytes.extend_from_slice(emitted);
+        self.add_to_buckets(start);
+
+        let bytes = &self.outbox.bytes;
+        let average_bytes = bytes.len().div_ceil(self.message_count.max(1) as usize);
+        let slices = workers.map(self.buckets.iter_mut().collect(), |bucket| {
+            build_slice(bucket, bytes, average_bytes)
+        });
+        let shards = (0..self.buckets.len() as u8).map(ShardId);
+        let mut locations = vec![(ShardId(0), 0); self.message_count as usize];
+        for (shard, bucket) in shards.clone().zip(&self.buckets) {
+            for (index, entry) in (0..).zip(bucket) {
+                locations[entry.emission_index as usize] = (shard, index);
+            }
+        }
+        let ends = self.ends;
+        (
+            QueueDiff::new(shards.zip(slices)),
+            CreditIndex { ends, locations },
+        )
+    }
+}
+
+/// Builds the diff of a block in one piece.
 pub(crate) fn derive_diff<E: Executor>(
     executor: &E,
     shard_count: u8,
@@ -43,65 +130,10 @@ pub(crate) fn derive_diff<E: Executor>(
     results: &Results,
     workers: Workers<'_>,
 ) -> (QueueDiff, CreditIndex) {
-    const TYPICAL_MESSAGE_BYTES: usize = 120;
-    let mut outbox = Outbox::default();
-    outbox
-        .bytes
-        .reserve(externals.len() * TYPICAL_MESSAGE_BYTES + results.emitted.len());
-    let bucket_capacity = externals.len() * 3 / 2 / usize::from(shard_count);
-    let mut buckets: Vec<Vec<SortEntry>> = (0..shard_count)
-        .map(|_| Vec::with_capacity(bucket_capacity))
-        .collect();
-    let mut message_count = 0;
-    let mut add_to_buckets = |bytes: &[u8], start: usize| {
-        for (offset, message) in iterate_messages(&bytes[start..]) {
-            let prefix = u64::from_be_bytes(
-                *message
-                    .destination
-                    .0
-                    .first_chunk()
-                    .expect("an address has 32 bytes"),
-            );
-            let entry = SortEntry {
-                key: [prefix, message.lt],
-                offset: (start + offset) as u32,
-                emission_index: message_count,
-            };
-            buckets[message.destination.shard(shard_count).index()].push(entry);
-            message_count += 1;
-        }
-        message_count
-    };
-
-    let mut ends = Vec::with_capacity(externals.len());
-    for ((external, &outcome), &lt) in externals
-        .iter()
-        .zip(&results.external_outcomes)
-        .zip(&results.external_lts)
-    {
-        let start = outbox.bytes.len();
-        outbox.start_message(lt, u8::MAX);
-        executor.emit_external(external, outcome, &mut outbox);
-        ends.push(add_to_buckets(&outbox.bytes, start));
-    }
-    let start = outbox.bytes.len();
-    outbox.bytes.extend_from_slice(&results.emitted);
-    add_to_buckets(&outbox.bytes, start);
-
-    let average_bytes = outbox.bytes.len().div_ceil(message_count.max(1) as usize);
-    let slices = workers.map(buckets.iter_mut().collect(), |bucket| {
-        build_slice(bucket, &outbox.bytes, average_bytes)
-    });
-    let mut locations = vec![(ShardId(0), 0); message_count as usize];
-    for (shard, bucket) in (0..shard_count).map(ShardId).zip(&buckets) {
-        (0..)
-            .zip(bucket)
-            .for_each(|(index, entry)| locations[entry.emission_index as usize] = (shard, index));
-    }
-    (
-        QueueDiff::new((0..shard_count).map(ShardId).zip(slices)),
-        CreditIndex { ends, locations },
-    )
+    let mut builder = DiffBuilder::new(shard_count);
+    let (outcomes, lts) = (&results.external_outcomes, &results.external_lts);
+    builder.add_externals(executor, externals, outcomes, lts);
+    builder.finish(&results.emitted, workers)
 }
 
 /// Sorts `entries` by (destination, logical time), and copies their messages from `bytes`.
