@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rubicon_engine::Application;
 use rubicon_master::FinalMasterBlock;
 use rubicon_types::{Header, ShardId};
 
@@ -47,7 +48,7 @@ impl Archive {
     }
 }
 
-impl ArchiveReader {
+impl<A: Application> ArchiveReader<A> {
     /// The imported trace of the block with `header`. The caller checks it against `header`.
     pub async fn read_imported_trace(&self, header: &Header) -> Result<Option<Bytes>> {
         match header.epoch {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_engine::Application;
 use rubicon_master::FinalityVerifier;
 use rubicon_types::{Hash, ShardId, ShardSet};
 
@@ -65,7 +66,7 @@ impl Archive {
     }
 }
 
-impl ArchiveReader {
+impl<A: Application> ArchiveReader<A> {
     /// For each shard, the master height up to which its blocks are archived.
     pub async fn read_progress(&self) -> Result<Vec<u64>> {
         let markers = self.read_markers().await?;

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_engine::Application;
 use rubicon_master::FinalMasterBlock;
 use rubicon_network::{Channel, Lane};
-use rubicon_types::{Hash, ShardId};
+use rubicon_types::{Address, Hash, ShardId};
 
 pub use crate::progress::{ArchiveProgress, ShardProgress};
 
@@ -94,8 +95,9 @@ impl SnapshotChunk {
 }
 
 /// An upper bound on the size of a snapshot, which bounds what a peer can make a process download.
-pub fn compute_max_snapshot_bytes(account_count: u64) -> u64 {
-    const MAX_BYTES_PER_ACCOUNT: u64 = 256;
+pub fn compute_max_snapshot_bytes<A: Application>(account_count: u64) -> u64 {
+    // The factor leaves room for accounts that were created after `account_count` was read.
+    let bytes_per_account = 2 * (size_of::<Address>() as u64 + A::MAX_ACCOUNT_BYTES);
     const MAX_OVERHEAD_BYTES: u64 = 16 << 20;
-    account_count * MAX_BYTES_PER_ACCOUNT + MAX_OVERHEAD_BYTES
+    account_count * bytes_per_account + MAX_OVERHEAD_BYTES
 }

@@ -4,10 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_engine::Block;
-use rubicon_ledger::Payments;
+use rubicon_engine::{Application, Block, Engine, EngineOf};
 use rubicon_master::{FinalMasterBlock, FinalityVerifier, MasterState, StateProof};
-use rubicon_types::{ApprovedEpochStart, Genesis, Hash, Header, ShardId};
+use rubicon_types::{ApprovedEpochStart, EpochConfig, Genesis, Hash, Header, ShardId};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -23,9 +22,10 @@ type StreamReaders<T> = Mutex<BTreeMap<(u32, String), Arc<StreamReader<T>>>>;
 
 /// Verifies everything that it returns. Clones share their epochs and their cache of objects.
 #[derive(Clone)]
-pub struct ArchiveReader(Arc<Shared>);
+pub struct ArchiveReader<A>(Arc<Shared<A>>);
 
-struct Shared {
+struct Shared<A> {
+    application: A,
     archive: Archive,
     genesis: Arc<Genesis>,
     chain_id: Hash,
@@ -40,10 +40,11 @@ fn format_epoch_start_name(epoch: u32) -> String {
     format!("{}/start", format_epoch_directory(epoch))
 }
 
-impl ArchiveReader {
+impl<A: Application> ArchiveReader<A> {
     /// Creates a reader. It sends no request.
-    pub fn new(archive: Archive, genesis: Arc<Genesis>) -> Self {
+    pub fn new(application: A, archive: Archive, genesis: Arc<Genesis>) -> Self {
         Self(Arc::new(Shared {
+            application,
             archive,
             chain_id: genesis.compute_chain_id(),
             verifier: FinalityVerifier::new(&genesis),
@@ -215,7 +216,10 @@ impl ArchiveReader {
     }
 
     /// The block with the final `header`, if it is idle or the archive has it.
-    pub async fn read_shard_block(&self, header: &Header) -> Result<Option<Arc<Block<Payments>>>> {
+    pub async fn read_shard_block(
+        &self,
+        header: &Header,
+    ) -> Result<Option<Arc<Block<A::Executor>>>> {
         let bytes = self.read_encoded_block(header).await?;
         bytes
             .map(|bytes| self.decode_block(header, &bytes))
@@ -251,12 +255,17 @@ impl ArchiveReader {
         &self,
         header: &Header,
         bytes: &Bytes,
-    ) -> Result<Arc<Block<Payments>>> {
+    ) -> Result<Arc<Block<A::Executor>>> {
         let epoch = self
             .verifier()
             .get_epoch(header.epoch)
             .unwrap_or(self.verifier().latest_epoch());
-        decode_block(&self.0.chain_id, &epoch.config, header, bytes).map(Arc::new)
+        let engine = self.create_engine(&epoch.config, header.shard);
+        decode_block::<A>(&self.0.chain_id, &engine, header, bytes).map(Arc::new)
+    }
+
+    pub(crate) fn create_engine(&self, config: &EpochConfig, shard: ShardId) -> EngineOf<A> {
+        Engine::new(self.0.application.create_executor(config), shard, config)
     }
 
     pub(crate) async fn read_shard_entry(

@@ -1,12 +1,11 @@
-//! Shard blocks as they are sent and archived: `record_length:u32 record payment*`.
+//! Shard blocks as they are sent and archived: `record_length:u32 record external*`.
 //!
 //! An *idle* block executes nothing and leaves no open range. Its header determines all of it, so
 //! it is neither sent nor archived.
 
 use bytes::Bytes;
-use rubicon_engine::Block;
-use rubicon_ledger::{Payments, PaymentsEngine, decode_payments};
-use rubicon_types::{ByteReader, EpochConfig, Hash, Header, ProcessingPosition, ShardId, v1};
+use rubicon_engine::{Application, Block, EngineOf};
+use rubicon_types::{ByteReader, Hash, Header, ProcessingPosition, ShardId, v1};
 
 use crate::{ArchiveError, Result, stream::StreamObject};
 
@@ -46,18 +45,18 @@ pub(crate) fn encode_idle_block(header: &Header) -> Bytes {
 }
 
 /// Decodes untrusted `bytes`, and checks that they are the block with `header`.
-pub(crate) fn decode_block(
+pub(crate) fn decode_block<A: Application>(
     chain_id: &Hash,
-    config: &EpochConfig,
+    engine: &EngineOf<A>,
     header: &Header,
     bytes: &Bytes,
-) -> Result<Block<Payments>> {
+) -> Result<Block<A::Executor>> {
     let decode = || -> Result<_, Box<dyn std::error::Error>> {
         let mut reader = ByteReader::new(bytes);
         let record_length = reader.read_u32()?;
         let record = bytes.slice_ref(reader.read_bytes(record_length as usize)?);
-        let payments = decode_payments(chain_id, bytes.slice_ref(reader.remaining()))?;
-        let block = create_engine(config, header.shard).decode_block(record, payments)?;
+        let externals = A::decode_externals(chain_id, bytes.slice_ref(reader.remaining()))?;
+        let block = engine.decode_block(record, externals)?;
         match block.header == *header {
             true => Ok(block),
             false => Err(format!(
@@ -69,10 +68,6 @@ pub(crate) fn decode_block(
         }
     };
     decode().map_err(|error| ArchiveError::new_invalid(describe_block(header), error))
-}
-
-pub(crate) fn create_engine(config: &EpochConfig, shard: ShardId) -> PaymentsEngine {
-    PaymentsEngine::new(Payments::new(config), shard, config)
 }
 
 pub(crate) fn describe_block(header: &Header) -> String {

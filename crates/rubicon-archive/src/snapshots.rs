@@ -2,14 +2,12 @@
 
 use std::cmp::Reverse;
 
-use rubicon_ledger::PaymentsState;
+use rubicon_engine::{Application, ShardState};
 use rubicon_types::{Header, ShardId};
 
 use crate::{
-    Archive, ArchiveError, ArchiveReader, Result,
-    object::encode_object,
-    shard_blocks::{create_engine, describe_block},
-    stream::format_epoch_directory,
+    Archive, ArchiveError, ArchiveReader, Result, object::encode_object,
+    shard_blocks::describe_block, stream::format_epoch_directory,
 };
 
 /// Names a snapshot object.
@@ -52,7 +50,7 @@ impl Archive {
     }
 }
 
-impl ArchiveReader {
+impl<A: Application> ArchiveReader<A> {
     /// The heights of the snapshots of `shard`, ascending. The opening state has height 0.
     pub async fn list_snapshots(&self, shard: ShardId) -> Result<Vec<u64>> {
         let mut heights: Vec<_> = self
@@ -71,7 +69,7 @@ impl ArchiveReader {
         &self,
         shard: ShardId,
         height: u64,
-    ) -> Result<Option<PaymentsState>> {
+    ) -> Result<Option<ShardState<A::Executor>>> {
         for id in self.list_snapshot_ids(shard).await? {
             if id.height == height
                 && let Some(state) = self.load_snapshot(id).await?
@@ -84,7 +82,7 @@ impl ArchiveReader {
 
     /// The state after the block with the final `header`: the newest intact snapshot up to it, with
     /// the account changes of the later blocks. `None` if the archive lacks any of these.
-    pub async fn restore_state(&self, header: &Header) -> Result<Option<PaymentsState>> {
+    pub async fn restore_state(&self, header: &Header) -> Result<Option<ShardState<A::Executor>>> {
         let mut result = Ok(None);
         for id in self.list_snapshot_ids(header.shard).await? {
             if id.height <= header.height {
@@ -106,11 +104,11 @@ impl ArchiveReader {
     /// Advances `state` to `target` with the blocks that the master blocks from `master_height` list.
     async fn apply_blocks(
         &self,
-        mut state: PaymentsState,
+        mut state: ShardState<A::Executor>,
         mut master_height: u64,
         target: &Header,
-    ) -> Result<Option<PaymentsState>> {
-        let engine = create_engine(&self.verifier().latest_epoch().config, target.shard);
+    ) -> Result<Option<ShardState<A::Executor>>> {
+        let engine = self.create_engine(&self.verifier().latest_epoch().config, target.shard);
         while state.final_header().height < target.height {
             let Some(master_block) = self.read_master_block(master_height).await? else {
                 return Ok(None);
@@ -133,12 +131,12 @@ impl ArchiveReader {
     }
 
     /// Returns `None` if the snapshot's block is not in the archived master chain.
-    async fn load_snapshot(&self, id: SnapshotId) -> Result<Option<PaymentsState>> {
+    async fn load_snapshot(&self, id: SnapshotId) -> Result<Option<ShardState<A::Executor>>> {
         let name = id.format_name();
         let Some(bytes) = self.archive().read_value::<Vec<u8>>(&name).await? else {
             return Ok(None);
         };
-        let state = PaymentsState::from_snapshot(&bytes)
+        let state = ShardState::<A::Executor>::from_snapshot(&bytes)
             .map_err(|error| ArchiveError::new_invalid(name, error))?;
         let header = state.final_header();
         let is_final = match id.height {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::memory::InMemory;
+use rubicon_ledger::PaymentsApplication;
 use rubicon_master::{
     Certificate, CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterState, SignerSet,
     derive_validator_keys,
@@ -28,7 +29,7 @@ fn create_key() -> SecretKey {
     SecretKey::from_seed(&[1; 32])
 }
 
-fn create_reader() -> ArchiveReader {
+fn create_reader() -> ArchiveReader<PaymentsApplication> {
     let config = EpochConfig {
         validators: vec![derive_validator_keys(&create_key())],
         collators: vec![create_key().public_key()],
@@ -45,6 +46,7 @@ fn create_reader() -> ArchiveReader {
         shards: vec![GenesisShard::default()],
     };
     ArchiveReader::new(
+        PaymentsApplication,
         Archive::from_store(Arc::new(InMemory::new()), Hash::ZERO),
         Arc::new(genesis),
     )
@@ -94,7 +96,7 @@ fn extend_chain(
 }
 
 async fn append_blocks(
-    reader: &ArchiveReader,
+    reader: &ArchiveReader<PaymentsApplication>,
     epoch: u32,
     entries: &[FullEntry],
 ) -> crate::Result<()> {
@@ -164,7 +166,11 @@ async fn recovery_onto_another_branch_hides_the_archived_one() {
     .concat();
     append_blocks(&reader, 2, &continuation).await.unwrap();
 
-    let reader = ArchiveReader::new(reader.archive().clone(), reader.genesis().clone());
+    let reader = ArchiveReader::new(
+        PaymentsApplication,
+        reader.archive().clone(),
+        reader.genesis().clone(),
+    );
     for FullEntry { block, .. } in archived[..4].iter().chain(&continuation) {
         let stored = reader
             .read_master_block(block.block.height)

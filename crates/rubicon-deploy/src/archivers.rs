@@ -9,7 +9,7 @@ use rubicon_types::{NodeEntry, NodeId, Role, SecretKey};
 
 use crate::{
     Deployment, NodeConfig, RoleKind,
-    deployment::{HostFile, TOPOLOGY_FILE},
+    deployment::{HostFile, TOPOLOGY_FILE, create_default_config},
     files, keys,
 };
 
@@ -44,7 +44,7 @@ impl Deployment {
             peer_listen_address: set_port(sibling_config.peer_listen_address, peer_port),
             admin_listen_address: set_port(sibling_config.admin_listen_address, peer_port + 1),
             archive: Some(get_default_archive()),
-            ..NodeConfig::new(ARCHIVER_NAME.into(), RoleKind::Archiver)
+            ..create_default_config(ARCHIVER_NAME.into(), RoleKind::Archiver)
         };
         let key_path = self
             .get_node_directory(sibling)

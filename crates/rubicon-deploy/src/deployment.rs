@@ -10,23 +10,17 @@
 //! nodes/NAME/{config.toml, key, validator_key, first_start, data/, log}
 //! ```
 
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use rubicon_types::{
-    Genesis, NodeId, Role, SecretKey, ShardId, ShardSet, Topology, derive_account_key,
-};
+use anyhow::{Context, Result};
+use rubicon_node::{LogFormat, NodeConfig, OPENING_FILE, RoleKind, read_genesis, read_topology};
+use rubicon_types::{Genesis, NodeId, Role, SecretKey, Topology, derive_account_key};
 use serde::{Deserialize, Serialize};
 
 use crate::{OpeningAccounts, files, keys};
 
-/// The file, beside a validator's configuration, that allows one start from an empty data directory.
-pub const FIRST_START_FILE: &str = "first_start";
+const CONFIG_FILE: &str = "config.toml";
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
-pub(crate) const OPENING_FILE: &str = "opening.json";
 pub(crate) const TOPOLOGY_FILE: &str = "topology.json";
 pub(crate) const GENESIS_STATE_DIRECTORY: &str = "genesis_state";
 
@@ -90,7 +84,7 @@ impl Deployment {
 
     /// `node`'s configuration file.
     pub fn get_config_path(&self, node: NodeId) -> PathBuf {
-        self.get_node_directory(node).join("config.toml")
+        self.get_node_directory(node).join(CONFIG_FILE)
     }
 
     /// The file to which a supervisor sends `node`'s output.
@@ -128,106 +122,53 @@ impl Deployment {
     }
 }
 
-pub(crate) fn get_snapshot_path(genesis_state_directory: &Path, shard: ShardId) -> PathBuf {
-    genesis_state_directory.join(format!("shard-{shard}.snapshot"))
+/// The default configuration of the process `name` in a deployment directory.
+pub(crate) fn create_default_config(name: String, role: RoleKind) -> NodeConfig {
+    let root = Path::new("../..");
+    NodeConfig {
+        name,
+        role,
+        genesis_file: root.join(GENESIS_FILE),
+        topology_file: root.join(TOPOLOGY_FILE),
+        key_file: "key".into(),
+        validator_key_file: None,
+        data_directory: "data".into(),
+        genesis_state_directory: Some(root.join(GENESIS_STATE_DIRECTORY)),
+        peer_listen_address: None,
+        admin_listen_address: None,
+        api_listen_address: None,
+        worker_thread_count: None,
+        compute_thread_count: None,
+        min_resident_mib: 0,
+        disk_budget_mib: None,
+        retention_hours: None,
+        log_format: LogFormat::Text,
+        enable_fault_hooks: false,
+        api_tls: None,
+        archive: None,
+        gateway: toml::Table::new(),
+    }
 }
 
-/// Reads and validates a genesis file.
-pub fn read_genesis(path: &Path) -> Result<Genesis> {
-    Genesis::from_json(files::read_text(path)?.as_bytes())
-        .with_context(|| path.display().to_string())
-}
-
-pub(crate) fn read_topology(path: &Path, genesis: &Genesis) -> Result<Topology> {
-    let topology = files::read_json(path)?;
-    check_topology(&topology, genesis).with_context(|| format!("{} is invalid", path.display()))?;
-    Ok(topology)
-}
-
-/// Checks that each duty in `genesis` has exactly one process, since two could sign conflicting votes.
-pub(crate) fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<()> {
-    let (version, expected_version) = (topology.format_version, Topology::FORMAT_VERSION);
-    ensure!(
-        version == expected_version,
-        "format_version is {version}; expected {expected_version}"
-    );
-    ensure!(
-        topology.nodes.len() < usize::from(u16::MAX),
-        "nodes has over 65,534 entries"
-    );
-    let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
-    let mut consensus_counts = vec![0; genesis.config.validators.len()];
-    for entry in &topology.nodes {
-        let name = &entry.name;
-        ensure!(names.insert(name), "two processes are named {name}");
-        ensure!(
-            keys.insert(entry.public_key),
-            "{name} has the public_key of another process"
-        );
-        match entry.role {
-            Role::Collator { index } => ensure!(
-                genesis.config.collators.get(usize::from(index)) == Some(&entry.public_key),
-                "{name} does not have the key of collator {index} in the genesis"
-            ),
-            Role::Verifier {
-                validator,
-                shards,
-                runs_consensus,
-            } => {
-                let count = consensus_counts.get_mut(usize::from(validator));
-                *count.with_context(|| format!("{name} names unknown validator {validator}"))? +=
-                    u32::from(runs_consensus);
-                ensure!(
-                    shards.iter().all(|shard| shard.0 < genesis.shard_count()),
-                    "{name} names an unknown shard"
-                );
-            }
-            Role::Indexer {
-                shards: Some(shards),
-            }
-            | Role::Archiver {
-                shards: Some(shards),
-            } => ensure!(
-                !shards.is_empty() && shards.iter().all(|shard| shard.0 < genesis.shard_count()),
-                "{name} names an unknown shard, or none"
-            ),
-            Role::Gateway | Role::Indexer { .. } | Role::Archiver { .. } => {}
-        }
+/// The configuration files of the nodes in `directory`: a deployment, a node's directory or its data directory.
+pub fn list_config_paths(directory: &Path) -> Result<Vec<PathBuf>> {
+    if Deployment::exists(directory) {
+        let deployment = Deployment::open(directory)?;
+        let paths = deployment
+            .topology
+            .iter()
+            .map(|(node, _)| deployment.get_config_path(node));
+        return Ok(paths.filter(|path| path.is_file()).collect());
     }
-    for (validator, count) in consensus_counts.into_iter().enumerate() {
-        ensure!(
-            count == 1,
-            "validator {validator} has {count} processes with runs_consensus; expected 1"
-        );
-    }
-    for index in 0..genesis.config.collators.len() {
-        ensure!(
-            topology.find_collator(index as u16).is_some(),
-            "collator {index} has no process"
-        );
-    }
-    let archivers = topology.list_archivers();
-    for shard in ShardSet::all(genesis.shard_count()).iter() {
-        let has_shard = |node: &NodeId| {
-            topology
-                .list_archived_shards(*node, genesis.shard_count())
-                .contains(shard)
-        };
-        ensure!(
-            archivers.is_empty() || archivers.iter().any(has_shard),
-            "no archiver has shard {shard}"
-        );
-        let mut validators: Vec<_> = topology
-            .list_verifiers(shard)
-            .into_iter()
-            .map(|(_, index)| index)
-            .collect();
-        validators.sort_unstable();
-        let committee = &genesis.config.shards[shard.index()].committee;
-        ensure!(
-            validators == *committee,
-            "shard {shard} has verifiers of validators {validators:?}; its committee is {committee:?}"
-        );
-    }
-    Ok(())
+    let candidates = [
+        directory.join(CONFIG_FILE),
+        directory.join("..").join(CONFIG_FILE),
+    ];
+    let path = candidates.into_iter().find(|path| path.is_file());
+    Ok(vec![path.with_context(|| {
+        format!(
+            "{} is not a devnet's or a node's directory",
+            directory.display()
+        )
+    })?])
 }

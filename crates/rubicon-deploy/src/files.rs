@@ -7,21 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use serde::{Serialize, de::DeserializeOwned};
-
-pub(crate) fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| format!("{} is invalid", path.display()))
-}
-
-/// Parses the JSON file at `path`.
-pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_str(&read_text(path)?)
-        .with_context(|| format!("{} is invalid", path.display()))
-}
+pub use rubicon_node::files::*;
+use serde::Serialize;
 
 pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     let text = toml::to_string(value)?;
@@ -54,10 +41,6 @@ pub(crate) fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
 }
 
-pub(crate) fn get_parent(path: &Path) -> &Path {
-    path.parent().unwrap_or(Path::new(""))
-}
-
 /// Removes the directory at `path` with its contents, if it exists.
 pub fn remove_directory(path: &Path) -> Result<()> {
     ignore_missing(fs::remove_dir_all(path))
@@ -78,21 +61,6 @@ pub(crate) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()
         }
     }
     Ok(())
-}
-
-/// The total length of the files under `directory`. Unreadable entries count as empty.
-pub fn measure_directory_bytes(directory: &Path) -> u64 {
-    let measure_entry = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => measure_directory_bytes(&entry.path()),
-        Ok(metadata) => metadata.len(),
-        Err(_) => 0,
-    };
-    fs::read_dir(directory)
-        .into_iter()
-        .flatten()
-        .flatten()
-        .map(measure_entry)
-        .sum()
 }
 
 fn ignore_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use rubicon_master::Committees;
+use rubicon_node::{FIRST_START_FILE, OPENING_FILE, check_topology, read_genesis};
 use rubicon_types::{
     EpochConfig, Genesis, GenesisShard, NodeEntry, NodeId, Role, ShardAssignment, ShardSet,
     Topology,
@@ -17,9 +18,7 @@ use rubicon_types::{
 
 use crate::{
     ChainSpec, Deployment, Host, HostList, KeySource, NodeConfig, RoleKind, archivers, committees,
-    deployment::{
-        self, GENESIS_FILE, GENESIS_STATE_DIRECTORY, HostFile, OPENING_FILE, TOPOLOGY_FILE,
-    },
+    deployment::{self, GENESIS_FILE, GENESIS_STATE_DIRECTORY, HostFile, TOPOLOGY_FILE},
     files, hosts,
     keys::{self, NodeKey},
     opening_state::{self, OpeningAccounts, OpeningState},
@@ -96,7 +95,7 @@ pub fn create_deployment(
         topology: create_topology(hosts, &nodes),
     };
     deployment.genesis.validate()?;
-    deployment::check_topology(&deployment.topology, &deployment.genesis)?;
+    check_topology(&deployment.topology, &deployment.genesis)?;
     Committees::verify_possession(&deployment.genesis.config)?;
     let selected: Vec<NodeId> = (deployment.topology.iter().map(|(id, _)| id))
         .filter(|id| options.includes_host(&hosts.hosts[nodes[id.index()].host_index]))
@@ -326,7 +325,7 @@ fn add_opening_states(
     let expected = options
         .expected_genesis_file
         .as_deref()
-        .map(deployment::read_genesis)
+        .map(read_genesis)
         .transpose()?;
     let built_shards = if expected.is_some() {
         written_shards
@@ -409,7 +408,7 @@ fn write_node(
         disk_budget_mib: host.disk_budget_mib,
         enable_fault_hooks: options.enable_fault_hooks,
         archive: archive.filter(|_| matches!(role, RoleKind::Archiver | RoleKind::Indexer)),
-        ..NodeConfig::new(node.name.clone(), role)
+        ..deployment::create_default_config(node.name.clone(), role)
     };
     if let Some(core_count) = host.cores {
         let sibling_count = nodes.iter().filter(is_sibling).count();
@@ -429,9 +428,7 @@ fn write_node(
         }
     }
     if role == RoleKind::Verifier && validator_node.is_none() {
-        let path = deployment
-            .get_node_directory(id)
-            .join(crate::FIRST_START_FILE);
+        let path = deployment.get_node_directory(id).join(FIRST_START_FILE);
         files::write_atomically(&path, |_| Ok(()))?;
     }
     files::write_toml(&deployment.get_config_path(id), &config)

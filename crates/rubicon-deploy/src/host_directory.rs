@@ -3,13 +3,12 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
+use rubicon_node::{OPENING_FILE, get_snapshot_path};
 use rubicon_types::{NodeId, ShardSet};
 
 use crate::{
     Deployment,
-    deployment::{
-        GENESIS_FILE, GENESIS_STATE_DIRECTORY, OPENING_FILE, TOPOLOGY_FILE, get_snapshot_path,
-    },
+    deployment::{GENESIS_FILE, GENESIS_STATE_DIRECTORY, TOPOLOGY_FILE},
     files,
 };
 

@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use rubicon_api::{is_key_file_exposed, read_key_file, write_key_file};
+use anyhow::Result;
+use rubicon_api::{read_key_file, write_key_file};
 use rubicon_master::derive_validator_keys;
-use rubicon_types::{Hash, PublicKey, SecretKey, ValidatorKeys};
+use rubicon_types::{Hash, SecretKey, ValidatorKeys};
 
 use crate::files;
 
@@ -70,20 +70,4 @@ pub(crate) fn store_key(path: &Path, key: &SecretKey) -> Result<()> {
         write_key_file(path, key)?;
     }
     Ok(())
-}
-
-pub(crate) fn read_node_key(path: &Path, expected: &PublicKey) -> Result<SecretKey> {
-    let key = read_key_file(path)?;
-    let path_text = path.display();
-    ensure!(
-        !is_key_file_exposed(path),
-        "other users can access {path_text}; run chmod 600 on it"
-    );
-    ensure!(
-        key.public_key() == *expected,
-        "{path_text} has the public key {}; expected {}",
-        Hash(key.public_key().0),
-        Hash(expected.0)
-    );
-    Ok(key)
 }

@@ -7,7 +7,7 @@
 mod admin;
 mod archivers;
 mod committees;
-mod config;
+mod confirmation;
 mod deployment;
 pub mod files;
 mod generate;
@@ -20,18 +20,20 @@ mod ports;
 mod process;
 mod spec;
 mod supervisor;
-mod usage;
 
-pub use admin::{AdminClient, FaultSettings, NodeStatus, ReplicaStatus, SliceFault};
+pub use admin::AdminClient;
 pub use committees::CommitteeRisk;
-pub use config::{LogFormat, NodeConfig, NodeSetup, RoleKind, TlsFiles};
-pub use deployment::{Deployment, FIRST_START_FILE, read_genesis};
+pub use confirmation::{confirm_local_start, confirm_start};
+pub use deployment::{Deployment, list_config_paths};
 pub use files::measure_directory_bytes;
 pub use generate::{OutputOptions, create_deployment};
 pub use hosts::{Host, HostList};
 pub use keys::{KeySource, create_node_key};
 pub use local::{LocalCluster, LocalOptions};
-pub use opening_state::OpeningAccounts;
+pub use opening_state::{ApplicationStates, OpeningAccounts};
+pub use rubicon_node::{
+    FaultSettings, NodeConfig, NodeSetup, NodeStatus, ProcessUsage, RoleKind, SliceFault,
+    read_resident_bytes,
+};
 pub use spec::{ChainSpec, read_limits_file};
 pub use supervisor::{ProcessFailure, Supervisor, SupervisorEvent, SupervisorOptions};
-pub use usage::{ProcessUsage, read_resident_bytes};

@@ -2,13 +2,15 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use rubicon_engine::{AccountOf, Application, ShardState};
 use rubicon_ledger::{Account, PaymentsState, TestAccounts};
-use rubicon_types::{Address, Hash, ShardId, ShardSet};
+use rubicon_node::get_snapshot_path;
+use rubicon_types::{AccountState, Address, Hash, Header, ShardId, ShardSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainSpec, deployment::get_snapshot_path, files};
+use crate::{ChainSpec, files};
 
 /// Test addresses derived per task.
 const CHUNK_LENGTH: u64 = 1 << 16;
@@ -39,10 +41,99 @@ impl From<&ChainSpec> for OpeningAccounts {
 }
 
 /// What the genesis records about a shard's opening state.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct OpeningState {
     pub state_root: Hash,
     pub account_count: u64,
     pub supply: u64,
+}
+
+/// The opening states, by shard, of a chain that runs an application other than payments.
+#[derive(Clone, Debug)]
+pub struct ApplicationStates(Vec<(OpeningState, Vec<u8>)>);
+
+impl ChainSpec {
+    /// Makes this a chain of the application `A`, whose only opening accounts are `accounts`. It has
+    /// no gateway or indexer, because those serve payments. Call it after setting `shard_count`.
+    pub fn with_accounts<A: Application>(
+        self,
+        accounts: impl IntoIterator<Item = (Address, AccountOf<A>)>,
+    ) -> Result<Self> {
+        self.validate()?;
+        let (mut by_shard, mut encoding) = (vec![Vec::new(); self.shard_count.into()], Vec::new());
+        for (address, account) in accounts {
+            encoding.clear();
+            account.write_to(&mut encoding);
+            ensure!(
+                encoding.len() as u64 <= A::MAX_ACCOUNT_BYTES,
+                "account {address} has {} bytes; MAX_ACCOUNT_BYTES is {}",
+                encoding.len(),
+                A::MAX_ACCOUNT_BYTES
+            );
+            by_shard[address.shard(self.shard_count).index()].push((address, account));
+        }
+        let states = (0..)
+            .map(ShardId)
+            .zip(by_shard)
+            .map(|(shard, accounts)| encode_state::<A>(shard, accounts));
+        Ok(Self {
+            application_states: Some(ApplicationStates(states.collect::<Result<_>>()?)),
+            gateway_count: 0,
+            indexer_count: 0,
+            ..self
+        })
+    }
+}
+
+fn encode_state<A: Application>(
+    shard: ShardId,
+    mut accounts: Vec<(Address, AccountOf<A>)>,
+) -> Result<(OpeningState, Vec<u8>)> {
+    accounts.sort_unstable_by_key(|(address, _)| *address);
+    let mut balances = accounts
+        .iter()
+        .map(|(_, account)| A::summarize_account(account).balance);
+    let supply = (balances.try_fold(0, u64::checked_add))
+        .with_context(|| format!("the balances of shard {shard} exceed {}", u64::MAX))?;
+    let state = ShardState::<A::Executor>::try_from_genesis_accounts(shard, accounts)?;
+    let mut snapshot = Vec::new();
+    state.capture_snapshot().write_to(&mut snapshot)?;
+    Ok((OpeningState::new(state.final_header(), supply), snapshot))
+}
+
+impl OpeningState {
+    fn new(header: &Header, supply: u64) -> Self {
+        Self {
+            state_root: header.state_root,
+            account_count: header.account_count,
+            supply,
+        }
+    }
+}
+
+impl ApplicationStates {
+    /// Fails if `spec` has another shard count, or also has accounts of the payments application.
+    pub(crate) fn validate(&self, spec: &ChainSpec) -> Result<()> {
+        ensure!(
+            self.0.len() == usize::from(spec.shard_count),
+            "shard_count is {}; with_accounts was called for {} shards",
+            spec.shard_count,
+            self.0.len()
+        );
+        ensure!(
+            spec.test_account_count == 0 && spec.opening_balances.is_empty(),
+            "test_account_count and opening_balances apply only to the payments application"
+        );
+        Ok(())
+    }
+
+    fn write_snapshots(&self, shards: ShardSet, directory: &Path) -> Result<()> {
+        shards.iter().try_for_each(|shard| {
+            files::write_atomically(&get_snapshot_path(directory, shard), |writer| {
+                writer.write_all(&self.0[shard.index()].1)
+            })
+        })
+    }
 }
 
 /// Builds the states of `built_shards`, and writes the snapshots of `written_shards` to `directory`.
@@ -52,6 +143,10 @@ pub(crate) fn build_opening_states(
     written_shards: ShardSet,
     directory: &Path,
 ) -> Result<Vec<Option<OpeningState>>> {
+    if let Some(states) = &spec.application_states {
+        states.write_snapshots(written_shards, directory)?;
+        return Ok(states.0.iter().map(|(state, _)| Some(*state)).collect());
+    }
     let chunks = derive_test_addresses(spec, built_shards);
     let test_balance = spec.get_test_account_balance();
     let build_shard = |shard: ShardId| {
@@ -127,9 +222,6 @@ fn build_state(
     if let Some(path) = snapshot_path {
         files::write_atomically(path, |writer| state.capture_snapshot().write_to(writer))?;
     }
-    Ok(OpeningState {
-        state_root: state.final_header().state_root,
-        account_count: state.final_header().account_count,
-        supply: balances.iter().map(|&(_, balance)| balance).sum(),
-    })
+    let supply = balances.iter().map(|&(_, balance)| balance).sum();
+    Ok(OpeningState::new(state.final_header(), supply))
 }

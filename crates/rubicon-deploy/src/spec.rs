@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rubicon_types::{Address, EpochConfig, Limits, MAX_SHARDS, VoteScheme};
 
-use crate::{KeySource, files};
+use crate::{ApplicationStates, KeySource, files};
 
 /// Ed25519 lists cost less CPU than BLS aggregates, but above this committee size they add over
 /// 90 KB to a master block of 64 shards. See `journal/shard-certificates.md`.
@@ -63,6 +63,8 @@ pub struct ChainSpec {
     pub test_account_balance: Option<u64>,
     /// Further funded accounts.
     pub opening_balances: Vec<(Address, u64)>,
+    /// The accounts of another application than payments; see [`with_accounts`](Self::with_accounts).
+    pub application_states: Option<ApplicationStates>,
 }
 
 impl ChainSpec {
@@ -91,6 +93,7 @@ impl ChainSpec {
             test_account_count: 0,
             test_account_balance: None,
             opening_balances: Vec::new(),
+            application_states: None,
         }
     }
 
@@ -177,7 +180,7 @@ impl ChainSpec {
             supply <= MAX_SUPPLY.into(),
             "the total supply is {supply}; the limit is {MAX_SUPPLY}"
         );
-        Ok(())
+        (self.application_states.iter()).try_for_each(|states| states.validate(self))
     }
 }
 

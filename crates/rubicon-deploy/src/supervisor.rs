@@ -15,13 +15,11 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::{Mutex, MutexGuard};
+use rubicon_node::resolve_listen_address;
 use rubicon_types::{NodeEntry, NodeId};
 use rustix::process::Signal;
 
-use crate::{
-    AdminClient, Deployment, NodeConfig, ProcessUsage, RoleKind, config::resolve_listen_address,
-    files, process::Process,
-};
+use crate::{AdminClient, Deployment, NodeConfig, ProcessUsage, RoleKind, files, process::Process};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const READY_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);

@@ -16,7 +16,7 @@ pub type AccountOf<A> = <<A as Application>::Executor as Executor>::Account;
 /// Decoding and signatures decide whether a block is valid. The other methods only guide an honest
 /// owner's mempool, so the executor must enforce expiry, sequence numbers, authorization and fees
 /// itself.
-pub trait Application: Sized + Send + Sync + 'static {
+pub trait Application: Clone + Send + Sync + 'static {
     /// Applies this application's messages to its accounts.
     type Executor: Executor;
 
@@ -55,7 +55,7 @@ pub trait Application: Sized + Send + Sync + 'static {
     }
 
     /// Whether each of `externals` is signed by the keys that it names. It runs ahead of the block
-    /// and without state; [`read_sender`](Self::read_sender) and the executor decide whether those
+    /// and without state; [`is_authorized`](Self::is_authorized) and the executor decide whether those
     /// keys may act for the sender.
     fn verify_signatures<'a>(externals: impl Iterator<Item = &'a ExternalOf<Self>>) -> bool;
 
@@ -88,8 +88,25 @@ pub trait Application: Sized + Send + Sync + 'static {
     /// What `external` takes from its sender's balance.
     fn compute_debit(executor: &Self::Executor, external: &ExternalOf<Self>) -> Debit;
 
+    /// Reads the fields of `account` that admission and the API use.
+    fn summarize_account(account: &AccountOf<Self>) -> AccountSummary;
+
+    /// Whether the keys that signed `_external` may act for `_account`, its sender. The default
+    /// suits an application in which the address is the key.
+    fn is_authorized(_account: &AccountOf<Self>, _external: &ExternalOf<Self>) -> bool {
+        true
+    }
+
     /// Reads what admission needs from `account`, the sender of `external`.
-    fn read_sender(account: &AccountOf<Self>, external: &ExternalOf<Self>) -> SenderStatus;
+    #[inline]
+    fn read_sender(account: &AccountOf<Self>, external: &ExternalOf<Self>) -> SenderStatus {
+        let summary = Self::summarize_account(account);
+        SenderStatus {
+            next_sequence: summary.next_sequence,
+            balance: summary.balance,
+            is_authorized: Self::is_authorized(account, external),
+        }
+    }
 
     /// What the outcome code of an external means. It is also called with the engine's own codes.
     fn classify_outcome(outcome: u8) -> OutcomeClass;
@@ -146,6 +163,17 @@ pub struct Debit {
     pub fee: u64,
     /// The amount that it pays if it succeeds, including `fee`.
     pub total: u64,
+}
+
+/// The fields that the accounts of every application have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccountSummary {
+    /// The lowest unused sequence number.
+    pub next_sequence: u64,
+    /// The amount that covers [`Debit`]s.
+    pub balance: u64,
+    /// Whether the account refuses internal messages.
+    pub is_closed: bool,
 }
 
 /// A sender's account, as admission sees it for one external.

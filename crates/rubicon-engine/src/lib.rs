@@ -26,8 +26,8 @@ mod v1;
 mod workers;
 
 pub use application::{
-    AccountOf, Application, Debit, EngineOf, ExternalOf, ExternalSummary, OutcomeClass,
-    RuleViolation, SenderStatus,
+    AccountOf, AccountSummary, Application, Debit, EngineOf, ExternalOf, ExternalSummary,
+    OutcomeClass, RuleViolation, SenderStatus,
 };
 pub use block::{Block, BlockInputs, Credit};
 pub use engine::Engine;

@@ -6,11 +6,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_archive::{History, OpeningStateLoader};
+use rubicon_archive::OpeningStateLoader;
 use rubicon_ledger::PaymentsState;
 use rubicon_types::{Address, Header, encode};
 
 use crate::{
+    History,
     database::{Database, Row},
     error::Result,
     keys::{AccountIndex, Location, encode_index_key},

@@ -4,13 +4,13 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use rubicon_api::{Code, proto::ExportedBlock};
-use rubicon_archive::{ArchiveError, ArchivedMasterBlock, History};
+use rubicon_archive::{ArchiveError, ArchivedMasterBlock};
 use rubicon_types::{
     Address, BlockTrace, Header, Message, ShardId, TraceEvent, TracedSource, encode,
 };
 
 use crate::{
-    IndexerError,
+    History, IndexerError,
     error::Result,
     inbound::{Inbound, limit_caches},
     rows::BlockHead,

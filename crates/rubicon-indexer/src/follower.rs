@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rubicon_archive::History;
 use rubicon_ledger::Payments;
 use rubicon_types::{ShardId, encode};
 
 use crate::{
+    History,
     checkpoints::Checkpoints,
     database::Database,
     error::Result,

@@ -5,14 +5,13 @@ use std::{
     sync::Arc,
 };
 
-use rubicon_archive::History;
 use rubicon_engine::{BlockError, InboundQueue, InboundSlice, PlanError, Segment, SliceContent};
 use rubicon_ledger::{Payments, PaymentsBlock, PaymentsEngine};
 use rubicon_types::{BlockTrace, Hash, Message, QueueKey, ShardId, ShardSet};
 use tokio::task::spawn_blocking;
 
 use crate::{
-    IndexerError,
+    History, IndexerError,
     error::Result,
     rows::BlockHead,
     source::{LoadedBlock, LoadedMasterBlock},

@@ -11,13 +11,13 @@ use std::{
     time::Duration,
 };
 
-use rubicon_archive::{History, OpeningStateLoader};
+use rubicon_archive::OpeningStateLoader;
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, ShardSet};
 use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
-    IndexerError,
+    History, IndexerError,
     balances::{maintain_anchors, write_opening_anchors},
     database::Database,
     error::Result,

@@ -40,3 +40,6 @@ mod v1;
 
 pub use error::IndexerError;
 pub use indexer::{Indexer, IndexerConfig};
+
+type ArchiveReader = rubicon_archive::ArchiveReader<rubicon_ledger::PaymentsApplication>;
+type History = rubicon_archive::History<rubicon_ledger::PaymentsApplication>;

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, future::RemoteHandle};
-use rubicon_archive::{ArchivedMasterBlock, History};
+use rubicon_archive::ArchivedMasterBlock;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::spawn_blocking,
 };
 
 use crate::{
+    History,
     error::Result,
     inbound::{InboundSegment, split_segments},
     retention::find_start_height,

@@ -1,8 +1,7 @@
 //! The retention window, which is measured in chain time.
 
-use rubicon_archive::ArchiveReader;
-
 use crate::{
+    ArchiveReader,
     error::Result,
     keys::encode_block_prefix,
     reader::{Order, Reader},

@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use rubicon_archive::{ArchivedMasterBlock, History};
+use rubicon_archive::ArchivedMasterBlock;
 use rubicon_ledger::{PaymentsBlock, SignedPayment};
 use rubicon_types::{Header, QueueDiff};
 
-use crate::{rows::BlockHead, v1};
+use crate::{History, rows::BlockHead, v1};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 

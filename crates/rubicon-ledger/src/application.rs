@@ -1,7 +1,7 @@
 //! Payments as an application of a node.
 
 use bytes::Bytes;
-use rubicon_engine::{Application, Debit, OutcomeClass, RuleViolation, SenderStatus};
+use rubicon_engine::{AccountSummary, Application, Debit, OutcomeClass, RuleViolation};
 use rubicon_types::{Address, DecodeError, EpochConfig, Hash};
 
 use crate::{
@@ -15,7 +15,7 @@ pub struct PaymentsApplication;
 impl Application for PaymentsApplication {
     type Executor = Payments;
 
-    const MAX_ACCOUNT_BYTES: u64 = 128;
+    const MAX_ACCOUNT_BYTES: u64 = 96;
 
     fn create_executor(&self, config: &EpochConfig) -> Payments {
         Payments::new(config)
@@ -73,12 +73,11 @@ impl Application for PaymentsApplication {
     }
 
     #[inline]
-    fn read_sender(account: &Account, _payment: &SignedPayment) -> SenderStatus {
-        SenderStatus {
+    fn summarize_account(account: &Account) -> AccountSummary {
+        AccountSummary {
             next_sequence: account.next_sequence,
             balance: account.balance,
-            // The address is the key.
-            is_authorized: true,
+            is_closed: account.is_closed(),
         }
     }
 

@@ -10,15 +10,15 @@ use axum::{
     routing::{get, post},
 };
 use metrics_exporter_prometheus::PrometheusHandle;
-use rubicon_deploy::{
-    FaultSettings, NodeSetup, NodeStatus, ProcessUsage, ReplicaStatus, RoleKind, SliceFault,
-    measure_directory_bytes,
-};
 use rubicon_listener::{Acceptor, PortConfig, bind_listener};
 use rubicon_runtime::Runtime;
 use rubicon_types::Hash;
 
-use crate::{Node, disk_space::check_disk_space, lifecycle::ReadinessCheck, telemetry};
+use crate::{
+    FaultSettings, Node, NodeSetup, NodeStatus, ProcessUsage, ReplicaStatus, RoleKind, SliceFault,
+    disk_space::check_disk_space, files::measure_directory_bytes, lifecycle::ReadinessCheck,
+    telemetry,
+};
 
 /// How often recorded samples are folded into their histograms, which bounds their memory.
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);

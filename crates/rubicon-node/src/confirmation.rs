@@ -2,57 +2,15 @@
 
 use std::{fs, io, path::Path, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
-use rubicon_archive::{Archive, ArchiveReader};
+use anyhow::{Context, Result};
 use rubicon_consensus::StoredHeights;
-use rubicon_deploy::{Deployment, FIRST_START_FILE, NodeConfig, RoleKind};
 use rubicon_store::{CONFIRMATION_FILE, FileDisk, Store};
-use rubicon_types::{Genesis, Hash, NodeId, Role, compute_quorum};
+use rubicon_types::Hash;
 
-/// Confirms the current or next start of each validator among `nodes`. Returns their number.
-pub fn confirm_start(deployment: &Deployment, nodes: &[NodeId]) -> Result<usize> {
-    let validators = (nodes.iter()).filter(|&&node| runs_consensus(deployment, node));
-    validators.clone().try_for_each(|&node| {
-        write_confirmation(&NodeConfig::load(&deployment.get_config_path(node))?.data_directory)
-    })?;
-    Ok(validators.count())
-}
+use crate::{NodeConfig, RoleKind};
 
-/// Confirms the start of a stopped chain of which this machine has every data directory.
-///
-/// # Errors
-///
-/// Fails unless over a third of the validators hold the newest final block of any log or archive.
-/// Every quorum then includes one of them, and continues from that block.
-pub fn confirm_local_start(deployment: &Deployment) -> Result<()> {
-    let chain_id = deployment.genesis.compute_chain_id();
-    let nodes: Vec<_> = deployment.topology.iter().map(|(node, _)| node).collect();
-    let (mut final_height, mut validator_heights) = (0, Vec::new());
-    for &node in &nodes {
-        let config_path = deployment.get_config_path(node);
-        let config = NodeConfig::load(&config_path)?;
-        let heights = read_heights(&config, chain_id)?;
-        final_height =
-            final_height.max(read_archived_height(&config, &deployment.genesis).unwrap_or(0));
-        final_height = final_height.max(heights.unwrap_or_default().final_height);
-        if runs_consensus(deployment, node) {
-            let is_unstarted = config_path.with_file_name(FIRST_START_FILE).exists();
-            validator_heights.push(heights.or(is_unstarted.then(StoredHeights::default)));
-        }
-    }
-    let validator_count = validator_heights.len();
-    let holder_count = (validator_heights.iter().flatten())
-        .filter(|heights| heights.notarized_height >= final_height)
-        .count();
-    ensure!(
-        holder_count > validator_count - compute_quorum(validator_count),
-        "only {holder_count} of {validator_count} validators in {} hold the newest final master \
-         block, at height {final_height}. The others were wiped or restored, and starting them \
-         could fork the chain; put back their newest data, or run `rubicon recover`",
-        deployment.directory.display()
-    );
-    confirm_start(deployment, &nodes).map(drop)
-}
+/// The file, beside a validator's configuration, that allows one start from an empty data directory.
+pub const FIRST_START_FILE: &str = "first_start";
 
 /// Deletes the file with which `rubicon genesis` allows one start from an empty data directory,
 /// and confirms that start.
@@ -69,12 +27,8 @@ pub(crate) fn consume_first_start(config_path: &Path, data_directory: &Path) -> 
     Ok(())
 }
 
-fn runs_consensus(deployment: &Deployment, node: NodeId) -> bool {
-    let role = &deployment.topology.nodes[node.index()].role;
-    matches!(role, Role::Verifier { runs_consensus, .. } if *runs_consensus)
-}
-
-fn write_confirmation(data_directory: &Path) -> Result<()> {
+/// Confirms the current or next start of the validator with `data_directory`.
+pub fn write_confirmation(data_directory: &Path) -> Result<()> {
     let path = data_directory.join(CONFIRMATION_FILE);
     (fs::create_dir_all(data_directory).and_then(|()| fs::write(&path, "")))
         .with_context(|| format!("cannot write {}", path.display()))
@@ -89,7 +43,8 @@ fn open_log(data_directory: &Path) -> Result<Option<FileDisk>> {
     Ok(rubicon_store::contains_log(&disk)?.then_some(disk))
 }
 
-fn read_heights(config: &NodeConfig, chain_id: Hash) -> Result<Option<StoredHeights>> {
+/// The master heights in the log of the process with `config`, if it has a log.
+pub fn read_stored_heights(config: &NodeConfig, chain_id: Hash) -> Result<Option<StoredHeights>> {
     if !matches!(config.role, RoleKind::Collator | RoleKind::Verifier) {
         return Ok(None);
     }
@@ -99,14 +54,4 @@ fn read_heights(config: &NodeConfig, chain_id: Hash) -> Result<Option<StoredHeig
     let (_, records) = Store::open_read_only(Arc::new(disk), chain_id)
         .with_context(|| format!("cannot open {}", config.data_directory.display()))?;
     Ok(Some(StoredHeights::new(&records)))
-}
-
-/// Returns `None` if the archive is unreadable, which must not keep the chain from starting.
-fn read_archived_height(config: &NodeConfig, genesis: &Genesis) -> Option<u64> {
-    let archive_config = (config.archive.as_ref()).filter(|_| config.role == RoleKind::Archiver)?;
-    tokio::runtime::Runtime::new().ok()?.block_on(async {
-        let archive = Archive::open(archive_config, genesis.compute_chain_id()).ok()?;
-        let reader = ArchiveReader::new(archive, Arc::new(genesis.clone()));
-        reader.read_progress().await.ok()?.into_iter().max()
-    })
 }

@@ -1,22 +1,35 @@
 //! Assembles a process of the chain from its parts.
 //!
 //! [`Node`] is a collator or verifier on any runtime, network and disk, so the simulator runs it
-//! too. [`run_process`] runs any role from its configuration file, with real sockets and files.
+//! too. [`NodeBuilder`] runs a role from its configuration file, with real sockets and files.
 
 mod admin;
-mod api;
+mod admin_bodies;
+mod archiver;
+mod builder;
+mod chain_files;
 mod clock_fault;
+mod config;
 mod confirmation;
 mod disk_space;
-mod history;
+pub mod files;
 mod lifecycle;
 mod memory;
 mod node;
+mod ports;
 mod process;
 mod replay;
 mod telemetry;
+mod usage;
 
-pub use confirmation::{confirm_local_start, confirm_start};
+pub use admin_bodies::{FaultSettings, NodeStatus, ReplicaStatus, SliceFault};
+pub use builder::NodeBuilder;
+pub use chain_files::{
+    OPENING_FILE, check_topology, get_snapshot_path, read_genesis, read_topology,
+};
+pub use config::{LogFormat, NodeConfig, NodeSetup, RoleKind, TlsFiles, resolve_listen_address};
+pub use confirmation::{FIRST_START_FILE, read_stored_heights, write_confirmation};
+pub use lifecycle::Service;
 pub use node::{EpochEnded, Node, NodeParts};
-pub use process::run_process;
 pub use replay::replay_block;
+pub use usage::{ProcessUsage, read_resident_bytes};

@@ -11,7 +11,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use crate::{
     EpochEnded, Node,
     admin::{Admin, serve_admin},
-    api::reload_certificate,
+    ports::reload_certificate,
 };
 
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -20,14 +20,42 @@ const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) type ReadinessCheck = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
 
 /// A started role.
-pub(crate) struct Service {
-    /// Makes the role's buffered work durable before the process stops.
-    pub flush: Option<BoxFuture<'static, ()>>,
-    pub node: Option<Node>,
-    pub api: Option<Acceptor>,
-    pub check_readiness: ReadinessCheck,
-    /// Serves until the role fails.
-    pub task: BoxFuture<'static, Result<()>>,
+pub struct Service {
+    flush: Option<BoxFuture<'static, ()>>,
+    pub(crate) node: Option<Node>,
+    pub(crate) api: Option<Acceptor>,
+    check_readiness: ReadinessCheck,
+    task: BoxFuture<'static, Result<()>>,
+}
+
+impl Service {
+    /// A role that serves until `task` ends. `check_readiness` fails with the reason that it is not ready.
+    pub fn new(
+        task: impl Future<Output = Result<()>> + Send + 'static,
+        check_readiness: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            flush: None,
+            node: None,
+            api: None,
+            check_readiness: Arc::new(check_readiness),
+            task: Box::pin(task),
+        }
+    }
+
+    /// Adds the API port, whose open requests are answered before the process stops.
+    #[must_use]
+    pub fn with_api(mut self, api: Acceptor) -> Self {
+        self.api = Some(api);
+        self
+    }
+
+    /// Adds `flush`, which makes the role's buffered work durable before the process stops.
+    #[must_use]
+    pub fn with_flush(mut self, flush: impl Future<Output = ()> + Send + 'static) -> Self {
+        self.flush = Some(Box::pin(flush));
+        self
+    }
 }
 
 struct Signals {

@@ -9,8 +9,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rubicon_deploy::{NodeConfig, read_resident_bytes};
 use sysinfo::System;
+
+use crate::{NodeConfig, read_resident_bytes};
 
 const CHUNK_BYTES: usize = 4 << 20;
 /// The longest that growing may take, and so delay a first start.

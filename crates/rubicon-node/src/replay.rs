@@ -1,32 +1,25 @@
-//! Opens the data directories under a deployment's or a node's directory for an offline replay.
+//! Opens the data directories of some nodes for an offline replay.
 
-use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use rubicon_deploy::{Deployment, NodeConfig, RoleKind, read_genesis};
 use rubicon_engine::SlotPool;
 use rubicon_master::FinalityVerifier;
 use rubicon_replica::{ReplayReport, StoredChain};
 use rubicon_store::{FileDisk, Store};
 use rubicon_types::ShardId;
 
-use crate::process::create_genesis_loader;
-
-const CONFIG_FILE: &str = "config.toml";
+use crate::{NodeConfig, RoleKind, read_genesis};
 
 /// Rebuilds the final block of `shard` at `height` on `thread_count` threads, and compares its
 /// bytes with the stored ones. The nodes may be running.
 pub async fn replay_block(
-    directory: &Path,
+    config_paths: &[PathBuf],
     shard: ShardId,
     height: u64,
     thread_count: usize,
 ) -> Result<ReplayReport> {
-    let configs = list_configs(directory)?
+    let configs = config_paths
         .iter()
         .map(|path| NodeConfig::load(path))
         .collect::<Result<Vec<_>>>()?;
@@ -46,7 +39,7 @@ pub async fn replay_block(
         genesis,
         stores: Vec::new(),
         master_blocks: BTreeMap::new(),
-        load_genesis_state: create_genesis_loader(first_config.clone()),
+        load_genesis_state: first_config.create_genesis_loader(),
     };
     let holds_shards = |config: &&NodeConfig| {
         matches!(config.role, RoleKind::Collator | RoleKind::Verifier)
@@ -69,27 +62,4 @@ pub async fn replay_block(
     Ok(chain
         .replay_block(shard, height, Some(&SlotPool::new(thread_count, || {})?))
         .await?)
-}
-
-/// The configuration files of the nodes in `directory`: a deployment, a node's directory or its data directory.
-fn list_configs(directory: &Path) -> Result<Vec<PathBuf>> {
-    if Deployment::exists(directory) {
-        let deployment = Deployment::open(directory)?;
-        let paths = deployment
-            .topology
-            .iter()
-            .map(|(node, _)| deployment.get_config_path(node));
-        return Ok(paths.filter(|path| path.is_file()).collect());
-    }
-    let candidates = [
-        directory.join(CONFIG_FILE),
-        directory.join("..").join(CONFIG_FILE),
-    ];
-    let path = candidates.into_iter().find(|path| path.is_file());
-    Ok(vec![path.with_context(|| {
-        format!(
-            "{} is not a devnet's or a node's directory",
-            directory.display()
-        )
-    })?])
 }

@@ -5,12 +5,14 @@ use std::io::IsTerminal;
 use anyhow::Result;
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
-use rubicon_deploy::{LogFormat, NodeStatus, read_resident_bytes};
 use rubicon_types::Progress;
 use sysinfo::System;
 use tracing_subscriber::EnvFilter;
 
-use crate::{Node, admin::Admin, disk_space::measure_disk_space, memory::measure_memory_usage};
+use crate::{
+    LogFormat, Node, NodeStatus, admin::Admin, disk_space::measure_disk_space,
+    memory::measure_memory_usage, read_resident_bytes,
+};
 
 const DURATION_BUCKETS_S: &[f64] = &[
     0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.45, 0.6, 1.2, 2.4,

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveError, ArchiveReader, ArchivedMasterBlock};
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
 use rubicon_engine::Block;
-use rubicon_ledger::{Payments, PaymentsEngine};
+use rubicon_ledger::{Payments, PaymentsApplication, PaymentsEngine};
 use rubicon_master::{FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
 use rubicon_replica::{ShardStore, protocol::ProvenSlice};
 use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
@@ -73,7 +73,7 @@ pub struct Sources {
     pub(crate) chain_id: Hash,
     pub(crate) finality: FinalityVerifier,
     pub(crate) directories: Vec<DataDirectory>,
-    pub(crate) archive: Option<ArchiveReader>,
+    pub(crate) archive: Option<ArchiveReader<PaymentsApplication>>,
     /// For each shard, the master height up to which it is archived.
     pub(crate) archive_progress: Vec<u64>,
     /// The local configurations, which locate the opening states.
@@ -120,7 +120,8 @@ impl Sources {
         let archive = archive
             .map(|config| Archive::open(&config, chain_id))
             .transpose()?;
-        let archive = archive.map(|archive| ArchiveReader::new(archive, genesis.clone()));
+        let archive = archive
+            .map(|archive| ArchiveReader::new(PaymentsApplication, archive, genesis.clone()));
         let mut directories = paths
             .iter()
             .map(|path| DataDirectory::open(path, &genesis))
@@ -236,7 +237,7 @@ impl Sources {
     /// error: it must not make a recovery choose an older state.
     pub(crate) async fn read_archive<T: Default>(
         &self,
-        read: impl AsyncFnOnce(&ArchiveReader) -> Result<T, ArchiveError>,
+        read: impl AsyncFnOnce(&ArchiveReader<PaymentsApplication>) -> Result<T, ArchiveError>,
     ) -> Result<T> {
         let Some(archive) = &self.archive else {
             return Ok(T::default());

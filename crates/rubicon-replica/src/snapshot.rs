@@ -212,8 +212,9 @@ fn is_useful(shard: &Shard, height: u64) -> bool {
 }
 
 async fn download_snapshot(shard: &Shard, peer: NodeId) -> Option<Vec<u8>> {
-    let max_bytes =
-        compute_max_snapshot_bytes(shard.read_master_entry(|entry| entry.header.account_count));
+    let max_bytes = compute_max_snapshot_bytes::<rubicon_ledger::PaymentsApplication>(
+        shard.read_master_entry(|entry| entry.header.account_count),
+    );
     let (mut bytes, mut height) = (Vec::new(), None);
     loop {
         let request = Request::Snapshot {

@@ -11,6 +11,7 @@ mod interruption;
 mod json_log;
 mod output;
 mod payment_record;
+mod roles;
 mod send_arguments;
 mod spreadsheet;
 mod state_directory;

@@ -15,6 +15,7 @@ use std::{
 use common::{TIMEOUT, create_command, parse_json, run_command};
 use rubicon_archive::{Archive, ArchiveReader};
 use rubicon_deploy::{Deployment, NodeConfig, Supervisor, SupervisorOptions};
+use rubicon_ledger::PaymentsApplication;
 use rubicon_types::{Address, NodeId};
 use tempfile::TempDir;
 
@@ -93,7 +94,10 @@ fn open_exports(deployment: &Deployment) -> Vec<TcpStream> {
 }
 
 /// The balance of `address` in the newest state that the archive alone determines.
-async fn read_archived_balance(reader: &ArchiveReader, address: &Address) -> Option<u64> {
+async fn read_archived_balance(
+    reader: &ArchiveReader<PaymentsApplication>,
+    address: &Address,
+) -> Option<u64> {
     let height = reader.read_progress().await.unwrap().into_iter().min()?;
     let (_, master_state) = reader.read_checkpoint(height).await.unwrap()?;
     let header = &master_state.shards[address.shard(2).index()].header;
@@ -190,7 +194,11 @@ fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
         deployment.genesis.compute_chain_id(),
     )
     .unwrap();
-    let reader = ArchiveReader::new(archive, Arc::new(deployment.genesis.clone()));
+    let reader = ArchiveReader::new(
+        PaymentsApplication,
+        archive,
+        Arc::new(deployment.genesis.clone()),
+    );
     let balance = tokio::runtime::Runtime::new()
         .unwrap()
         .block_on(read_archived_balance(&reader, &payee));

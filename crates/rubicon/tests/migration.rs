@@ -230,7 +230,7 @@ fn quorum_keeps_a_block_that_only_the_absent_validator_knows_as_final() {
         .into_iter()
         .filter(|node| *node != late)
     {
-        rubicon_node::confirm_start(supervisor.deployment(), &[node]).unwrap();
+        rubicon_deploy::confirm_start(supervisor.deployment(), &[node]).unwrap();
         supervisor.start_node(node).unwrap();
     }
     let is_ready = |node: NodeId| {

@@ -6,6 +6,7 @@ mod writer;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use rubicon_engine::Application;
 use rubicon_network::Network;
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, Role, ShardId, ShardSet, Topology, encode};
@@ -31,11 +32,11 @@ pub type OpeningStateLoader = Arc<dyn Fn(ShardId) -> Option<Bytes> + Send + Sync
 
 /// A running archiver. Cloning is cheap.
 #[derive(Clone)]
-pub struct Archiver {
+pub struct Archiver<A> {
     runtime: Runtime,
     network: Network,
     topology: Arc<Topology>,
-    history: History,
+    history: History<A>,
     shards: ShardSet,
     load_opening_state: OpeningStateLoader,
     status: watch::Sender<Status>,
@@ -53,9 +54,10 @@ struct Status {
     has_stopped: bool,
 }
 
-impl Archiver {
+impl<A: Application> Archiver<A> {
     /// Starts to archive the shards that `topology` assigns to the local process of `network`.
     pub fn start(
+        application: A,
         runtime: Runtime,
         network: Network,
         genesis: Arc<Genesis>,
@@ -71,6 +73,7 @@ impl Archiver {
         let archiver = Self {
             shards: topology.list_archived_shards(network.local_id(), genesis.shard_count()),
             history: History::new(
+                application,
                 runtime.clone(),
                 network.clone(),
                 genesis,

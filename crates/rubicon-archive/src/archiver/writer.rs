@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
-use rubicon_ledger::PaymentsState;
+use rubicon_engine::{Application, ShardState};
 use rubicon_master::MasterState;
 use rubicon_runtime::Priority;
 use rubicon_types::{Header, ShardId};
@@ -24,8 +24,8 @@ use crate::{
 const MAX_CONCURRENT_WRITES: usize = 16;
 
 /// After an error it is dropped, and a new one resumes from the archive, as after a crash.
-pub(super) struct EpochWriter<'a> {
-    archiver: &'a Archiver,
+pub(super) struct EpochWriter<'a, A> {
+    archiver: &'a Archiver<A>,
     buffer: Buffer,
     master_writer: StreamWriter,
     shard_writers: BTreeMap<ShardId, StreamWriter>,
@@ -33,9 +33,9 @@ pub(super) struct EpochWriter<'a> {
     state: Option<Arc<MasterState>>,
 }
 
-impl<'a> EpochWriter<'a> {
+impl<'a, A: Application> EpochWriter<'a, A> {
     /// Resumes where the archive ends for the archiver's shards.
-    pub async fn resume(archiver: &'a Archiver) -> Result<Self> {
+    pub async fn resume(archiver: &'a Archiver<A>) -> Result<Self> {
         let reader = archiver.history.reader();
         let progress = reader.merge_markers(archiver.shards).await?;
         reader.write_epoch_starts().await?;
@@ -192,7 +192,7 @@ impl<'a> EpochWriter<'a> {
                 history.reader().genesis().get_header(shard),
             );
             let is_valid = move |bytes: &[u8]| {
-                PaymentsState::from_snapshot(bytes)
+                ShardState::<A::Executor>::from_snapshot(bytes)
                     .is_ok_and(|state| *state.final_header() == header)
             };
             let Some(bytes) = runtime
@@ -224,7 +224,11 @@ impl<'a> EpochWriter<'a> {
 }
 
 /// Fetches the first master block from `height`, with the shard blocks that `start` lacks.
-async fn fetch_blocks(history: &History, start: &ArchiveProgress, height: u64) -> FetchedBlocks {
+async fn fetch_blocks<A: Application>(
+    history: &History<A>,
+    start: &ArchiveProgress,
+    height: u64,
+) -> FetchedBlocks {
     let master_block = history.wait_for_next_master_block(height).await;
     let is_needed = |header: &&Header| {
         start

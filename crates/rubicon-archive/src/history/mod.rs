@@ -20,8 +20,7 @@ use std::{
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_engine::Block;
-use rubicon_ledger::Payments;
+use rubicon_engine::{Application, Block};
 use rubicon_master::FinalityVerifier;
 use rubicon_network::Network;
 use rubicon_runtime::{Priority, Runtime};
@@ -49,12 +48,12 @@ const V1_LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reads and verifies final blocks, retrying until it has them. Cloning is cheap.
 #[derive(Clone)]
-pub struct History(Arc<Shared>);
+pub struct History<A>(Arc<Shared<A>>);
 
-struct Shared {
+struct Shared<A> {
     runtime: Runtime,
     topology: Arc<Topology>,
-    reader: ArchiveReader,
+    reader: ArchiveReader<A>,
     peers: Peers,
     /// The blocks of the last response from a replica.
     master_blocks: Mutex<BTreeMap<u64, Arc<ArchivedMasterBlock>>>,
@@ -73,10 +72,11 @@ struct Search<'a> {
     is_v1: bool,
 }
 
-impl History {
+impl<A: Application> History<A> {
     /// Creates the history of the local process of `network`, an archiver or indexer. Without an
     /// `archive`, it reads the archive through the archivers.
     pub fn new(
+        application: A,
         runtime: Runtime,
         network: Network,
         genesis: Arc<Genesis>,
@@ -95,7 +95,7 @@ impl History {
             .iter()
             .map(|_| AtomicBool::new(false))
             .collect();
-        let reader = ArchiveReader::new(archive, genesis);
+        let reader = ArchiveReader::new(application, archive, genesis);
         Self(Arc::new(Shared {
             peers: Peers::new(runtime.clone(), network, reader.verifier().clone()),
             runtime,
@@ -109,7 +109,7 @@ impl History {
     }
 
     /// The reader of the archive alone. Its calls do not retry.
-    pub fn reader(&self) -> &ArchiveReader {
+    pub fn reader(&self) -> &ArchiveReader<A> {
         &self.0.reader
     }
 
@@ -169,7 +169,7 @@ impl History {
     }
 
     /// The block with the final `header`. `None` if it is lost.
-    pub async fn fetch_shard_block(&self, header: &Header) -> Option<Arc<Block<Payments>>> {
+    pub async fn fetch_shard_block(&self, header: &Header) -> Option<Arc<Block<A::Executor>>> {
         Some(self.fetch_encoded_block(header).await?.1)
     }
 
@@ -177,7 +177,7 @@ impl History {
     pub(crate) async fn fetch_encoded_block(
         &self,
         header: &Header,
-    ) -> Option<(Bytes, Arc<Block<Payments>>)> {
+    ) -> Option<(Bytes, Arc<Block<A::Executor>>)> {
         let read_archive = || async {
             match self.reader().read_encoded_block(header).await? {
                 Some(bytes) => self.verify_shard_block(header, bytes).await.map(Some),
@@ -212,16 +212,16 @@ impl History {
     }
 
     /// Returns the requested data, or if it is lost, the lowest height above it that a replica has.
-    async fn search_sources<R: BorshDeserialize, T, V, A>(
+    async fn search_sources<R: BorshDeserialize, T, V, F>(
         &self,
         search: Search<'_>,
         list_holders: impl Fn() -> Holders,
         verify: impl Fn(R) -> V,
-        read_archive: impl Fn() -> A,
+        read_archive: impl Fn() -> F,
     ) -> Result<T, u64>
     where
         V: Future<Output = Result<T>>,
-        A: Future<Output = Result<Option<T>>>,
+        F: Future<Output = Result<Option<T>>>,
     {
         let runtime = &self.0.runtime;
         let mut should_read_archive = search.is_archived.load(Ordering::Relaxed);
@@ -304,7 +304,7 @@ impl History {
         }
     }
 
-    async fn retry_archive<T, A: Future<Output = Result<T>>>(&self, read: impl Fn() -> A) -> T {
+    async fn retry_archive<T, F: Future<Output = Result<T>>>(&self, read: impl Fn() -> F) -> T {
         loop {
             match read().await {
                 Ok(value) => return value,
@@ -353,7 +353,7 @@ impl History {
         &self,
         header: &Header,
         bytes: Bytes,
-    ) -> Result<(Bytes, Arc<Block<Payments>>)> {
+    ) -> Result<(Bytes, Arc<Block<A::Executor>>)> {
         let (reader, header) = (self.reader().clone(), header.clone());
         let decode = move || {
             reader

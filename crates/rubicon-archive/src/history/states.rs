@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rubicon_ledger::PaymentsState;
+use rubicon_engine::{Application, ShardState};
 use rubicon_master::{MasterState, StateProof};
 use rubicon_runtime::Priority;
 use rubicon_types::{Header, NodeId};
@@ -21,7 +21,7 @@ pub(crate) struct FetchedSnapshot {
     pub bytes: Bytes,
 }
 
-impl History {
+impl<A: Application> History<A> {
     /// The verified height of one validator's latest master block, if it answers.
     pub async fn fetch_master_height(&self) -> Option<u64> {
         Some(self.fetch_master_state(0).await?.height)
@@ -84,7 +84,7 @@ impl History {
             bytes.extend_from_slice(&chunk.bytes);
             let total_bytes = chunk
                 .total_bytes
-                .min(compute_max_snapshot_bytes(header.account_count));
+                .min(compute_max_snapshot_bytes::<A>(header.account_count));
             if bytes.len() as u64 >= total_bytes || chunk.bytes.len() < SnapshotChunk::FULL_BYTES {
                 return Some(bytes.into());
             }
@@ -96,7 +96,8 @@ impl History {
         let master_height = bytes::Buf::try_get_u64_le(&mut bytes).ok()?;
         let (runtime, snapshot) = (&self.0.runtime, bytes.clone());
         let decode = move || {
-            PaymentsState::from_snapshot(&snapshot).map(|state| state.final_header().clone())
+            ShardState::<A::Executor>::from_snapshot(&snapshot)
+                .map(|state| state.final_header().clone())
         };
         let header = runtime.compute(Priority::Background, decode).await.ok()?;
         let master_block = runtime

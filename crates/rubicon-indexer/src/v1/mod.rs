@@ -8,14 +8,14 @@ mod verify;
 
 use std::{fs, path::Path, sync::Arc};
 
-use rubicon_archive::{ArchiveError, ArchiveReader};
+use rubicon_archive::ArchiveError;
 use rubicon_ledger::{Outcome, Payments, SignedPayment};
 use rubicon_types::{Charge, Header, ShardId};
 use tokio::task::spawn_blocking;
 
 use self::database::HistoryDatabase;
 pub(crate) use self::verify::ImportedBlock;
-use crate::{error::Result, source::retry_archive};
+use crate::{ArchiveReader, error::Result, source::retry_archive};
 
 /// The fee that `payment` paid with `outcome`. A version 1 trace does not record it.
 pub(crate) fn derive_charge(

@@ -20,6 +20,7 @@ use rubicon_client::{
     },
 };
 use rubicon_indexer::{Indexer, IndexerConfig};
+use rubicon_ledger::PaymentsApplication;
 use rubicon_master::{FinalMasterBlock, StateProof};
 use rubicon_network::{Identity, Network};
 use rubicon_runtime::Runtime;
@@ -225,9 +226,10 @@ impl Cluster {
         Archive::open(&config, self.genesis.compute_chain_id()).unwrap()
     }
 
-    pub fn create_history(&self) -> History {
+    pub fn create_history(&self) -> History<PaymentsApplication> {
         let (runtime, network) = (self.runtime.clone(), self.indexer_network.clone());
         History::new(
+            PaymentsApplication,
             runtime,
             network,
             self.genesis.clone(),
@@ -239,6 +241,7 @@ impl Cluster {
     /// Archives every block, and prunes them from the replica. Call it at most once.
     pub async fn archive_and_prune(&self) {
         let archiver = Archiver::start(
+            PaymentsApplication,
             self.runtime.clone(),
             self.archiver_network.clone(),
             self.genesis.clone(),

@@ -21,7 +21,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let deployment = Deployment::open(&arguments.directory)?;
     let nodes = deployment.list_host_nodes(&arguments.name)?;
-    let validator_count = rubicon_node::confirm_start(&deployment, &nodes)?;
+    let validator_count = rubicon_deploy::confirm_start(&deployment, &nodes)?;
     println!("validators confirmed for one start: {validator_count}");
     Ok(())
 }

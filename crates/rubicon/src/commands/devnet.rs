@@ -60,7 +60,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let url = deployment
         .get_gateway_url()
         .context("the topology has no gateway")?;
-    rubicon_node::confirm_local_start(deployment)?;
+    rubicon_deploy::confirm_local_start(deployment)?;
     supervisor.start_all()?;
     println!(
         "starting {} shards and {} validators as {} processes in {}",

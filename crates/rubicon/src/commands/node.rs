@@ -1,8 +1,11 @@
-//! `rubicon collator`, `verifier`, `gateway` and `indexer`.
+//! `rubicon collator`, `verifier`, `archiver`, `gateway` and `indexer`.
 
 use std::path::PathBuf;
 
-use rubicon_deploy::RoleKind;
+use rubicon_ledger::PaymentsApplication;
+use rubicon_node::{NodeBuilder, NodeSetup, RoleKind};
+
+use crate::roles::{gateway::start_gateway, indexer::start_indexer};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -12,5 +15,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, role: RoleKind) -> anyhow::Result<()> {
-    rubicon_node::run_process(&arguments.config, role)
+    let builder = NodeBuilder::new(NodeSetup::load(&arguments.config, role)?);
+    match role {
+        RoleKind::Gateway => builder.launch_service(start_gateway),
+        RoleKind::Indexer => builder.launch_service(start_indexer),
+        _ => builder.with_application(PaymentsApplication).launch(),
+    }
 }

@@ -29,8 +29,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         height,
         threads,
     } = arguments;
+    let config_paths = rubicon_deploy::list_config_paths(&data_dir)?;
     let report =
-        rubicon_node::replay_block(&data_dir, ShardId(shard), height, threads.get()).await?;
+        rubicon_node::replay_block(&config_paths, ShardId(shard), height, threads.get()).await?;
     let header = &report.header;
     println!(
         "identical: shard {shard} height {height} hash {} ({} externals, {} internal messages, {} record bytes)",

@@ -130,7 +130,7 @@ fn recover_from_fork(keeps_original: bool) {
 
     // The operators wrongly confirm the restored disks, and sequence number 0 settles again.
     chain.restore_disks(&restored);
-    rubicon_node::confirm_start(chain.deployment(), &restored).unwrap();
+    rubicon_deploy::confirm_start(chain.deployment(), &restored).unwrap();
     let forked = [restored, chain.list_nodes(RoleKind::Gateway)].concat();
     chain.start_nodes(&forked);
     wait_until("the fork runs", || {

@@ -6,6 +6,7 @@ mod retention;
 use std::{fs, path::PathBuf, sync::Arc};
 
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveReader, Archiver, History};
+use rubicon_ledger::PaymentsApplication;
 use rubicon_simulation::{ChainParameters, Cluster};
 use rubicon_types::{NodeId, Role};
 use tempfile::TempDir;
@@ -42,16 +43,21 @@ impl ArchiveDirectory {
         .unwrap()
     }
 
-    fn create_reader(&self, cluster: &Cluster) -> ArchiveReader {
-        ArchiveReader::new(self.open_archive(cluster), cluster.chain.genesis.clone())
+    fn create_reader(&self, cluster: &Cluster) -> ArchiveReader<PaymentsApplication> {
+        ArchiveReader::new(
+            PaymentsApplication,
+            self.open_archive(cluster),
+            cluster.chain.genesis.clone(),
+        )
     }
 
     /// Starts archiver `index`, killing it first if it is running.
-    fn start_archiver(&self, cluster: &Cluster, index: usize) -> Archiver {
+    fn start_archiver(&self, cluster: &Cluster, index: usize) -> Archiver<PaymentsApplication> {
         let chain = &cluster.chain;
         let (runtime, network) = cluster.start_process(chain.topology.list_archivers()[index]);
         let snapshots = chain.opening_snapshots.clone();
         Archiver::start(
+            PaymentsApplication,
             runtime,
             network,
             chain.genesis.clone(),
@@ -108,7 +114,11 @@ impl ArchiveDirectory {
     }
 }
 
-async fn assert_blocks_match(cluster: &Cluster, reader: &ArchiveReader, last_height: u64) {
+async fn assert_blocks_match(
+    cluster: &Cluster,
+    reader: &ArchiveReader<PaymentsApplication>,
+    last_height: u64,
+) {
     let mut parent_hash = cluster.chain.chain_id;
     for height in 1..=last_height {
         let master_block = reader.read_master_block(height).await.unwrap().unwrap();
@@ -125,7 +135,7 @@ async fn assert_blocks_match(cluster: &Cluster, reader: &ArchiveReader, last_hei
 }
 
 /// Checks that the archive alone gives every shard's state, and every message in flight.
-async fn assert_states_restore(reader: &ArchiveReader) {
+async fn assert_states_restore(reader: &ArchiveReader<PaymentsApplication>) {
     let height = reader
         .read_progress()
         .await
@@ -149,10 +159,11 @@ async fn assert_states_restore(reader: &ArchiveReader) {
 }
 
 /// The history of an indexer on another host than the archive.
-fn start_remote_history(cluster: &Cluster) -> History {
+fn start_remote_history(cluster: &Cluster) -> History<PaymentsApplication> {
     let chain = &cluster.chain;
     let (runtime, network) = cluster.start_process(NodeId(chain.list_nodes().len() as u16));
     History::new(
+        PaymentsApplication,
         runtime,
         network,
         chain.genesis.clone(),

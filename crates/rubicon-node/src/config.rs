@@ -5,14 +5,18 @@ use std::{
     net::SocketAddr,
     num::{NonZeroU64, NonZeroUsize},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use rubicon_archive::ArchiveConfig;
-use rubicon_types::{Genesis, NodeEntry, NodeId, Role, SecretKey, ShardId, Topology};
+use rubicon_api::{is_key_file_exposed, read_key_file};
+use rubicon_archive::{ArchiveConfig, OpeningStateLoader};
+use rubicon_types::{
+    Genesis, Hash, NodeEntry, NodeId, PublicKey, Role, SecretKey, ShardId, Topology,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{deployment, files, keys};
+use crate::{chain_files, files};
 
 /// A role without its parameters. Its text form is the subcommand that runs it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -128,34 +132,6 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    /// The default configuration of the process `name` in a deployment directory.
-    pub(crate) fn new(name: String, role: RoleKind) -> Self {
-        let root = Path::new("../..");
-        Self {
-            name,
-            role,
-            genesis_file: root.join(deployment::GENESIS_FILE),
-            topology_file: root.join(deployment::TOPOLOGY_FILE),
-            key_file: "key".into(),
-            validator_key_file: None,
-            data_directory: "data".into(),
-            genesis_state_directory: Some(root.join(deployment::GENESIS_STATE_DIRECTORY)),
-            peer_listen_address: None,
-            admin_listen_address: None,
-            api_listen_address: None,
-            worker_thread_count: None,
-            compute_thread_count: None,
-            min_resident_mib: 0,
-            disk_budget_mib: None,
-            retention_hours: None,
-            log_format: LogFormat::Text,
-            enable_fault_hooks: false,
-            api_tls: None,
-            archive: None,
-            gateway: toml::Table::new(),
-        }
-    }
-
     /// Reads the file at `path` and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = files::read_toml(path)?;
@@ -202,17 +178,22 @@ impl NodeConfig {
 
     /// Reads `shard`'s opening snapshot, if this machine has it. The caller verifies it.
     pub fn read_genesis_state(&self, shard: ShardId) -> Option<Vec<u8>> {
-        fs::read(deployment::get_snapshot_path(
-            self.genesis_state_directory.as_ref()?,
-            shard,
-        ))
-        .ok()
+        let directory = self.genesis_state_directory.as_ref()?;
+        fs::read(chain_files::get_snapshot_path(directory, shard)).ok()
+    }
+
+    /// Wraps [`read_genesis_state`](Self::read_genesis_state) for replicas, archivers and indexers.
+    pub fn create_genesis_loader(&self) -> OpeningStateLoader {
+        let config = self.clone();
+        Arc::new(move |shard| config.read_genesis_state(shard).map(Into::into))
     }
 }
 
 /// A configuration with the files that it names, checked against each other.
 #[derive(Clone, Debug)]
 pub struct NodeSetup {
+    /// The configuration file.
+    pub config_path: PathBuf,
     /// The configuration.
     pub config: NodeConfig,
     /// The genesis.
@@ -237,7 +218,7 @@ impl NodeSetup {
     /// Loads the configuration at `path` for a process that runs as `role`.
     pub fn load(path: &Path, role: RoleKind) -> Result<Self> {
         let config = NodeConfig::load(path)?;
-        Self::resolve(config, role).with_context(|| format!("in {}", path.display()))
+        Self::resolve(path, config, role).with_context(|| format!("in {}", path.display()))
     }
 
     /// This process's entry in the topology.
@@ -246,11 +227,11 @@ impl NodeSetup {
     }
 
     /// Reads the `opening.json` beside a test chain's genesis. Empty if there is none.
-    pub fn read_test_accounts_json(&self) -> String {
+    pub(crate) fn read_test_accounts_json(&self) -> String {
         let path = self
             .config
             .genesis_file
-            .with_file_name(deployment::OPENING_FILE);
+            .with_file_name(chain_files::OPENING_FILE);
         let json = self
             .genesis
             .is_test_chain
@@ -258,10 +239,10 @@ impl NodeSetup {
         json.flatten().unwrap_or_default()
     }
 
-    fn resolve(config: NodeConfig, role: RoleKind) -> Result<Self> {
-        let genesis = deployment::read_genesis(&config.genesis_file).context("genesis_file")?;
+    fn resolve(config_path: &Path, config: NodeConfig, role: RoleKind) -> Result<Self> {
+        let genesis = chain_files::read_genesis(&config.genesis_file).context("genesis_file")?;
         let topology =
-            deployment::read_topology(&config.topology_file, &genesis).context("topology_file")?;
+            chain_files::read_topology(&config.topology_file, &genesis).context("topology_file")?;
         let name = &config.name;
         let Some((node_id, entry)) = topology.iter().find(|(_, entry)| entry.name == *name) else {
             bail!("name: the topology has no process {name:?}");
@@ -280,7 +261,7 @@ impl NodeSetup {
             role != RoleKind::Archiver || config.archive.is_some(),
             "archive: an archiver needs this table"
         );
-        let key = keys::read_node_key(&config.key_file, &entry.public_key).context("key_file")?;
+        let key = read_node_key(&config.key_file, &entry.public_key).context("key_file")?;
         let validator_key = match entry.role {
             Role::Verifier { validator, .. } => {
                 let path = config
@@ -288,7 +269,7 @@ impl NodeSetup {
                     .as_ref()
                     .unwrap_or(&config.key_file);
                 let public_key = &genesis.config.validators[usize::from(validator)].signing_key;
-                Some(keys::read_node_key(path, public_key).context("validator_key_file")?)
+                Some(read_node_key(path, public_key).context("validator_key_file")?)
             }
             _ => None,
         };
@@ -303,6 +284,7 @@ impl NodeSetup {
                 &entry.admin_address,
             )?,
             api_listen_address: entry.api_url.as_ref().map(resolve_api).transpose()?,
+            config_path: config_path.to_owned(),
             config,
             genesis,
             topology,
@@ -313,7 +295,8 @@ impl NodeSetup {
     }
 }
 
-pub(crate) fn resolve_listen_address(
+/// Returns `configured`, or else loopback with the port of the topology's address `advertised`.
+pub fn resolve_listen_address(
     configured: Option<SocketAddr>,
     advertised: &str,
 ) -> Result<SocketAddr> {
@@ -325,4 +308,20 @@ pub(crate) fn resolve_listen_address(
         .with_context(|| {
             format!("the topology's address {advertised} has no port; set the listen address")
         })
+}
+
+fn read_node_key(path: &Path, expected: &PublicKey) -> Result<SecretKey> {
+    let key = read_key_file(path)?;
+    let path_text = path.display();
+    ensure!(
+        !is_key_file_exposed(path),
+        "other users can access {path_text}; run chmod 600 on it"
+    );
+    ensure!(
+        key.public_key() == *expected,
+        "{path_text} has the public key {}; expected {}",
+        Hash(key.public_key().0),
+        Hash(expected.0)
+    );
+    Ok(key)
 }

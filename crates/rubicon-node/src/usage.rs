@@ -24,7 +24,7 @@ impl ProcessUsage {
     }
 
     /// The usage of two incarnations of one process.
-    pub(crate) fn combine(self, other: Self) -> Self {
+    pub fn combine(self, other: Self) -> Self {
         Self {
             cpu_s: self.cpu_s + other.cpu_s,
             peak_rss_bytes: self.peak_rss_bytes.max(other.peak_rss_bytes),

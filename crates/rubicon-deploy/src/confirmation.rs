@@ -1,0 +1,74 @@
+//! The operators' confirmation that a deployment's validators have their newest data.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use rubicon_archive::{Archive, ArchiveReader};
+use rubicon_ledger::PaymentsApplication;
+use rubicon_node::{
+    FIRST_START_FILE, NodeConfig, RoleKind, read_stored_heights, write_confirmation,
+};
+use rubicon_types::{Genesis, NodeId, Role, compute_quorum};
+
+use crate::Deployment;
+
+/// Confirms the current or next start of each validator among `nodes`. Returns their number.
+pub fn confirm_start(deployment: &Deployment, nodes: &[NodeId]) -> Result<usize> {
+    let validators = (nodes.iter()).filter(|&&node| runs_consensus(deployment, node));
+    validators.clone().try_for_each(|&node| {
+        write_confirmation(&NodeConfig::load(&deployment.get_config_path(node))?.data_directory)
+    })?;
+    Ok(validators.count())
+}
+
+/// Confirms the start of a stopped chain of which this machine has every data directory.
+///
+/// # Errors
+///
+/// Fails unless over a third of the validators hold the newest final block of any log or archive.
+/// Every quorum then includes one of them, and continues from that block.
+pub fn confirm_local_start(deployment: &Deployment) -> Result<()> {
+    let chain_id = deployment.genesis.compute_chain_id();
+    let nodes: Vec<_> = deployment.topology.iter().map(|(node, _)| node).collect();
+    let (mut final_height, mut validator_heights) = (0, Vec::new());
+    for &node in &nodes {
+        let config_path = deployment.get_config_path(node);
+        let config = NodeConfig::load(&config_path)?;
+        let heights = read_stored_heights(&config, chain_id)?;
+        final_height =
+            final_height.max(read_archived_height(&config, &deployment.genesis).unwrap_or(0));
+        final_height = final_height.max(heights.unwrap_or_default().final_height);
+        if runs_consensus(deployment, node) {
+            let is_unstarted = config_path.with_file_name(FIRST_START_FILE).exists();
+            validator_heights.push(heights.or(is_unstarted.then(Default::default)));
+        }
+    }
+    let validator_count = validator_heights.len();
+    let holder_count = (validator_heights.iter().flatten())
+        .filter(|heights| heights.notarized_height >= final_height)
+        .count();
+    ensure!(
+        holder_count > validator_count - compute_quorum(validator_count),
+        "only {holder_count} of {validator_count} validators in {} hold the newest final master \
+         block, at height {final_height}. The others were wiped or restored, and starting them \
+         could fork the chain; put back their newest data, or run `rubicon recover`",
+        deployment.directory.display()
+    );
+    confirm_start(deployment, &nodes).map(drop)
+}
+
+fn runs_consensus(deployment: &Deployment, node: NodeId) -> bool {
+    let role = &deployment.topology.nodes[node.index()].role;
+    matches!(role, Role::Verifier { runs_consensus, .. } if *runs_consensus)
+}
+
+/// Returns `None` if the archive is unreadable, which must not keep the chain from starting.
+fn read_archived_height(config: &NodeConfig, genesis: &Genesis) -> Option<u64> {
+    let archive_config = (config.archive.as_ref()).filter(|_| config.role == RoleKind::Archiver)?;
+    tokio::runtime::Runtime::new().ok()?.block_on(async {
+        let archive = Archive::open(archive_config, genesis.compute_chain_id()).ok()?;
+        // Progress markers are the same for every application.
+        let reader = ArchiveReader::new(PaymentsApplication, archive, Arc::new(genesis.clone()));
+        reader.read_progress().await.ok()?.into_iter().max()
+    })
+}

@@ -1,0 +1,4 @@
+//! The roles that exist only for payments.
+
+pub mod gateway;
+pub mod indexer;
