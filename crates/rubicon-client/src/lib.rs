@@ -41,4 +41,4 @@ pub use rubicon_api::{
     parse_field, proto, read_key_file, write_key_file,
 };
 pub use stream::{PaymentSender, ResultReceiver, StreamOptions, Submission};
-pub use subscription::Subscription;
+pub use subscription::{ExportBudget, Subscription};

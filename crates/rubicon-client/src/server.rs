@@ -17,7 +17,7 @@ use rubicon_api::credential::CredentialInterceptor;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(8);
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// Far above the stream window, so that an unread stream cannot stall its neighbours.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -72,7 +72,6 @@ impl Server {
                 .connect_timeout(CONNECT_TIMEOUT)
                 .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
                 .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
-                .initial_stream_window_size(STREAM_WINDOW_BYTES)
                 .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
                 .max_frame_size(MAX_FRAME_BYTES),
             credential: CredentialInterceptor::new(url),
@@ -93,7 +92,13 @@ impl Server {
 
     /// A new connection.
     pub fn open_stub(&self) -> Stub {
-        RubiconClient::with_interceptor(self.endpoint.connect_lazy(), self.credential.clone())
+        self.open_stub_with_window(STREAM_WINDOW_BYTES)
+    }
+
+    /// A new connection, on which each call buffers at most `window_bytes` of unread responses.
+    pub fn open_stub_with_window(&self, window_bytes: u32) -> Stub {
+        let endpoint = (self.endpoint.clone()).initial_stream_window_size(window_bytes);
+        RubiconClient::with_interceptor(endpoint.connect_lazy(), self.credential.clone())
             .max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 }

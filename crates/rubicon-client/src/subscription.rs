@@ -12,7 +12,7 @@ use crate::{
     Client, ClientError, READ_TIMEOUT,
     proto::{ExportBlocksRequest, ExportedBlock},
     routing::wait_for_value,
-    server::{Backoff, Server},
+    server::{Backoff, STREAM_WINDOW_BYTES, Server},
 };
 
 /// How long a final block may take to arrive before another collator is asked. It doubles after
@@ -23,6 +23,17 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
 const MAX_ACCUMULATED_DELAY: Duration = Duration::from_secs(5);
 /// After this many blocks from a shard's owner, the follower tries a standby again.
 const MAX_BLOCKS_FROM_OWNER: u64 = 100;
+/// One block is being decoded, one waits for the subscription's channel, and one is in it.
+const MAX_BUFFERED_BLOCKS: usize = 3;
+
+/// Bounds the memory of one block export.
+pub struct ExportBudget {
+    /// The HTTP/2 window: how much the server may send ahead.
+    pub window_bytes: u32,
+    /// Called as each block arrives, with the size of the window plus the most blocks of that size
+    /// that the export buffers. An error ends the export.
+    pub reserve_bytes: Box<dyn Fn(usize) -> Result<(), ClientError> + Send + Sync>,
+}
 
 /// The items of a subscription. It ends after an error, and stops when dropped.
 #[derive(Debug)]
@@ -71,6 +82,19 @@ impl Client {
     /// With `request.follow` it retries without limit. It fails with `OUT_OF_RANGE` if every
     /// collator of the shard has pruned the next block, and no indexer serves it.
     pub fn export_blocks(&self, request: ExportBlocksRequest) -> Subscription<ExportedBlock> {
+        let budget = ExportBudget {
+            window_bytes: STREAM_WINDOW_BYTES,
+            reserve_bytes: Box::new(|_| Ok(())),
+        };
+        self.export_blocks_with_budget(request, budget)
+    }
+
+    /// Like [`export_blocks`](Self::export_blocks), for a server that exports on behalf of others.
+    pub fn export_blocks_with_budget(
+        &self,
+        request: ExportBlocksRequest,
+        budget: ExportBudget,
+    ) -> Subscription<ExportedBlock> {
         let client = self.clone();
         Subscription::start(|output| async move {
             let follower = BlockFollower {
@@ -78,6 +102,8 @@ impl Client {
                 client,
                 request,
                 output,
+                budget,
+                budget_outcome: Ok(()),
                 stall_timeout: MIN_STALL_TIMEOUT,
             };
             follower.run().await
@@ -91,6 +117,9 @@ struct BlockFollower {
     /// `from_height` is the next block to deliver.
     request: ExportBlocksRequest,
     output: Output<ExportedBlock>,
+    budget: ExportBudget,
+    /// An error ends the export, since another server would not help.
+    budget_outcome: Result<(), ClientError>,
     stall_timeout: Duration,
 }
 
@@ -118,7 +147,7 @@ impl BlockFollower {
                 backoff.wait().await;
             }
         }
-        Ok(())
+        self.budget_outcome
     }
 
     fn is_complete(&self) -> bool {
@@ -127,7 +156,8 @@ impl BlockFollower {
             to_height,
             ..
         } = self.request;
-        to_height.is_some_and(|last_height| from_height > last_height)
+        self.budget_outcome.is_err()
+            || to_height.is_some_and(|last_height| from_height > last_height)
     }
 
     /// Tries the standbys, then the owner, then the indexers for a pruned block.
@@ -169,7 +199,8 @@ impl BlockFollower {
         server: &Server,
         max_block_count: u64,
     ) -> Result<(), ClientError> {
-        let (mut stub, request) = (server.open_stub(), self.request);
+        let mut stub = server.open_stub_with_window(self.budget.window_bytes);
+        let request = self.request;
         let call = async {
             let response = stub.export_blocks(request).await;
             response.map(tonic::Response::into_inner)
@@ -204,6 +235,12 @@ impl BlockFollower {
             let delay = wait_start.map_or(Duration::ZERO, |start| start.elapsed());
             accumulated_delay =
                 (accumulated_delay + delay).saturating_sub(Duration::from_millis(TICK_MS));
+            let block_bytes = block.header.len() + block.trace.len();
+            let total_bytes = self.budget.window_bytes as usize + MAX_BUFFERED_BLOCKS * block_bytes;
+            self.budget_outcome = (self.budget.reserve_bytes)(total_bytes);
+            if self.budget_outcome.is_err() {
+                break;
+            }
             self.output.send(block).await;
             self.request.from_height += 1;
         }

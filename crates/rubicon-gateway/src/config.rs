@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct GatewayConfig {
     /// Open connections. A further one replaces the longest idle one.
     pub max_connections: u32,
-    /// The memory of all requests, unanswered payments and unsent responses.
+    /// The memory of all requests, unanswered payments, exported blocks and unsent responses.
     pub max_buffered_mib: u32,
     /// Requests per second from one IP address, with a burst of one second. A stream is one request.
     pub max_requests_per_s: NonZeroU32,
@@ -23,7 +23,7 @@ pub struct GatewayConfig {
     pub max_unanswered_bytes: NonZeroU32,
     /// Open account and routing subscriptions.
     pub max_subscriptions: u32,
-    /// Open block exports, each of which buffers a few blocks.
+    /// Open block exports.
     pub max_exports: u32,
     /// How long a single submission waits before it returns the payment's current status.
     pub submit_timeout_ms: u64,

@@ -151,13 +151,8 @@ impl Rubicon for Gateway {
         &self,
         request: Request<ExportBlocksRequest>,
     ) -> Reply<BoxStream<ExportedBlock>> {
-        let permit = self.0.limits.admit_export(request.get_ref())?;
-        let blocks = self
-            .0
-            .client
-            .export_blocks(request.into_inner())
-            .into_stream();
-        Ok(Response::new(permit.attach(blocks.err_into())))
+        let blocks = self.open_export(request.into_inner())?;
+        Ok(Response::new(Box::pin(blocks.err_into())))
     }
 
     async fn get_master_block(

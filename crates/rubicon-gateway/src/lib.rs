@@ -5,6 +5,7 @@
 
 mod activity;
 mod config;
+mod export;
 mod grpc;
 mod http;
 mod limits;

@@ -131,6 +131,13 @@ impl Permit {
         }
     }
 
+    /// Raises the number of units to `unit_count`, or to a quarter of a connection's share if that
+    /// is less, so that an item of any size can pass. A failure changes nothing.
+    pub fn grow_to(&mut self, unit_count: usize) -> Result<(), Status> {
+        let max_count = self.limit.capacity().per_connection / 4;
+        self.resize(unit_count.min(max_count).max(self.unit_count))
+    }
+
     /// Changes the number of units. Only an increase can fail, and it then changes nothing.
     pub(crate) fn resize(&mut self, unit_count: usize) -> Result<(), Status> {
         self.shrink_to(unit_count);

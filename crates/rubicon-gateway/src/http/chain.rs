@@ -120,8 +120,7 @@ pub(super) async fn export_blocks(
         follow: query.follow,
         headers_only: query.headers_only,
     };
-    let permit = gateway.0.limits.admit_export(&request)?;
-    let mut blocks = permit.attach(client.export_blocks(request).into_stream());
+    let mut blocks = gateway.open_export(request)?;
     // An early failure, such as a pruned height, can still set the status code. A follower above
     // the newest block gets its response at once, and so does not count as waiting for an answer.
     let first_block = match query.follow && is_above_tip(&client, shard, query.from) {

@@ -1,6 +1,7 @@
 //! The gateway's own behaviour, in front of mock collators.
 
 mod byzantine;
+mod exports;
 #[path = "../../../rubicon-client/tests/mock/mod.rs"]
 mod mock;
 mod resends;
