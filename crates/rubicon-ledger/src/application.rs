@@ -6,6 +6,7 @@ use rubicon_types::{Address, DecodeError, EpochConfig, Hash};
 
 use crate::{
     Account, Outcome, Payments, RuleError, SignedPayment, decode_payments, verify_payments,
+    verify_payments_with_library,
 };
 
 /// The application that the `rubicon` command runs.
@@ -37,6 +38,12 @@ impl Application for PaymentsApplication {
 
     fn verify_signatures<'a>(payments: impl Iterator<Item = &'a SignedPayment>) -> bool {
         verify_payments(payments)
+    }
+
+    fn verify_signatures_at_admission<'a>(
+        payments: impl Iterator<Item = &'a SignedPayment>,
+    ) -> bool {
+        verify_payments_with_library(payments)
     }
 
     #[inline]

@@ -31,6 +31,7 @@ pub use outcome::Outcome;
 pub use payment::{
     Action, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
     PaymentContent, Recipient, SignedPayment, decode_payments, encode_payments, verify_payments,
+    verify_payments_with_library,
 };
 pub use rubicon_types::{CREDIT_WORK, DEBIT_WORK, MAX_FORWARD_HOPS};
 pub use rules::{MAX_GAP_SEQUENCE, RuleError, check_recipient, has_small_order};

@@ -17,7 +17,7 @@ use bytes::Bytes;
 
 use rubicon_types::{
     Address, ByteReader, DecodeError, Hash, PublicKey, SecretKey, Signature, SignatureCheck,
-    verify_signatures,
+    verify_signatures, verify_signatures_with_library,
 };
 
 use crate::FULL_SHARE_BASIS_POINTS;
@@ -100,7 +100,7 @@ impl PaymentContent {
     ) -> Result<SignedPayment, DecodeError> {
         let mut bytes = self.encode()?;
         validate_content(&mut ByteReader::new(&bytes))?;
-        let id = compute_id(chain_id, &bytes);
+        let id = Hash::of_prefixed(&chain_id.0, &bytes);
         bytes.extend_from_slice(&get_signature(&id).0);
         Ok(SignedPayment {
             bytes: bytes.into(),
@@ -172,15 +172,27 @@ impl SignedPayment {
 
     /// Decodes the payment at the start of `bytes`, and advances past it.
     pub fn decode_prefix(chain_id: &Hash, bytes: &mut Bytes) -> Result<Self, DecodeError> {
-        let mut reader = ByteReader::new(bytes);
-        validate_content(&mut reader)?;
-        let content_length = bytes.len() - reader.remaining().len();
-        reader.read_bytes(SIGNATURE_BYTES)?;
-        let id = compute_id(chain_id, &bytes[..content_length]);
+        let content = read_content(&mut ByteReader::new(bytes))?;
         Ok(Self {
-            bytes: bytes.split_to(content_length + SIGNATURE_BYTES),
-            id,
+            id: Hash::of_prefixed(&chain_id.0, content),
+            bytes: bytes.split_to(content.len() + SIGNATURE_BYTES),
         })
+    }
+
+    /// Like [`decode`](Self::decode) for each of `encodings`, but computes the ids together.
+    pub fn decode_many(chain_id: &Hash, encodings: Vec<Bytes>) -> Vec<Result<Self, DecodeError>> {
+        // A malformed encoding gets an id too, which is discarded.
+        let contents: Vec<_> = (encodings.iter())
+            .map(|bytes| &bytes[..bytes.len().saturating_sub(SIGNATURE_BYTES)])
+            .collect();
+        let ids = Hash::of_many(&chain_id.0, &contents);
+        let decode_payment = |(bytes, id): (Bytes, Hash)| {
+            let mut reader = ByteReader::new(&bytes);
+            read_content(&mut reader)?;
+            reader.expect_end()?;
+            Ok(Self { bytes, id })
+        };
+        encodings.into_iter().zip(ids).map(decode_payment).collect()
     }
 
     /// Reads the sender of an encoded payment without validating or hashing it, for routing.
@@ -300,6 +312,15 @@ impl SignedPayment {
     }
 
     #[inline]
+    fn to_signature_check(&self) -> SignatureCheck<'_> {
+        SignatureCheck {
+            public_key: PublicKey(self.sender().0),
+            message: &self.id.0,
+            signature: self.signature(),
+        }
+    }
+
+    #[inline]
     fn action_offset(&self) -> usize {
         REFERENCE_OFFSET + usize::from(self.bytes[REFERENCE_OFFSET - 1])
     }
@@ -321,12 +342,17 @@ impl AsRef<[u8]> for SignedPayment {
 /// Whether every payment is signed by its sender, checked as one batch.
 #[must_use]
 pub fn verify_payments<'a>(payments: impl IntoIterator<Item = &'a SignedPayment>) -> bool {
-    let checks = payments.into_iter().map(|payment| SignatureCheck {
-        public_key: PublicKey(payment.sender().0),
-        message: &payment.id.0,
-        signature: payment.signature(),
-    });
+    let checks = payments.into_iter().map(SignedPayment::to_signature_check);
     verify_signatures(PAYMENT_NAMESPACE, checks)
+}
+
+/// Gives the verdict of [`verify_payments`] from independent code, for a shard's owner.
+#[must_use]
+pub fn verify_payments_with_library<'a>(
+    payments: impl IntoIterator<Item = &'a SignedPayment>,
+) -> bool {
+    let checks = payments.into_iter().map(SignedPayment::to_signature_check);
+    verify_signatures_with_library(PAYMENT_NAMESPACE, checks)
 }
 
 /// Concatenates the encodings of `payments`.
@@ -339,26 +365,30 @@ pub fn encode_payments(payments: &[SignedPayment]) -> Bytes {
 }
 
 /// Decodes a concatenation of payments, as views of `bytes`.
-pub fn decode_payments(
-    chain_id: &Hash,
-    mut bytes: Bytes,
-) -> Result<Vec<SignedPayment>, DecodeError> {
-    let mut payments =
+pub fn decode_payments(chain_id: &Hash, bytes: Bytes) -> Result<Vec<SignedPayment>, DecodeError> {
+    let mut contents =
         Vec::with_capacity(bytes.len() / (REFERENCE_OFFSET + RECIPIENT_BYTES + SIGNATURE_BYTES));
-    while !bytes.is_empty() {
-        payments.push(SignedPayment::decode_prefix(chain_id, &mut bytes)?);
+    let mut reader = ByteReader::new(&bytes);
+    while !reader.remaining().is_empty() {
+        contents.push(read_content(&mut reader)?);
     }
-    Ok(payments)
+    let ids = Hash::of_many(&chain_id.0, &contents);
+    let mut remaining = bytes.clone();
+    let create_payment = |(content, id): (&&[u8], Hash)| SignedPayment {
+        bytes: remaining.split_to(content.len() + SIGNATURE_BYTES),
+        id,
+    };
+    Ok(contents.iter().zip(ids).map(create_payment).collect())
 }
 
-fn compute_id(chain_id: &Hash, content: &[u8]) -> Hash {
-    Hash(
-        blake3::Hasher::new()
-            .update(&chain_id.0)
-            .update(content)
-            .finalize()
-            .into(),
-    )
+/// Reads one payment, and returns it without its signature.
+#[inline]
+fn read_content<'a>(reader: &mut ByteReader<'a>) -> Result<&'a [u8], DecodeError> {
+    let start = reader.remaining();
+    validate_content(reader)?;
+    let content = &start[..start.len() - reader.remaining().len()];
+    reader.read_bytes(SIGNATURE_BYTES)?;
+    Ok(content)
 }
 
 fn validate_content(reader: &mut ByteReader<'_>) -> Result<(), DecodeError> {

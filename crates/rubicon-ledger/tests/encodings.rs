@@ -131,6 +131,31 @@ fn payment_round_trips_and_is_bound_to_its_chain() {
 }
 
 #[test]
+fn payments_decode_together_as_they_do_alone() {
+    let payments: Vec<_> = (0..100)
+        .map(|index| sign_content(&create_content(1 + index * index % 97 / 3)).unwrap())
+        .chain((1..20).map(|count| sign_content(&create_content(count)).unwrap()))
+        .collect();
+    assert_eq!(
+        decode_payments(&CHAIN_ID, encode_payments(&payments)).unwrap(),
+        payments
+    );
+
+    let mut encodings: Vec<_> = payments
+        .iter()
+        .map(|payment| payment.as_bytes().clone())
+        .collect();
+    encodings[101].truncate(3);
+    encodings[102].truncate(100);
+    encodings[103] = encode_payments(&payments[100..102]);
+    let expected: Vec<_> = (encodings.iter())
+        .map(|bytes| SignedPayment::decode(&CHAIN_ID, bytes.clone()))
+        .collect();
+    assert_eq!(expected.iter().flatten().count(), payments.len() - 3);
+    assert_eq!(SignedPayment::decode_many(&CHAIN_ID, encodings), expected);
+}
+
+#[test]
 fn payment_limits_are_exact() {
     let largest = PaymentContent {
         reference: vec![0; MAX_REFERENCE_BYTES],

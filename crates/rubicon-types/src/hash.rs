@@ -33,6 +33,30 @@ impl Hash {
         Self(blake3::hash(bytes).into())
     }
 
+    /// Hashes `prefix || message`.
+    pub fn of_prefixed(prefix: &[u8], message: &[u8]) -> Self {
+        Self(
+            blake3::Hasher::new()
+                .update(prefix)
+                .update(message)
+                .finalize()
+                .into(),
+        )
+    }
+
+    /// Hashes `prefix || message` for each message. Inputs of up to 1 KiB share SIMD instructions.
+    pub fn of_many(prefix: &[u8], messages: &[&[u8]]) -> Vec<Self> {
+        match rubicon_crypto::Kernel::get_default() {
+            Some(kernel) => {
+                (kernel.hash_messages(prefix, messages).into_iter().map(Self)).collect()
+            }
+            None => (messages
+                .iter()
+                .map(|message| Self::of_prefixed(prefix, message)))
+            .collect(),
+        }
+    }
+
     /// Hashes the Borsh encoding of `(domain, value)`.
     pub fn of_value<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Self {
         Self::of(&crate::encode(&(domain, value)))

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{DecodeExt, Encode};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
+use rubicon_crypto::{BatchItem, Kernel};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Hash};
@@ -113,42 +114,60 @@ pub struct SignatureCheck<'a> {
     pub signature: Signature,
 }
 
+impl<'a> From<&SignatureCheck<'a>> for BatchItem<'a> {
+    fn from(check: &SignatureCheck<'a>) -> Self {
+        Self {
+            public_key: check.public_key.0,
+            signature: check.signature.0,
+            message: check.message,
+        }
+    }
+}
+
+/// Below this length, the fixed cost of a batch exceeds its gain.
+const MIN_BATCH_LENGTH: usize = 5;
+
 /// Whether every signature is valid. An empty batch is valid.
+///
+/// It uses the kernel of `rubicon-crypto`. The library rechecks whatever that rejects, so a defect
+/// of the kernel cannot reject a valid block.
 #[must_use]
 pub fn verify_signatures<'a>(
     namespace: &[u8],
     checks: impl IntoIterator<Item = SignatureCheck<'a>>,
 ) -> bool {
     let checks: Vec<_> = checks.into_iter().collect();
-    let verify_check = |check: &SignatureCheck<'_>| {
-        (check.public_key).verify(namespace, check.message, &check.signature)
-    };
-    match (has_avx512_ifma(), checks.len()) {
-        // Below these lengths, the fixed cost of a batch exceeds its gain.
-        (true, ..5) | (false, ..10) => checks.iter().all(verify_check),
-        (true, _) => verify_batch_with_library(namespace, &checks),
-        (false, _) => verify_batch_with_avx2(namespace, &checks)
-            .unwrap_or_else(|| verify_batch_with_library(namespace, &checks)),
-    }
+    let kernel = Kernel::get_default().filter(|_| checks.len() >= MIN_BATCH_LENGTH);
+    kernel.is_some_and(|kernel| verify_batch_with_kernel(kernel, namespace, &checks))
+        || verify_signatures_with_library(namespace, checks)
 }
 
-/// Whether the library uses its AVX-512 code, which is the fastest.
-fn has_avx512_ifma() -> bool {
-    cfg_select! {
-        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl"),
-        _ => false,
+/// Gives the verdict of [`verify_signatures`] without the kernel, at two to three times the cost.
+///
+/// A shard's owner uses this, so a defect of the kernel alone cannot admit a forgery.
+#[must_use]
+pub fn verify_signatures_with_library<'a>(
+    namespace: &[u8],
+    checks: impl IntoIterator<Item = SignatureCheck<'a>>,
+) -> bool {
+    let checks: Vec<_> = checks.into_iter().collect();
+    if checks.len() >= MIN_BATCH_LENGTH {
+        return verify_batch_with_library(namespace, &checks);
     }
+    (checks.iter())
+        .all(|check| (check.public_key).verify(namespace, check.message, &check.signature))
 }
 
-/// Returns `None` if the processor lacks AVX2.
-fn verify_batch_with_avx2<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> Option<bool> {
-    let create_item = |check: &SignatureCheck<'a>| rubicon_crypto::BatchItem {
-        public_key: check.public_key.0,
-        signature: check.signature.0,
-        message: check.message,
-    };
+fn verify_batch_with_kernel(
+    kernel: &Kernel,
+    namespace: &[u8],
+    checks: &[SignatureCheck<'_>],
+) -> bool {
     let prefix = [&namespace.len().encode(), namespace].concat();
-    rubicon_crypto::verify_batch(&prefix, &checks.iter().map(create_item).collect::<Vec<_>>())
+    kernel.verify_batch(
+        &prefix,
+        &checks.iter().map(BatchItem::from).collect::<Vec<_>>(),
+    )
 }
 
 fn verify_batch_with_library<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> bool {
@@ -198,7 +217,12 @@ mod tests {
             });
             for (namespace, expected) in [(namespace, true), (b"other", false)] {
                 assert_eq!(verify_batch_with_library(namespace, &checks), expected);
-                assert_ne!(verify_batch_with_avx2(namespace, &checks), Some(!expected));
+                for kernel in Kernel::list_supported() {
+                    assert_eq!(
+                        verify_batch_with_kernel(&kernel, namespace, &checks),
+                        expected
+                    );
+                }
             }
         }
     }
@@ -258,9 +282,12 @@ mod tests {
                     .public_key
                     .verify(b"", check.message, &check.signature),
                 verify_batch_with_library(b"", &[check; 5]),
-                verify_batch_with_avx2(b"", &[check; 5]).unwrap_or(expected),
             ];
-            assert_eq!(verdicts, [expected; 3], "{check:?}");
+            assert_eq!(verdicts, [expected; 2], "{check:?}");
+            for kernel in Kernel::list_supported() {
+                let verdict = verify_batch_with_kernel(&kernel, b"", &[check; 5]);
+                assert_eq!(verdict, expected, "{} on {check:?}", kernel.name());
+            }
         }
     }
 }

@@ -46,6 +46,7 @@ pub use hash::Hash;
 pub use header::Header;
 pub use keys::{
     PublicKey, SecretKey, Signature, SignatureCheck, derive_account_key, verify_signatures,
+    verify_signatures_with_library,
 };
 pub use limits::{CREDIT_WORK, DEBIT_WORK, Limits};
 pub use outcome_leaf::{Charge, OutcomeLeaf, build_outcome_tree, verify_outcomes};

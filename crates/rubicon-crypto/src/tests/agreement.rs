@@ -4,8 +4,10 @@ use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY, traits::Identity,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rubicon_crypto::{BatchItem, verify_batch};
 use sha2::{Digest, Sha512};
+
+use super::list_kernels;
+use crate::BatchItem;
 
 const PREFIX: &[u8] = b"prefix";
 const MESSAGE: &[u8] = b"message";
@@ -47,8 +49,15 @@ fn assert_verdict(items: &[BatchItem<'_>], expected: bool) {
             .is_ok()
     };
     assert_eq!(items.iter().all(verify_item), expected, "reference");
-    if let Some(verdict) = verify_batch(PREFIX, items) {
-        assert_eq!(verdict, expected, "{} items", items.len());
+    for kernel in list_kernels() {
+        let verdict = kernel.verify_batch(PREFIX, items);
+        assert_eq!(
+            verdict,
+            expected,
+            "{} on {} items",
+            kernel.name(),
+            items.len()
+        );
     }
 }
 
@@ -64,6 +73,21 @@ fn one_forgery_fails_a_batch_of_any_size() {
             items[index].message = MESSAGE;
         }
     }
+}
+
+#[test]
+fn messages_of_unequal_lengths_pass() {
+    let key = ed25519_zebra::SigningKey::from([1; 32]);
+    let bytes: Vec<u8> = (0..=255).cycle().take(401).collect();
+    let create_item = |index| {
+        let message = &bytes[..index * 97 % bytes.len()];
+        BatchItem {
+            public_key: ed25519_zebra::VerificationKeyBytes::from(&key).into(),
+            signature: key.sign(&[PREFIX, message].concat()).to_bytes(),
+            message,
+        }
+    };
+    assert_verdict(&(0..bytes.len()).map(create_item).collect::<Vec<_>>(), true);
 }
 
 #[test]

@@ -1,0 +1,216 @@
+//! Proves that no limb overflows, for any input, by running the kernel's formulas on intervals.
+//!
+//! Decompression starts from arbitrary words. Bounds on a point's coordinates are then widened until
+//! every formula maps them into themselves, so by induction they hold after any number of additions.
+
+use num_bigint::BigUint;
+
+use crate::{
+    field::{Field, Radix25, Radix51},
+    point::{Addend, CompressedPoints, Points, raise_to_root_exponent},
+    simd::{Arithmetic, Multiply32, Multiply52},
+};
+
+/// The values that a lane can have. An operation panics if any of them would overflow.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Interval {
+    min: u64,
+    max: u64,
+}
+
+impl Interval {
+    fn new(min: u128, max: u128) -> Self {
+        let convert = |value| u64::try_from(value).expect("a limb overflows");
+        Self {
+            min: convert(min),
+            max: convert(max),
+        }
+    }
+
+    /// Returns the ends, after checking that they have at most `bit_count` bits.
+    fn get_ends(self, bit_count: u32) -> (u128, u128) {
+        assert!(
+            u128::from(self.max) >> bit_count == 0,
+            "a limb overflows {bit_count} bits: {self:?}"
+        );
+        (self.min.into(), self.max.into())
+    }
+
+    fn multiply_ends(self, other: Self, bit_count: u32) -> (u128, u128) {
+        let (left, right) = (self.get_ends(bit_count), other.get_ends(bit_count));
+        (left.0 * right.0, left.1 * right.1)
+    }
+}
+
+impl Arithmetic for Interval {
+    const LANE_COUNT: usize = 1;
+
+    fn splat(value: u64) -> Self {
+        Self {
+            min: value,
+            max: value,
+        }
+    }
+
+    #[inline(never)]
+    fn add(self, other: Self) -> Self {
+        let (left, right) = (self.get_ends(64), other.get_ends(64));
+        Self::new(left.0 + right.0, left.1 + right.1)
+    }
+
+    fn subtract(self, other: Self) -> Self {
+        let min = self.min.checked_sub(other.max).expect("a limb underflows");
+        Self {
+            min,
+            max: self.max - other.min,
+        }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            min: 0,
+            max: self.max.min(other.max),
+        }
+    }
+
+    fn shift_left(self, bit_count: u32) -> Self {
+        let (min, max) = self.get_ends(64);
+        Self::new(min << bit_count, max << bit_count)
+    }
+
+    fn shift_right(self, bit_count: u32) -> Self {
+        Self {
+            min: self.min >> bit_count,
+            max: self.max >> bit_count,
+        }
+    }
+
+    /// The union, since `lanes` depends on the input.
+    fn replace_lanes(self, _lanes: u8, other: Self) -> Self {
+        Self {
+            min: self.min.min(other.min),
+            max: self.max.max(other.max),
+        }
+    }
+
+    /// The only branch on this result is the exit for a point that is not on the curve.
+    fn find_zero_lanes(self) -> u8 {
+        Self::ALL_LANES
+    }
+}
+
+impl Multiply32 for Interval {
+    #[inline(never)]
+    fn multiply(self, other: Self) -> Self {
+        let (min, max) = self.multiply_ends(other, 32);
+        Self::new(min, max)
+    }
+
+    fn join_halves(self, high: Self) -> Self {
+        self.get_ends(32);
+        self.add(high.shift_left(32))
+    }
+}
+
+impl Multiply52 for Interval {
+    #[inline(never)]
+    fn add_product_low(self, left: Self, right: Self) -> Self {
+        self.add(Self::new(
+            0,
+            left.multiply_ends(right, 52).1.min((1 << 52) - 1),
+        ))
+    }
+
+    #[inline(never)]
+    fn add_product_high(self, left: Self, right: Self) -> Self {
+        self.add(Self::new(0, left.multiply_ends(right, 52).1 >> 52))
+    }
+}
+
+fn compute_union<F: Field<Vector = Interval>>(values: &[F]) -> F {
+    let mut union = values[0];
+    for value in values {
+        for (limb, other) in union.as_limbs_mut().iter_mut().zip(value.as_limbs()) {
+            *limb = limb.replace_lanes(0, *other);
+        }
+    }
+    union
+}
+
+/// Returns the bounds of a decompressed point or its negation.
+fn decompress_any_point<F: Field<Vector = Interval>>() -> Addend<F> {
+    let compressed = CompressedPoints::<F>::new([Interval::new(0, u64::MAX.into()); 4]);
+    let mut powers = [compressed.compute_base()];
+    raise_to_root_exponent(&mut powers);
+    let point = compressed.decompress(&powers[0]).unwrap();
+    point.pack();
+    let sum = compute_union(&[point.addend.sum, point.addend.difference]);
+    let product = compute_union(&[point.addend.product, point.negated_product]);
+    Addend {
+        sum,
+        difference: sum,
+        product,
+    }
+}
+
+/// Returns bounds that hold for each coordinate of any sum of points.
+fn find_coordinate_bounds<F: Field<Vector = Interval>>() -> F {
+    let addend = decompress_any_point::<F>();
+    let merge_coordinates = |Points { x, y, z, t }| compute_union::<F>(&[x, y, z, t]);
+    let mut bounds = merge_coordinates(Points::create_identity());
+    for _ in 0..100 {
+        let points = Points {
+            x: bounds,
+            y: bounds,
+            z: bounds,
+            t: bounds,
+        };
+        bounds.pack();
+        points.is_identity();
+        let [mixed, full] =
+            [points.add_affine(&addend), points.add(&points)].map(merge_coordinates);
+        let widened = compute_union(&[bounds, mixed, full]);
+        if widened.as_limbs() == bounds.as_limbs() {
+            return bounds;
+        }
+        bounds = widened;
+    }
+    panic!("the bounds do not converge");
+}
+
+/// `to_canonical_digits` subtracts p at most once.
+fn assert_reduction_is_below_twice_the_modulus<F: Field<Vector = Interval>>(mut value: F) {
+    value
+        .as_limbs_mut()
+        .fill(Interval::new(0, (1 << 64) - (1 << 48)));
+    let digits = value.reduce().to_digits();
+    let max: BigUint = (0..5)
+        .map(|index| BigUint::from(digits[index].max) << (51 * index))
+        .sum();
+    assert!(max < (BigUint::from(1u8) << 256) - 38u8);
+}
+
+#[test]
+fn no_limb_overflows_with_52_bit_multipliers() {
+    assert_reduction_is_below_twice_the_modulus(find_coordinate_bounds::<Radix51<Interval>>());
+}
+
+#[test]
+fn no_limb_overflows_with_32_bit_multipliers() {
+    assert_reduction_is_below_twice_the_modulus(find_coordinate_bounds::<Radix25<Interval>>());
+}
+
+#[test]
+#[should_panic(expected = "a limb overflows 52 bits")]
+fn missing_carry_propagation_is_detected() {
+    let product = find_coordinate_bounds::<Radix51<Interval>>();
+    let factor = product.to_factor();
+    factor.multiply(&factor.add(&factor));
+}
+
+#[test]
+#[should_panic(expected = "a limb overflows 32 bits")]
+fn oversized_right_factor_is_detected() {
+    let product = find_coordinate_bounds::<Radix25<Interval>>();
+    product.multiply(&product.add(&product).subtract(&product));
+}

@@ -1,0 +1,52 @@
+//! Tests of the generic code. The emulated kernels run on every processor, beside the native ones.
+
+mod agreement;
+mod bounds;
+mod emulated;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::{
+    Kernel,
+    field::{Radix25, Radix51},
+};
+use emulated::Emulated;
+
+fn list_kernels() -> Vec<Kernel> {
+    let mut kernels = Kernel::list_supported();
+    kernels.push(Kernel::new::<Radix51<Emulated<8>>>("emulated avx512"));
+    kernels.push(Kernel::new::<Radix25<Emulated<4>>>("emulated avx2"));
+    kernels
+}
+
+#[test]
+fn hashes_equal_the_library_at_every_length() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let bytes: Vec<u8> = (0..2200).map(|_| rng.random()).collect();
+    let mut length_lists = vec![(0..1100).collect::<Vec<_>>()];
+    for (count, max_length) in (0..40).flat_map(|count| [(count, 200), (count, 1100)]) {
+        length_lists.push(
+            (0..count)
+                .map(|_| rng.random_range(0..max_length))
+                .collect(),
+        );
+    }
+    for (lengths, prefix) in length_lists
+        .iter()
+        .flat_map(|list| [(list, &[][..]), (list, &[7; 32])])
+    {
+        let messages: Vec<_> = (lengths.iter().enumerate())
+            .map(|(offset, length)| &bytes[offset..][..*length])
+            .collect();
+        let expected: Vec<[u8; 32]> = (messages.iter())
+            .map(|message| blake3::hash(&[prefix, message].concat()).into())
+            .collect();
+        for kernel in list_kernels() {
+            assert!(
+                kernel.hash_messages(prefix, &messages) == expected,
+                "{} at {lengths:?}",
+                kernel.name()
+            );
+        }
+    }
+}
