@@ -9,6 +9,7 @@ mod executor;
 mod pool;
 mod production;
 mod simulated;
+mod simulated_cpu;
 
 use std::future::Future;
 use std::sync::Arc;
@@ -21,6 +22,10 @@ use production::TokioBackend;
 pub use production::{RuntimeConfig, run, set_helper_thread_priority};
 use simulated::SimulatedBackend;
 pub use simulated::{SIMULATION_START_MS, SimulatedContext, SimulatedProcess, simulate};
+pub use simulated_cpu::SimulatedCpu;
+
+/// One work unit is defined as about 100 ns of one core.
+const NOMINAL_WORK_PER_MS: u64 = 10_000;
 
 /// Scheduling class of CPU work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +128,33 @@ impl Runtime {
         }
     }
 
+    /// Like [`Self::compute`], for a `job` that returns its output and the work units that it did. Those
+    /// are passed to `on_finish` when it ends. In simulation it queues for a core of the
+    /// [`SimulatedCpu`], and occupies it in proportion to them.
+    pub fn compute_work<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        job: impl FnOnce() -> (T, u64) + Send + 'static,
+        on_finish: impl FnOnce(u64) + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        match &self.backend {
+            Backend::Tokio(backend) => backend.get_pool(priority).submit(|| {
+                let (output, work) = job();
+                on_finish(work);
+                output
+            }),
+            Backend::Simulated(backend) => backend.run_on_core(job, on_finish),
+        }
+    }
+
+    /// Returns the work units that one thread is assumed to do per millisecond, before any measurement.
+    pub fn nominal_work_per_ms(&self) -> u64 {
+        match &self.backend {
+            Backend::Tokio(_) => NOMINAL_WORK_PER_MS,
+            Backend::Simulated(backend) => backend.get_cpu().nominal_work_per_ms,
+        }
+    }
+
     /// Like [`Self::compute`], for `work` that blocks on disk I/O.
     pub fn run_blocking<T, F>(&self, work: F) -> BoxFuture<'static, T>
     where
@@ -151,11 +183,11 @@ impl Runtime {
         }
     }
 
-    /// Returns the maximum number of compute threads per [`Priority`]; 1 in simulation.
+    /// Returns the maximum number of compute threads per [`Priority`].
     pub fn thread_count(&self) -> usize {
         match &self.backend {
             Backend::Tokio(backend) => backend.compute_thread_count,
-            Backend::Simulated(_) => 1,
+            Backend::Simulated(backend) => backend.get_cpu().core_count,
         }
     }
 }

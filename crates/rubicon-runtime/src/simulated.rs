@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tracing::{Instrument, Span};
 
 use crate::executor::{Executor, ProcessId, ProcessStatus};
+use crate::simulated_cpu::{CoreSchedule, SimulatedCpu};
 use crate::{Backend, Runtime};
 
 /// The wall clock at the start of every simulation, in milliseconds since the Unix epoch.
@@ -52,6 +54,7 @@ impl SimulatedProcess {
             process: context.executor.add_process(),
             span: Span::current(),
             boot_id: AtomicU64::new(0),
+            cores: Mutex::default(),
             max_work_delay_us: AtomicU64::new(Self::DEFAULT_MAX_WORK_DELAY.as_micros() as u64),
         });
         let runtime = Runtime::new(Backend::Simulated(Arc::clone(&backend)));
@@ -80,6 +83,11 @@ impl SimulatedProcess {
             .store(delay.as_micros() as u64, Ordering::Relaxed);
     }
 
+    /// Sets the cores on which later calls of [`Runtime::compute_work`] run.
+    pub fn set_cpu(&self, cpu: SimulatedCpu) {
+        self.backend.cores.lock().cpu = cpu;
+    }
+
     /// Stops or resumes polling of this process's tasks.
     pub fn set_paused(&self, is_paused: bool) {
         self.set_status(if is_paused {
@@ -106,6 +114,7 @@ pub(crate) struct SimulatedBackend {
     process: ProcessId,
     span: Span,
     boot_id: AtomicU64,
+    cores: Mutex<CoreSchedule>,
     max_work_delay_us: AtomicU64,
 }
 
@@ -140,9 +149,33 @@ impl SimulatedBackend {
         &self,
         work: impl FnOnce() -> T,
     ) -> BoxFuture<'static, T> {
-        let output = work();
-        let delay_us = self.generate_u64() % (self.max_work_delay_us.load(Ordering::Relaxed) + 1);
-        self.executor.sleep(delay_us).map(move |()| output).boxed()
+        self.delay_output(work(), 0)
+    }
+
+    pub(crate) fn run_on_core<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> (T, u64),
+        on_finish: impl FnOnce(u64) + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let (output, work) = job();
+        let delay_us = (self.cores.lock()).schedule_job(self.executor.get_elapsed_us(), work);
+        self.spawn(self.executor.sleep(delay_us).map(move |()| on_finish(work)));
+        self.delay_output(output, delay_us)
+    }
+
+    pub(crate) fn get_cpu(&self) -> SimulatedCpu {
+        self.cores.lock().cpu
+    }
+
+    /// Returns `output` after `min_delay_us` and a seeded delay.
+    fn delay_output<T: Send + 'static>(
+        &self,
+        output: T,
+        min_delay_us: u64,
+    ) -> BoxFuture<'static, T> {
+        let jitter_us = self.generate_u64() % (self.max_work_delay_us.load(Ordering::Relaxed) + 1);
+        let timer = self.executor.sleep(min_delay_us + jitter_us);
+        timer.map(move |()| output).boxed()
     }
 
     pub(crate) fn generate_u64(&self) -> u64 {

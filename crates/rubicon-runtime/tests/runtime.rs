@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rubicon_runtime::{Priority, Runtime, SimulatedProcess, simulate};
+use rubicon_runtime::{Priority, Runtime, SimulatedCpu, SimulatedProcess, simulate};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -68,6 +68,26 @@ fn seed_determines_the_execution() {
     };
     assert_eq!(run_seed(1), run_seed(1));
     assert_ne!(run_seed(1), run_seed(2));
+}
+
+#[test]
+fn simulated_jobs_take_time_by_their_work_and_queue_for_cores() {
+    simulate(1, |context| async move {
+        let process = SimulatedProcess::start(&context);
+        process.set_cpu(SimulatedCpu {
+            core_count: 2,
+            work_per_ms: 10,
+            ..SimulatedCpu::default()
+        });
+        let runtime = &process.runtime();
+        let jobs = [3_000, 1_000, 500].map(|work| async move {
+            runtime
+                .compute_work(Priority::Critical, move || ((), work), drop)
+                .await;
+            runtime.monotonic_us() / 1000
+        });
+        assert_eq!(futures::future::join_all(jobs).await, [300, 100, 150]);
+    });
 }
 
 #[tokio::test]
