@@ -1,0 +1,147 @@
+//! An external on its way from a client's session into a block.
+
+use std::collections::VecDeque;
+
+use derive_where::derive_where;
+use rubicon_engine::ExternalSummary;
+
+use crate::window::Size;
+
+/// Names one ordered stream of submissions.
+pub type SessionId = u64;
+/// Sessions with the same value get one fair share together. The upper 32 bits identify the client.
+pub type ConnectionId = u64;
+
+/// Names one submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SubmissionId {
+    /// The session that made it.
+    pub session: SessionId,
+    /// Its index in that session, from 0.
+    pub index: u64,
+}
+
+/// Why the mempool dropped a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// It waited too long, or did not fit in memory.
+    Overloaded,
+    /// Its sequence number leaves a gap that it does not allow.
+    SequenceGap,
+    /// Another external of the sender with this or a higher sequence number is pending.
+    SequencePending,
+    /// The sender's balance does not cover its fee.
+    Unfunded,
+    /// It exceeds the limits of a whole block.
+    TooLarge,
+}
+
+/// How a connection's signatures are checked. A batch gives one verdict, so forged signatures are
+/// kept out of other connections' batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Batching {
+    /// In one batch with those of other connections.
+    Shared,
+    /// In small batches.
+    Small,
+    /// One at a time.
+    Single,
+}
+
+impl Batching {
+    /// The cheapest choice for a connection with this share of bad signatures.
+    pub(super) fn from_bad_share(bad_share: f32) -> Self {
+        match bad_share {
+            ..0.0004 => Self::Shared,
+            ..0.025 => Self::Small,
+            _ => Self::Single,
+        }
+    }
+
+    /// The approximate CPU time per external, in units of one signature in a shared batch.
+    pub(super) fn get_cost(self) -> u64 {
+        match self {
+            Self::Shared => 1,
+            Self::Small => 3,
+            Self::Single => 4,
+        }
+    }
+}
+
+/// A well-formed external of this shard. The mempool never reads the external `X` itself.
+pub struct Candidate<X> {
+    /// The external.
+    pub external: X,
+    /// Its id, sender and sequence number.
+    pub summary: ExternalSummary,
+    /// What it counts against a block.
+    pub size: Size,
+    /// The number of messages that it may emit.
+    pub emitted_count: u8,
+    /// Who waits for its result.
+    pub submission: SubmissionId,
+    /// The connection whose share it uses. Before it is queued, 0 means that of its session.
+    pub connection: ConnectionId,
+    /// It skips no sequence number below this one, even if it allows gaps.
+    pub min_next_sequence: u64,
+    /// When it was queued, on the monotonic clock.
+    pub arrived_us: u64,
+    /// How its signature is to be checked. It is set when the candidate leaves the queue.
+    pub batching: Batching,
+}
+
+impl<X> Candidate<X> {
+    /// Creates a candidate of the session's own connection, which emits one message.
+    pub fn new(
+        external: X,
+        summary: ExternalSummary,
+        size: Size,
+        submission: SubmissionId,
+    ) -> Self {
+        Self {
+            external,
+            summary,
+            size,
+            emitted_count: 1,
+            submission,
+            connection: 0,
+            min_next_sequence: 0,
+            arrived_us: 0,
+            batching: Batching::Shared,
+        }
+    }
+}
+
+/// Consecutive externals of one session.
+#[derive_where(Default)]
+pub struct Chunk<X> {
+    /// In the order of submission.
+    pub candidates: VecDeque<Candidate<X>>,
+    /// The size of the buffer that the candidates share.
+    pub byte_count: usize,
+}
+
+/// A candidate with one unit of each size, which allows gaps. Its external is its sequence number.
+#[cfg(test)]
+pub(super) fn create_candidate(
+    sender: u64,
+    sequence: u64,
+    session: u64,
+    index: u64,
+) -> Candidate<u64> {
+    use rubicon_types::{Address, Hash, encode};
+    let summary = ExternalSummary {
+        id: Hash::of(&encode(&(sender, sequence))),
+        sender: Address(Hash::of(&encode(&sender)).0),
+        sequence,
+        allows_gaps: true,
+        expires_at_ms: u64::MAX,
+    };
+    let size = Size {
+        count: 1,
+        bytes: 1,
+        declared_work: 1,
+        total_work: 1,
+    };
+    Candidate::new(sequence, summary, size, SubmissionId { session, index })
+}

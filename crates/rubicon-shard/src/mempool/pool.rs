@@ -1,0 +1,401 @@
+//! Moves externals between the mempool's states, within the window.
+
+use std::collections::VecDeque;
+
+use rubicon_engine::{ExternalSummary, OutcomeClass};
+use rubicon_types::{Address, Hash, Limits};
+
+use super::{
+    candidate::{Candidate, Chunk, ConnectionId, Rejection, SubmissionId},
+    flush::{FlushSchedule, Step},
+    funds::{Coverage, Funding},
+    queue::{Allowance, FullFlag, Queue},
+    senders::Senders,
+};
+use crate::window::{BindingLimit, Size, Window};
+
+/// A batch is checked and sent without waiting for a flush once it has this many externals, or
+/// this part of `max_block_work`.
+const FULL_BATCH_COUNT: u64 = 1024;
+const FULL_BATCH_WORK_DIVISOR: u64 = 50;
+/// How long gaps wait at the start of a term, while all clients reconnect and replay.
+const RECONNECT_WAIT_US: u64 = 250_000;
+/// Externals that arrive this early in a term count as replayed. Their successors wait for them,
+/// because a copy on a shorter queue would otherwise supersede them (`journal/admission.md`).
+const REPLAY_WINDOW_US: u64 = 1_000_000;
+
+/// The two clocks at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockReading {
+    /// The chain clock.
+    pub chain_ms: u64,
+    /// The monotonic clock.
+    pub monotonic_us: u64,
+}
+
+struct ReadyExternal<X> {
+    external: X,
+    size: Size,
+    /// It enters no block with an earlier chain time, even if that block is late.
+    released_at_ms: u64,
+}
+
+/// The mempool of one term, for externals of type `X`.
+///
+/// Admission calls [`push_chunk`](Self::push_chunk), and after every call and at
+/// [`get_timeout_ms`](Self::get_timeout_ms) drains [`poll_check`](Self::poll_check) and
+/// [`take_rejections`](Self::take_rejections). It ends each candidate's check with
+/// [`accept_candidate`](Self::accept_candidate) or [`drop_candidate`](Self::drop_candidate), and passes
+/// final outcomes to [`remove_external`](Self::remove_external).
+///
+/// The owner calls [`take_batch`](Self::take_batch) at each flush and
+/// [`finish_block`](Self::finish_block) after the last one. It gives the externals of abandoned blocks
+/// to [`restore_externals`](Self::restore_externals).
+pub struct Mempool<X> {
+    /// The limits of the next block.
+    pub window: Window,
+    queue: Queue<X>,
+    senders: Senders<X>,
+    ready: VecDeque<ReadyExternal<X>>,
+    schedule: FlushSchedule,
+    full_batch: Size,
+    started_us: u64,
+    /// Externals that arrived up to this monotonic time are due, even in a small batch.
+    due_us: u64,
+    checking_size: Size,
+    ready_size: Size,
+    /// The externals of the unfinished block, and its chain time.
+    block_size: Size,
+    block_time_ms: u64,
+    /// A free space that no queued external fitted in, since the last step.
+    unusable_space: Option<Size>,
+    /// What kept due externals out at the last step of the schedule.
+    binding_limit: BindingLimit,
+}
+
+impl<X> Mempool<X> {
+    /// Creates the mempool of a term that starts while `stalled_shard_count` shards have missed blocks.
+    pub fn new(
+        now: ClockReading,
+        limits: &Limits,
+        shard_count: u8,
+        stalled_shard_count: usize,
+    ) -> Self {
+        Self {
+            window: Window::new(limits, shard_count, stalled_shard_count),
+            queue: Queue::new(shard_count),
+            senders: Senders::new(limits.max_account_work.max(1)),
+            ready: VecDeque::new(),
+            schedule: FlushSchedule::new(now.chain_ms),
+            full_batch: Size {
+                count: FULL_BATCH_COUNT,
+                total_work: limits.max_block_work.div_ceil(FULL_BATCH_WORK_DIVISOR),
+                ..Size::MAX
+            },
+            started_us: now.monotonic_us,
+            due_us: 0,
+            checking_size: Size::default(),
+            ready_size: Size::default(),
+            block_size: Size::default(),
+            block_time_ms: 0,
+            unusable_space: None,
+            binding_limit: BindingLimit::None,
+        }
+    }
+
+    /// The number of queued externals.
+    pub fn queued_count(&self) -> u64 {
+        self.queue.size().count
+    }
+
+    /// The number of accepted externals that are not yet in a final block.
+    pub fn pending_count(&self) -> usize {
+        self.senders.pending_count()
+    }
+
+    /// Whether the external with `id` is accepted and not yet in a final block.
+    pub fn contains_external(&self, id: &Hash) -> bool {
+        self.senders.contains_external(id)
+    }
+
+    /// What `sender` can pay of one more external.
+    pub fn get_coverage(&self, sender: &Address, funding: &Funding) -> Coverage {
+        self.senders.get_coverage(sender, funding)
+    }
+
+    /// The flag that tells the sessions of `connection` to refuse externals.
+    pub fn get_full_flag(&mut self, connection: ConnectionId) -> FullFlag {
+        self.queue.get_full_flag(connection)
+    }
+
+    /// The chain time at which to call [`Self::poll_check`] even if nothing else has happened.
+    pub fn get_timeout_ms(&self) -> u64 {
+        self.schedule.get_next_step_ms()
+    }
+
+    /// Removes and returns the submissions that have been dropped.
+    pub fn take_rejections(&mut self) -> Vec<(SubmissionId, Rejection)> {
+        std::mem::take(&mut self.senders.totals.rejected)
+    }
+
+    /// Queues `chunk`, which arrived on `connection`.
+    pub fn push_chunk(&mut self, now: ClockReading, connection: ConnectionId, chunk: Chunk<X>) {
+        if now.monotonic_us < self.started_us + REPLAY_WINDOW_US {
+            (chunk.candidates.iter())
+                .for_each(|candidate| self.senders.expect_external(&candidate.summary));
+        }
+        let shed = self.queue.push_chunk(connection, chunk, now.monotonic_us);
+        self.reject_shed(shed);
+    }
+
+    fn reject_shed(&mut self, submissions: Vec<SubmissionId>) {
+        if !submissions.is_empty() {
+            self.senders.forget_all_expected();
+        }
+        let rejections = submissions
+            .into_iter()
+            .map(|submission| (submission, Rejection::Overloaded));
+        self.senders.totals.rejected.extend(rejections);
+    }
+
+    /// Does what is due at `now`. If `has_free_thread`, returns the next candidates to check.
+    pub fn poll_check(
+        &mut self,
+        now: ClockReading,
+        has_free_thread: bool,
+    ) -> Option<Vec<Candidate<X>>> {
+        while let Some(step) = self.schedule.poll_step(now.chain_ms) {
+            self.start_step(now, step);
+        }
+        if now.monotonic_us >= self.started_us + RECONNECT_WAIT_US {
+            let wait_us = self.schedule.get_gap_wait_us(now.chain_ms);
+            self.senders
+                .release_gaps((now.monotonic_us + 1).saturating_sub(wait_us));
+        }
+        // Deferred externals come first, but leave half of the window to the queue.
+        let deferred_limit = self
+            .window
+            .get_limit()
+            .scale_by(self.schedule.get_fractions().0 / 2.0);
+        self.release_externals(now, deferred_limit - self.senders.totals.deferred_size);
+        if let Some(candidates) = has_free_thread
+            .then(|| self.dequeue_candidates(now))
+            .flatten()
+        {
+            return Some(candidates);
+        }
+        if self.schedule.is_last_step() {
+            self.release_externals(now, Size::MAX);
+            self.binding_limit = self.find_admission_limit(now);
+        }
+        if self.checking_size.count == 0 {
+            self.schedule.record_checks_finished(now.chain_ms);
+        }
+        None
+    }
+
+    fn start_step(&mut self, now: ClockReading, step: Step) {
+        let shed = self.queue.shed_overdue(now.monotonic_us);
+        self.reject_shed(shed);
+        self.unusable_space = None;
+        match step {
+            Step::Flush => self.due_us = now.monotonic_us,
+            Step::Tick => {
+                self.queue.start_tick();
+                self.senders.start_tick();
+            }
+        }
+    }
+
+    /// Makes the released externals ready, with deferred ones up to `deferred_space` and the window.
+    fn release_externals(&mut self, now: ClockReading, deferred_space: Size) {
+        self.collect_released(now);
+        let free_space = self.get_allowance(now, Size::default()).paced_space;
+        self.senders
+            .release_deferred(deferred_space.min(free_space));
+        self.collect_released(now);
+    }
+
+    fn collect_released(&mut self, now: ClockReading) {
+        for (external, size) in self.senders.totals.released.drain(..) {
+            self.ready_size += size;
+            self.ready.push_back(ReadyExternal {
+                external,
+                size,
+                released_at_ms: now.chain_ms,
+            });
+        }
+    }
+
+    /// What is left for the next tick's block, besides `reserved_size`.
+    fn get_allowance(&self, now: ClockReading, reserved_size: Size) -> Allowance {
+        let mut used = reserved_size + self.checking_size + self.ready_size;
+        if self.block_time_ms > now.chain_ms {
+            used += self.block_size;
+        }
+        let (limit, (paced_fraction, max_fraction)) =
+            (self.window.get_limit(), self.schedule.get_fractions());
+        Allowance {
+            paced_space: limit.scale_by(paced_fraction) - used,
+            max_space: Size {
+                total_work: u64::MAX,
+                ..limit.scale_by(max_fraction) - used
+            },
+            is_block_empty: used.count == 0,
+        }
+    }
+
+    fn has_due_externals(&self) -> bool {
+        (self.queue.get_oldest_arrival_us()).is_some_and(|arrived_us| arrived_us <= self.due_us)
+    }
+
+    fn can_use_allowance(&self, allowance: &Allowance) -> bool {
+        !allowance.paced_space.is_exhausted()
+            && !(self.unusable_space).is_some_and(|space| allowance.max_space.fits_in(space))
+    }
+
+    fn dequeue_candidates(&mut self, now: ClockReading) -> Option<Vec<Candidate<X>>> {
+        let mut allowance = self.get_allowance(now, self.senders.totals.reserved_size);
+        let is_due =
+            (self.full_batch - self.queue.size()).is_exhausted() || self.has_due_externals();
+        if !is_due || !self.can_use_allowance(&allowance) {
+            return None;
+        }
+        allowance.paced_space = allowance.paced_space.min(self.full_batch);
+        self.queue
+            .set_block_count(self.window.get_limit().count_fitting(self.queue.size()));
+        let candidates = self
+            .queue
+            .take_batch(FULL_BATCH_COUNT, allowance, now.monotonic_us);
+        self.unusable_space = candidates.is_empty().then_some(allowance.max_space);
+        self.checking_size += candidates.iter().map(|candidate| candidate.size).sum();
+        (!candidates.is_empty()).then_some(candidates)
+    }
+
+    fn find_admission_limit(&self, now: ClockReading) -> BindingLimit {
+        let allowance = self.get_allowance(now, self.senders.totals.reserved_size);
+        if !self.has_due_externals() && !self.senders.has_deferred() {
+            BindingLimit::None
+        } else if self.can_use_allowance(&allowance) {
+            BindingLimit::OwnerChecks
+        } else {
+            let sample = self.block_size + self.ready_size + self.queue.size();
+            self.window
+                .find_binding_limit(allowance.paced_space, sample)
+        }
+    }
+
+    /// Charges bad signatures to the connection that sent them.
+    pub fn record_signatures(
+        &mut self,
+        connection: ConnectionId,
+        checked_count: usize,
+        bad_count: usize,
+    ) {
+        self.queue
+            .record_signatures(connection, checked_count, bad_count);
+    }
+
+    /// Ends the check of `candidate`, whose signature is valid and which final blocks leave open.
+    pub fn accept_candidate(
+        &mut self,
+        candidate: Candidate<X>,
+        final_next_sequence: u64,
+        funding: &Funding,
+    ) {
+        let Candidate {
+            summary,
+            size,
+            submission,
+            ..
+        } = candidate;
+        self.checking_size -= size;
+        let result = match size.fits_in(Size {
+            total_work: u64::MAX,
+            ..self.window.get_limit()
+        }) {
+            true => self
+                .senders
+                .add_external(candidate, final_next_sequence, funding),
+            false => Err(Rejection::TooLarge),
+        };
+        (self.senders.totals.rejected)
+            .extend(result.err().map(|rejection| (submission, rejection)));
+        self.senders.forget_expected(&summary);
+    }
+
+    /// Ends the check of `candidate`, which the caller answers.
+    pub fn drop_candidate(&mut self, candidate: &Candidate<X>) {
+        self.checking_size -= candidate.size;
+        self.senders.forget_expected(&candidate.summary);
+    }
+
+    /// Removes an external that a final block gave `outcome`. Returns who waits for it, and whether the
+    /// caller must pass its sender's new balance to [`Self::update_balance`].
+    pub fn remove_external(
+        &mut self,
+        summary: &ExternalSummary,
+        outcome: OutcomeClass,
+    ) -> Option<(impl Iterator<Item = SubmissionId> + use<X>, bool)> {
+        self.senders.remove_external(summary, outcome)
+    }
+
+    /// Sets the final `balance` of a sender for which [`Self::remove_external`] asked.
+    pub fn update_balance(&mut self, sender: Address, balance: u64) {
+        self.senders.update_balance(sender, balance);
+    }
+
+    /// Whether the owner should flush now, without waiting for its schedule.
+    pub fn has_full_batch(&self) -> bool {
+        (self.full_batch - self.ready_size).is_exhausted()
+    }
+
+    /// Removes the next externals for the block at `chain_time_ms`, within the window and `max_size`.
+    /// The last external of a block may exceed the window, but no protocol limit.
+    pub fn take_batch(&mut self, chain_time_ms: u64, max_size: Size) -> Option<(Vec<X>, Size)> {
+        let space = self.window.get_limit() - self.block_size;
+        let max_size = Size {
+            total_work: u64::MAX,
+            ..space.min(max_size)
+        };
+        let (mut externals, mut size) = (Vec::new(), Size::default());
+        while size.total_work < space.total_work
+            && let Some(next) = (self.ready).pop_front_if(|next| {
+                next.released_at_ms <= chain_time_ms && (size + next.size).fits_in(max_size)
+            })
+        {
+            size += next.size;
+            externals.push(next.external);
+        }
+        self.ready_size -= size;
+        (self.block_size, self.block_time_ms) = (self.block_size + size, chain_time_ms);
+        (size.count > 0).then_some((externals, size))
+    }
+
+    /// Ends the block at `chain_time_ms`, and returns what kept further externals out of it.
+    pub fn finish_block(&mut self, chain_time_ms: u64) -> BindingLimit {
+        let size = std::mem::take(&mut self.block_size);
+        let mut limit = std::mem::replace(&mut self.binding_limit, BindingLimit::None);
+        if let Some(next) = (self.ready.front()).filter(|next| next.released_at_ms <= chain_time_ms)
+        {
+            limit = self
+                .window
+                .find_binding_limit(self.window.get_limit() - size, next.size);
+        }
+        self.window.finish_block(chain_time_ms, size, limit);
+        limit
+    }
+
+    /// Puts `externals`, which are those of abandoned blocks and of the unfinished one, before all others.
+    pub fn restore_externals(&mut self, externals: impl DoubleEndedIterator<Item = (X, Size)>) {
+        self.block_size = Size::default();
+        for (external, size) in externals.rev() {
+            self.ready_size += size;
+            self.ready.push_front(ReadyExternal {
+                external,
+                size,
+                released_at_ms: 0,
+            });
+        }
+    }
+}

@@ -1,0 +1,170 @@
+use super::*;
+use crate::mempool::candidate::create_candidate;
+
+const FEE: u64 = 10;
+const BALANCE: u64 = 1_000;
+
+fn create_external(sequence: u64) -> Candidate<u64> {
+    create_candidate(1, sequence, 0, sequence)
+}
+
+/// An external that allows no gaps. Each `variant` has another id.
+fn create_strict(sequence: u64, variant: u8) -> Candidate<u64> {
+    let mut candidate = create_external(sequence);
+    candidate.summary.allows_gaps = false;
+    candidate.summary.id.0[31] = variant;
+    candidate
+}
+
+fn add_debit(
+    senders: &mut Senders<u64>,
+    candidate: Candidate<u64>,
+    total: u64,
+) -> Result<(), Rejection> {
+    let funding = Funding {
+        debit: Debit { fee: FEE, total },
+        balance: BALANCE,
+        is_current: true,
+    };
+    senders.add_external(candidate, 0, &funding)
+}
+
+fn add_external(senders: &mut Senders<u64>, candidate: Candidate<u64>) {
+    add_debit(senders, candidate, FEE).unwrap();
+}
+
+fn take_sequences(senders: &mut Senders<u64>) -> Vec<u64> {
+    (senders.totals.released.drain(..))
+        .map(|(sequence, _)| sequence)
+        .collect()
+}
+
+fn take_rejections(senders: &mut Senders<u64>) -> Vec<(u64, Rejection)> {
+    (senders.totals.rejected.drain(..))
+        .map(|(submission, rejection)| (submission.index, rejection))
+        .collect()
+}
+
+#[test]
+fn early_copy_does_not_supersede_its_predecessors() {
+    let mut senders = Senders::new(100);
+    for sequence in [2, 0, 1, 2] {
+        add_external(&mut senders, create_external(sequence));
+    }
+    assert_eq!(take_sequences(&mut senders), [0, 1, 2]);
+    let (submissions, _) = senders
+        .remove_external(&create_external(2).summary, OutcomeClass::Succeeded)
+        .unwrap();
+    assert_eq!((submissions.count(), senders.totals.copy_count), (2, 0));
+}
+
+#[test]
+fn unfilled_gap_is_skipped_or_refused_at_the_barrier() {
+    let mut senders = Senders::new(100);
+    add_external(&mut senders, create_external(3));
+    add_external(&mut senders, create_strict(5, 0));
+    assert!(senders.totals.released.is_empty());
+    senders.release_gaps(1);
+    assert_eq!(
+        add_debit(&mut senders, create_external(2), FEE),
+        Err(Rejection::SequencePending)
+    );
+    assert_eq!(take_sequences(&mut senders), [3]);
+    assert_eq!(take_rejections(&mut senders), [(5, Rejection::SequenceGap)]);
+    senders.remove_external(&create_external(3).summary, OutcomeClass::Succeeded);
+    assert!(senders.senders.is_empty() && senders.pending_count() == 0);
+    assert_eq!(
+        (senders.totals.held_bytes, senders.totals.reserved_size),
+        Default::default()
+    );
+}
+
+#[test]
+fn external_with_gaps_skips_no_number_below_its_minimum() {
+    let mut senders = Senders::new(100);
+    let add_successor = |senders: &mut Senders<u64>| {
+        add_external(
+            senders,
+            Candidate {
+                min_next_sequence: 5,
+                ..create_external(9)
+            },
+        );
+        senders.release_gaps(1);
+    };
+    add_successor(&mut senders);
+    assert_eq!(take_rejections(&mut senders), [(9, Rejection::SequenceGap)]);
+    add_external(&mut senders, create_external(4));
+    add_successor(&mut senders);
+    assert_eq!(take_sequences(&mut senders), [4, 9]);
+}
+
+#[test]
+fn gap_stays_open_past_the_barrier_while_a_predecessor_is_expected() {
+    let mut senders = Senders::new(100);
+    for sequence in [2, 4, 6, 8] {
+        senders.expect_external(&create_external(sequence).summary);
+    }
+    add_external(&mut senders, create_external(4));
+    add_external(&mut senders, create_external(8));
+    senders.release_gaps(1);
+    assert!(senders.totals.released.is_empty());
+
+    add_external(&mut senders, create_external(2));
+    for sequence in [2, 4, 8] {
+        senders.forget_expected(&create_external(sequence).summary);
+    }
+    assert_eq!(take_sequences(&mut senders), [2, 4]);
+    senders.forget_all_expected();
+    assert_eq!(take_sequences(&mut senders), [8]);
+    assert!(senders.totals.rejected.is_empty());
+}
+
+#[test]
+fn busy_sender_is_delayed_in_order_without_delaying_others() {
+    let mut senders = Senders::new(2);
+    (0..26).for_each(|sequence| add_external(&mut senders, create_external(sequence)));
+    assert_eq!(
+        add_debit(&mut senders, create_external(26), FEE),
+        Err(Rejection::Overloaded)
+    );
+    add_external(&mut senders, create_candidate(2, 0, 0, 0));
+    assert_eq!(take_sequences(&mut senders), [0, 1, 0]);
+    for tick in 1..13 {
+        senders.start_tick();
+        senders.release_deferred(Size::MAX);
+        assert_eq!(take_sequences(&mut senders), [2 * tick, 2 * tick + 1]);
+    }
+    assert_eq!(senders.totals.held_bytes, 0);
+}
+
+#[test]
+fn expired_sequence_number_can_be_replaced() {
+    let mut senders = Senders::new(100);
+    add_external(&mut senders, create_strict(0, 1));
+    add_external(&mut senders, create_strict(1, 1));
+    senders.remove_external(&create_strict(0, 1).summary, OutcomeClass::Skipped);
+    add_external(&mut senders, create_strict(0, 2));
+    assert_eq!(take_sequences(&mut senders), [0, 1, 0]);
+}
+
+#[test]
+fn successors_of_an_unsecured_external_enter_a_block_only_if_their_fees_remain_covered() {
+    for (outcome, expected_count) in [(OutcomeClass::Failed, 5), (OutcomeClass::Succeeded, 2)] {
+        let mut senders = Senders::new(100);
+        add_debit(&mut senders, create_external(0), BALANCE + 1).unwrap();
+        (1..=5).for_each(|sequence| add_external(&mut senders, create_external(sequence)));
+        assert_eq!(take_sequences(&mut senders), [0]);
+        let summary = create_external(0).summary;
+        if senders.remove_external(&summary, outcome).unwrap().1 {
+            assert!(senders.totals.released.is_empty());
+            senders.update_balance(summary.sender, 2 * FEE);
+        }
+        assert_eq!(
+            take_sequences(&mut senders),
+            Vec::from_iter(1..=expected_count)
+        );
+        let expected = (expected_count + 1..=5).map(|sequence| (sequence, Rejection::Unfunded));
+        assert_eq!(take_rejections(&mut senders), Vec::from_iter(expected));
+    }
+}

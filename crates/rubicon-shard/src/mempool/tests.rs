@@ -1,0 +1,164 @@
+use std::ops::Range;
+
+use rubicon_engine::Debit;
+use rubicon_types::{Limits, TICK_MS};
+
+use super::{candidate::create_candidate, *};
+use crate::window::{BindingLimit, Grant, Size};
+
+const BLOCK_COUNT: u64 = 100;
+/// The ordinary client's sequence numbers start here, so that they differ from those of a flood.
+const ORDINARY_SEQUENCE: u64 = 1_000_000;
+
+/// A mempool whose checks end at once and accept everything.
+struct Owner {
+    mempool: Mempool<u64>,
+    now_ms: u64,
+}
+
+fn read_clocks(now_ms: u64) -> ClockReading {
+    ClockReading {
+        chain_ms: now_ms,
+        monotonic_us: now_ms * 1000,
+    }
+}
+
+fn create_grant(external_work: u32) -> Grant {
+    Grant {
+        external_work,
+        ..Grant::MAX
+    }
+}
+
+impl Owner {
+    fn new() -> Self {
+        let limits = Limits {
+            max_block_work: 2 * BLOCK_COUNT,
+            max_external_work: BLOCK_COUNT,
+            ..Limits::default()
+        };
+        Self {
+            mempool: Mempool::new(read_clocks(0), &limits, 1, 1),
+            now_ms: 0,
+        }
+    }
+
+    /// Submits externals of `sender` on its own connection.
+    fn submit_externals(&mut self, sender: u64, sequences: impl Iterator<Item = u64>) {
+        let candidates = sequences
+            .map(|sequence| create_candidate(sender, sequence, sender, sequence))
+            .collect();
+        self.mempool.push_chunk(
+            read_clocks(self.now_ms),
+            sender,
+            Chunk {
+                candidates,
+                byte_count: 1,
+            },
+        );
+    }
+
+    fn run_until(&mut self, end_ms: u64) {
+        let funding = Funding {
+            debit: Debit::default(),
+            balance: 0,
+            is_current: true,
+        };
+        while self.now_ms < end_ms {
+            while let Some(candidates) = self.mempool.poll_check(read_clocks(self.now_ms), true) {
+                for candidate in candidates {
+                    self.mempool.accept_candidate(candidate, 0, &funding);
+                }
+            }
+            self.now_ms = self.mempool.get_timeout_ms().min(end_ms);
+        }
+    }
+
+    fn build_block(&mut self) -> (Vec<u64>, BindingLimit) {
+        self.run_until((self.now_ms + 1).next_multiple_of(TICK_MS));
+        let (externals, _) = self
+            .mempool
+            .take_batch(self.now_ms, Size::MAX)
+            .unwrap_or_default();
+        (externals, self.mempool.finish_block(self.now_ms))
+    }
+
+    fn assert_next_block(&mut self, sequences: Range<u64>, limit: BindingLimit) {
+        assert_eq!(self.build_block(), (sequences.collect(), limit));
+    }
+}
+
+#[test]
+fn each_block_names_its_limit_and_the_excess_stays_unchecked() {
+    let mut owner = Owner::new();
+    owner.submit_externals(1, 0..200);
+    owner.assert_next_block(0..100, BindingLimit::BlockWork);
+    owner
+        .mempool
+        .window
+        .set_grants(Grant::MAX, create_grant(30));
+    owner.assert_next_block(100..130, BindingLimit::QuorumGrant);
+    owner
+        .mempool
+        .window
+        .set_grants(create_grant(40), Grant::MAX);
+    owner.assert_next_block(130..170, BindingLimit::OwnerGrant);
+    assert_eq!(owner.mempool.queued_count(), 30);
+    owner.assert_next_block(170..200, BindingLimit::None);
+}
+
+#[test]
+fn lower_grant_and_abandoned_block_keep_the_order() {
+    let mut owner = Owner::new();
+    owner.submit_externals(1, 0..90);
+    owner.run_until(TICK_MS - 1);
+    owner
+        .mempool
+        .window
+        .set_grants(Grant::MAX, create_grant(50));
+    owner.assert_next_block(0..50, BindingLimit::QuorumGrant);
+    let size = create_candidate(1, 0, 0, 0).size;
+    owner
+        .mempool
+        .restore_externals((0..50).map(|sequence| (sequence, size)));
+    owner.assert_next_block(0..50, BindingLimit::QuorumGrant);
+    owner.assert_next_block(50..90, BindingLimit::None);
+}
+
+#[test]
+fn externals_held_for_several_ticks_do_not_delay_other_clients() {
+    let mut owner = Owner::new();
+    // The replayed predecessor of all others is the last to leave the queue.
+    owner.submit_externals(1, (1..5 * BLOCK_COUNT).chain([0]));
+    let mut flood = Vec::new();
+    for sequence in (ORDINARY_SEQUENCE..).take(12) {
+        owner.run_until(owner.now_ms + 450);
+        owner.submit_externals(2, sequence..=sequence);
+        let (mut externals, _) = owner.build_block();
+        let ordinary: Vec<_> = externals
+            .extract_if(.., |sequence| *sequence >= ORDINARY_SEQUENCE)
+            .collect();
+        assert_eq!(ordinary, [sequence]);
+        flood.extend(externals);
+    }
+    assert_eq!(flood, Vec::from_iter(0..5 * BLOCK_COUNT));
+}
+
+#[test]
+fn external_that_fits_in_no_block_is_rejected() {
+    let mut owner = Owner::new();
+    let mut candidate = create_candidate(1, 0, 1, 0);
+    candidate.size.declared_work = BLOCK_COUNT + 1;
+    let expected = [(candidate.submission, Rejection::TooLarge)];
+    owner.mempool.push_chunk(
+        read_clocks(0),
+        1,
+        Chunk {
+            candidates: [candidate].into(),
+            byte_count: 1,
+        },
+    );
+    owner.submit_externals(1, 1..3);
+    owner.assert_next_block(1..3, BindingLimit::None);
+    assert_eq!(owner.mempool.take_rejections(), expected);
+}

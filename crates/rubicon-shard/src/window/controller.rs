@@ -1,0 +1,348 @@
+//! An owner's limits on its next block.
+
+use std::collections::VecDeque;
+
+use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, TICK_MS};
+
+use super::{grant::Grant, size::Size};
+
+/// A window is at least this part of `max_block_work`. Less work costs about as much as an empty block.
+const MIN_WINDOW_DIVISOR: u64 = 500;
+/// How much a block's externals, and its inbound messages, may exceed those of a block that left a
+/// backlog. A backlog is spent at once, before a lower grant could arrive.
+const EXTERNAL_GROWTH_FACTOR: f64 = 2.0;
+const INBOUND_GROWTH_FACTOR: f64 = 1.125;
+
+/// What kept further externals out of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BindingLimit {
+    /// Nothing: no external was waiting.
+    None,
+    /// `max_external_work` or `max_block_work`.
+    BlockWork,
+    /// `max_external_bytes`, or the number of batches.
+    BlockBytes,
+    /// The grant of a quorum of the verifiers.
+    QuorumGrant,
+    /// The grant of the owner's process.
+    OwnerGrant,
+    /// The growth since the previous block, which left a backlog.
+    Growth,
+    /// The decay after late or missing votes.
+    Decay,
+    /// The speed of the owner's own signature checks.
+    OwnerChecks,
+}
+
+impl BindingLimit {
+    /// The name in logs and metrics.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::None => "none",
+            Self::BlockWork => "block_work",
+            Self::BlockBytes => "block_bytes",
+            Self::QuorumGrant => "quorum_grant",
+            Self::OwnerGrant => "owner_grant",
+            Self::Growth => "growth",
+            Self::Decay => "decay",
+            Self::OwnerChecks => "owner_checks",
+        }
+    }
+}
+
+/// A finished block that has no certificate yet.
+struct PendingBlock {
+    chain_time_ms: u64,
+    /// The higher of its external and its inbound work.
+    work: u64,
+}
+
+/// The window of one ownership term. Times are on the chain clock.
+///
+/// It follows the grants. They do not cover the network or the disks, so it also decays while votes
+/// are late or missing.
+pub struct Window {
+    block_limit: Size,
+    min_work: u64,
+    min_inbound_work: u64,
+    owner_grant: Grant,
+    quorum_grant: Grant,
+    shard_count: u64,
+    /// The number of shards that may start to spend a backlog at the same time as this one.
+    contender_count: u64,
+    /// The external and the inbound work of the last block, each if it left a backlog.
+    saturated_external_work: Option<u64>,
+    saturated_inbound_work: Option<u64>,
+    inbound_work: u64,
+    decayed_work: u64,
+    pending: VecDeque<PendingBlock>,
+    last_certified_at_ms: u64,
+    last_latency_ms: u64,
+}
+
+impl Window {
+    /// Creates the window of a term that starts while `stalled_shard_count` shards have missed blocks.
+    pub fn new(limits: &Limits, shard_count: u8, stalled_shard_count: usize) -> Self {
+        Self {
+            block_limit: Size {
+                bytes: limits.max_external_bytes,
+                declared_work: limits.max_external_work,
+                ..Size::MAX
+            },
+            min_work: limits.max_block_work.div_ceil(MIN_WINDOW_DIVISOR),
+            min_inbound_work: limits.max_block_work / 200,
+            owner_grant: Grant::MAX,
+            quorum_grant: Grant::MAX,
+            shard_count: shard_count.into(),
+            contender_count: stalled_shard_count.max(1) as u64,
+            saturated_external_work: Some(0),
+            saturated_inbound_work: None,
+            inbound_work: 0,
+            decayed_work: u64::MAX,
+            pending: VecDeque::new(),
+            last_certified_at_ms: 0,
+            last_latency_ms: 0,
+        }
+    }
+
+    /// Sets the current grants of the owner's process and of the quorum.
+    pub fn set_grants(&mut self, owner_grant: Grant, quorum_grant: Grant) {
+        (self.owner_grant, self.quorum_grant) = (owner_grant, quorum_grant);
+    }
+
+    /// The limit on the externals of a block.
+    pub fn get_limit(&self) -> Size {
+        Size {
+            total_work: self.find_external_limit().0,
+            ..self.block_limit
+        }
+    }
+
+    /// The limit that leaves the least room for externals like `sample`, in `free_space`.
+    pub fn find_binding_limit(&self, free_space: Size, sample: Size) -> BindingLimit {
+        let compute_room = |free: u64, sum: u64| free.saturating_mul(sample.count) / sum.max(1);
+        let rooms = [
+            (
+                compute_room(free_space.declared_work, sample.declared_work),
+                BindingLimit::BlockWork,
+            ),
+            (
+                compute_room(free_space.bytes, sample.bytes).min(free_space.count),
+                BindingLimit::BlockBytes,
+            ),
+            (
+                compute_room(free_space.total_work, sample.total_work),
+                self.find_external_limit().1,
+            ),
+        ];
+        rooms[0].min(rooms[1]).min(rooms[2]).1
+    }
+
+    fn find_external_limit(&self) -> (u64, BindingLimit) {
+        let granted = (
+            u64::from(self.quorum_grant.external_work),
+            BindingLimit::QuorumGrant,
+        )
+            .min((
+                self.owner_grant.external_work.into(),
+                BindingLimit::OwnerGrant,
+            ));
+        let grown_work = grow_work(self.saturated_external_work, EXTERNAL_GROWTH_FACTOR);
+        let (work, limit) = granted
+            .min((
+                grown_work.max(granted.0 / self.contender_count),
+                BindingLimit::Growth,
+            ))
+            .min((self.decayed_work, BindingLimit::Decay));
+        (work.max(self.min_work), limit)
+    }
+
+    /// The work budget for the inbound messages of the next block.
+    pub fn get_inbound_budget(&self) -> u64 {
+        let granted_work = u64::from(
+            self.quorum_grant
+                .inbound_work
+                .min(self.owner_grant.inbound_work),
+        );
+        grow_work(self.saturated_inbound_work, INBOUND_GROWTH_FACTOR)
+            .min(granted_work)
+            .min(self.decayed_work)
+            .max(self.min_inbound_work)
+    }
+
+    /// Records that the inbound messages of the open block took `work` of `budget`.
+    pub fn record_inbound_work(&mut self, work: u64, budget: u64) {
+        self.inbound_work = work;
+        self.saturated_inbound_work = (work >= budget).then_some(work);
+    }
+
+    /// Records that the block at `chain_time_ms` has externals of `size`, and was bound by `limit`.
+    pub fn finish_block(&mut self, chain_time_ms: u64, size: Size, limit: BindingLimit) {
+        self.saturated_external_work = (limit != BindingLimit::None).then_some(size.total_work);
+        self.contender_count = self.shard_count;
+        if self.pending.len() > MAX_UNFINALIZED_BLOCKS {
+            self.pending.pop_front();
+        }
+        let work = size.total_work.max(self.inbound_work);
+        self.pending.push_back(PendingBlock {
+            chain_time_ms,
+            work,
+        });
+    }
+
+    /// Records that a quorum has voted for the block at `chain_time_ms`.
+    pub fn record_certificate(&mut self, now_ms: u64, chain_time_ms: u64) {
+        self.pending
+            .retain(|block| block.chain_time_ms >= chain_time_ms);
+        let Some(block) = (self.pending).pop_front_if(|block| block.chain_time_ms == chain_time_ms)
+        else {
+            return;
+        };
+        let latency_ms = now_ms.saturating_sub(chain_time_ms);
+        // One late block is not a trend, and neither are the blocks that catch up after it.
+        let is_falling_behind =
+            latency_ms >= self.last_latency_ms && self.last_latency_ms > TICK_MS;
+        if is_falling_behind || block.work >= self.decayed_work {
+            // The work that was certified per tick, corrected by half of the distance to a latency of one tick.
+            let interval_ms = now_ms
+                .saturating_sub(self.last_certified_at_ms)
+                .max(TICK_MS);
+            let corrected_ms = (3 * TICK_MS).saturating_sub(latency_ms) / 2;
+            self.decayed_work =
+                (block.work.saturating_mul(corrected_ms) / interval_ms).max(block.work / 2);
+        } else if latency_ms <= TICK_MS
+            && self
+                .saturated_external_work
+                .or(self.saturated_inbound_work)
+                .is_none()
+        {
+            self.decayed_work = u64::MAX;
+        }
+        (self.last_certified_at_ms, self.last_latency_ms) = (now_ms, latency_ms);
+    }
+
+    /// Records that the blocks without a certificate were abandoned. If `is_master_live`, the
+    /// validators were running, so the oldest block may have been too large for them.
+    pub fn abandon_blocks(&mut self, is_master_live: bool) {
+        if let Some(block) = self.pending.front().filter(|_| is_master_live) {
+            self.decayed_work = block.work / 2;
+        }
+        self.saturated_external_work = Some(0);
+        self.pending.clear();
+    }
+}
+
+fn grow_work(saturated_work: Option<u64>, factor: f64) -> u64 {
+    saturated_work.map_or(u64::MAX, |work| (work as f64 * factor) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GRANTED_WORK: u64 = 6_400_000;
+
+    /// A window of one of 64 shards, and the chain time of its last block.
+    struct Owner(Window, u64);
+
+    impl Owner {
+        fn new(stalled_shard_count: usize) -> Self {
+            let mut window = Window::new(&Limits::default(), 64, stalled_shard_count);
+            window.set_grants(
+                Grant::MAX,
+                Grant::from_bits(GRANTED_WORK << 32 | GRANTED_WORK),
+            );
+            Self(window, 0)
+        }
+
+        /// Finishes a block with as much of `offered_work` as fits.
+        fn build_block(&mut self, offered_work: u64) -> (u64, BindingLimit) {
+            let (total_work, limit) =
+                (offered_work, BindingLimit::None).min(self.0.find_external_limit());
+            self.1 += TICK_MS;
+            self.0.finish_block(
+                self.1,
+                Size {
+                    total_work,
+                    ..Size::default()
+                },
+                limit,
+            );
+            (total_work, limit)
+        }
+
+        fn run_block(&mut self, offered_work: u64, latency_ms: u64) -> (u64, BindingLimit) {
+            let block = self.build_block(offered_work);
+            self.0.record_certificate(self.1 + latency_ms, self.1);
+            block
+        }
+    }
+
+    #[test]
+    fn step_from_idle_gets_the_whole_grant() {
+        let mut owner = Owner::new(64);
+        owner.run_block(0, 50);
+        assert_eq!(
+            owner.run_block(u64::MAX, 50),
+            (GRANTED_WORK, BindingLimit::QuorumGrant)
+        );
+    }
+
+    #[test]
+    fn shards_that_restart_together_start_at_an_equal_share_and_double() {
+        let mut owner = Owner::new(64);
+        for expected in [100_000, 200_000, 400_000] {
+            assert_eq!(
+                owner.run_block(u64::MAX, 50),
+                (expected, BindingLimit::Growth)
+            );
+        }
+        assert_eq!(Owner::new(1).build_block(u64::MAX).0, GRANTED_WORK);
+    }
+
+    #[test]
+    fn late_block_and_those_that_catch_up_keep_the_window() {
+        let mut owner = Owner::new(1);
+        for latency_ms in [50, 1_700, 1_200, 700] {
+            owner.run_block(100_000, latency_ms);
+            assert_eq!(owner.0.get_limit().total_work, GRANTED_WORK);
+        }
+    }
+
+    #[test]
+    fn window_converges_on_a_bottleneck_that_no_grant_covers_and_recovers() {
+        const LINK_WORK_PER_MS: u64 = 1_000;
+        let (mut owner, mut busy_until_ms) = (Owner::new(1), 0);
+        for index in 0..40 {
+            busy_until_ms = owner.1.max(busy_until_ms);
+            let (work, limit) = owner.build_block(2 * LINK_WORK_PER_MS * TICK_MS);
+            busy_until_ms += work / LINK_WORK_PER_MS;
+            owner
+                .0
+                .record_certificate(busy_until_ms.max(owner.1) + 100, owner.1);
+            if index >= 20 {
+                assert_eq!(limit, BindingLimit::Decay);
+                assert!(
+                    (work / LINK_WORK_PER_MS).abs_diff(TICK_MS) < 30,
+                    "block {index} has work {work}"
+                );
+            }
+        }
+        owner.run_block(1_000, 50);
+        assert_eq!(owner.0.get_limit().total_work, GRANTED_WORK);
+    }
+
+    #[test]
+    fn retries_halve_the_inbound_budget_only_while_the_master_chain_runs() {
+        for (is_master_live, expected) in [(true, GRANTED_WORK / 4), (false, GRANTED_WORK)] {
+            let mut owner = Owner::new(1);
+            for _ in 0..2 {
+                let budget = owner.0.get_inbound_budget();
+                owner.0.record_inbound_work(budget, budget);
+                owner.build_block(0);
+                owner.0.abandon_blocks(is_master_live);
+            }
+            assert_eq!(owner.0.get_inbound_budget(), expected);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! The window: how much work an owner may put into its next block.
+//!
+//! Signatures and execution are counted in one unit, the work unit of
+//! [`Limits`](rubicon_types::Limits).
+//!
+//! 1. Each process measures the work that it can do per tick ([`Meter`]).
+//! 2. It divides that capacity max-min fairly among its shards ([`Allocator`]). The result is one
+//!    [`Grant`], which applies to each of them.
+//! 3. An owner takes the highest grant that its own process and a quorum allow ([`GrantTable`]).
+//! 4. Its [`Window`] turns that grant into the limits of a block, and names the [`BindingLimit`].
+//!
+//! `journal/one-window.md` records the alternatives.
+
+mod allocator;
+mod controller;
+mod grant;
+mod meter;
+mod size;
+
+pub use allocator::Allocator;
+pub use controller::{BindingLimit, Window};
+pub use grant::{Grant, GrantTable};
+pub use meter::Meter;
+pub use size::{FLUSH_OFFSETS_MS, SIGNATURE_WORK, Size, compute_paced_fraction};
