@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use rubicon_types::{Address, Hash, Header, QueueKey, TracedMessage, TracedSource};
+use rubicon_types::{Address, Hash, Header, QueueKey, TracedMessage, TracedSource, v1};
 
 use crate::{
     ViolationKind,
@@ -15,11 +15,12 @@ const SLOT_TAG: u8 = 1;
 const EXTERNAL_TAG: u8 = 2;
 const INTERNAL_TAG: u8 = 3;
 
-/// Orders one account's messages in a block: internals by key, then externals by input index.
+/// Orders one account's messages in a block: externals by input index, and internals by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum MessageRank {
+    LeadingExternal(u32),
     Internal(QueueKey),
-    External(u32),
+    TrailingExternal(u32),
 }
 
 /// What one account has done so far in the block.
@@ -39,16 +40,19 @@ pub(crate) struct ScheduleChecker {
     slot: Option<(Address, AccountActivity)>,
     finished_slots: HashMap<Address, AccountActivity>,
     /// The logical times of each message and its emitted messages.
-    lt_intervals: Vec<Range<u64>>,
+    lt_intervals: Vec<(Range<u64>, MessageRank)>,
     max_inbound_lt: Option<u64>,
     /// The input of `groups_hash` so far.
     encoded_plan: Vec<u8>,
+    /// Where the current group starts in `encoded_plan`.
+    group_offset: usize,
 }
 
 impl ScheduleChecker {
     pub fn start_group(&mut self) {
         self.finish_slot();
         self.group += 1;
+        self.group_offset = self.encoded_plan.len();
         self.encoded_plan.push(GROUP_TAG);
     }
 
@@ -90,6 +94,7 @@ impl ScheduleChecker {
     /// Returns the account of the current slot, or `None` if the message is outside any slot.
     pub fn check_message(
         &mut self,
+        header: &Header,
         message: &TracedMessage<'_>,
         emitted_count: usize,
         violations: &mut Violations,
@@ -104,8 +109,15 @@ impl ScheduleChecker {
 
         let rank = match message.source {
             TracedSource::External { input_index, .. } => {
-                self.encode_step((EXTERNAL_TAG, input_index));
-                MessageRank::External(input_index)
+                match header.epoch {
+                    v1::EPOCH => self.encode_step((EXTERNAL_TAG, input_index)),
+                    // The hash covers only the queue's groups.
+                    _ => self.encoded_plan.truncate(self.group_offset),
+                }
+                match input_index < header.leading_external_count {
+                    true => MessageRank::LeadingExternal(input_index),
+                    false => MessageRank::TrailingExternal(input_index),
+                }
             }
             TracedSource::Internal {
                 key, emitted_lt, ..
@@ -139,16 +151,38 @@ impl ScheduleChecker {
         );
         activity.last_rank = Some(rank);
         activity.end_lt = lt.saturating_add(1 + emitted_count as u64);
-        self.lt_intervals.push(lt..activity.end_lt);
+        self.lt_intervals.push((lt..activity.end_lt, rank));
         Some(*account)
     }
 
-    pub fn finish_block(&mut self, parent: &Header, header: &Header, violations: &mut Violations) {
-        let mut minimum_lt = self.max_inbound_lt.map_or(0, |lt| lt.saturating_add(1));
-        minimum_lt = minimum_lt.max(parent.end_lt);
+    /// Checks that logical times are distinct, follow the inbound messages' and, apart from the
+    /// order among internal messages, rise with the rank.
+    fn check_logical_times(
+        &mut self,
+        parent: &Header,
+        header: &Header,
+        violations: &mut Violations,
+    ) {
+        let mut minimum_lt = parent.end_lt;
+        let minimum_queue_lt = self.max_inbound_lt.map_or(0, |lt| lt.saturating_add(1));
+        let mut last_rank = None;
         self.lt_intervals
-            .sort_unstable_by_key(|interval| interval.start);
-        for interval in self.lt_intervals.drain(..) {
+            .sort_unstable_by_key(|(interval, _)| interval.start);
+        for (interval, mut rank) in self.lt_intervals.drain(..) {
+            if !matches!(rank, MessageRank::LeadingExternal(_)) {
+                minimum_lt = minimum_lt.max(minimum_queue_lt);
+            }
+            if let MessageRank::Internal(key) = &mut rank {
+                *key = QueueKey::start_of(0);
+            }
+            check!(
+                violations,
+                LogicalTime,
+                header.epoch == v1::EPOCH || Some(rank) >= last_rank,
+                "{rank:?} has lt {}, which is above that of {last_rank:?}",
+                interval.start
+            );
+            last_rank = Some(rank);
             check!(
                 violations,
                 LogicalTime,
@@ -165,6 +199,10 @@ impl ScheduleChecker {
             "end_lt is {}; expected at least {minimum_lt}",
             header.end_lt
         );
+    }
+
+    pub fn finish_block(&mut self, parent: &Header, header: &Header, violations: &mut Violations) {
+        self.check_logical_times(parent, header, violations);
         self.encode_step(header.end_lt);
         let expected = Hash::of(&self.encoded_plan);
         violations.check_equal(
@@ -174,6 +212,7 @@ impl ScheduleChecker {
             expected,
         );
         self.encoded_plan.clear();
+        self.group_offset = 0;
         self.finished_slots.clear();
         (self.group, self.slot, self.max_inbound_lt) = (0, None, None);
     }

@@ -74,17 +74,20 @@ impl Executor for Poll {
         }
     }
 
-    fn execute_external(&self, slot: &mut SlotContext<'_, Member>, _vote: &Vote) -> u8 {
+    fn execute_external(
+        &self,
+        slot: &mut SlotContext<'_, Member>,
+        vote: &Vote,
+        outbox: &mut Outbox,
+    ) -> u8 {
         let had_ballot = slot
             .get_account()
             .is_some_and(|member| std::mem::take(&mut member.has_ballot));
-        if had_ballot { ACCEPTED } else { REJECTED }
-    }
-
-    fn emit_external(&self, vote: &Vote, outcome: u8, outbox: &mut Outbox) {
-        if outcome == ACCEPTED {
-            outbox.send(Address(vote.0[1]), &[]);
+        if !had_ballot {
+            return REJECTED;
         }
+        outbox.send(Address(vote.0[1]), &[]);
+        ACCEPTED
     }
 
     fn execute_internal(
@@ -116,11 +119,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let externals = [0, 1, 2, 0]
         .map(|index| Vote([voters[index].0, candidate.0]))
         .to_vec();
-    let inputs = BlockInputs {
-        chain_time_ms: TICK_MS,
-        master_ref: 0,
-        externals,
-    };
+    let inputs = BlockInputs::new(TICK_MS, 0, externals);
     let block =
         create_engine(0).build_block(&mut voter_state, &inputs, &InboundQueue::new(), None)?;
     assert_eq!(block.outcomes, [ACCEPTED, ACCEPTED, ACCEPTED, REJECTED]);
@@ -136,11 +135,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     queue.insert(1, Arc::new(Segment { slices }));
 
     let mut candidate_state = ShardState::from_genesis_accounts(ShardId(1), []);
-    let inputs = BlockInputs {
-        chain_time_ms: 2 * TICK_MS,
-        master_ref: 1,
-        externals: Vec::new(),
-    };
+    let inputs = BlockInputs::new(2 * TICK_MS, 1, Vec::new());
     create_engine(1).build_block(&mut candidate_state, &inputs, &queue, None)?;
     let vote_count = candidate_state
         .get_account(&candidate)

@@ -8,17 +8,45 @@ use rubicon_types::{
     merkle,
 };
 
-use crate::{Executor, diff::CreditIndex};
+use crate::{Executor, diff::CreditIndex, hashing::StreamHasher};
 
 /// What a block depends on, besides its parent's state and the inbound queue.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockInputs<X> {
     /// The block's tick. It must be above the parent's.
     pub chain_time_ms: u64,
     /// The last master height of the inbound queue. It must be at least the parent's.
     pub master_ref: u64,
+    /// See [`QueueInputs::work_budget`](crate::QueueInputs::work_budget).
+    pub inbound_work_budget: u64,
+    /// The number of externals that run before the queue. The others run after it.
+    pub leading_external_count: u32,
     /// The externals, whose signatures the caller has verified. Each gets an outcome in the block.
     pub externals: Vec<X>,
+}
+
+impl<X> BlockInputs<X> {
+    /// The inputs of a block that runs all `externals` first, and gives the queue the work that is left.
+    pub fn new(chain_time_ms: u64, master_ref: u64, externals: Vec<X>) -> Self {
+        Self {
+            chain_time_ms,
+            master_ref,
+            inbound_work_budget: u64::MAX,
+            leading_external_count: externals.len() as u32,
+            externals,
+        }
+    }
+
+    /// The inputs from which the block with `header` and `externals` was built.
+    pub fn from_header(header: &Header, externals: Vec<X>) -> Self {
+        Self {
+            chain_time_ms: header.chain_time_ms,
+            master_ref: header.master_ref,
+            inbound_work_budget: header.get_inbound_work_budget(),
+            leading_external_count: header.leading_external_count,
+            externals,
+        }
+    }
 }
 
 /// A message that an external emitted, and where it is in the block's diff.
@@ -147,9 +175,12 @@ impl<E: Executor> OutcomeLeaves<'_, E> {
         )
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = OutcomeLeaf> {
+        (0..self.externals.len()).map(|index| self.get_leaf(index))
+    }
+
     pub fn build_tree(&self) -> merkle::Tree {
-        let leaves = (0..self.externals.len()).map(|index| self.get_leaf(index));
-        rubicon_types::build_outcome_tree(self.epoch, leaves)
+        rubicon_types::build_outcome_tree(self.epoch, self.iter())
     }
 }
 
@@ -159,41 +190,4 @@ pub(crate) fn hash_externals(externals: &[impl AsRef<[u8]>]) -> Hash {
         .iter()
         .for_each(|external| hasher.write(external.as_ref()));
     hasher.finish()
-}
-
-/// Hashes many small writes. BLAKE3 uses all SIMD lanes only on aligned runs of 16 KiB or more.
-pub(crate) struct StreamHasher {
-    hasher: blake3::Hasher,
-    buffer: Vec<u8>,
-}
-
-impl Default for StreamHasher {
-    fn default() -> Self {
-        Self {
-            hasher: blake3::Hasher::new(),
-            buffer: Vec::with_capacity(Self::FLUSH_BYTES + 1024),
-        }
-    }
-}
-
-impl StreamHasher {
-    const FLUSH_BYTES: usize = 32 << 10;
-
-    #[inline]
-    pub fn write(&mut self, bytes: &[u8]) {
-        self.buffer.extend_from_slice(bytes);
-        if self.buffer.len() >= Self::FLUSH_BYTES {
-            self.flush();
-        }
-    }
-
-    #[cold]
-    fn flush(&mut self) {
-        self.hasher.update(&self.buffer[..Self::FLUSH_BYTES]);
-        self.buffer.drain(..Self::FLUSH_BYTES);
-    }
-
-    pub fn finish(mut self) -> Hash {
-        Hash(self.hasher.update(&self.buffer).finalize().into())
-    }
 }

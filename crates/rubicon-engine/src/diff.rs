@@ -4,7 +4,7 @@ use rubicon_types::{QueueDiff, ShardId, Slice, SliceBuilder};
 
 use crate::{
     Executor, Outbox,
-    executor::{get_message, iterate_messages},
+    executor::{derive_messages, get_message, iterate_messages},
     record::Results,
     workers::Workers,
 };
@@ -75,7 +75,7 @@ impl DiffBuilder {
         for ((external, &outcome), &lt) in externals.iter().zip(outcomes).zip(lts) {
             let start = self.outbox.bytes.len();
             self.outbox.start_message(lt, u8::MAX);
-            executor.emit_external(external, outcome, &mut self.outbox);
+            derive_messages(executor, external, outcome, &mut self.outbox);
             self.add_to_buckets(start);
             self.ends.push(self.message_count);
         }

@@ -40,6 +40,14 @@ pub enum PlanError {
         /// The number of messages that were not found.
         pending_count: u64,
     },
+    /// More externals are said to precede the queue than the block has.
+    #[error("leading_external_count is {leading_count}, but there are {external_count} externals")]
+    TooFewExternals {
+        /// The number of externals before the queue.
+        leading_count: u32,
+        /// The number of externals.
+        external_count: usize,
+    },
 }
 
 /// A block cannot be built from the given inputs.
@@ -58,6 +66,17 @@ pub enum BuildError {
         /// The lowest valid value.
         minimum: u64,
     },
+    /// The queue's budget is below the protocol's minimum.
+    #[error("inbound_work_budget is {value}; expected at least {minimum}")]
+    BudgetTooLow {
+        /// The budget.
+        value: u64,
+        /// The lowest valid value.
+        minimum: u64,
+    },
+    /// The calls that build a block in pieces are out of order.
+    #[error("{0}")]
+    CallOrder(&'static str),
     /// The externals exceed a limit.
     #[error("the externals need {value}, but {name} is {limit}")]
     LimitExceeded {
@@ -95,6 +114,30 @@ pub enum BlockError {
 
 /// A snapshot is malformed or disagrees with the header that it contains.
 pub type SnapshotError = BlockError;
+
+/// Fails if the input `name` has a `value` below `minimum`.
+pub(crate) fn check_minimum(
+    name: &'static str,
+    value: u64,
+    minimum: u64,
+) -> Result<(), BuildError> {
+    match value < minimum {
+        true => Err(BuildError::InputTooLow {
+            name,
+            value,
+            minimum,
+        }),
+        false => Ok(()),
+    }
+}
+
+/// Fails if the externals' total `value` exceeds the `limit` called `name`.
+pub(crate) fn check_limit(name: &'static str, value: u64, limit: u64) -> Result<(), BuildError> {
+    match value > limit {
+        true => Err(BuildError::LimitExceeded { name, value, limit }),
+        false => Ok(()),
+    }
+}
 
 /// Fails unless the `expected` value of a header's `field` equals the `computed` one.
 pub(crate) fn check_field<T: PartialEq + std::fmt::Display>(

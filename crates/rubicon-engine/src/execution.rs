@@ -1,63 +1,61 @@
-//! Runs a plan: groups in sequence, and the slots of a group in parallel.
+//! Runs a schedule: groups in sequence, and the slots of a group in parallel.
 
 use std::{cmp::Reverse, collections::BTreeMap, mem};
 
 use rubicon_types::{Address, Charge, ForwardingEdge, Progress};
 
 use crate::{
-    BlockPlan, Executor, Outbox, SlotContext, Speculation,
-    executor::{BlockContext, get_message},
-    planner::{Slot, Source, Step},
+    DECLARATION_EXCEEDED, Executor, Outbox, SlotContext,
+    executor::{BlockContext, derive_messages, get_message, iterate_messages},
+    planner::{Schedule, Slot, Source, Step},
     workers::Workers,
 };
 
 /// More tasks than threads let the threads finish together when slots are uneven.
 const TASKS_PER_THREAD: u64 = 32;
 
-/// Everything that executing a plan produced, apart from the accounts.
+/// Everything that executing a schedule produced, apart from the accounts.
 #[derive(Debug, Default)]
 pub(crate) struct Effects {
     /// The outcome of each step.
     pub outcomes: Vec<u8>,
-    /// The charge of each external, in execution order.
+    /// The charge of each external, in the order of the steps.
     pub charges: Vec<Charge>,
-    /// The encoded messages that internal messages emitted, in logical-time order.
+    /// The encoded messages that the record stores, in logical-time order.
     pub emitted: Vec<u8>,
+    /// The indexes in [`Schedule::accounts`] of the new accounts, by the logical time of creation.
+    pub created_accounts: Vec<u32>,
     pub fees: u64,
-    edge_counts: BTreeMap<ForwardingEdge, u64>,
+    pub edge_counts: Vec<(ForwardingEdge, u64)>,
 }
 
-impl Effects {
+/// The number of messages that a block forwarded along each edge.
+#[derive(Default)]
+pub(crate) struct EdgeCounts(BTreeMap<ForwardingEdge, u64>);
+
+impl EdgeCounts {
+    pub fn add_counts(&mut self, counts: &[(ForwardingEdge, u64)]) {
+        for &(edge, count) in counts {
+            *self.0.entry(edge).or_default() += count;
+        }
+    }
+
     /// The edges that carried the most messages, heaviest first.
-    pub fn list_forwarding_edges(&self) -> Vec<ForwardingEdge> {
-        let mut edges: Vec<_> = self
-            .edge_counts
-            .iter()
-            .map(|(&edge, &count)| (Reverse(count), edge))
-            .collect();
-        edges.sort_unstable();
-        edges
-            .into_iter()
-            .take(Progress::MAX_LISTED)
-            .map(|(_, edge)| edge)
-            .collect()
+    pub fn list_heaviest_edges(self) -> Vec<ForwardingEdge> {
+        let mut edges = Vec::from_iter(self.0);
+        edges.sort_unstable_by_key(|&(edge, count)| (Reverse(count), edge));
+        edges.truncate(Progress::MAX_LISTED);
+        edges.into_iter().map(|(edge, _)| edge).collect()
     }
 }
 
-/// What every task of a block reads.
+/// What every task of a schedule reads.
 pub(crate) struct Execution<'a, E: Executor> {
-    pub plan: &'a BlockPlan,
+    pub executor: &'a E,
+    pub schedule: &'a Schedule,
     pub externals: &'a [E::External],
     pub block: BlockContext,
 }
-
-impl<E: Executor> Clone for Execution<'_, E> {
-    fn clone(&self) -> Self {
-        *self
-    }
-}
-
-impl<E: Executor> Copy for Execution<'_, E> {}
 
 /// Consecutive slots, with exclusive access to their accounts and outcomes.
 struct Task<'a, A> {
@@ -73,25 +71,22 @@ struct TaskEffects {
     first_step: u32,
     outbox: Outbox,
     charges: Vec<Charge>,
+    /// The logical time of each creation, and the index of its account.
+    creations: Vec<(u64, u32)>,
     fees: u64,
     edge_counts: Vec<(ForwardingEdge, u64)>,
 }
 
 impl<E: Executor> Execution<'_, E> {
-    /// Runs the plan on `accounts`, which correspond to the plan's. The result does not depend on
-    /// `workers`, because slots share no account and their effects are merged in plan order.
-    pub fn run(
-        &self,
-        executor: &E,
-        accounts: &mut [Option<E::Account>],
-        speculation: Option<&Speculation<E>>,
-        workers: Workers<'_>,
-    ) -> Effects {
+    /// Runs the schedule on `accounts`, which correspond to the schedule's. The result does not
+    /// depend on `workers`, because slots share no account and their effects are merged in order.
+    pub fn run(&self, accounts: &mut [Option<E::Account>], workers: Workers<'_>) -> Effects {
         let mut effects = Effects {
-            outcomes: vec![0; self.plan.steps.len()],
+            outcomes: vec![0; self.schedule.steps.len()],
             ..Effects::default()
         };
-        for slots in self.plan.groups() {
+        let mut creations = Vec::new();
+        for slots in self.schedule.groups() {
             let mut tasks = split_group(
                 slots,
                 accounts,
@@ -99,47 +94,42 @@ impl<E: Executor> Execution<'_, E> {
                 workers.thread_count(),
             );
             tasks.sort_by_key(|task| Reverse(task.work));
-            let mut results = workers.map(tasks, |task| self.run_task(executor, task, speculation));
+            let mut results = workers.map(tasks, |task| self.run_task(task));
             results.sort_by_key(|result| result.first_step);
             for result in results {
-                effects.emitted.extend_from_slice(&result.outbox.bytes);
-                effects.charges.extend_from_slice(&result.charges);
+                effects.emitted.extend(result.outbox.bytes);
+                effects.charges.extend(result.charges);
                 effects.fees = effects.fees.saturating_add(result.fees);
-                for (edge, count) in result.edge_counts {
-                    *effects.edge_counts.entry(edge).or_default() += count;
-                }
+                effects.edge_counts.extend(result.edge_counts);
+                creations.extend(result.creations);
             }
         }
+        // The logical times of externals follow the input order, not the slots.
+        sort_by_logical_time(&mut effects.emitted);
+        creations.sort_unstable();
+        effects.created_accounts = creations.into_iter().map(|(_, account)| account).collect();
         effects
     }
 
-    fn run_task(
-        &self,
-        executor: &E,
-        task: Task<'_, E::Account>,
-        speculation: Option<&Speculation<E>>,
-    ) -> TaskEffects {
+    fn run_task(&self, task: Task<'_, E::Account>) -> TaskEffects {
         let first = &task.slots[0];
         let mut effects = TaskEffects {
             first_step: first.steps.start,
+            charges: Vec::with_capacity(task.outcomes.len().min(self.externals.len())),
             ..TaskEffects::default()
         };
         let mut outcomes = task.outcomes.iter_mut();
         for slot in task.slots {
-            let address = &self.plan.accounts[slot.account as usize];
+            let address = &self.schedule.accounts[slot.account as usize];
             let account = &mut task.accounts[(slot.account - first.account) as usize];
             let mut context = SlotContext::new(address, account, &self.block);
-            let mut steps = self.plan.get_steps(slot).iter().zip(&mut outcomes);
-            if let Some(speculation) = speculation {
-                let results = speculation.list_results(*self, slot, context.account);
-                for (result, (step, outcome)) in results.zip(&mut steps) {
-                    *outcome = result.apply(step, &mut context, &mut effects.outbox);
-                    effects.add_charge(step, mem::take(&mut context.charge));
-                }
-            }
-            for (step, outcome) in steps {
-                *outcome = self.run_step(executor, step, &mut context, &mut effects.outbox);
+            for (step, outcome) in self.schedule.get_steps(slot).iter().zip(&mut outcomes) {
+                let was_missing = context.account.is_none();
+                *outcome = self.run_step(step, &mut context, &mut effects.outbox);
                 effects.add_charge(step, mem::take(&mut context.charge));
+                if was_missing && context.account.is_some() {
+                    effects.creations.push((step.lt, slot.account));
+                }
             }
             if !effects.outbox.forwarded_offsets.is_empty() {
                 effects.count_edges(*address);
@@ -148,30 +138,69 @@ impl<E: Executor> Execution<'_, E> {
         effects
     }
 
-    /// Runs one message, and returns its outcome.
+    /// Runs one message, undoes it if it exceeds its declaration, and returns its outcome.
     #[inline]
-    pub fn run_step(
+    fn run_step(
         &self,
-        executor: &E,
         step: &Step,
         context: &mut SlotContext<'_, E::Account>,
         outbox: &mut Outbox,
     ) -> u8 {
-        match step.source {
+        let (previous_account, start) = (context.account.clone(), outbox.bytes.len());
+        context.remaining_work = Some(step.work.into());
+        outbox.start_message(step.lt, step.max_emitted);
+        let outcome = match step.source {
             Source::External(index) => {
-                executor.execute_external(context, &self.externals[index as usize])
+                self.run_external(&self.externals[index as usize], context, outbox)
             }
             Source::Internal {
                 segment,
                 slice,
                 index,
             } => {
-                let payload = self.plan.get_message(segment, slice, index).payload;
-                outbox.start_message(step.lt, step.max_emitted);
-                executor.execute_internal(context, payload, outbox)
+                let payload = self.schedule.get_message(segment, slice, index).payload;
+                self.executor.execute_internal(context, payload, outbox)
             }
+        };
+        if outcome == DECLARATION_EXCEEDED
+            || outbox.has_overflowed
+            || context.remaining_work.is_none()
+        {
+            (*context.account, context.charge) = (previous_account, Charge::default());
+            outbox.truncate(start);
+            return DECLARATION_EXCEEDED;
         }
+        outcome
     }
+
+    /// Leaves in `outbox` only the messages that the record stores. The others are just checked
+    /// against the declaration, because the diff derives them again.
+    #[inline]
+    fn run_external(
+        &self,
+        external: &E::External,
+        context: &mut SlotContext<'_, E::Account>,
+        outbox: &mut Outbox,
+    ) -> u8 {
+        let start = outbox.bytes.len();
+        let outcome = self.executor.execute_external(context, external, outbox);
+        let stored_end = outbox.bytes.len();
+        derive_messages(self.executor, external, outcome, outbox);
+        outbox.has_overflowed |= start < stored_end && stored_end < outbox.bytes.len();
+        outbox.truncate(stored_end);
+        outcome
+    }
+}
+
+/// Sorts the concatenated encodings of messages in `bytes`.
+fn sort_by_logical_time(bytes: &mut Vec<u8>) {
+    if iterate_messages(bytes).is_sorted_by_key(|(_, message)| message.lt) {
+        return;
+    }
+    let unsorted = mem::take(bytes);
+    let mut messages = Vec::from_iter(iterate_messages(&unsorted));
+    messages.sort_unstable_by_key(|(_, message)| message.lt);
+    (messages.iter()).for_each(|(_, message)| message.write_to(bytes));
 }
 
 impl TaskEffects {

@@ -1,8 +1,13 @@
 //! The interface between the engine and the application that gives messages their meaning.
 
-use std::{cell::Cell, fmt::Debug};
+use std::fmt::Debug;
 
-use rubicon_types::{AccountState, Address, ByteReader, Charge, Hash, Message};
+use rubicon_types::{AccountState, Address, ByteReader, Charge, Hash, MAX_PAYLOAD_BYTES, Message};
+
+/// The outcome of a message that exceeded its declared [`Cost`] or [`MAX_PAYLOAD_BYTES`]. Such a
+/// message has no effect: its account is restored, and its fee and emissions are dropped. An
+/// executor can also return this code to undo a message.
+pub const DECLARATION_EXCEEDED: u8 = 254;
 
 /// What a message may cost, declared from the message alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,8 +18,8 @@ pub struct Cost {
     pub max_emitted: u8,
 }
 
-/// Applies messages to accounts. Every method must be a pure function of its arguments, because a
-/// message may also run [speculatively](crate::Speculation), and must not panic.
+/// Applies messages to accounts. Every method must be a pure function of its arguments, because
+/// every replica must get the same result, and must not panic.
 pub trait Executor: Send + Sync + 'static {
     /// A client's message. `as_ref` returns its self-delimiting encoding, below 64 KiB.
     type External: AsRef<[u8]> + Clone + Debug + Send + Sync;
@@ -44,16 +49,19 @@ pub trait Executor: Send + Sync + 'static {
     /// Declares the cost of the internal message with `payload`.
     fn declare_internal(&self, payload: &[u8]) -> Cost;
 
-    /// Applies `external` to its sender's account, and returns an outcome code.
+    /// Applies `external` to its sender's account, and returns an outcome code. The commit record
+    /// stores the messages sent to `outbox`, so they may depend on the account.
     fn execute_external(
         &self,
         slot: &mut SlotContext<'_, Self::Account>,
         external: &Self::External,
+        outbox: &mut Outbox,
     ) -> u8;
 
-    /// Emits the messages of an `external` that had `outcome`. They cannot depend on account
-    /// state, so a commit record need not store them.
-    fn emit_external(&self, external: &Self::External, outcome: u8, outbox: &mut Outbox);
+    /// Emits the messages that follow from `_external` and its `_outcome` alone. The commit record
+    /// does not store them, which saves space. An external that emits both here and in
+    /// [`execute_external`](Self::execute_external) gets the outcome [`DECLARATION_EXCEEDED`].
+    fn emit_external(&self, _external: &Self::External, _outcome: u8, _outbox: &mut Outbox) {}
 
     /// Applies an internal message to its destination's account, and returns an outcome code.
     fn execute_internal(
@@ -72,30 +80,14 @@ pub(crate) struct BlockContext {
     pub parent_account_count: u64,
 }
 
-/// Which fields of the [`BlockContext`] an executor has read, so that its result depends on them.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct ContextReads {
-    has_read_chain_time: bool,
-    has_read_account_count: bool,
-}
-
-impl ContextReads {
-    /// Whether these reads return the same values from `left` and `right`.
-    pub fn are_equal_in(self, left: &BlockContext, right: &BlockContext) -> bool {
-        left.epoch == right.epoch
-            && (!self.has_read_chain_time || left.chain_time_ms == right.chain_time_ms)
-            && (!self.has_read_account_count
-                || left.parent_account_count == right.parent_account_count)
-    }
-}
-
 /// An executor's access to the account of the running slot.
 #[derive(Debug)]
 pub struct SlotContext<'a, A> {
     address: &'a Address,
     pub(crate) account: &'a mut Option<A>,
     block: &'a BlockContext,
-    pub(crate) reads: Cell<ContextReads>,
+    /// The declared work that the running message has left; `None` once it has exceeded it.
+    pub(crate) remaining_work: Option<u64>,
     /// What the running message has been charged.
     pub(crate) charge: Charge,
 }
@@ -111,7 +103,7 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
             address,
             account,
             block,
-            reads: Cell::default(),
+            remaining_work: Some(0),
             charge: Charge::default(),
         }
     }
@@ -125,10 +117,6 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
     /// The block's chain time.
     #[inline]
     pub fn chain_time_ms(&self) -> u64 {
-        self.reads.update(|reads| ContextReads {
-            has_read_chain_time: true,
-            ..reads
-        });
         self.block.chain_time_ms
     }
 
@@ -141,10 +129,6 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
     /// The number of accounts in the shard before the block.
     #[inline]
     pub fn parent_account_count(&self) -> u64 {
-        self.reads.update(|reads| ContextReads {
-            has_read_account_count: true,
-            ..reads
-        });
         self.block.parent_account_count
     }
 
@@ -158,6 +142,17 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
     #[inline]
     pub fn get_or_create_account(&mut self) -> &mut A {
         self.account.get_or_insert_default()
+    }
+
+    /// Counts `work` against the message's declared [`Cost::work`], for executors whose effort
+    /// depends on the account. Once it returns false, stop: the message gets the outcome
+    /// [`DECLARATION_EXCEEDED`] whatever the executor returns.
+    #[inline]
+    #[must_use]
+    pub fn consume_work(&mut self, work: u64) -> bool {
+        self.remaining_work =
+            (self.remaining_work).and_then(|remaining| remaining.checked_sub(work));
+        self.remaining_work.is_some()
     }
 
     /// Adds `amount` to [`Header::fees`](rubicon_types::Header::fees).
@@ -181,6 +176,8 @@ pub struct Outbox {
     pub(crate) bytes: Vec<u8>,
     /// The offsets in `bytes` of the forwarded messages whose edges have not been counted.
     pub(crate) forwarded_offsets: Vec<usize>,
+    /// Whether the running message has tried to emit more than it may.
+    pub(crate) has_overflowed: bool,
     last_lt: u64,
     remaining_count: u8,
 }
@@ -191,20 +188,25 @@ impl Outbox {
     pub(crate) fn start_message(&mut self, lt: u64, max_emitted: u8) {
         self.last_lt = lt;
         self.remaining_count = max_emitted;
+        self.has_overflowed = false;
     }
 
-    /// Emits a message.
-    ///
-    /// # Panics
-    ///
-    /// Panics if the running message exceeds its declared [`Cost::max_emitted`], or if `payload`
-    /// exceeds [`MAX_PAYLOAD_BYTES`](rubicon_types::MAX_PAYLOAD_BYTES).
+    /// Drops the messages from byte `offset` on.
+    #[inline]
+    pub(crate) fn truncate(&mut self, offset: usize) {
+        self.bytes.truncate(offset);
+        while (self.forwarded_offsets.pop_if(|last| *last >= offset)).is_some() {}
+    }
+
+    /// Emits a message. If the running message exceeds its declared [`Cost::max_emitted`], or if
+    /// `payload` exceeds [`MAX_PAYLOAD_BYTES`], it gets the outcome [`DECLARATION_EXCEEDED`].
     #[inline]
     pub fn send(&mut self, destination: Address, payload: &[u8]) {
-        self.remaining_count = self
-            .remaining_count
-            .checked_sub(1)
-            .expect("the executor emitted more than Cost::max_emitted");
+        if self.remaining_count == 0 || payload.len() > MAX_PAYLOAD_BYTES {
+            self.has_overflowed = true;
+            return;
+        }
+        self.remaining_count -= 1;
         self.last_lt = self.last_lt.wrapping_add(1);
         Message {
             destination,
@@ -220,15 +222,18 @@ impl Outbox {
         self.forwarded_offsets.push(self.bytes.len());
         self.send(destination, payload);
     }
+}
 
-    /// Emits the messages of `other` again, with the logical times of the running message.
-    pub(crate) fn resend(&mut self, other: &Self) {
-        for (offset, message) in iterate_messages(&other.bytes) {
-            match other.forwarded_offsets.contains(&offset) {
-                true => self.forward(message.destination, message.payload),
-                false => self.send(message.destination, message.payload),
-            }
-        }
+/// Emits the messages of `external` that the commit record does not store.
+#[inline]
+pub(crate) fn derive_messages<E: Executor>(
+    executor: &E,
+    external: &E::External,
+    outcome: u8,
+    outbox: &mut Outbox,
+) {
+    if outcome != DECLARATION_EXCEEDED {
+        executor.emit_external(external, outcome, outbox);
     }
 }
 

@@ -15,10 +15,7 @@ use rubicon_types::{
     Bounce, BounceList, ByteReader, Charge, DecodeError, Hash, Header, Message, ProcessingPosition,
 };
 
-use crate::{
-    BlockError, BlockPlan, Executor, error::check_field, execution::Effects, planner::Source, v1,
-    varint,
-};
+use crate::{BlockError, error::check_field, v1, varint};
 
 /// The results of a block's messages, from which its diff and trace follow.
 #[derive(Clone, Debug, Default)]
@@ -34,53 +31,6 @@ pub(crate) struct Results {
 }
 
 impl Results {
-    /// Orders the `effects` of `plan` for the record, and sets the bounce fields of `header`.
-    pub fn collect<E: Executor>(plan: &BlockPlan, effects: Effects, header: &mut Header) -> Self {
-        let external_count = header.external_count as usize;
-        let mut results = Self {
-            external_outcomes: vec![0; external_count],
-            external_lts: vec![0; external_count],
-            charges: vec![Charge::default(); external_count],
-            emitted: effects.emitted.into(),
-            ..Self::default()
-        };
-        let (mut charges, mut bounces) = (effects.charges.into_iter(), Vec::new());
-        for (step, &outcome) in plan.steps.iter().zip(&effects.outcomes) {
-            match step.source {
-                Source::External(index) => {
-                    results.external_outcomes[index as usize] = outcome;
-                    results.external_lts[index as usize] = step.lt;
-                    results.charges[index as usize] =
-                        charges.next().expect("each external has a charge");
-                }
-                Source::Internal {
-                    segment,
-                    slice,
-                    index,
-                } => {
-                    match results.internal_outcomes.last_mut() {
-                        Some((last, run_length)) if *last == outcome => *run_length += 1,
-                        _ => results.internal_outcomes.push((outcome, 1)),
-                    }
-                    if E::is_bounce(outcome) {
-                        let key = plan.get_key(segment, slice, index);
-                        let lt = plan.get_message(segment, slice, index).lt;
-                        bounces.push(Bounce {
-                            source_shard: key.source_shard,
-                            lt,
-                        });
-                        header.last_bounce_master_height =
-                            key.master_height.max(header.last_bounce_master_height);
-                    }
-                }
-            }
-        }
-        header.bounce_count = bounces.len() as u32;
-        results.bounces = BounceList::new(bounces);
-        header.bounces_root = results.bounces.root();
-        results
-    }
-
     /// Encodes the body of the record of the block with `header`.
     pub fn encode_body(&self, header: &Header, changes: &[u8]) -> Vec<u8> {
         let mut body = Vec::with_capacity(

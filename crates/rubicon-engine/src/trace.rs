@@ -1,10 +1,12 @@
 //! Combines a block's plan and recorded results into a trace, without execution.
 
 use bytes::Bytes;
-use rubicon_types::{Charge, TraceWriter, TracedSource};
+use rubicon_types::{Charge, Message, TraceWriter, TracedSource};
 
 use crate::{
-    Block, BlockPlan, Executor, Outbox, executor::iterate_messages, planner::Source,
+    Block, BlockPlan, Executor, Outbox,
+    executor::{derive_messages, iterate_messages},
+    planner::{Schedule, Source, Step},
     record::Results,
 };
 
@@ -15,64 +17,82 @@ pub(crate) fn encode_trace<E: Executor>(
     plan: &BlockPlan,
     results: &Results,
 ) -> Bytes {
-    let mut writer = TraceWriter::new(&block.header, &block.position);
     let runs = results.internal_outcomes.iter();
-    let mut internal_outcomes =
-        runs.flat_map(|&(outcome, length)| std::iter::repeat_n(outcome, length as usize));
-    let mut emitted = iterate_messages(&results.emitted)
-        .map(|(_, message)| message)
-        .peekable();
-    let mut outbox = Outbox::default();
-    for group in plan.groups() {
-        writer.start_group();
-        for slot in group {
-            writer.start_slot(&plan.accounts[slot.account as usize]);
-            for step in plan.get_steps(slot) {
-                match step.source {
-                    Source::External(input_index) => {
-                        let external = &block.externals[input_index as usize];
-                        let outcome = results.external_outcomes[input_index as usize];
-                        outbox.bytes.clear();
-                        outbox.start_message(step.lt, u8::MAX);
-                        executor.emit_external(external, outcome, &mut outbox);
-                        let source = TracedSource::External {
-                            input_index,
-                            bytes: external.as_ref(),
-                        };
-                        let messages = iterate_messages(&outbox.bytes).map(|(_, message)| message);
-                        writer.write_message(
-                            source,
-                            step.lt,
-                            outcome,
-                            results.charges[input_index as usize],
-                            messages,
-                        );
-                    }
-                    Source::Internal {
-                        segment,
-                        slice,
-                        index,
-                    } => {
-                        let (key, message) = (
-                            plan.get_key(segment, slice, index),
-                            plan.get_message(segment, slice, index),
-                        );
-                        let source = TracedSource::Internal {
-                            key,
-                            emitted_lt: message.lt,
-                            payload: message.payload,
-                        };
-                        let outcome = internal_outcomes
-                            .next()
-                            .expect("internal_count was checked");
-                        let last_lt = step.lt.saturating_add(step.max_emitted.into());
-                        let messages =
-                            std::iter::from_fn(|| emitted.next_if(|message| message.lt <= last_lt));
-                        writer.write_message(source, step.lt, outcome, Charge::default(), messages);
-                    }
+    let mut tracer = Tracer {
+        executor,
+        block,
+        stored_messages: (iterate_messages(&results.emitted).map(|(_, message)| message)).collect(),
+        internal_outcomes: runs
+            .flat_map(|&(outcome, length)| std::iter::repeat_n(outcome, length as usize)),
+        outbox: Outbox::default(),
+        writer: TraceWriter::new(&block.header, &block.position),
+    };
+    tracer.write_groups(&plan.leading, 0);
+    tracer.write_groups(&plan.queue, 0);
+    tracer.write_groups(&plan.trailing, block.header.leading_external_count);
+    tracer.writer.finish()
+}
+
+struct Tracer<'a, E: Executor, I> {
+    executor: &'a E,
+    block: &'a Block<E>,
+    /// The emitted messages that the record stores, by logical time.
+    stored_messages: Vec<Message<'a>>,
+    internal_outcomes: I,
+    outbox: Outbox,
+    writer: TraceWriter,
+}
+
+impl<E: Executor, I: Iterator<Item = u8>> Tracer<'_, E, I> {
+    /// Writes `schedule`, whose externals start at `first_input_index` of the block's.
+    fn write_groups(&mut self, schedule: &Schedule, first_input_index: u32) {
+        for group in schedule.groups() {
+            self.writer.start_group();
+            for slot in group {
+                self.writer
+                    .start_slot(&schedule.accounts[slot.account as usize]);
+                for step in schedule.get_steps(slot) {
+                    self.write_step(schedule, step, first_input_index);
                 }
             }
         }
     }
-    writer.finish()
+
+    fn write_step(&mut self, schedule: &Schedule, step: &Step, first_input_index: u32) {
+        self.outbox.truncate(0);
+        let (source, outcome, charge) = match step.source {
+            Source::External(offset) => {
+                let input_index = first_input_index + offset;
+                let (block, index) = (self.block, input_index as usize);
+                let (external, outcome) = (&block.externals[index], block.outcomes[index]);
+                self.outbox.start_message(step.lt, u8::MAX);
+                derive_messages(self.executor, external, outcome, &mut self.outbox);
+                let bytes = external.as_ref();
+                let source = TracedSource::External { input_index, bytes };
+                (source, outcome, block.charges[index])
+            }
+            Source::Internal {
+                segment,
+                slice,
+                index,
+            } => {
+                let message = schedule.get_message(segment, slice, index);
+                let source = TracedSource::Internal {
+                    key: schedule.get_key(segment, slice, index),
+                    emitted_lt: message.lt,
+                    payload: message.payload,
+                };
+                let outcome = self.internal_outcomes.next();
+                let outcome = outcome.expect("internal_count was checked");
+                (source, outcome, Charge::default())
+            }
+        };
+        let first = (self.stored_messages).partition_point(|message| message.lt <= step.lt);
+        let last_lt = step.lt.saturating_add(step.max_emitted.into());
+        let stored = self.stored_messages[first..].iter().copied();
+        let messages = (stored.take_while(|message| message.lt <= last_lt))
+            .chain(iterate_messages(&self.outbox.bytes).map(|(_, message)| message));
+        self.writer
+            .write_message(source, step.lt, outcome, charge, messages);
+    }
 }

@@ -270,7 +270,12 @@ impl Executor for Payments {
     }
 
     #[inline]
-    fn execute_external(&self, slot: &mut SlotContext<'_, Account>, payment: &SignedPayment) -> u8 {
+    fn execute_external(
+        &self,
+        slot: &mut SlotContext<'_, Account>,
+        payment: &SignedPayment,
+        _outbox: &mut Outbox,
+    ) -> u8 {
         self.execute_payment(slot, payment).into()
     }
 

@@ -136,13 +136,6 @@ impl LiveBatches {
         self.0.borrow().get(hash).map(|(batch, _)| batch.clone())
     }
 
-    /// Lists the batches in the order in which a proposal probably has them.
-    pub fn list_by_arrival(&self) -> Vec<Arc<Batch>> {
-        let mut live: Vec<_> = self.0.borrow().values().cloned().collect();
-        live.sort_by_key(|(_, arrived_at_ms)| *arrived_at_ms);
-        live.into_iter().map(|(batch, _)| batch).collect()
-    }
-
     /// Adds `batch`, unless it is present or the memory limit is reached.
     fn insert(&self, batch: &Arc<Batch>, now_ms: u64) -> bool {
         self.0.send_if_modified(|live| {

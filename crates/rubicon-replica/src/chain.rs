@@ -97,12 +97,6 @@ impl Chain {
             .cloned()
     }
 
-    /// Whether an unfinalized block has the batch `hash`.
-    pub(crate) fn contains_batch(&self, hash: &Hash) -> bool {
-        let mut batches = self.pending.iter().flat_map(|prepared| &prepared.batches);
-        batches.any(|batch| batch.hash == *hash)
-    }
-
     /// Drops unfinalized blocks until `depth` remain.
     fn truncate(&mut self, depth: usize) {
         while self.pending.len() > depth {
@@ -176,18 +170,16 @@ impl Shard {
             let chain = chain.as_mut().expect("tasks start after recovery");
             chain.select_parent(&proposal)?;
             let started_at_us = shard.process.runtime.monotonic_us();
-            let inputs = BlockInputs {
-                chain_time_ms: proposal.chain_time_ms,
-                master_ref: proposal.master_ref,
-                externals: concatenate_payments(&batches),
-            };
-            let speculation = shard.conclude_speculation(&chain.state, &inputs, &queue);
-            let block = shard.engine.build_speculated_block(
+            let inputs = BlockInputs::new(
+                proposal.chain_time_ms,
+                proposal.master_ref,
+                concatenate_payments(&batches),
+            );
+            let block = shard.engine.build_block(
                 &mut chain.state,
                 &inputs,
                 &queue,
                 shard.process.slot_pool.as_deref(),
-                speculation.as_deref(),
             )?;
             metrics::histogram!("rubicon_block_build_seconds")
                 .record((shard.process.runtime.monotonic_us() - started_at_us) as f64 / 1e6);

@@ -8,7 +8,6 @@
 //! | `verifier` | Builds the owner's proposals; a validator also checks signatures, syncs and votes |
 //! | `finality` | Makes blocks final in master chain order, fetching those that it did not build |
 //! | `inbound` | Loads the slices that master blocks release to this shard |
-//! | `speculation` | Executes costly messages before their tick |
 //! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments |
 //!
 //! `router` feeds them from the network, and `server` answers peers' requests. `flow_control` and
@@ -45,7 +44,6 @@ mod shard;
 mod signatures;
 mod slices;
 mod snapshot;
-mod speculation;
 mod verifier;
 mod work;
 

@@ -25,7 +25,7 @@ use crate::{
     recovery, retention, router, server,
     shard::Shard,
     signatures::CheckQueue,
-    speculation, verifier,
+    verifier,
 };
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -205,7 +205,6 @@ async fn run_replica(shard: Arc<Shard>, mailbox: owner::Mailbox) {
     runtime.spawn("finality", finality::run(shard.clone()));
     runtime.spawn("inbound", inbound::run(shard.clone()));
     runtime.spawn("verifier", verifier::run(shard.clone()));
-    runtime.spawn("speculation", speculation::run(shard.clone()));
     runtime.spawn("retention", retention::run(shard.clone()));
     if let Duty::Collator { index, key } = &shard.process.duty {
         owner::run(&shard, *index, key, mailbox).await;

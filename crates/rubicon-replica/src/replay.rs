@@ -97,11 +97,7 @@ impl StoredChain {
                 .map_err(|error| ReplayError::Invalid(error.to_string()))?;
             state.finalize_oldest();
         }
-        let inputs = BlockInputs {
-            chain_time_ms: header.chain_time_ms,
-            master_ref: header.master_ref,
-            externals: stored.block.externals.to_vec(),
-        };
+        let inputs = BlockInputs::from_header(header, stored.block.externals.to_vec());
         let mut queue = InboundQueue::default();
         let rebuilt = loop {
             match engine.build_block(&mut state, &inputs, &queue, slot_pool) {

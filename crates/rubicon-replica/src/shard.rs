@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
-use rubicon_engine::Speculation;
 use rubicon_ledger::{Payments, PaymentsEngine};
 use rubicon_master::{MasterState, ShardEntry, compute_quorum};
 use rubicon_network::Channel;
@@ -28,8 +27,6 @@ pub(crate) struct Shard {
     pub chain: Arc<RwLock<Option<Chain>>>,
     pub status: watch::Sender<ShardStatus>,
     pub batches: LiveBatches,
-    /// The latest guess at the next block.
-    pub speculation: Mutex<Option<Arc<Speculation<Payments>>>>,
     pub flow: Mutex<FlowState>,
     pub work_limits: WorkLimits,
     pub blocks: BlockCache,
@@ -66,7 +63,6 @@ impl Shard {
             chain: Arc::default(),
             status: watch::Sender::default(),
             batches: LiveBatches::default(),
-            speculation: Mutex::default(),
             flow: Mutex::default(),
             work_limits: WorkLimits::default(),
             blocks: BlockCache::default(),

@@ -299,11 +299,7 @@ fn replay_shard(
         );
         let trace = trace.unwrap_or_else(|error| panic!("cannot trace {name}: {error}"));
         cluster.history.record_trace(final_block, &trace);
-        let inputs = BlockInputs {
-            chain_time_ms: header.chain_time_ms,
-            master_ref: header.master_ref,
-            externals: expected.externals.to_vec(),
-        };
+        let inputs = BlockInputs::from_header(header, expected.externals.to_vec());
         let block = engine.build_block(&mut state, &inputs, &queue, None);
         let block = block.unwrap_or_else(|error| panic!("cannot rebuild {name}: {error}"));
         assert_eq!(block.header, *header, "the rebuilt {name} differs");

@@ -41,7 +41,7 @@ pub struct Header {
     pub externals_hash: Hash,
     /// The Merkle root of each external's [`OutcomeLeaf`](crate::OutcomeLeaf), in input order.
     pub outcomes_root: Hash,
-    /// The hash of the plan: the groups, their slots and their messages.
+    /// The hash of the queue's groups, their slots and their messages.
     pub groups_hash: Hash,
     /// The Merkle root of the accounts after this block.
     pub state_root: Hash,
@@ -63,6 +63,10 @@ pub struct Header {
     pub last_bounce_master_height: u64,
     /// The root of the [address buckets](crate::absence) after this block. Zeros at height 0.
     pub addresses_root: Hash,
+    /// The number of externals that run before the queue. The others run after it.
+    pub leading_external_count: u32,
+    /// The work that the owner gave the inbound queue, up to `max_block_work`.
+    pub inbound_work_budget: u64,
 }
 
 /// Implements Borsh for the fields of every version, followed by those that version 2 added.
@@ -96,7 +100,8 @@ implement_encoding! {
     epoch shard height parent_hash chain_time_ms master_ref retain_from_master_height end_lt
     external_count internal_count fees account_count externals_hash outcomes_root groups_hash
     state_root position_hash record_hash diff_root destinations progress;
-    bounce_count bounces_root last_bounce_master_height addresses_root
+    bounce_count bounces_root last_bounce_master_height addresses_root leading_external_count
+    inbound_work_budget
 }
 
 impl Header {
@@ -124,6 +129,14 @@ impl Header {
         match self.epoch {
             v1::EPOCH => self.master_ref,
             _ => self.last_bounce_master_height,
+        }
+    }
+
+    /// The work that the queue may use. Version 1 has no budget.
+    pub fn get_inbound_work_budget(&self) -> u64 {
+        match self.epoch {
+            v1::EPOCH => u64::MAX,
+            _ => self.inbound_work_budget,
         }
     }
 

@@ -49,7 +49,9 @@ pub use keys::{
     verify_signatures_with_library,
 };
 pub use limits::{CREDIT_WORK, DEBIT_WORK, Limits};
-pub use outcome_leaf::{Charge, OutcomeLeaf, build_outcome_tree, verify_outcomes};
+pub use outcome_leaf::{
+    Charge, OutcomeLeaf, build_outcome_tree, hash_outcome_leaves, verify_outcomes,
+};
 pub use position::{
     CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey,
 };

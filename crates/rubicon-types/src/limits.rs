@@ -15,7 +15,7 @@ pub const CREDIT_WORK: u64 = 4;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
-    /// The total work of a block. The inbound queue gets what the externals leave.
+    /// The total work of a block. The inbound queue gets at most what the externals before it leave.
     #[serde(with = "crate::exact_u64")]
     pub max_block_work: u64,
     /// The total declared work of a block's externals.
@@ -43,12 +43,19 @@ pub struct Limits {
     /// open. It bounds the part of the inbound queue that a block needs in memory.
     #[serde(with = "crate::exact_u64")]
     pub max_scanned_messages: u64,
-    /// The number of slots in an execution group. The default gives one group per block, which
+    /// The number of slots in an execution group. The default gives one group per phase, which
     /// is the fastest shape (`journal/planner.md`).
     pub max_group_slots: u32,
     /// The declared work of one slot. The rest of an account's messages go to later groups.
     #[serde(with = "crate::exact_u64")]
     pub max_slot_work: u64,
+}
+
+impl Limits {
+    /// The lowest budget that an owner may give the inbound queue, so that it cannot stop the queue.
+    pub fn get_min_inbound_work(&self) -> u64 {
+        self.max_block_work / 200
+    }
 }
 
 impl Default for Limits {

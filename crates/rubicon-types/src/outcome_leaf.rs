@@ -95,7 +95,8 @@ impl OutcomeLeaf {
     }
 }
 
-fn hash_leaves(epoch: u32, leaves: impl Iterator<Item = OutcomeLeaf>) -> Vec<Hash> {
+/// The hashes of `leaves` in a block of `epoch`.
+pub fn hash_outcome_leaves(epoch: u32, leaves: impl Iterator<Item = OutcomeLeaf>) -> Vec<Hash> {
     match epoch {
         v1::EPOCH => merkle::hash_encodings(leaves.map(v1::encode_outcome_leaf)),
         _ => merkle::hash_encodings(leaves.map(OutcomeLeaf::encode)),
@@ -107,7 +108,7 @@ pub fn build_outcome_tree(
     epoch: u32,
     leaves: impl IntoIterator<Item = OutcomeLeaf>,
 ) -> merkle::Tree {
-    merkle::Tree::new(hash_leaves(epoch, leaves.into_iter()))
+    merkle::Tree::new(hash_outcome_leaves(epoch, leaves.into_iter()))
 }
 
 /// Whether the multiproof `nodes` shows that the block with `header` has each of `leaves` at its
@@ -118,7 +119,7 @@ pub fn verify_outcomes(header: &Header, leaves: &[(u32, OutcomeLeaf)], nodes: &[
         header.epoch != v1::EPOCH || *leaf == v1::create_outcome_leaf(leaf.id, leaf.outcome)
     };
     let indexes = leaves.iter().map(|(index, _)| *index).collect();
-    let hashes = hash_leaves(header.epoch, leaves.iter().map(|(_, leaf)| *leaf));
+    let hashes = hash_outcome_leaves(header.epoch, leaves.iter().map(|(_, leaf)| *leaf));
     leaves.iter().all(is_committed)
         && merkle::compute_multiproof_root(header.external_count, indexes, hashes, nodes)
             == Some(header.outcomes_root)

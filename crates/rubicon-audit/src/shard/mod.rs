@@ -233,10 +233,12 @@ impl ShardAuditor {
         traced: &TracedMessage<'a>,
     ) -> Result<(), DecodeError> {
         let emitted_count = traced.emitted().count();
-        let Some(account) =
-            self.schedule
-                .check_message(traced, emitted_count, &mut self.violations)
-        else {
+        let Some(account) = self.schedule.check_message(
+            &replay.trace.header,
+            traced,
+            emitted_count,
+            &mut self.violations,
+        ) else {
             return Ok(());
         };
         let mut payment_key = None;

@@ -122,18 +122,19 @@ fn reordered_credits_with_their_keys_left_in_order() {
 }
 
 #[test]
-fn external_before_an_internal_of_the_same_account() {
-    assert_detected(Order, "after Some(External", |record| {
-        let is_mixed = |slot: &&mut Slot| {
-            slot.executions[0].is_internal() && !slot.executions.last().unwrap().is_internal()
-        };
-        record
-            .list_slots_mut()
-            .find(is_mixed)
-            .unwrap()
-            .executions
-            .reverse();
-    });
+fn external_on_the_wrong_side_of_the_queue() {
+    for (leading_count, text) in [
+        (0, "after Some(TrailingExternal"),
+        (u32::MAX, "ran LeadingExternal"),
+    ] {
+        let report = audit_altered(Scenario::create_mixed(0), |record| {
+            for block in record.list_blocks_mut() {
+                block.header.leading_external_count = leading_count;
+            }
+        });
+        assert_violation(&report, Order, text);
+        assert_violation(&report, LogicalTime, "which is above that of");
+    }
 }
 
 #[test]

@@ -100,27 +100,22 @@ impl Buffers {
         }
     }
 
-    /// Opens the buffers of the senders of `externals`. Returns the messages and their total work.
+    /// Opens the buffers of the senders of `externals`. Returns the messages.
     pub fn open_senders<E: Executor>(
         &mut self,
         executor: &E,
         externals: &[E::External],
-    ) -> (Vec<BufferedMessage>, u64) {
-        self.reserve(2 * externals.len());
-        let mut total_work = 0u64;
+    ) -> Vec<BufferedMessage> {
+        self.reserve(externals.len());
         let buffer_external = |(index, external)| {
             let cost = executor.declare_external(external);
-            total_work = total_work.saturating_add(cost.work);
             BufferedMessage::new(
                 self.open(&E::get_sender(external).0),
                 Source::External(index),
                 cost,
             )
         };
-        (
-            (0..).zip(externals).map(buffer_external).collect(),
-            total_work,
-        )
+        (0..).zip(externals).map(buffer_external).collect()
     }
 
     #[inline]

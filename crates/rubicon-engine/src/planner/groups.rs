@@ -2,17 +2,17 @@
 
 use std::{ops::Range, sync::Arc};
 
-use rubicon_types::{Address, Hash, Limits, Message, ProcessingPosition, Progress, QueueKey};
+use rubicon_types::{Address, Hash, Limits, Message, QueueKey};
 
-use super::{Planner, buffers::BufferedMessage};
-use crate::{Executor, Segment, block::StreamHasher};
+use super::buffers::BufferedMessage;
+use crate::{Segment, hashing::StreamHasher};
 
 /// Where a planned message is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
-    /// At this index of the externals.
+    /// At this index of the schedule's externals.
     External(u32),
-    /// At `index` of a `slice` of one of the plan's segments.
+    /// At `index` of a `slice` of one of the schedule's segments.
     Internal {
         segment: u32,
         slice: u32,
@@ -25,67 +25,37 @@ pub(crate) enum Source {
 pub(crate) struct Step {
     pub source: Source,
     pub lt: u64,
+    pub work: u32,
     pub max_emitted: u8,
 }
 
 /// Consecutive steps of one account.
 #[derive(Clone, Debug)]
 pub(crate) struct Slot {
-    /// The index in [`BlockPlan::accounts`]. It rises within a group.
+    /// The index in [`Schedule::accounts`]. It rises within a group.
     pub account: u32,
     pub steps: Range<u32>,
     pub work: u64,
 }
 
-/// The order in which a block runs its messages, and the position after them.
+/// Messages packed into groups: those of the queue, or consecutive externals.
 #[derive(Clone, Debug, Default)]
-pub struct BlockPlan {
-    /// The processing position after the block.
-    pub position: ProcessingPosition,
-    /// An exclusive upper bound on the block's logical times.
+pub(crate) struct Schedule {
+    /// An exclusive upper bound on the logical times.
     pub end_lt: u64,
-    /// The number of internal messages.
-    pub internal_count: u32,
     /// The most messages that the externals can emit.
-    pub(crate) external_emission_count: usize,
-    pub(crate) progress: Progress,
-    pub(crate) accounts: Vec<Address>,
-    pub(crate) steps: Vec<Step>,
+    pub external_emission_count: usize,
+    pub accounts: Vec<Address>,
+    pub steps: Vec<Step>,
     slots: Vec<Slot>,
     group_ends: Vec<usize>,
     segments: Vec<(u64, Arc<Segment>)>,
 }
 
-impl<E: Executor> Planner<'_, E> {
-    pub(super) fn pack_groups(
-        self,
-        externals: Vec<BufferedMessage>,
-        position: ProcessingPosition,
-        progress: Progress,
-    ) -> BlockPlan {
-        let mut messages = self.buffers.internals;
-        let internal_count = messages.len() as u32;
-        let external_emission_count = externals
-            .iter()
-            .map(|external| usize::from(external.max_emitted))
-            .sum();
-        messages.extend(externals);
-        let mut plan = BlockPlan {
-            position,
-            progress,
-            end_lt: self.max_lt.saturating_add(1),
-            internal_count,
-            external_emission_count,
-            steps: Vec::with_capacity(messages.len()),
-            slots: Vec::with_capacity(self.buffers.addresses.len()),
-            group_ends: Vec::new(),
-            accounts: self.buffers.addresses,
-            segments: self.segments.list,
-        };
-        let (order, buffers) = sort_by_buffer(&messages, plan.accounts.len());
-        plan.fill_groups(&messages, &order, buffers, self.inputs.limits);
-        plan
-    }
+/// The logical time after a message at `lt` and its emissions.
+#[inline]
+fn get_next_lt(lt: u64, max_emitted: u8) -> u64 {
+    lt.saturating_add(1 + u64::from(max_emitted))
 }
 
 /// A stable counting sort. Returns the indexes of `messages` by buffer, and each non-empty
@@ -114,7 +84,53 @@ fn sort_by_buffer(
     (order, ranges)
 }
 
-impl BlockPlan {
+impl Schedule {
+    /// Packs `messages`, which name the buffers of `accounts`. Their logical times follow the slots.
+    pub(super) fn pack(
+        accounts: Vec<Address>,
+        messages: &[BufferedMessage],
+        segments: Vec<(u64, Arc<Segment>)>,
+        start_lt: u64,
+        limits: &Limits,
+    ) -> Self {
+        let external_emission_count = (messages.iter().rev())
+            .take_while(|message| matches!(message.source, Source::External(_)))
+            .map(|external| usize::from(external.max_emitted))
+            .sum();
+        let (order, buffers) = sort_by_buffer(messages, accounts.len());
+        let mut schedule = Self {
+            end_lt: start_lt,
+            external_emission_count,
+            steps: Vec::with_capacity(messages.len()),
+            slots: Vec::with_capacity(accounts.len()),
+            group_ends: Vec::new(),
+            accounts,
+            segments,
+        };
+        schedule.fill_groups(messages, &order, buffers, limits);
+        schedule
+    }
+
+    /// Gives the schedule's `externals` their logical times in input order.
+    pub(super) fn assign_times_in_input_order(
+        &mut self,
+        externals: &[BufferedMessage],
+        start_lt: u64,
+    ) {
+        let mut next_lt = start_lt;
+        let take_lt = |external: &BufferedMessage| {
+            let lt = next_lt;
+            next_lt = get_next_lt(lt, external.max_emitted);
+            lt
+        };
+        let lts: Vec<u64> = externals.iter().map(take_lt).collect();
+        for step in &mut self.steps {
+            if let Source::External(index) = step.source {
+                step.lt = lts[index as usize];
+            }
+        }
+    }
+
     /// Takes one slot from every buffer in turn until all are empty. A turn starts a new group.
     fn fill_groups(
         &mut self,
@@ -142,9 +158,10 @@ impl BlockPlan {
                         self.steps.push(Step {
                             source,
                             lt: self.end_lt,
+                            work: message_work,
                             max_emitted,
                         });
-                        self.end_lt = self.end_lt.saturating_add(1 + u64::from(max_emitted));
+                        self.end_lt = get_next_lt(self.end_lt, max_emitted);
                         work += u64::from(message_work);
                     }
                     self.slots.push(Slot {
@@ -161,7 +178,7 @@ impl BlockPlan {
 
     /// The slots' declared work beyond `overhead_work` for each message, or for each that it can emit.
     /// Only that part is spent in the slots.
-    pub(crate) fn sum_work_beyond(&self, overhead_work: u64) -> u64 {
+    pub fn sum_work_beyond(&self, overhead_work: u64) -> u64 {
         let get_excess = |slot: &Slot| {
             let counts = self
                 .get_steps(slot)
@@ -181,7 +198,7 @@ impl BlockPlan {
     }
 
     /// The slots of each group.
-    pub(crate) fn groups(&self) -> impl Iterator<Item = &[Slot]> {
+    pub fn groups(&self) -> impl Iterator<Item = &[Slot]> {
         let starts = std::iter::once(&0).chain(&self.group_ends);
         starts
             .zip(&self.group_ends)
@@ -189,12 +206,12 @@ impl BlockPlan {
     }
 
     #[inline]
-    pub(crate) fn get_steps(&self, slot: &Slot) -> &[Step] {
+    pub fn get_steps(&self, slot: &Slot) -> &[Step] {
         &self.steps[slot.steps.start as usize..slot.steps.end as usize]
     }
 
     #[inline]
-    pub(crate) fn get_message(&self, segment: u32, slice: u32, index: u32) -> Message<'_> {
+    pub fn get_message(&self, segment: u32, slice: u32, index: u32) -> Message<'_> {
         self.segments[segment as usize].1.slices[slice as usize]
             .get_slice()
             .expect("the planner has read the slice")
@@ -202,14 +219,13 @@ impl BlockPlan {
     }
 
     #[inline]
-    pub(crate) fn get_key(&self, segment: u32, slice: u32, index: u32) -> QueueKey {
+    pub fn get_key(&self, segment: u32, slice: u32, index: u32) -> QueueKey {
         let (master_height, segment) = &self.segments[segment as usize];
         segment.slices[slice as usize].get_key(*master_height, index as usize)
     }
 
-    /// The value of [`Header::groups_hash`](rubicon_types::Header::groups_hash).
-    pub fn compute_groups_hash(&self) -> Hash {
-        let mut hasher = StreamHasher::default();
+    /// Writes the input of [`Header::groups_hash`](rubicon_types::Header::groups_hash), except its end.
+    pub fn hash_groups(&self, hasher: &mut StreamHasher) {
         for group in self.groups() {
             hasher.write(&[0]);
             for slot in group {
@@ -217,10 +233,14 @@ impl BlockPlan {
                 hasher.write(&self.accounts[slot.account as usize].0);
                 self.get_steps(slot)
                     .iter()
-                    .for_each(|step| self.hash_step(step, &mut hasher));
+                    .for_each(|step| self.hash_step(step, hasher));
             }
         }
-        hasher.write(&self.end_lt.to_le_bytes());
+    }
+
+    /// Completes the hash that [`hash_groups`](Self::hash_groups) started, with the block's `end_lt`.
+    pub fn finish_groups_hash(mut hasher: StreamHasher, end_lt: u64) -> Hash {
+        hasher.write(&end_lt.to_le_bytes());
         hasher.finish()
     }
 

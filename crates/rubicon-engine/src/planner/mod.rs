@@ -1,13 +1,15 @@
-//! The planner: a pure function from a position, a queue, externals and limits to execution groups.
+//! The planner: pure functions from a position, a queue, externals and limits to execution groups.
 //!
 //! It never sees account state, results, a clock or the thread count, so a replica can derive a
-//! block's plan again without executing it. The steps are:
+//! block's plan again without executing it. The steps for the queue are:
 //!
-//! 1. Open a buffer for each external's sender ([`buffers`]).
+//! 1. Open a buffer for each account with an open range ([`buffers`]).
 //! 2. Read the queue from `read_to`, skipping accounts with an open range ([`reader`]).
 //! 3. Divide the remaining work among the open ranges ([`ranges`]).
 //! 4. Summarize the next position for back-pressure ([`progress`]).
 //! 5. Pack the buffers into groups and assign logical times ([`groups`]).
+//!
+//! Externals go straight into their senders' buffers, and then through step 5.
 
 mod buffers;
 mod groups;
@@ -16,17 +18,16 @@ mod ranges;
 mod reader;
 mod segments;
 
-use rubicon_types::{Header, Limits, OpenRange, ProcessingPosition};
+use rubicon_types::{Header, Limits, OpenRange, ProcessingPosition, Progress};
 
-pub use self::groups::BlockPlan;
-pub(crate) use self::groups::{Slot, Source, Step};
+pub(crate) use self::groups::{Schedule, Slot, Source, Step};
 use self::{buffers::Buffers, segments::OpenedSegments};
 use crate::{Executor, InboundQueue, PlanError};
 
 /// The work of opening a segment or searching a slice.
 const SEARCH_WORK: u64 = 3;
 
-/// Everything that a plan depends on.
+/// Everything that the queue's plan depends on.
 pub(crate) struct PlanInputs<'a, E: Executor> {
     pub executor: &'a E,
     pub limits: &'a Limits,
@@ -34,7 +35,21 @@ pub(crate) struct PlanInputs<'a, E: Executor> {
     pub position: &'a ProcessingPosition,
     pub queue: &'a InboundQueue,
     pub master_ref: u64,
+    /// The work that the internal messages may use.
+    pub queue_work: u64,
+    /// The lowest free logical time.
+    pub start_lt: u64,
+    /// Externals that follow the internal messages in their senders' slots. Only version 1 has any.
     pub externals: &'a [E::External],
+}
+
+/// A block's internal messages, and the position after them.
+pub(crate) struct QueuePlan {
+    pub schedule: Schedule,
+    pub position: ProcessingPosition,
+    pub progress: Progress,
+    pub internal_count: u32,
+    pub used_work: u64,
 }
 
 /// The state of one planning run.
@@ -46,24 +61,39 @@ struct Planner<'a, E: Executor> {
     ranges: Vec<(OpenRange, u32)>,
     /// The work charged to the inbound queue so far.
     used_work: u64,
-    /// The highest logical time of the parent block and the planned inbound messages.
-    max_lt: u64,
+    /// The lowest free logical time that is above those of the planned inbound messages.
+    start_lt: u64,
 }
 
-/// Plans the next block without executing it.
-pub(crate) fn plan_block<E: Executor>(inputs: &PlanInputs<'_, E>) -> Result<BlockPlan, PlanError> {
+/// Plans consecutive externals. They take logical times from `start_lt` in input order, so a part of
+/// a list gets the same times as it has in the whole.
+pub(crate) fn plan_externals<E: Executor>(
+    executor: &E,
+    limits: &Limits,
+    externals: &[E::External],
+    start_lt: u64,
+) -> Schedule {
+    let mut buffers = Buffers::default();
+    let messages = buffers.open_senders(executor, externals);
+    let mut schedule = Schedule::pack(buffers.addresses, &messages, Vec::new(), start_lt, limits);
+    schedule.assign_times_in_input_order(&messages, start_lt);
+    schedule
+}
+
+/// Plans the internal messages of the next block without executing them.
+pub(crate) fn plan_queue<E: Executor>(inputs: &PlanInputs<'_, E>) -> Result<QueuePlan, PlanError> {
     let mut planner = Planner {
         inputs,
         buffers: Buffers::default(),
         segments: OpenedSegments::new(inputs.queue),
         ranges: Vec::new(),
         used_work: 0,
-        max_lt: inputs.parent.end_lt,
+        start_lt: inputs.start_lt,
     };
-    let (externals, external_work) = planner
+    let externals = planner
         .buffers
         .open_senders(inputs.executor, inputs.externals);
-    let queue_work = inputs.limits.max_block_work.saturating_sub(external_work);
+    let queue_work = inputs.queue_work;
     for &range in &inputs.position.open_ranges {
         let buffer = planner.buffers.open(&range.account.0);
         planner.add_range(range, buffer);
@@ -79,7 +109,17 @@ pub(crate) fn plan_block<E: Executor>(inputs: &PlanInputs<'_, E>) -> Result<Bloc
         cursor,
     };
     let progress = planner.summarize_progress(&position, &reading, &unread);
-    Ok(planner.pack_groups(externals, position, progress))
+    let (accounts, mut messages) = (planner.buffers.addresses, planner.buffers.internals);
+    let internal_count = messages.len() as u32;
+    messages.extend(externals);
+    let (segments, start_lt) = (planner.segments.list, planner.start_lt);
+    Ok(QueuePlan {
+        schedule: Schedule::pack(accounts, &messages, segments, start_lt, inputs.limits),
+        position,
+        progress,
+        internal_count,
+        used_work: planner.used_work,
+    })
 }
 
 impl<E: Executor> Planner<'_, E> {
@@ -98,7 +138,7 @@ impl<E: Executor> Planner<'_, E> {
                 .saturating_add(self.inputs.limits.message_overhead_work)
                 .max(1),
         );
-        self.max_lt = self.max_lt.max(message.lt);
+        self.start_lt = self.start_lt.max(message.lt.saturating_add(1));
     }
 
     #[inline]

@@ -21,7 +21,7 @@ pub(super) struct Entry<A> {
     pub account: A,
 }
 
-/// What a block does to the accounts.
+/// What a block, or a piece of one, does to the accounts.
 #[derive(Debug, Default)]
 pub(super) struct Changes<A> {
     /// The new states of existing accounts, by ascending index.
@@ -29,7 +29,7 @@ pub(super) struct Changes<A> {
     pub created: Vec<Entry<A>>,
 }
 
-/// What is needed to revert a block, or to read the state before it.
+/// What is needed to revert [`Changes`], or to read the state before them.
 #[derive(Clone, Debug)]
 pub(crate) struct Undo<A> {
     pub(super) account_count: usize,
@@ -58,7 +58,7 @@ impl<A: AccountState> Accounts<A> {
                 updated: Vec::new(),
                 created: entries.by_ref().take(CHUNK_LENGTH).collect(),
             };
-            accounts.apply(changes)?;
+            accounts.apply(changes, 0)?;
         }
         Ok(accounts)
     }
@@ -108,7 +108,12 @@ impl<A: AccountState> Accounts<A> {
     }
 
     /// Applies `changes`. Fails, without a change, with a created address that already exists.
-    pub fn apply(&mut self, changes: Changes<A>) -> Result<Undo<A>, Address> {
+    /// See [`StateTree::update`] for `expected_change_count`.
+    pub fn apply(
+        &mut self,
+        changes: Changes<A>,
+        expected_change_count: usize,
+    ) -> Result<Undo<A>, Address> {
         let account_count = self.entries.len();
         self.create(changes.created)?;
         let bucket_table = self.buckets.table.clone();
@@ -124,7 +129,9 @@ impl<A: AccountState> Accounts<A> {
         let changed_indexes = updated_indexes
             .into_iter()
             .chain(account_count as u32..self.entries.len() as u32);
-        let tree = self.tree.update(&self.entries, changed_indexes);
+        let tree = self
+            .tree
+            .update(&self.entries, changed_indexes, expected_change_count);
         Ok(Undo {
             account_count,
             accounts,
@@ -159,14 +166,16 @@ impl<A: AccountState> Accounts<A> {
         Ok(())
     }
 
-    /// Reverts the changes that returned `undo`, which must be the last ones applied.
-    pub fn revert(&mut self, undo: Undo<A>) {
-        self.truncate(undo.account_count);
-        self.entries
-            .update(undo.accounts, |_, entry, account| entry.account = account);
-        self.tree.revert(undo.tree, undo.account_count);
-        self.buckets
-            .restore_table(undo.bucket_table, undo.account_count);
+    /// Reverts the last changes applied, which returned `undo_logs` in this order.
+    pub fn revert(&mut self, undo_logs: Vec<Undo<A>>) {
+        for undo in undo_logs.into_iter().rev() {
+            self.truncate(undo.account_count);
+            self.entries
+                .update(undo.accounts, |_, entry, account| entry.account = account);
+            self.tree.revert(undo.tree, undo.account_count);
+            self.buckets
+                .restore_table(undo.bucket_table, undo.account_count);
+        }
     }
 
     fn truncate(&mut self, account_count: usize) {

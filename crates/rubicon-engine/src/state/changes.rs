@@ -10,7 +10,8 @@
 use rubicon_types::{Address, ByteReader, DecodeError};
 
 use super::{
-    accounts::{Changes, Entry},
+    accounts::{Changes, Entry, Undo},
+    open::LoadedAccounts,
     pages::PagedArray,
 };
 use crate::{
@@ -19,30 +20,74 @@ use crate::{
     varint,
 };
 
+/// Encodes the difference between `entries` and their state before `undo_logs`, of which there
+/// must be at least one.
+pub(super) fn encode_changes<A: AccountState>(
+    entries: &PagedArray<Entry<A>>,
+    undo_logs: &[Undo<A>],
+) -> Vec<u8> {
+    let old_count = undo_logs[0].account_count;
+    let mut updated = Vec::with_capacity(undo_logs.iter().map(|undo| undo.accounts.len()).sum());
+    for undo in undo_logs {
+        let end = (undo.accounts).partition_point(|&(index, _)| (index as usize) < old_count);
+        updated.extend(
+            undo.accounts[..end]
+                .iter()
+                .map(|(index, old)| (*index, old)),
+        );
+    }
+    // The sort is stable, so each account's oldest state is the one that remains.
+    updated.sort_by_key(|&(index, _)| index);
+    updated.dedup_by_key(|&mut (index, _)| index);
+
+    let mut body = Vec::with_capacity(10 * updated.len() + 40 * (entries.len() - old_count));
+    let (mut next_index, mut updated_count) = (0, 0);
+    for (batch, upcoming) in pair_batches(&updated) {
+        (upcoming.iter()).for_each(|&(index, _)| prefetch(&entries[index as usize].account));
+        for &(index, old) in batch {
+            let account = &entries[index as usize].account;
+            if account != old {
+                varint::write(&mut body, (index - next_index).into());
+                account.write_change(old, &mut body);
+                (next_index, updated_count) = (index + 1, updated_count + 1);
+            }
+        }
+    }
+    for entry in (old_count..entries.len()).map(|index| &entries[index]) {
+        body.extend_from_slice(&entry.address.0);
+        entry.account.write_change(&A::default(), &mut body);
+    }
+    let mut output = Vec::new();
+    varint::write(&mut output, updated_count);
+    output.extend(body);
+    output
+}
+
 impl<A: AccountState> Changes<A> {
-    /// Selects the changes among the `accounts` that execution left. They correspond to
-    /// `addresses`, and `indexes` locates those that are in `entries`.
+    /// The changes to the `loaded` accounts at `addresses`. `created` lists the positions of the new
+    /// ones, in order of creation.
     pub fn select(
         entries: &PagedArray<Entry<A>>,
         addresses: &[Address],
-        indexes: &[Option<u32>],
-        mut accounts: Vec<Option<A>>,
+        loaded: LoadedAccounts<A>,
+        created: &[u32],
     ) -> Self {
+        let LoadedAccounts {
+            mut accounts,
+            indexes,
+        } = loaded;
+        let create_entry = |&position: &u32| Entry {
+            address: addresses[position as usize],
+            account: (accounts[position as usize].take()).expect("the account was created"),
+        };
         let mut changes = Self {
-            updated: Vec::with_capacity(accounts.len()),
-            created: Vec::new(),
+            updated: Vec::with_capacity(indexes.len()),
+            created: created.iter().map(create_entry).collect(),
         };
         // Each key is an account's index, then its position in `accounts`.
-        let mut keys = Vec::with_capacity(accounts.len());
-        for (position, index) in indexes.iter().enumerate() {
-            if let Some(index) = index {
-                keys.push(u64::from(*index) << 32 | position as u64);
-            } else if let Some(account) = accounts[position].take() {
-                changes.created.push(Entry {
-                    address: addresses[position],
-                    account,
-                });
-            }
+        let mut keys = Vec::with_capacity(indexes.len());
+        for (position, index) in (0..).zip(indexes) {
+            keys.extend(index.map(|index| u64::from(index) << 32 | position));
         }
         keys.sort_unstable();
         for (batch, upcoming) in pair_batches(&keys) {
@@ -59,28 +104,6 @@ impl<A: AccountState> Changes<A> {
             }
         }
         changes
-    }
-
-    /// Encodes the changes relative to `entries`, to which they have not been applied yet.
-    pub fn encode(&self, entries: &PagedArray<Entry<A>>) -> Vec<u8> {
-        let mut output = Vec::with_capacity(10 * self.updated.len() + 40 * self.created.len() + 1);
-        varint::write(&mut output, self.updated.len() as u64);
-        let mut next_index = 0;
-        for (batch, upcoming) in pair_batches(&self.updated) {
-            upcoming
-                .iter()
-                .for_each(|(index, _)| prefetch(&entries[*index as usize].account));
-            for (index, account) in batch {
-                varint::write(&mut output, (index - next_index).into());
-                account.write_change(&entries[*index as usize].account, &mut output);
-                next_index = index + 1;
-            }
-        }
-        for entry in &self.created {
-            output.extend_from_slice(&entry.address.0);
-            entry.account.write_change(&A::default(), &mut output);
-        }
-        output
     }
 
     /// Decodes changes relative to `entries`.

@@ -1,9 +1,10 @@
-//! A shard's state: the final block's, plus a stack of unfinalized blocks with undo logs.
+//! A shard's state: the final block's, plus a stack of unfinalized blocks and an open one, with undo logs.
 
 mod accounts;
 mod buckets;
 mod changes;
 mod index;
+mod open;
 mod pages;
 mod snapshot;
 mod tree;
@@ -11,49 +12,48 @@ mod tree;
 use std::{collections::VecDeque, fmt};
 
 use rubicon_types::{
-    AbsenceProof, Address, DecodeError, Hash, Header, ProcessingPosition, ShardId, absence,
+    AbsenceProof, Address, DecodeError, Header, ProcessingPosition, ShardId, absence,
     state_tree::{
         ARITY, AccountProof, LEAF_BYTES, LEAVES_PER_NODE, count_parent_levels, encode_leaf,
     },
 };
 
 use self::accounts::{Accounts, Changes, Entry, Undo};
+pub(crate) use self::open::OpenAccounts;
 pub use self::snapshot::StateSnapshot;
-use crate::{AccountState, BlockError, Executor, error::check_field};
+use crate::{
+    AccountState, Block, BlockError, BuildError, BuildStatus, Executor, builder::OpenBlock,
+    error::check_field,
+};
+
+const NO_OPEN_BLOCK: BuildError = BuildError::CallOrder("no block is open");
 
 /// The accounts, header and position of one shard.
 ///
-/// The accounts are always those of the *tip*, the newest block. The engine pushes blocks;
+/// The *tip* is the newest complete block. The engine pushes blocks;
 /// [`finalize_oldest`](Self::finalize_oldest) and [`revert_tip`](Self::revert_tip) remove them
-/// from either end. Reads of the final state go through the undo logs of the pushed blocks.
+/// from either end. One further block may be *open* on the tip, from
+/// [`Engine::start_block`](crate::Engine::start_block). No read, proof, snapshot or clone sees it.
+///
+/// The accounts change in place, so reads go through the undo logs of the later blocks.
 pub struct ShardState<E: Executor> {
     accounts: Accounts<E::Account>,
     final_header: Header,
     final_position: ProcessingPosition,
     pending: VecDeque<PendingBlock<E::Account>>,
+    open_block: Option<Box<OpenBlock<E>>>,
+    /// One per piece of the open block, oldest first.
+    open_undo_logs: Vec<Undo<E::Account>>,
+    /// The account updates of the last block that was built here.
+    last_change_count: usize,
 }
 
 #[derive(Clone)]
 struct PendingBlock<A> {
     header: Header,
     position: ProcessingPosition,
-    undo: Undo<A>,
-}
-
-/// Copies of the accounts that a plan names, for execution.
-pub(crate) struct LoadedAccounts<A> {
-    pub accounts: Vec<Option<A>>,
-    indexes: Vec<Option<u32>>,
-}
-
-/// The result of storing a block's accounts.
-pub(crate) struct StateUpdate<A> {
-    pub state_root: Hash,
-    pub addresses_root: Hash,
-    pub account_count: u64,
-    /// The encoded changes, for the commit record.
-    pub changes: Vec<u8>,
-    pub undo: Undo<A>,
+    /// Oldest first.
+    undo_logs: Vec<Undo<A>>,
 }
 
 impl<E: Executor> ShardState<E> {
@@ -67,6 +67,9 @@ impl<E: Executor> ShardState<E> {
             final_header,
             final_position,
             pending: VecDeque::new(),
+            open_block: None,
+            open_undo_logs: Vec::new(),
+            last_change_count: 0,
         }
     }
 
@@ -167,10 +170,23 @@ impl<E: Executor> ShardState<E> {
         }
     }
 
-    /// Drops the newest unfinalized block. Does nothing if there is none.
+    /// What the open block holds, if there is one.
+    pub fn get_build_status(&self) -> Option<BuildStatus> {
+        self.open_block.as_ref().map(|block| block.status)
+    }
+
+    /// Undoes the open block, if there is one.
+    pub fn abort_block(&mut self) {
+        self.open_block = None;
+        self.accounts
+            .revert(std::mem::take(&mut self.open_undo_logs));
+    }
+
+    /// Drops the open block and the newest unfinalized block, each if there is one.
     pub fn revert_tip(&mut self) {
+        self.abort_block();
         if let Some(block) = self.pending.pop_back() {
-            self.accounts.revert(block.undo);
+            self.accounts.revert(block.undo_logs);
         }
     }
 
@@ -181,9 +197,13 @@ impl<E: Executor> ShardState<E> {
         }
     }
 
-    /// The undo logs of the pending blocks from `pending_index` on, oldest first.
-    fn list_undo_logs(&self, pending_index: usize) -> impl Iterator<Item = &Undo<E::Account>> {
-        self.pending.range(pending_index..).map(|block| &block.undo)
+    /// The undo logs of the pending blocks from `pending_index` on and of the open block, oldest first.
+    fn list_undo_logs(
+        &self,
+        pending_index: usize,
+    ) -> impl DoubleEndedIterator<Item = &Undo<E::Account>> {
+        let blocks = self.pending.range(pending_index..);
+        (blocks.flat_map(|block| &block.undo_logs)).chain(&self.open_undo_logs)
     }
 
     /// The account at `index` as it was before the pending block at `pending_index`.
@@ -248,57 +268,45 @@ impl<E: Executor> ShardState<E> {
         })
     }
 
-    pub(crate) fn load_accounts(&self, addresses: &[Address]) -> LoadedAccounts<E::Account> {
-        let mut loaded = LoadedAccounts {
-            accounts: Vec::with_capacity(addresses.len()),
-            indexes: Vec::with_capacity(addresses.len()),
+    pub(crate) fn replace_open_block(&mut self, block: OpenBlock<E>) {
+        self.abort_block();
+        self.open_block = Some(Box::new(block));
+    }
+
+    pub(crate) fn require_open_block(&self) -> Result<&OpenBlock<E>, BuildError> {
+        self.open_block.as_deref().ok_or(NO_OPEN_BLOCK)
+    }
+
+    pub(crate) fn require_open_block_mut(
+        &mut self,
+    ) -> Result<(&mut OpenBlock<E>, OpenAccounts<'_, E::Account>), BuildError> {
+        let accounts = OpenAccounts {
+            accounts: &mut self.accounts,
+            undo_logs: &mut self.open_undo_logs,
+            expected_change_count: self.last_change_count,
         };
-        self.accounts.find_all(addresses, |found| {
-            let (index, account) = found.unzip();
-            loaded.indexes.push(index);
-            loaded.accounts.push(account.cloned());
-        });
-        loaded
+        Ok((self.open_block.as_mut().ok_or(NO_OPEN_BLOCK)?, accounts))
     }
 
-    /// Stores the executed accounts. [`push_block`](Self::push_block) must follow.
-    pub(crate) fn store_accounts(
+    /// Completes the open block, which must exist, with `finish`, and makes it the tip.
+    pub(crate) fn push_open_block(
         &mut self,
-        addresses: &[Address],
-        loaded: LoadedAccounts<E::Account>,
-    ) -> StateUpdate<E::Account> {
-        let changes = Changes::select(
-            &self.accounts.entries,
-            addresses,
-            &loaded.indexes,
-            loaded.accounts,
-        );
-        let encoded_changes = changes.encode(&self.accounts.entries);
-        let undo = self
-            .accounts
-            .apply(changes)
-            .expect("a plan's accounts are distinct");
-        let account_count = self.accounts.entries.len() as u64;
-        StateUpdate {
-            state_root: self.accounts.root(),
-            addresses_root: self.accounts.buckets.table.tree.root(),
-            account_count,
-            changes: encoded_changes,
-            undo,
-        }
-    }
-
-    pub(crate) fn push_block(
-        &mut self,
-        header: Header,
-        position: ProcessingPosition,
-        undo: Undo<E::Account>,
-    ) {
+        finish: impl FnOnce(OpenBlock<E>, OpenAccounts<'_, E::Account>) -> Block<E>,
+    ) -> Block<E> {
+        let mut undo_logs = std::mem::take(&mut self.open_undo_logs);
+        let accounts = OpenAccounts {
+            accounts: &mut self.accounts,
+            undo_logs: &mut undo_logs,
+            expected_change_count: 0,
+        };
+        let block = finish(*self.open_block.take().expect("a block is open"), accounts);
+        self.last_change_count = undo_logs.iter().map(|undo| undo.accounts.len()).sum();
         self.pending.push_back(PendingBlock {
-            header,
-            position,
-            undo,
+            header: block.header.clone(),
+            position: block.position.clone(),
+            undo_logs,
         });
+        block
     }
 
     /// Pushes the block with `header` from its encoded `changes`, if they give its state root.
@@ -308,6 +316,7 @@ impl<E: Executor> ShardState<E> {
         position: ProcessingPosition,
         changes: &[u8],
     ) -> Result<(), BlockError> {
+        self.abort_block();
         let changes = Changes::decode(changes, &self.accounts.entries)?;
         let account_count = (self.accounts.entries.len() + changes.created.len()) as u64;
         check_field(
@@ -316,17 +325,25 @@ impl<E: Executor> ShardState<E> {
             header.account_count,
             account_count,
         )?;
-        let undo = self.accounts.apply(changes).map_err(describe_duplicate)?;
+        let undo_logs = vec![
+            self.accounts
+                .apply(changes, 0)
+                .map_err(describe_duplicate)?,
+        ];
         if let Err(error) = check_field(
             "state_root",
             header.height,
             header.state_root,
             self.accounts.root(),
         ) {
-            self.accounts.revert(undo);
+            self.accounts.revert(undo_logs);
             return Err(error);
         }
-        self.push_block(header, position, undo);
+        self.pending.push_back(PendingBlock {
+            header,
+            position,
+            undo_logs,
+        });
         Ok(())
     }
 }
@@ -334,12 +351,17 @@ impl<E: Executor> ShardState<E> {
 /// Shares the accounts and tree copy-on-write, and copies the index.
 impl<E: Executor> Clone for ShardState<E> {
     fn clone(&self) -> Self {
-        Self {
+        let mut state = Self {
             accounts: self.accounts.clone(),
             final_header: self.final_header.clone(),
             final_position: self.final_position.clone(),
             pending: self.pending.clone(),
-        }
+            open_block: None,
+            open_undo_logs: self.open_undo_logs.clone(),
+            last_change_count: self.last_change_count,
+        };
+        state.abort_block();
+        state
     }
 }
 

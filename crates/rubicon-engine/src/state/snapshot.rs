@@ -80,10 +80,9 @@ impl<E: Executor> ShardState<E> {
             position: self.final_position.clone(),
             entries: self.accounts.entries.clone(),
             overrides: self
-                .pending
-                .iter()
+                .list_undo_logs(0)
                 .rev()
-                .flat_map(|block| &block.undo.accounts)
+                .flat_map(|undo| &undo.accounts)
                 .cloned()
                 .collect(),
         }

@@ -25,19 +25,23 @@ impl TreeUndo {
     }
 }
 
-/// The nodes by level, from the bottom.
 #[derive(Clone, Debug, Default)]
-pub(super) struct StateTree(Vec<PagedArray<Hash>>);
+pub(super) struct StateTree {
+    /// The nodes by level, from the bottom.
+    levels: Vec<PagedArray<Hash>>,
+    /// By level, nodes that are out of date, as are their ancestors. Empty between blocks.
+    stale_indexes: Vec<Vec<u32>>,
+}
 
 impl StateTree {
     pub fn root(&self) -> Hash {
-        self.get_node(self.0.len().saturating_sub(1), 0)
+        self.get_node(self.levels.len().saturating_sub(1), 0)
     }
 
     /// A node, or zeros if it does not exist.
     #[inline]
     pub fn get_node(&self, level: usize, index: u32) -> Hash {
-        self.0
+        self.levels
             .get(level)
             .and_then(|nodes| nodes.get(index as usize))
             .copied()
@@ -46,24 +50,38 @@ impl StateTree {
 
     /// Rehashes the paths of the accounts at `changed_indexes`, which must be ascending and
     /// include every account added since the last update.
+    ///
+    /// A block that changes `expected_change_count` accounts in several pieces would hash the
+    /// levels with fewer nodes than that many times. They stay stale until an update with 0.
     pub fn update<A: AccountState>(
         &mut self,
         entries: &PagedArray<Entry<A>>,
         changed_indexes: impl Iterator<Item = u32>,
+        expected_change_count: usize,
     ) -> TreeUndo {
         self.resize(entries.len());
         let mut dirty: Vec<u32> = changed_indexes
             .map(|index| index / LEAVES_PER_NODE as u32)
             .collect();
         let mut undo = TreeUndo::default();
-        for level in 0..self.0.len() {
+        for level in 0..self.levels.len() {
             dirty.dedup();
+            let stale_indexes = &mut self.stale_indexes[level];
+            if level > 0 && self.levels[level].len() < expected_change_count {
+                stale_indexes.append(&mut dirty);
+                break;
+            }
+            if !stale_indexes.is_empty() {
+                dirty.append(stale_indexes);
+                dirty.sort();
+                dirty.dedup();
+            }
             let hashes = match level.checked_sub(1) {
                 None => hash_bottom_nodes(entries, &dirty),
-                Some(below) => hash_parent_nodes(&self.0[below], &dirty),
+                Some(below) => hash_parent_nodes(&self.levels[below], &dirty),
             };
             let mut overwritten: Vec<_> = dirty.iter().copied().zip(hashes).collect();
-            self.0[level].update_scattered(&dirty, &mut overwritten, |node, (_, hash)| {
+            self.levels[level].update_scattered(&dirty, &mut overwritten, |node, (_, hash)| {
                 std::mem::swap(node, hash)
             });
             undo.0.push(overwritten);
@@ -72,22 +90,23 @@ impl StateTree {
         undo
     }
 
-    /// Reverts the last update, before which there were `account_count` accounts.
+    /// Reverts the last update, before which there were `account_count` accounts. The
+    /// earlier updates of its block must be reverted next.
     pub fn revert(&mut self, undo: TreeUndo, account_count: usize) {
-        self.0
+        self.levels
             .iter_mut()
             .zip(undo.0)
             .for_each(|(nodes, overwritten)| nodes.assign(overwritten));
+        self.stale_indexes.clear();
         self.resize(account_count);
     }
 
     fn resize(&mut self, account_count: usize) {
-        self.0.resize_with(
-            count_parent_levels(account_count as u64) + 1,
-            PagedArray::default,
-        );
+        let level_count = count_parent_levels(account_count as u64) + 1;
+        self.levels.resize_with(level_count, PagedArray::default);
+        self.stale_indexes.resize_with(level_count, Vec::new);
         let mut node_count = account_count.div_ceil(LEAVES_PER_NODE);
-        for nodes in &mut self.0 {
+        for nodes in &mut self.levels {
             nodes.resize(node_count);
             node_count = node_count.div_ceil(ARITY);
         }

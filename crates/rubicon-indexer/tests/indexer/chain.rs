@@ -204,14 +204,14 @@ impl MockChain {
             &mut self.shards[shard.index()],
         );
         let engine = PaymentsEngine::new(Payments::new(config), shard, config);
-        let inputs = BlockInputs {
-            chain_time_ms: self.time_ms,
-            master_ref: self.master_state.height,
-            externals: self
-                .pool
+        let mut inputs = BlockInputs::new(
+            self.time_ms,
+            self.master_state.height,
+            self.pool
                 .extract_if(.., |payment| payment.sender().shard(SHARD_COUNT) == shard)
                 .collect(),
-        };
+        );
+        inputs.leading_external_count /= 3;
         let block = engine.build_block(state, &inputs, queue, None).unwrap();
         let trace = engine
             .trace_block(state.final_header(), state.final_position(), &block, queue)

@@ -111,15 +111,15 @@ fn create_inputs(
     destinations.extend((0..shape.credit_count).map(|_| traffic.draw_account(shape.exponents.1)));
     let mut queue = InboundQueue::new();
     queue.insert(height, traffic.create_segment(height, &destinations));
-    let inputs = BlockInputs {
-        chain_time_ms: height,
-        master_ref: height,
-        externals: traffic.create_payments(
+    let inputs = BlockInputs::new(
+        height,
+        height,
+        traffic.create_payments(
             shape.external_count,
             shape.transfer_count,
             shape.exponents.0,
         ),
-    };
+    );
     (inputs, queue)
 }
 

@@ -102,11 +102,7 @@ fn measure_hot_accounts(name: &str, hot_count: usize, limits: Limits, throttle: 
         }
         queue.insert(height, segment);
 
-        let inputs = BlockInputs {
-            chain_time_ms: height,
-            master_ref: height,
-            externals: Vec::new(),
-        };
+        let inputs = BlockInputs::new(height, height, Vec::new());
         let start = Instant::now();
         let block = engine
             .build_block(&mut state, &inputs, &queue, Some(&pool))
@@ -198,11 +194,7 @@ pub fn measure_backlog() {
             (Vec::new(), Vec::new(), Vec::new());
         for height in 1..=8 {
             let (parent, position) = (state.tip_header().clone(), state.tip_position().clone());
-            let inputs = BlockInputs {
-                chain_time_ms: height,
-                master_ref: segment_count,
-                externals: Vec::new(),
-            };
+            let inputs = BlockInputs::new(height, segment_count, Vec::new());
             let start = Instant::now();
             let block = engine
                 .build_block(&mut state, &inputs, &queue, None)

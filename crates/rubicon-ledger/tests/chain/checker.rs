@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rubicon_ledger::{Outcome, PaymentsBlock, Transfer};
 use rubicon_types::{
-    Address, BlockTrace, Hash, Limits, QueueKey, ShardId, TraceEvent, TracedMessage, TracedSource,
+    Address, BlockTrace, Hash, Header, Limits, QueueKey, ShardId, TraceEvent, TracedMessage,
+    TracedSource,
 };
 
 struct QueuedMessage {
@@ -59,8 +60,8 @@ impl Checker {
         master_height: u64,
         limits: &Limits,
     ) {
-        let (mut group_accounts, mut sender_accounts) = (BTreeSet::new(), BTreeSet::new());
-        let (mut account, mut emitted, mut message_count) = (Address::default(), Vec::new(), 0);
+        let (mut group_accounts, mut last_lts) = (BTreeSet::new(), BTreeMap::new());
+        let (mut account, mut emitted, mut messages) = (Address::default(), Vec::new(), Vec::new());
         for event in trace.events() {
             match event.unwrap() {
                 TraceEvent::Group => group_accounts.clear(),
@@ -73,23 +74,23 @@ impl Checker {
                     account = address;
                 }
                 TraceEvent::Message(message) => {
-                    match message.source {
-                        TracedSource::External { .. } => drop(sender_accounts.insert(account)),
-                        _ => assert!(
-                            !sender_accounts.contains(&account),
-                            "internals run before externals"
-                        ),
-                    }
+                    let last_lt = last_lts.insert(account, message.lt);
+                    assert!(
+                        last_lt < Some(message.lt),
+                        "an account's logical times rise"
+                    );
                     self.check_message(block, account, &message);
                     emitted.extend(message.emitted());
-                    message_count += 1;
+                    messages.push(message);
                 }
             }
         }
         assert_eq!(
-            message_count,
+            messages.len() as u32,
             block.header.external_count + block.header.internal_count
         );
+        self.check_logical_times(&block.header, messages);
+        emitted.sort_by_key(|message| message.lt);
         let mut in_diff: Vec<_> = block
             .diff
             .iter()
@@ -105,6 +106,24 @@ impl Checker {
         self.check_position(block, limits);
     }
 
+    /// By logical time, the leading externals come first, then the queue, then the other externals.
+    fn check_logical_times(&mut self, header: &Header, mut messages: Vec<TracedMessage<'_>>) {
+        messages.sort_by_key(|message| message.lt);
+        let last_lt = self.last_lts.entry(header.shard).or_default();
+        let mut external_count = 0;
+        for message in messages {
+            assert!(message.lt > *last_lt, "logical times rise");
+            *last_lt = message.lt + message.emitted().count() as u64;
+            assert!(*last_lt < header.end_lt);
+            let (expected_count, added_count) = match message.source {
+                TracedSource::External { input_index, .. } => (input_index, 1),
+                TracedSource::Internal { .. } => (header.leading_external_count, 0),
+            };
+            assert!(header.epoch == 0 || external_count == expected_count);
+            external_count += added_count;
+        }
+    }
+
     fn check_message(
         &mut self,
         block: &PaymentsBlock,
@@ -113,10 +132,6 @@ impl Checker {
     ) {
         let header = &block.header;
         self.outcome_codes.insert(message.outcome);
-        let last_lt = self.last_lts.entry(header.shard).or_default();
-        assert!(message.lt > *last_lt, "logical times rise");
-        *last_lt = message.lt + message.emitted().count() as u64;
-        assert!(*last_lt < header.end_lt);
         assert!(
             message
                 .emitted()

@@ -77,8 +77,8 @@ fn record_and_snapshot_match_their_golden_hashes() {
     assert_eq!(
         hash_fixture(1),
         [
-            "8c4dd3ec6b858783d5aaf6c323c30bd6aa28528ebb27d265047ce9e0340b8d5e",
-            "071e61554cf9f0ca957664a6ec96ace7ffa703accca38948b822bc6f63ff2b23"
+            "bfdde5419508d4ced3925d1bafbaafe98439bdc0dee0b719eccf11ceafef753a",
+            "0d8ec17aa07ddaccb525ce4365d50c27046de516f62733cdf0ddd807986feb20"
         ]
     );
     assert_eq!(
@@ -111,7 +111,7 @@ fn groups_hash_follows_from_the_trace() {
         TraceEvent::Group => vec![0],
         TraceEvent::Slot(account) => encode(&(1u8, account)),
         TraceEvent::Message(message) => match message.source {
-            TracedSource::External { input_index, .. } => encode(&(2u8, input_index)),
+            TracedSource::External { .. } => panic!("an external is in a group of the queue"),
             TracedSource::Internal { key, .. } => encode(&(3u8, key)),
         },
     };
@@ -119,6 +119,9 @@ fn groups_hash_follows_from_the_trace() {
     let mut bytes: Vec<u8> = trace
         .events()
         .map(Result::unwrap)
+        .skip(1)
+        // The first group holds the externals, and the hash covers only the queue's.
+        .skip_while(|event| !matches!(event, TraceEvent::Group))
         .flat_map(encode_event)
         .collect();
     bytes.extend(block.header.end_lt.to_le_bytes());

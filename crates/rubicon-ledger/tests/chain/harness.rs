@@ -89,6 +89,8 @@ pub struct Chain {
     pub master_height: u64,
     pub time_ms: u64,
     pub checker: Checker,
+    /// Whether a tick runs its externals after the queue, instead of before it.
+    pub are_externals_trailing: bool,
     sequence: u64,
 }
 
@@ -120,6 +122,7 @@ impl Chain {
             master_height: 0,
             time_ms: TICK_MS,
             checker,
+            are_externals_trailing: false,
             sequence: 0,
         }
     }
@@ -212,18 +215,17 @@ impl Chain {
     /// Takes the pool of a shard as the inputs of its next block.
     pub fn take_inputs(&mut self, shard_index: usize) -> BlockInputs<SignedPayment> {
         let externals = std::mem::take(&mut self.shards[shard_index].pool);
-        BlockInputs {
-            chain_time_ms: self.time_ms,
-            master_ref: self.master_height,
-            externals,
-        }
+        BlockInputs::new(self.time_ms, self.master_height, externals)
     }
 
     /// Builds one block on every shard, and finalizes them.
     pub fn run_tick(&mut self) -> Vec<PaymentsBlock> {
         let shard_indexes = 0..self.shards.len();
         let build_block = |shard_index| {
-            let inputs = self.take_inputs(shard_index);
+            let mut inputs = self.take_inputs(shard_index);
+            if self.are_externals_trailing {
+                inputs.leading_external_count = 0;
+            }
             let Shard {
                 engine,
                 state,

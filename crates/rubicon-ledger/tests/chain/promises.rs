@@ -210,11 +210,7 @@ fn any_thread_count_builds_identical_bytes() {
             (0..payment_count).for_each(|_| chain.submit_random(&mut random, account_count));
             let shard = &chain.shards[0];
             let externals = shard.pool.clone();
-            let inputs = BlockInputs {
-                chain_time_ms: chain.time_ms,
-                master_ref: chain.master_height,
-                externals,
-            };
+            let inputs = BlockInputs::new(chain.time_ms, chain.master_height, externals);
             let build_block = |pool| {
                 shard.engine.build_block(
                     &mut shard.state.clone(),

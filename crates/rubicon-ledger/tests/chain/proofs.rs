@@ -104,6 +104,7 @@ fn transfers_to_one_recipient_are_told_apart_when_it_closes_between_them() {
         ..Limits::default()
     };
     let mut chain = Chain::new(1, 3, EXECUTOR, &limits);
+    chain.are_externals_trailing = true;
     chain.submit(0, create_transfers([(1, 5), (2, 5), (1, 5), (1, 5)]));
     let mut blocks = chain.run_tick();
     chain.submit(1, Action::Close);

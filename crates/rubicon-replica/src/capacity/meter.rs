@@ -15,6 +15,7 @@ const GROWTH_PERCENT: u64 = 105;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Job {
     Build,
+    #[cfg(test)]
     Speculation,
 }
 

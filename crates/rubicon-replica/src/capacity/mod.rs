@@ -44,6 +44,12 @@ pub(crate) struct Capacity {
     shares: Mutex<Shares>,
 }
 
+impl ReplicaConfig {
+    pub(crate) fn has_costly_messages(&self) -> bool {
+        self.epoch.config.execution_rounds >= 25
+    }
+}
+
 impl Capacity {
     pub fn new(config: &ReplicaConfig) -> Self {
         // A host's verifiers are all busy at once, but usually only some of its collators.

@@ -232,11 +232,8 @@ fn well_formed_wrong_snapshot_is_refused_and_fetched_elsewhere() {
                 std::sync::Arc::new(rubicon_engine::Segment { slices: Vec::new() }),
             )
         });
-        let inputs = rubicon_engine::BlockInputs {
-            chain_time_ms: tip.chain_time_ms + 1,
-            master_ref: tip.master_ref,
-            externals: Vec::new(),
-        };
+        let inputs =
+            rubicon_engine::BlockInputs::new(tip.chain_time_ms + 1, tip.master_ref, Vec::new());
         engine
             .build_block(&mut state, &inputs, &queue, None)
             .unwrap();

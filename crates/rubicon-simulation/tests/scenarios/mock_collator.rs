@@ -142,11 +142,11 @@ impl<'a> MockCollator<'a> {
         let mut queue = InboundQueue::default();
         (0..=proposal.master_ref)
             .for_each(|height| queue.insert(height, Arc::new(Segment { slices: Vec::new() })));
-        let inputs = BlockInputs {
-            chain_time_ms: proposal.chain_time_ms,
-            master_ref: proposal.master_ref,
-            externals: payments.to_vec(),
-        };
+        let inputs = BlockInputs::new(
+            proposal.chain_time_ms,
+            proposal.master_ref,
+            payments.to_vec(),
+        );
         let engine = PaymentsEngine::new(Payments::new(&genesis.config), SOURCE, &genesis.config);
         engine
             .build_block(&mut state, &inputs, &queue, None)

@@ -135,11 +135,8 @@ impl Replica {
     /// Builds and finalizes `block_count` blocks. Returns the most slices in memory after any one.
     fn run_blocks(&mut self, block_count: usize) -> usize {
         let run_block = |_| {
-            let inputs = BlockInputs {
-                chain_time_ms: self.state.final_header().chain_time_ms + 1,
-                master_ref: 1,
-                externals: Vec::new(),
-            };
+            let inputs =
+                BlockInputs::new(self.state.final_header().chain_time_ms + 1, 1, Vec::new());
             loop {
                 self.fill_cache();
                 let queue = self.cache.create_view(&self.demand).queue;
@@ -274,11 +271,7 @@ fn any_cache_size_builds_the_blocks_of_the_whole_queue() {
                 whole_queue.insert(segments.len() as u64, Arc::new(segment.clone()));
                 segments.push(segment);
             }
-            let inputs = BlockInputs {
-                chain_time_ms,
-                master_ref: segments.len() as u64 - 1,
-                externals: Vec::new(),
-            };
+            let inputs = BlockInputs::new(chain_time_ms, segments.len() as u64 - 1, Vec::new());
             let expected = engine
                 .build_block(&mut state, &inputs, &whole_queue, None)
                 .unwrap();
