@@ -16,7 +16,7 @@ mod workload;
 
 pub use driver::run_workload;
 pub use faults::{Action, Fault, Role, Selection, read_faults_file};
-pub use load::estimate_shard_weights;
+pub use load::{Traffic, estimate_shard_weights};
 pub use options::{Part, RunOptions};
 pub use report::{
     BlockInterval, ClassReport, FaultReport, FinalityGap, PartialReport, PaymentCounts,

@@ -1,9 +1,9 @@
 //! What a node needs from an application, besides its [`Executor`].
 
 use bytes::Bytes;
-use rubicon_types::{Address, ByteReader, DecodeError, EpochConfig, Hash};
+use rubicon_types::{Address, ByteReader, DecodeError, EpochConfig, Hash, Slice};
 
-use crate::{Engine, Executor};
+use crate::{Block, Engine, Executor};
 
 /// The client messages of the application `A`.
 pub type ExternalOf<A> = <<A as Application>::Executor as Executor>::External;
@@ -52,6 +52,46 @@ pub trait Application: Clone + Send + Sync + 'static {
     /// which it was decoded can be freed.
     fn move_external(external: &ExternalOf<Self>, _copy: Bytes) -> ExternalOf<Self> {
         external.clone()
+    }
+
+    /// Encodes `externals` as a batch, for the network and the log. It may name a sender by its entry
+    /// in `_sender_indexes`, which is an account index that every replica of the shard can resolve.
+    ///
+    /// Implement it together with the next two methods, which must go on reading every logged form.
+    fn compress_batch(externals: &[ExternalOf<Self>], _sender_indexes: &[Option<u32>]) -> Bytes {
+        let encodings: Vec<&[u8]> = externals.iter().map(AsRef::as_ref).collect();
+        encodings.concat().into()
+    }
+
+    /// The account indexes that the untrusted `_batch` names.
+    fn list_batch_accounts(_batch: &[u8]) -> Result<Vec<u32>, DecodeError> {
+        Ok(Vec::new())
+    }
+
+    /// Restores the concatenated externals of the untrusted `batch`, given the `_addresses` of the
+    /// accounts that it names. It must fail, and not go on, once it has written over `_max_bytes`.
+    fn expand_batch(
+        batch: &Bytes,
+        _addresses: &[Address],
+        _max_bytes: usize,
+    ) -> Result<Bytes, DecodeError> {
+        Ok(batch.clone())
+    }
+
+    /// Encodes `slice`, which is part of the diff of `_block`, for the network. Returns `None` only
+    /// for a message that the executor never emits.
+    fn compress_slice(_block: &Block<Self::Executor>, slice: &Slice) -> Option<Bytes> {
+        Some(slice.as_bytes().clone())
+    }
+
+    /// Restores a slice's encoding from the untrusted `bytes`. It must fail, and not go on, once it
+    /// has written over `_max_bytes`. The caller checks the result against the source header.
+    fn expand_slice(
+        _chain_id: &Hash,
+        bytes: &Bytes,
+        _max_bytes: usize,
+    ) -> Result<Bytes, DecodeError> {
+        Ok(bytes.clone())
     }
 
     /// Whether each of `externals` is signed by the keys that it names. It runs ahead of the block

@@ -100,6 +100,14 @@ impl<E: Executor> Block<E> {
             })
     }
 
+    /// The external that emitted the message at `lt`, if one did. The caller must check the result:
+    /// it is another external for a message of an internal one, and may be so in epoch 0.
+    #[inline]
+    pub fn guess_emitter(&self, lt: u64) -> Option<&E::External> {
+        let end = self.external_lts.partition_point(|&start| start < lt);
+        self.externals[..end].last()
+    }
+
     /// For each external in input order, the messages that it emitted.
     pub fn list_credits(
         &self,

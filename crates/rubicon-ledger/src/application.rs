@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use rubicon_engine::{AccountSummary, Application, Debit, OutcomeClass, RuleViolation};
-use rubicon_types::{Address, DecodeError, EpochConfig, Hash};
+use rubicon_types::{Address, DecodeError, EpochConfig, Hash, Slice};
 
 use crate::{
-    Account, Outcome, Payments, RuleError, SignedPayment, decode_payments, verify_payments,
-    verify_payments_with_library,
+    Account, Outcome, Payments, PaymentsBlock, RuleError, SignedPayment, codec, decode_payments,
+    verify_payments, verify_payments_with_library,
 };
 
 /// The application that the `rubicon` command runs.
@@ -34,6 +34,34 @@ impl Application for PaymentsApplication {
     #[inline]
     fn move_external(payment: &SignedPayment, copy: Bytes) -> SignedPayment {
         payment.move_to(copy)
+    }
+
+    fn compress_batch(payments: &[SignedPayment], sender_indexes: &[Option<u32>]) -> Bytes {
+        codec::batch::compress_batch(payments, sender_indexes)
+    }
+
+    fn list_batch_accounts(batch: &[u8]) -> Result<Vec<u32>, DecodeError> {
+        codec::batch::list_batch_accounts(batch)
+    }
+
+    fn expand_batch(
+        batch: &Bytes,
+        senders: &[Address],
+        max_bytes: usize,
+    ) -> Result<Bytes, DecodeError> {
+        codec::batch::expand_batch(batch, senders, max_bytes)
+    }
+
+    fn compress_slice(block: &PaymentsBlock, slice: &Slice) -> Option<Bytes> {
+        codec::slice::compress_slice(block, slice)
+    }
+
+    fn expand_slice(
+        chain_id: &Hash,
+        bytes: &Bytes,
+        max_bytes: usize,
+    ) -> Result<Bytes, DecodeError> {
+        codec::slice::expand_slice(chain_id, bytes, max_bytes)
     }
 
     fn verify_signatures<'a>(payments: impl Iterator<Item = &'a SignedPayment>) -> bool {

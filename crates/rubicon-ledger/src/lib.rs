@@ -7,6 +7,8 @@ mod account;
 #[cfg(feature = "executor")]
 mod application;
 #[cfg(feature = "executor")]
+mod codec;
+#[cfg(feature = "executor")]
 mod executor;
 #[cfg(feature = "executor")]
 mod opening;

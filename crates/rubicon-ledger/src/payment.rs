@@ -32,15 +32,15 @@ pub const MAX_REFERENCE_BYTES: usize = 32;
 pub const MAX_PAYMENT_BYTES: usize =
     REFERENCE_OFFSET + MAX_REFERENCE_BYTES + 2 + MAX_TRANSFERS * RECIPIENT_BYTES + SIGNATURE_BYTES;
 
-const VERSION: u8 = 1;
-const ALLOW_GAPS: u8 = 1;
+pub(crate) const VERSION: u8 = 1;
+pub(crate) const ALLOW_GAPS: u8 = 1;
 const SENDER_OFFSET: usize = 2;
 const SEQUENCE_OFFSET: usize = 34;
 const EXPIRY_OFFSET: usize = 42;
 const REFERENCE_OFFSET: usize = 51;
 const RECIPIENT_BYTES: usize = 40;
-const SIGNATURE_BYTES: usize = 64;
-const TRANSFERS_TAG: u8 = 0;
+pub(crate) const SIGNATURE_BYTES: usize = 64;
+pub(crate) const TRANSFERS_TAG: u8 = 0;
 const CLOSE_TAG: u8 = 1;
 const FORWARDING_TAG: u8 = 2;
 

@@ -10,6 +10,7 @@ mod population;
 mod ranking;
 mod sampler;
 mod shard_weights;
+mod traffic;
 
 use rand::SeedableRng;
 use rubicon_types::Hash;
@@ -17,6 +18,7 @@ use rubicon_types::Hash;
 pub(crate) use generator::{ShardGenerator, Submission, SubmissionKind, Tag};
 pub(crate) use population::Population;
 pub use shard_weights::estimate_shard_weights;
+pub use traffic::Traffic;
 
 type Random = rand::rngs::Xoshiro256PlusPlus;
 

@@ -3,6 +3,7 @@
 mod accounts;
 mod buckets;
 mod changes;
+mod directory;
 mod index;
 mod open;
 mod pages;

@@ -42,7 +42,7 @@ fn create_fixture(epoch: u32) -> (Chain, PaymentsState, PaymentsBlock) {
 }
 
 /// Every single-bit flip and truncation of `bytes`, and random multi-byte damage.
-fn list_mutations(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+pub fn list_mutations(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     let mut random = StdRng::seed_from_u64(1);
     let flip_bit = |bit: usize| {
         let mut mutated = bytes.to_vec();

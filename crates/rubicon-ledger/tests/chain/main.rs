@@ -1,6 +1,7 @@
 //! Tests of the collator core with the payments executor, on an in-memory chain of shards.
 
 mod checker;
+mod codecs;
 mod formats;
 mod harness;
 mod payments;

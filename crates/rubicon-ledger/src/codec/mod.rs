@@ -1,0 +1,37 @@
+//! Compact forms of batches and slices. Each expands to the exact bytes that headers commit to, so
+//! no hash, proof or rule depends on them (`journal/compact-encodings.md`).
+
+pub(crate) mod batch;
+mod fields;
+pub(crate) mod slice;
+
+use rubicon_types::{ByteReader, DecodeError, varint};
+
+/// Reads a varint that must fit `T`.
+#[inline]
+fn read_number<T: TryFrom<u64>>(reader: &mut ByteReader<'_>, name: &str) -> Result<T, DecodeError> {
+    let value = varint::read(reader)?;
+    T::try_from(value).map_err(|_| DecodeError(format!("{name} {value} is out of range")))
+}
+
+/// Reads an index into `dictionary`, and returns that entry.
+#[inline]
+fn read_entry<T: Copy>(reader: &mut ByteReader<'_>, dictionary: &[T]) -> Result<T, DecodeError> {
+    let index: usize = read_number(reader, "dictionary index")?;
+    dictionary.get(index).copied().ok_or_else(|| {
+        let length = dictionary.len();
+        DecodeError(format!(
+            "dictionary index {index} is not below the length {length}"
+        ))
+    })
+}
+
+#[inline]
+fn check_expanded_size(output: &[u8], max_bytes: usize) -> Result<(), DecodeError> {
+    if output.len() > max_bytes {
+        return Err(DecodeError(format!(
+            "the expansion exceeds the limit of {max_bytes} bytes"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,188 @@
+//! Compact batches and slices expand to their exact bytes, within a limit, whatever the input.
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rubicon_engine::Application;
+use rubicon_ledger::{
+    Action, PaymentContent, PaymentsApplication, PaymentsBlock, PaymentsState, SignedPayment,
+    encode_payments,
+};
+use rubicon_types::{Hash, Limits, Slice};
+
+use crate::{
+    formats::list_mutations,
+    harness::{Chain, EXECUTOR, create_transfers, get_address, seal},
+};
+
+const MAX_BYTES: usize = 1 << 20;
+
+fn compress_batch(state: &PaymentsState, payments: &[SignedPayment]) -> Bytes {
+    let senders: Vec<_> = payments.iter().map(SignedPayment::sender).collect();
+    PaymentsApplication::compress_batch(payments, &state.find_final_indexes(&senders, u64::MAX))
+}
+
+fn expand_batch(state: &PaymentsState, batch: &Bytes, max_bytes: usize) -> Option<Bytes> {
+    let indexes = PaymentsApplication::list_batch_accounts(batch).ok()?;
+    PaymentsApplication::expand_batch(batch, &state.get_final_addresses(&indexes)?, max_bytes).ok()
+}
+
+fn compress_slice(block: &PaymentsBlock, slice: &Slice) -> Bytes {
+    PaymentsApplication::compress_slice(block, slice).unwrap()
+}
+
+fn expand_slice(bytes: &Bytes, max_bytes: usize) -> Option<Bytes> {
+    PaymentsApplication::expand_slice(&Hash::ZERO, bytes, max_bytes).ok()
+}
+
+/// A value of any length, or one near the maximum.
+fn draw_u64(random: &mut StdRng) -> u64 {
+    let value = random.random::<u64>() >> random.random_range(0..64);
+    (if random.random_bool(0.2) {
+        !value
+    } else {
+        value
+    })
+    .clamp(1, u64::MAX - 1)
+}
+
+/// A block with a plain payment, a repeated recipient, a reference, a payout and a closure.
+fn create_fixture() -> (PaymentsState, PaymentsBlock) {
+    let mut chain = Chain::new(1, 6, EXECUTOR, &Limits::default());
+    chain.set_epoch(1);
+    chain.submit(0, create_transfers([(1, 10)]));
+    let content = chain.create_content(2, create_transfers([(1, 300)]));
+    chain.submit_content(&PaymentContent {
+        reference: b"invoice".to_vec(),
+        ..content
+    });
+    chain.submit(3, create_transfers([(4, 1), (1, 2), (4, 3)]));
+    chain.submit(5, Action::Close);
+    let block = chain.run_tick().remove(0);
+    (chain.shards.remove(0).state, block)
+}
+
+#[test]
+fn batches_of_arbitrary_payments_expand_to_the_same_bytes() {
+    let mut random = StdRng::seed_from_u64(1);
+    let state = &Chain::new(1, 200, EXECUTOR, &Limits::default()).shards[0].state;
+    for payment_count in (0..600).step_by(20) {
+        let draw_payment = |_| {
+            let transfer_count = [0, 1, 1, 1, 1, 2, 3, 255][random.random_range(0..8)];
+            let draw_transfer = |_| (random.random_range(0..400), draw_u64(&mut random));
+            let action = match transfer_count {
+                0 => Action::Close,
+                count => create_transfers((0..count).map(draw_transfer)),
+            };
+            seal(&PaymentContent {
+                sender: get_address(random.random_range(0..220)),
+                sequence: draw_u64(&mut random),
+                allow_gaps: random.random(),
+                expires_at_ms: draw_u64(&mut random),
+                reference: vec![random.random(); random.random_range(0..3) * 16],
+                action,
+            })
+        };
+        let payments: Vec<_> = (0..payment_count).map(draw_payment).collect();
+        let expanded = expand_batch(state, &compress_batch(state, &payments), usize::MAX);
+        assert_eq!(expanded, Some(encode_payments(&payments)));
+    }
+}
+
+#[test]
+fn slices_of_both_versions_expand_to_the_same_bytes() {
+    for epoch in [0, 1] {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut chain = Chain::new(3, 40, EXECUTOR, &Limits::default());
+        chain.set_epoch(epoch);
+        let mut bounce_count = 0;
+        for _ in 0..12 {
+            (0..100).for_each(|_| chain.submit_random(&mut random, 40));
+            for block in chain.run_tick() {
+                for (_, slice) in block.diff.iter() {
+                    let expanded = expand_slice(&compress_slice(&block, slice), MAX_BYTES);
+                    assert_eq!(expanded.as_ref(), Some(slice.as_bytes()));
+                    bounce_count += slice
+                        .iter()
+                        .filter(|message| message.payload[0] == 1)
+                        .count();
+                }
+            }
+        }
+        assert!(bounce_count > 0);
+    }
+}
+
+#[test]
+fn batch_matches_its_golden_bytes() {
+    let (state, block) = create_fixture();
+    let (signature, closure) = ([0; 64], block.externals[3].as_bytes());
+    let expected: [&[u8]; 13] = [
+        &[0x82, 3, 0, 2, 3],
+        &[1, 1, 0xd0, 0xa5, 0x01],
+        &get_address(1).0,
+        &[10],
+        &signature,
+        b"\x15\x02\x00\x07invoice\x00\xac\x02",
+        &signature,
+        &[9, 3, 0, 3],
+        &get_address(4).0,
+        &[1, 1, 0, 2, 1, 1, 3],
+        &signature,
+        &[0x80, 116],
+        closure,
+    ];
+    assert_eq!(compress_batch(&state, &block.externals), expected.concat());
+}
+
+#[test]
+fn version_1_batch_is_its_own_expansion() {
+    let (state, block) = create_fixture();
+    let batch = encode_payments(&block.externals);
+    assert_eq!(expand_batch(&state, &batch, MAX_BYTES), Some(batch));
+}
+
+#[test]
+fn slice_holds_each_destination_once_and_only_the_ids_of_payouts() {
+    let (_, block) = create_fixture();
+    let bytes = compress_slice(&block, block.diff.iter().next().unwrap().1);
+    let count_copies = |value: [u8; 32]| bytes.windows(32).filter(|part| *part == value).count();
+    let id_counts = [0, 1, 2].map(|index| count_copies(block.externals[index].id().0));
+    assert_eq!(id_counts, [0, 0, 1]);
+    assert_eq!(count_copies(get_address(1).0), 1);
+}
+
+#[test]
+fn only_final_accounts_have_an_index() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    chain.submit(0, create_transfers([(2, 10)]));
+    chain.run_tick();
+    let inputs = chain.take_inputs(0);
+    let shard = &mut chain.shards[0];
+    let state = &mut shard.state;
+    (shard.engine.build_block(state, &inputs, &shard.queue, None)).unwrap();
+    let addresses = [1, 2].map(get_address);
+    assert!(state.get_account(&addresses[1]).is_some());
+    assert_eq!(state.find_final_indexes(&addresses, 3), [Some(1), None]);
+    assert_eq!(state.get_final_addresses(&[1, 2]), None);
+    state.finalize_oldest();
+    assert_eq!(state.find_final_indexes(&addresses, 2), [Some(1), None]);
+    assert_eq!(state.find_final_indexes(&addresses, 3), [Some(1), Some(2)]);
+    assert_eq!(state.get_final_addresses(&[1, 2]).unwrap(), addresses);
+}
+
+#[test]
+fn expansion_of_damaged_input_stays_within_its_limit() {
+    let (state, block) = create_fixture();
+    let slice = block.diff.iter().next().unwrap().1;
+    let check_limit = |bytes: Bytes, expand: &dyn Fn(&Bytes, usize) -> Option<Bytes>| {
+        let length = expand(&bytes, MAX_BYTES).unwrap().len();
+        assert_eq!(expand(&bytes, length - 1), None);
+        for mutated in list_mutations(&bytes) {
+            assert!(expand(&mutated.into(), length).is_none_or(|bytes| bytes.len() <= length));
+        }
+    };
+    check_limit(compress_slice(&block, slice), &expand_slice);
+    check_limit(compress_batch(&state, &block.externals), &|batch, limit| {
+        expand_batch(&state, batch, limit)
+    });
+}
