@@ -200,11 +200,9 @@ fn measure_blocks(meter: &mut Meter, blocks: &[PaymentsBlock]) {
 fn build_blocks(shards: &mut [Shard], master_height: u64) -> Result<Vec<PaymentsBlock>> {
     let mut blocks = Vec::new();
     for shard in shards.iter_mut() {
-        let inputs = BlockInputs {
-            chain_time_ms: START_UNIX_MS + master_height * TICK_MS,
-            master_ref: master_height - 1,
-            externals: std::mem::take(&mut shard.payments),
-        };
+        let chain_time_ms = START_UNIX_MS + master_height * TICK_MS;
+        let payments = std::mem::take(&mut shard.payments);
+        let inputs = BlockInputs::new(chain_time_ms, master_height - 1, payments);
         blocks.push((shard.engine).build_block(&mut shard.state, &inputs, &shard.queue, None)?);
         shard.state.finalize_oldest();
     }
