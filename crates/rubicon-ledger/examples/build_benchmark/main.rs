@@ -1,8 +1,9 @@
 //! Times `build_block` on synthetic traffic.
 //!
 //! `cargo run --release -p rubicon-ledger --example build_benchmark -- [SUITE...]`, where a suite
-//! is `state`, `blocks`, `threads`, `plain_threads`, `groups`, `isolation` or `backlog`. The default is all of them.
+//! is `state`, `blocks`, `pieces`, `threads`, `plain_threads`, `groups`, `isolation` or `backlog`. The default is all of them.
 
+mod pieces;
 mod queueing;
 mod thread_counts;
 mod traffic;
@@ -245,9 +246,14 @@ fn main() {
             measure_blocks(shape, Limits::default(), 1);
         }
     };
-    let suites: [(&str, fn()); 7] = [
+    let suites: [(&str, fn()); 8] = [
         ("state", measure_state),
         ("blocks", measure_shapes),
+        ("pieces", || {
+            [TYPICAL, SKEWED, SCALE]
+                .into_iter()
+                .for_each(pieces::measure_pieces)
+        }),
         ("threads", measure_threads),
         ("plain_threads", thread_counts::measure_plain_blocks),
         ("groups", measure_groups),
