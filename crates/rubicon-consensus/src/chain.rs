@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_master::{FinalMasterBlock, Finality, MasterState, ProvenBlock};
+use rubicon_master::{FinalMasterBlock, Finality, MasterState, ProvenBlock, StoredBlocks};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::Epoch;
 use tokio::sync::{Notify, watch};
@@ -21,6 +21,7 @@ use crate::{
     message::Checkpoint,
     node::Node,
     record::{RecordKind, encode_checkpoint, encode_record, read_checkpoint, read_record},
+    schedule::compute_next_term_start,
 };
 
 const MAX_CACHED_BLOCKS: usize = 256;
@@ -28,6 +29,8 @@ const MAX_CACHED_BLOCKS: usize = 256;
 const CHECKPOINT_INTERVAL: u64 = 128;
 /// The blocks below the head that survive pruning although no shard needs them: 1 to 3 minutes.
 const RECENT_BLOCK_COUNT: u64 = 300;
+/// In this many last views of a term, the next leader also gets the tick votes and headers.
+const HANDOVER_VIEW_COUNT: u64 = 2;
 
 /// The latest final block and the state after it.
 #[derive(Clone)]
@@ -99,6 +102,8 @@ pub(crate) struct Chain {
     pub node: Node,
     pub fork_guard: ForkGuard,
     pub store: Option<Store>,
+    /// The shard blocks that this process votes for.
+    pub stored_blocks: Mutex<StoredBlocks>,
     blocks: Mutex<Blocks>,
     state_sender: watch::Sender<Arc<MasterState>>,
     is_synced: AtomicBool,
@@ -175,6 +180,7 @@ impl Chain {
             fork_guard,
             store: store.clone(),
             state_sender: watch::Sender::new(Arc::clone(&blocks.head.state)),
+            stored_blocks: Mutex::default(),
             blocks: Mutex::new(blocks),
             is_synced: AtomicBool::new(false),
             is_clock_set: AtomicBool::new(false),
@@ -202,6 +208,21 @@ impl Chain {
     pub fn get_leader(&self) -> u16 {
         let view = self.blocks.lock().head.view;
         self.node.schedule.get_leader(view + 1)
+    }
+
+    /// The leader and, if it is unreachable or its term is about to end, its probable successor.
+    /// Sending to both opens the successor's connections and fills its mempool ahead of need.
+    pub fn list_leaders(&self) -> Vec<u16> {
+        let (node, view) = (&self.node, self.blocks.lock().head.view + 1);
+        let mut leaders = vec![node.schedule.get_leader(view)];
+        if !node.is_reachable(leaders[0])
+            || compute_next_term_start(view) - view <= HANDOVER_VIEW_COUNT
+        {
+            let mut successors = node.schedule.list_next_leaders(view);
+            leaders.extend(successors.find(|&validator| node.is_reachable(validator)));
+            leaders.dedup();
+        }
+        leaders
     }
 
     pub fn watch_state(&self) -> watch::Receiver<Arc<MasterState>> {
@@ -284,7 +305,8 @@ impl Chain {
         if height <= previous_height {
             return;
         }
-        self.add_block(&mut blocks, Arc::clone(&checkpoint.block));
+        let block = Arc::clone(&checkpoint.block);
+        self.add_block(&mut blocks, Arc::clone(&block));
         if height > previous_height + 1 || height.is_multiple_of(CHECKPOINT_INTERVAL) {
             self.store_checkpoint(&checkpoint);
         }
@@ -294,6 +316,9 @@ impl Chain {
         drop(blocks);
         self.notify_change();
         metrics::gauge!("rubicon_master_height").set(height as f64);
+        if self.is_synced() {
+            self.node.record_block_step("final", &block.block);
+        }
     }
 
     /// Stores a verified block from below the head.

@@ -9,7 +9,10 @@ use rubicon_types::{Hash, Role, TICK_MS, Topology, decode};
 
 use crate::{
     chain::Chain,
-    message::{Checkpoint, FINAL_BLOCK_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update},
+    leader_feed::receive_leader_messages,
+    message::{
+        Checkpoint, FINAL_BLOCK_CHANNEL, LEADER_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update,
+    },
     node::FETCH_TIMEOUT,
     provider::SUBSCRIPTION_DURATION_MS,
 };
@@ -35,6 +38,13 @@ pub(crate) fn start_following(chain: &Arc<Chain>, topology: &Topology) {
     let inbox = node.network.register(FINAL_BLOCK_CHANNEL);
     let runtime = &node.runtime;
     runtime.spawn("master_receive", receive_blocks(Arc::clone(chain), inbox));
+    if node.collator_nodes.contains(&local_id) {
+        let inbox = node.network.register(LEADER_CHANNEL);
+        runtime.spawn(
+            "master_leader_feed",
+            receive_leader_messages(Arc::clone(chain), inbox),
+        );
+    }
     runtime.spawn(
         "master_subscribe",
         maintain_subscription(Arc::clone(chain), provider),
@@ -163,7 +173,7 @@ fn skip_ahead(chain: &Chain, checkpoint: Checkpoint, has_common_head: bool) {
 
 /// Verifies a block up to the child of the head, and commits that child. Returns whether the chain
 /// contains the block.
-async fn append_block(chain: &Chain, block: Arc<FinalMasterBlock>) -> bool {
+pub(crate) async fn append_block(chain: &Chain, block: Arc<FinalMasterBlock>) -> bool {
     let (node, parent) = (&chain.node, chain.get_head().state);
     let known = chain.get_cached_block(block.block.height);
     if known.is_some_and(|known| known.block == block.block) {

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{decode, encode};
 
 use crate::message::{
-    ConsensusMessage, PeerRequest, ProviderRequest, Submission, SurveyResponse, Update,
+    Acknowledgement, ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest, Submission,
+    SurveyResponse, TickMessage, Update,
 };
 
 /// Decodes `bytes` as each kind of message, and returns the encodings of those that succeed.
@@ -20,6 +21,9 @@ pub fn reencode_messages(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
         reencode_value::<Submission>(bytes),
         reencode_value::<ProviderRequest>(bytes),
         reencode_value::<Update>(bytes),
+        reencode_value::<LeaderMessage>(bytes),
+        reencode_value::<TickMessage>(bytes),
+        reencode_value::<Acknowledgement>(bytes),
     ];
     encodings.into_iter().flatten()
 }

@@ -3,14 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use rubicon_master::{
-    CertifiedHeader, FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, Readiness,
-    StateProof,
+    CertifiedHeader, FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, OwnerEvent,
+    Readiness, StateProof, VoteSigner,
 };
 use rubicon_types::Epoch;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::{
-    chain::Chain, history, refresh::Refresher, submission::Submitter, validator::Validator,
+    Certifier, Voter, chain::Chain, history, refresh::Refresher, submission::Submitter,
+    validator::Validator,
 };
 
 /// A handle to the master chain. Cheap to clone.
@@ -135,6 +136,20 @@ impl MasterChain {
     ) -> impl Future<Output = Option<Arc<FinalMasterBlock>>> + Send + use<> {
         let chain = Arc::clone(&self.chain);
         async move { history::fetch_block(&chain, height, timeout).await }
+    }
+
+    /// Starts the votes of a verifier process. Call it once.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the local process is not a verifier.
+    pub fn start_voter(&self, signer: VoteSigner) -> Voter {
+        Voter::start(&self.chain, signer)
+    }
+
+    /// Starts the certification of a collator's blocks. Call it once, and keep reading the events.
+    pub fn start_certifier(&self) -> (Certifier, mpsc::Receiver<OwnerEvent>) {
+        Certifier::start(&self.chain, self.submitter.clone())
     }
 
     /// Sends `certified` to the leader, then to each new leader, and after each tick to all

@@ -4,6 +4,7 @@
 //! [`start_follower`] verifies and applies the blocks of one provider. Both return a
 //! [`MasterChain`]. `docs/consensus.md` describes the protocol.
 
+mod certifier;
 mod chain;
 mod clock;
 mod epochs;
@@ -13,6 +14,7 @@ mod fork;
 pub mod fuzzing;
 mod handle;
 mod history;
+mod leader_feed;
 mod message;
 mod node;
 mod offline;
@@ -23,6 +25,7 @@ mod schedule;
 mod submission;
 mod v1;
 mod validator;
+mod voter;
 
 use std::sync::Arc;
 
@@ -32,6 +35,7 @@ use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Genesis, SecretKey, Topology};
 
+pub use certifier::Certifier;
 use chain::Chain;
 pub use epochs::{
     APPROVAL_MARKER_FILE, EPOCH_CHANNEL, StoredEpochs, append_epoch_starts, read_epoch_starts,
@@ -39,10 +43,13 @@ pub use epochs::{
 pub use fork::read_fork_evidence;
 pub use handle::MasterChain;
 pub use history::{StoredHeights, read_stored_blocks};
-pub use message::{CONSENSUS_CHANNEL, decode_vote};
+pub use message::{
+    ACKNOWLEDGEMENT_CHANNEL, Acknowledgement, CONSENSUS_CHANNEL, TICK_CHANNEL, decode_vote,
+};
 use node::Node;
 pub use offline::{append_checkpoint, append_final_block, read_stored_checkpoints};
 pub use schedule::TERM_LENGTH;
+pub use voter::{ACKNOWLEDGEMENT_DELAY_MS, Voter};
 
 /// Recovers the chain from `records`, as listed by [`Store::open`], and follows it.
 ///

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{
-    CertifiedHeader, FinalMasterBlock, MasterBlock, MasterState, ProvenBlock, QuorumCertificate,
-    Readiness, VoteSubject,
+    CertifiedHeader, CompactBlock, FinalMasterBlock, MasterBlock, MasterState, ProvenBlock,
+    QuorumCertificate, Readiness, TickVote, VoteSubject,
 };
 use rubicon_network::{Channel, Lane};
-use rubicon_types::{Hash, Signature, decode};
+use rubicon_types::{Hash, Header, ShardId, Signature, decode};
 
 const fn declare_channel(id: u8) -> Channel {
     Channel {
@@ -29,6 +29,12 @@ pub(crate) const SUBMISSION_CHANNEL: Channel = declare_channel(3);
 pub(crate) const FINAL_BLOCK_CHANNEL: Channel = declare_channel(4);
 /// Serves [`ProviderRequest`].
 pub(crate) const PROVIDER_CHANNEL: Channel = declare_channel(5);
+/// Carries [`LeaderMessage`].
+pub(crate) const LEADER_CHANNEL: Channel = declare_channel(6);
+/// Carries tick votes from verifiers, and headers from owners, to the leader.
+pub const TICK_CHANNEL: Channel = declare_channel(7);
+/// Carries [`Acknowledgement`].
+pub const ACKNOWLEDGEMENT_CHANNEL: Channel = declare_channel(8);
 /// Carries [`rubicon_master::ForkEvidence`], in its own encoding.
 pub(crate) const FORK_CHANNEL: Channel = declare_channel(13);
 
@@ -48,12 +54,46 @@ pub(crate) enum ConsensusMessage {
     /// A vote that every validator receives.
     BroadcastVote(Vote),
     Certificate(QuorumCertificate),
+    /// A proposal without the headers that the recipient has voted for.
+    CompactProposal(Vote, Box<CompactBlock>),
+}
+
+/// From the leader to each collator.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum LeaderMessage {
+    Proposal(Arc<MasterBlock>),
+    Finalization(QuorumCertificate),
+}
+
+/// What the leader needs to certify a tick's blocks.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum TickMessage {
+    /// `voted_at_ms` is when the vote was first sent to any leader.
+    Vote { vote: TickVote, voted_at_ms: u64 },
+    /// A block that the sending collator has stored durably.
+    Header(Box<Header>),
+}
+
+/// Tells a shard's owner that the sending verifier has stored a block.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgement {
+    /// The block's shard.
+    pub shard: ShardId,
+    /// The hash of the header that the verifier computed.
+    pub block_hash: Hash,
+    /// The work that the verifier grants the shard's next blocks.
+    pub grant: u64,
+    /// The verifier's clock when the block was verified and durable.
+    pub stored_at_ms: u64,
+    /// A vote for this block alone, unless its height is final.
+    pub vote: Option<rubicon_master::Vote>,
 }
 
 /// Returns the subject of the vote in a payload of [`CONSENSUS_CHANNEL`], for monitors and tests.
 pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
     match decode(payload).ok()? {
         ConsensusMessage::Proposal(vote, _)
+        | ConsensusMessage::CompactProposal(vote, _)
         | ConsensusMessage::CollectedVote(vote)
         | ConsensusMessage::BroadcastVote(vote) => Some(vote.subject),
         ConsensusMessage::Certificate(_) => None,

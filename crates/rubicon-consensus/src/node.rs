@@ -8,7 +8,7 @@ use rubicon_master::{
 };
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
-use rubicon_types::{Epoch, Genesis, NodeId, Topology, decode, encode};
+use rubicon_types::{Epoch, Genesis, NodeId, Role, Topology, decode, encode};
 use tokio::sync::{oneshot, watch};
 
 use crate::schedule::Schedule;
@@ -33,6 +33,9 @@ pub(crate) struct Node {
     pub schedule: Schedule,
     /// The consensus process of each validator, by validator index.
     pub validator_nodes: Vec<NodeId>,
+    pub collator_nodes: Vec<NodeId>,
+    /// Indexed by [`NodeId`].
+    roles: Vec<Role>,
 }
 
 impl Node {
@@ -60,6 +63,11 @@ impl Node {
             verifier: ConsensusVerifier::new(&epoch),
             schedule: Schedule::new(epoch.id, validator_count),
             validator_nodes: (0..).take(validator_count).map(find_node).collect(),
+            collator_nodes: (topology.iter())
+                .filter(|(_, entry)| matches!(entry.role, Role::Collator { .. }))
+                .map(|(id, _)| id)
+                .collect(),
+            roles: topology.nodes.iter().map(|entry| entry.role).collect(),
             genesis,
             epoch,
             finality,
@@ -81,6 +89,27 @@ impl Node {
     /// A monotonic clock for timeouts.
     pub fn monotonic_ms(&self) -> u64 {
         self.runtime.monotonic_us() / 1000
+    }
+
+    pub async fn sleep_ms(&self, duration_ms: u64) {
+        self.runtime.sleep(Duration::from_millis(duration_ms)).await;
+    }
+
+    /// Records that `step` of the path from the tick at `tick_ms` to finality is done.
+    pub fn record_step(&self, step: &'static str, tick_ms: u64) {
+        metrics::histogram!("rubicon_tick_step_seconds", "step" => step)
+            .record(self.runtime.now_ms().saturating_sub(tick_ms) as f64 / 1e3);
+    }
+
+    /// Records `step` once for each header of `block`, so that a block for stragglers weighs less.
+    pub fn record_block_step(&self, step: &'static str, block: &MasterBlock) {
+        for entry in &block.headers {
+            self.record_step(step, entry.header.chain_time_ms);
+        }
+    }
+
+    pub fn get_role(&self, node: NodeId) -> Option<Role> {
+        self.roles.get(node.index()).copied()
     }
 
     /// The validator index of `node`, if it is a consensus process.
@@ -110,6 +139,17 @@ impl Node {
     pub fn send(&self, validator: u16, channel: Channel, message: &impl BorshSerialize) {
         self.network
             .send(self.get_node(validator), channel, encode(message).into());
+    }
+
+    pub fn send_to_each(
+        &self,
+        validators: &[u16],
+        channel: Channel,
+        message: &impl BorshSerialize,
+    ) {
+        for &validator in validators {
+            self.send(validator, channel, message);
+        }
     }
 
     /// Sends `message` to every validator, the local one included.

@@ -42,10 +42,7 @@ impl Submitter {
     pub fn submit_certificate(&self, certified: CertifiedHeader) {
         let (node, leader) = (&self.chain.node, self.chain.get_leader());
         let submission = Submission::Certificates(vec![certified.clone()]);
-        node.send(leader, SUBMISSION_CHANNEL, &submission);
-        if !node.is_reachable(leader) {
-            self.send_to_successor(&submission);
-        }
+        node.send_to_each(&self.chain.list_leaders(), SUBMISSION_CHANNEL, &submission);
         let mut pending = self.pending.lock();
         if pending.iter().any(|entry| entry.certified == certified) {
             return;
@@ -65,16 +62,6 @@ impl Submitter {
         self.chain
             .node
             .send(leader, SUBMISSION_CHANNEL, &submission);
-    }
-
-    /// Sends `submission` to the validator that will probably replace a failed leader.
-    fn send_to_successor(&self, submission: &Submission) {
-        let node = &self.chain.node;
-        let view = self.chain.get_head().view + 1;
-        let mut successors = node.schedule.list_next_leaders(view);
-        if let Some(successor) = successors.find(|&validator| node.is_reachable(validator)) {
-            node.send(successor, SUBMISSION_CHANNEL, submission);
-        }
     }
 
     async fn run_retries(self) {

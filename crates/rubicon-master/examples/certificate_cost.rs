@@ -4,8 +4,10 @@
 
 use std::{hint::black_box, time::Instant};
 
-use rubicon_master::{CertifiedHeader, Committees, Vote, VoteCollector, VoteSigner};
-use rubicon_types::{Header, ShardId, VoteScheme, encode};
+use rubicon_master::{
+    CertifiedHeader, Committees, MasterState, Mempool, Vote, VoteCollector, VoteSigner,
+};
+use rubicon_types::{Hash, Header, ShardId, VoteScheme, encode};
 
 #[allow(dead_code)]
 #[path = "../tests/master/fixture.rs"]
@@ -82,6 +84,54 @@ fn print_costs(scheme: VoteScheme, validator_count: u16) {
     );
 }
 
+/// Prints the cost of certifying one tick with tick votes. Each block misses 1% of the
+/// validators, and the owners of `split_count` shards give each validator a different block.
+fn print_tick_costs(validator_count: u16, shards_per_process: usize, split_count: u8) {
+    let genesis = fixture::create_genesis(SHARD_COUNT.into(), validator_count, VoteScheme::Ed25519);
+    let (epoch, state) = (genesis.first_epoch(), MasterState::genesis(&genesis));
+    let (committees, mut mempool) = (Committees::new(&epoch), Mempool::new(&genesis));
+    let mut hashes = Vec::new();
+    for (owner, entry) in (0..).zip(&state.shards) {
+        let header = fixture::create_child(&entry.header, 1, 0);
+        hashes.push((header.shard, header.hash()));
+        mempool.insert_header(&epoch.config, owner, header, 0);
+    }
+    let mut votes = Vec::new();
+    for validator in 0..validator_count {
+        let signer = VoteSigner::new(&epoch, &fixture::create_validator_key(validator));
+        let select_block = |&(shard, hash): &(ShardId, Hash)| {
+            let random = Hash::of_value("example", &(validator, shard));
+            (random.0[0] >= 3).then_some((shard, if shard.0 < split_count { random } else { hash }))
+        };
+        let lists = hashes
+            .chunks(shards_per_process)
+            .map(|chunk| chunk.iter().filter_map(select_block).collect());
+        votes.extend(lists.map(|blocks| signer.sign_tick_vote(validator, blocks)));
+    }
+    votes.retain(|vote| !vote.blocks.is_empty());
+    let build_block = || {
+        let mut mempool = mempool.clone();
+        for batch in votes.chunks(8) {
+            assert!(committees.verify_tick_votes(batch));
+            for vote in batch {
+                mempool.insert_tick_vote(&epoch.config, vote.clone(), 0, 0);
+            }
+        }
+        mempool.build_block(&epoch.config, &state, 1).0
+    };
+    let block = build_block();
+    println!(
+        "| {validator_count} | {shards_per_process} | {split_count} | {} | {} | {:.1} | {:.1} | {} |",
+        votes.len(),
+        block.headers.len(),
+        measure_ms(build_block),
+        measure_ms(|| committees
+            .verify_bundle(&block)
+            .expect("the bundle is valid")),
+        encode(&block.tick_votes).len()
+    );
+}
+
 fn main() {
     println!(
         "| Scheme | Committee | Sign (ms) | Collect (ms) | Verify 64, batched (ms) | Verify 64, singly (ms) | Bytes of 64 |"
@@ -90,5 +140,19 @@ fn main() {
     for validator_count in [4, 23, 32, 64, 150] {
         print_costs(VoteScheme::Ed25519, validator_count);
         print_costs(VoteScheme::Bls, validator_count);
+    }
+    println!(
+        "\n| Committee | Shards per process | Split shards | Tick votes | Certified | Leader (ms) | Voter (ms) | Bytes |"
+    );
+    println!("|---|---|---|---|---|---|---|---|");
+    for (validator_count, shards_per_process, split_count) in [
+        (4, 64, 0),
+        (150, 64, 0),
+        (150, 64, 1),
+        (150, 64, 16),
+        (23, 2, 0),
+        (23, 1, 0),
+    ] {
+        print_tick_costs(validator_count, shards_per_process, split_count);
     }
 }

@@ -1,14 +1,16 @@
 //! Master blocks, and proofs that one contains a shard header.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{Hash, Header, ShardId, merkle};
+use std::io;
 
-use crate::{CertifiedHeader, Readiness};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::{Hash, Header, ShardId, merkle, v1};
+
+use crate::{CertifiedHeader, Readiness, TickVoteBundle};
 
 /// Lists newly certified shard blocks. Finalizing it makes them final.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MasterBlock {
-    /// Selects the validator set. Always 0.
+    /// Selects the validator set.
     pub epoch: u32,
     /// The parent's height plus one. Height 0 is the genesis, whose hash is the chain id.
     pub height: u64,
@@ -22,6 +24,51 @@ pub struct MasterBlock {
     pub readiness: Vec<Readiness>,
     /// [`MasterState::hash`](crate::MasterState::hash) after this block.
     pub state_hash: Hash,
+    /// The signatures of each [`Certificate::TickVotes`](crate::Certificate::TickVotes). In epoch 0
+    /// it is empty, and neither encoded nor hashed.
+    pub tick_votes: TickVoteBundle,
+}
+
+impl BorshSerialize for MasterBlock {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            epoch,
+            height,
+            parent_hash,
+            time_ms,
+            headers,
+            readiness,
+            state_hash,
+            tick_votes,
+        } = self;
+        (epoch, height, parent_hash, time_ms).serialize(writer)?;
+        (headers, readiness, state_hash).serialize(writer)?;
+        match *epoch {
+            v1::EPOCH => Ok(()),
+            _ => tick_votes.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for MasterBlock {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, height, parent_hash, time_ms) = BorshDeserialize::deserialize_reader(reader)?;
+        let (headers, readiness, state_hash) = BorshDeserialize::deserialize_reader(reader)?;
+        let tick_votes = match epoch {
+            v1::EPOCH => TickVoteBundle::default(),
+            _ => TickVoteBundle::deserialize_reader(reader)?,
+        };
+        Ok(Self {
+            epoch,
+            height,
+            parent_hash,
+            time_ms,
+            headers,
+            readiness,
+            state_hash,
+            tick_votes,
+        })
+    }
 }
 
 /// The fixed-size preimage of a master block's hash.
@@ -39,7 +86,7 @@ pub struct BlockSummary {
     pub header_count: u32,
     /// The Merkle root of the headers' hashes.
     pub headers_root: Hash,
-    /// The hash of the certificates, their times and the readiness statements.
+    /// The hash of the certificates, their times, the readiness statements and the tick votes.
     pub evidence_hash: Hash,
     /// [`MasterBlock::state_hash`].
     pub state_hash: Hash,
@@ -117,12 +164,20 @@ impl MasterBlock {
         )
     }
 
-    fn summarize_with_tree(&self, tree: &merkle::Tree) -> BlockSummary {
+    fn hash_evidence(&self) -> Hash {
+        const DOMAIN: &str = "rubicon/master-evidence";
         let certificates: Vec<_> = self
             .headers
             .iter()
             .map(|entry| (&entry.certificate, entry.certified_at_ms))
             .collect();
+        match self.epoch {
+            v1::EPOCH => Hash::of_value(DOMAIN, &(certificates, &self.readiness)),
+            _ => Hash::of_value(DOMAIN, &(certificates, &self.readiness, &self.tick_votes)),
+        }
+    }
+
+    fn summarize_with_tree(&self, tree: &merkle::Tree) -> BlockSummary {
         BlockSummary {
             epoch: self.epoch,
             height: self.height,
@@ -130,10 +185,7 @@ impl MasterBlock {
             time_ms: self.time_ms,
             header_count: self.headers.len() as u32,
             headers_root: tree.root(),
-            evidence_hash: Hash::of_value(
-                "rubicon/master-evidence",
-                &(certificates, &self.readiness),
-            ),
+            evidence_hash: self.hash_evidence(),
             state_hash: self.state_hash,
         }
     }

@@ -31,6 +31,9 @@ pub enum CertificateError {
         /// The size of the batch.
         certificate_count: usize,
     },
+    /// A master block's tick votes fail the named check.
+    #[error("the tick votes are invalid: {0}")]
+    InvalidBundle(&'static str),
     /// A readiness statement was not signed by the collator that it names.
     #[error("readiness of collator {collator} for shard {shard} has an invalid signature")]
     InvalidReadiness {
@@ -127,6 +130,7 @@ impl Committees {
                     signature: bls::Signature::uncompress(signature)
                         .map_err(|_| malformed("the signature is not a curve point"))?,
                 }),
+                Certificate::TickVotes { .. } => unreachable!("check_shape refuses this variant"),
             }
         }
         if verify_signatures(VOTE_NAMESPACE, ed25519_checks) && bls::verify_batch(&bls_checks) {
@@ -154,6 +158,10 @@ impl Committees {
             Some(key) if readiness.verify(&self.0.epoch.id, key) => Ok(()),
             _ => Err(CertificateError::InvalidReadiness { shard, collator }),
         }
+    }
+
+    pub(crate) fn epoch(&self) -> &Epoch {
+        &self.0.epoch
     }
 
     pub(crate) fn vote_scheme(&self) -> VoteScheme {
@@ -234,6 +242,7 @@ impl Committees {
                 .then_some(())
                 .ok_or("the signature count differs from the signer count"),
             (Certificate::Bls { .. }, VoteScheme::Bls) => Ok(()),
+            (Certificate::TickVotes { .. }, _) => Err("it is valid only within a master block"),
             _ => Err("the scheme differs from the epoch's vote_scheme"),
         }
     }

@@ -1,10 +1,11 @@
 //! The master chain's rules: which shard blocks are final, who owns each shard, and which
 //! destinations are congested. This crate has no I/O, clock or async code.
 //!
-//! 1. Each verifier signs a shard header with a [`VoteSigner`].
-//! 2. The shard's owner turns a quorum of votes into a [`Certificate`] with a [`VoteCollector`].
-//! 3. The master leader keeps verified certificates in a [`Mempool`], which says when to propose
-//!    a [`MasterBlock`] and what goes in it.
+//! 1. Each verifier process signs one [`TickVote`] over its [`StoredBlocks`] with a [`VoteSigner`].
+//! 2. If a block is late to become final, verifiers also sign its header alone, and the shard's
+//!    owner turns a quorum of those votes into a [`Certificate`] with a [`VoteCollector`].
+//! 3. The master leader keeps verified tick votes, headers and certificates in a [`Mempool`], which
+//!    says when to propose a [`MasterBlock`] and what goes in it.
 //! 4. A validator accepts the proposal if [`MasterState::apply`] succeeds and [`Committees`] accepts
 //!    its signatures. A follower of final blocks needs only the former.
 //! 5. Collators derive [`Congestion`] from the final [`MasterState`], and enforce it with a [`Throttle`].
@@ -13,6 +14,7 @@ mod block;
 mod bls;
 mod collector;
 mod committees;
+mod compact_block;
 mod congestion;
 mod consensus_vote;
 mod finality;
@@ -20,16 +22,21 @@ mod fork;
 mod live_time;
 mod mempool;
 mod outages;
+mod owner_event;
 mod ownership;
 mod readiness;
 mod state;
 mod state_proof;
+mod stored_blocks;
 mod throttle;
+mod tick_vote;
+mod tick_vote_pool;
 mod vote;
 
 pub use block::{BlockSummary, FinalMasterBlock, FinalityProof, HeaderProof, MasterBlock};
 pub use collector::VoteCollector;
 pub use committees::{CertificateError, Committees};
+pub use compact_block::CompactBlock;
 pub use congestion::{Congested, Congestion, CongestionReason};
 pub use consensus_vote::{ConsensusVerifier, Proposal, QuorumCertificate, VoteSubject};
 pub use finality::{Finality, FinalityError, FinalityVerifier};
@@ -37,10 +44,13 @@ pub use fork::{ForkDetector, ForkEvidence, ProvenBlock};
 pub use live_time::LiveClock;
 pub use mempool::{Mempool, PROPOSAL_DEADLINE_MS};
 pub use outages::{MAX_OUTAGES, Outages};
+pub use owner_event::OwnerEvent;
 pub use ownership::{Failover, STALE_MASTER_REF_MS};
 pub use readiness::Readiness;
 pub use rubicon_types::compute_quorum;
 pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};
 pub use state_proof::StateProof;
+pub use stored_blocks::StoredBlocks;
 pub use throttle::Throttle;
+pub use tick_vote::{BlockHashes, BundledVote, TickVote, TickVoteBundle};
 pub use vote::{Certificate, CertifiedHeader, SignerSet, Vote, VoteSigner, derive_validator_keys};

@@ -1,12 +1,15 @@
-//! Certificates and readiness statements that wait for a master block.
+//! Tick votes, headers, certificates and readiness statements that wait for a master block.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rubicon_types::{EpochConfig, Genesis, Hash, Header, ShardId, ShardSet, TICK_MS};
+use rubicon_types::{
+    EpochConfig, Genesis, Hash, Header, ShardId, ShardSet, TICK_MS, compute_quorum,
+};
 
 use crate::{
-    CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState, Readiness, ShardEntry,
-    state::check_extension,
+    BlockHashes, Certificate, CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState,
+    Readiness, ShardEntry, SignerSet, TickVote, state::check_extension,
+    tick_vote_pool::TickVotePool,
 };
 
 /// How long after a tick the leader proposes if it has too few shards to tell who is late.
@@ -38,6 +41,7 @@ const MAX_PENDING_PER_SHARD: usize = 32;
 #[derive(Clone, Debug)]
 pub struct Mempool {
     shards: Vec<PendingShard>,
+    tick_votes: TickVotePool,
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +50,10 @@ struct PendingShard {
     final_hash: Hash,
     /// Keyed by (height, header hash).
     certificates: BTreeMap<(u64, Hash), PendingCertificate>,
+    /// Each collator's latest header, with its hash.
+    headers: BTreeMap<u16, (Hash, Header)>,
+    /// The one of `headers` that the tick votes of a quorum list. Its signers are not filled in.
+    supported: Option<(Hash, PendingCertificate)>,
     /// Each collator's latest statement.
     readiness: BTreeMap<u16, Readiness>,
 }
@@ -63,11 +71,14 @@ impl Mempool {
             final_height: 0,
             final_hash: genesis.get_header(shard).hash(),
             certificates: BTreeMap::new(),
+            headers: BTreeMap::new(),
+            supported: None,
             readiness: BTreeMap::new(),
         };
         let shards = ShardSet::all(genesis.shard_count());
         Self {
             shards: shards.iter().map(create_shard).collect(),
+            tick_votes: TickVotePool::default(),
         }
     }
 
@@ -90,9 +101,9 @@ impl Mempool {
             .is_some_and(|pending| pending.certified.certificate == certified.certificate)
     }
 
-    /// Adds a verified certificate. Returns whether it was needed.
+    /// Adds a verified certificate, if it is valid outside a master block. Returns whether it was needed.
     pub fn insert_certificate(&mut self, certified: CertifiedHeader, now_ms: u64) -> bool {
-        if !self.needs_certificate(&certified.header) {
+        if !certified.certificate.is_standalone() || !self.needs_certificate(&certified.header) {
             return false;
         }
         let certificates = &mut self.shards[certified.header.shard.index()].certificates;
@@ -108,6 +119,44 @@ impl Mempool {
             certificates.pop_last();
         }
         true
+    }
+
+    /// Adds a verified tick vote that was signed at `voted_at_ms`. It replaces its validator's votes
+    /// that list any of its shards.
+    pub fn insert_tick_vote(
+        &mut self,
+        config: &EpochConfig,
+        vote: TickVote,
+        voted_at_ms: u64,
+        now_ms: u64,
+    ) {
+        self.tick_votes.insert_vote(vote, voted_at_ms.min(now_ms));
+        for shard in &mut self.shards {
+            shard.update_support(config, &self.tick_votes, now_ms);
+        }
+    }
+
+    /// Replaces the header from collator index `collator`, if it serves the header's shard.
+    pub fn insert_header(
+        &mut self,
+        config: &EpochConfig,
+        collator: u16,
+        header: Header,
+        now_ms: u64,
+    ) {
+        let assignment = config.shards.get(header.shard.index());
+        if header.epoch == config.epoch
+            && assignment.is_some_and(|assignment| assignment.collators.contains(&collator))
+        {
+            let shard = &mut self.shards[header.shard.index()];
+            shard.headers.insert(collator, (header.hash(), header));
+            shard.update_support(config, &self.tick_votes, now_ms);
+        }
+    }
+
+    /// The shards whose hash in `blocks` the tick votes of `validator` list.
+    pub fn list_voted_shards(&self, validator: u16, blocks: &BlockHashes) -> ShardSet {
+        self.tick_votes.list_voted_shards(validator, blocks)
     }
 
     /// Adds a verified statement, unless a newer one from its collator is held.
@@ -206,8 +255,20 @@ impl Mempool {
             };
             readiness.extend(shard.readiness.values().find(has_effect).cloned());
         }
+        let supported_blocks = (headers.iter())
+            .filter(|certified| !certified.certificate.is_standalone())
+            .map(|certified| (certified.header.shard, certified.header.hash()));
+        let bundle = self
+            .tick_votes
+            .create_bundle(config, &supported_blocks.collect());
+        for certified in &mut headers {
+            if let Certificate::TickVotes { signers } = &mut certified.certificate {
+                let shard = certified.header.shard;
+                *signers = bundle.list_signers(shard, &config.shards[shard.index()].committee);
+            }
+        }
         parent
-            .build_block(config, now_ms, headers, readiness)
+            .build_block_with_votes(config, now_ms, headers, readiness, bundle)
             .expect("select_chain applies the transition's checks")
     }
 
@@ -226,6 +287,7 @@ impl Mempool {
             let is_omitted = block.get_shard_headers(shard).is_empty()
                 && pending
                     .list_children(&entry.header, entry.header_hash, parent.height)
+                    .filter(|(_, child)| child.certified.certificate.is_standalone())
                     .any(|(_, child)| now_ms >= child.received_at_ms + INCLUSION_TIMEOUT_MS);
             is_omitted.then_some(shard)
         })
@@ -288,6 +350,35 @@ fn compute_deadline_ms(
 }
 
 impl PendingShard {
+    fn update_support(&mut self, config: &EpochConfig, votes: &TickVotePool, now_ms: u64) {
+        let mut previous = self.supported.take();
+        self.supported = self.headers.values().find_map(|&(hash, ref header)| {
+            let quorum = compute_quorum(config.shards[header.shard.index()].committee.len());
+            if votes.count_supporters(header.shard, hash) < quorum {
+                return None;
+            }
+            previous
+                .take_if(|(previous_hash, _)| *previous_hash == hash)
+                .or_else(|| {
+                    let certified = CertifiedHeader {
+                        header: header.clone(),
+                        certificate: Certificate::TickVotes {
+                            signers: SignerSet::default(),
+                        },
+                        certified_at_ms: votes.find_quorum_time_ms(header.shard, hash, quorum)?,
+                    };
+                    let received_at_ms = now_ms;
+                    Some((
+                        hash,
+                        PendingCertificate {
+                            certified,
+                            received_at_ms,
+                        },
+                    ))
+                })
+        });
+    }
+
     /// The longest chain of certificates that extends `entry`.
     fn select_chain(&self, entry: &ShardEntry, master_height: u64) -> Vec<&PendingCertificate> {
         let mut chain =
@@ -322,11 +413,18 @@ impl PendingShard {
         master_height: u64,
     ) -> impl Iterator<Item = (Hash, &'a PendingCertificate)> {
         let height = tip.height + 1;
+        // The last of equal chains is selected, and tick votes are the cheaper to verify.
         self.certificates
             .range((height, Hash::ZERO)..=(height, Hash([u8::MAX; 32])))
+            .map(|(&(_, hash), child)| (hash, child))
+            .chain(
+                self.supported
+                    .iter()
+                    .map(|(hash, child)| (*hash, child))
+                    .filter(move |(_, child)| child.certified.header.height == height),
+            )
             .filter(move |(_, child)| {
                 check_extension(tip, &tip_hash, &child.certified.header, master_height).is_ok()
             })
-            .map(|(&(_, hash), child)| (hash, child))
     }
 }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Address, EpochConfig, Genesis, Hash, Header, ShardId, ShardSet};
 
 use crate::{
-    CertifiedHeader, Failover, LiveClock, MasterBlock, Outages, Readiness, congestion,
-    ownership::OUTAGE_GAP_MS,
+    CertifiedHeader, Failover, LiveClock, MasterBlock, Outages, Readiness, TickVoteBundle,
+    congestion, ownership::OUTAGE_GAP_MS,
 };
 
 /// The maximum number of one shard's headers in a master block.
@@ -129,6 +129,11 @@ impl MasterState {
         self.hash() == block.state_hash && self.block_hash == block.hash()
     }
 
+    /// Whether `shard` has a final block at `height`.
+    pub fn has_final_height(&self, shard: ShardId, height: u64) -> bool {
+        (self.shards.get(shard.index())).is_some_and(|entry| entry.header.height >= height)
+    }
+
     /// The oldest master height whose slices some shard may still read.
     pub fn retain_from_master_height(&self) -> u64 {
         let heights = self
@@ -166,6 +171,23 @@ impl MasterState {
         headers: Vec<CertifiedHeader>,
         readiness: Vec<Readiness>,
     ) -> Result<(MasterBlock, Self), TransitionError> {
+        self.build_block_with_votes(
+            config,
+            now_ms,
+            headers,
+            readiness,
+            TickVoteBundle::default(),
+        )
+    }
+
+    pub(crate) fn build_block_with_votes(
+        &self,
+        config: &Arc<EpochConfig>,
+        now_ms: u64,
+        headers: Vec<CertifiedHeader>,
+        readiness: Vec<Readiness>,
+        tick_votes: TickVoteBundle,
+    ) -> Result<(MasterBlock, Self), TransitionError> {
         let mut block = MasterBlock {
             epoch: config.epoch,
             height: self.height + 1,
@@ -174,6 +196,7 @@ impl MasterState {
             headers,
             readiness,
             state_hash: Hash::ZERO,
+            tick_votes,
         };
         let mut next = self.compute_transition(config, &block)?;
         block.state_hash = next.hash();

@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Epoch, Hash, Header, SecretKey, Signature, ValidatorKeys, VoteScheme, merkle};
 
-use crate::bls;
+use crate::{
+    BlockHashes, TickVote, bls,
+    tick_vote::{TICK_VOTE_NAMESPACE, encode_tick_vote_message},
+};
 
 pub(crate) const VOTE_NAMESPACE: &[u8] = b"rubicon/shard-vote";
 
@@ -72,13 +75,26 @@ pub enum Certificate {
         /// The compressed sum of their signatures.
         signature: [u8; 48],
     },
+    /// Valid only within a master block, whose [`tick_votes`](crate::MasterBlock::tick_votes) hold
+    /// the signatures.
+    TickVotes {
+        /// The voters.
+        signers: SignerSet,
+    },
 }
 
 impl Certificate {
+    /// Whether it holds its own signatures.
+    pub fn is_standalone(&self) -> bool {
+        !matches!(self, Self::TickVotes { .. })
+    }
+
     /// The voters, as indexes into the committee.
     pub fn signers(&self) -> &SignerSet {
         match self {
-            Self::Ed25519 { signers, .. } | Self::Bls { signers, .. } => signers,
+            Self::Ed25519 { signers, .. }
+            | Self::Bls { signers, .. }
+            | Self::TickVotes { signers } => signers,
         }
     }
 }
@@ -90,7 +106,7 @@ pub struct CertifiedHeader {
     pub header: Header,
     /// The votes for it.
     pub certificate: Certificate,
-    /// The owner's clock when the quorum was complete. Unsigned, and used only in reports.
+    /// When a quorum had stored the block, by the voters' clocks. Unsigned, and used only in reports.
     pub certified_at_ms: u64,
 }
 
@@ -108,13 +124,9 @@ pub fn derive_validator_keys(key: &SecretKey) -> ValidatorKeys {
 #[derive(Clone)]
 pub struct VoteSigner {
     epoch_id: Hash,
-    key: VoteKey,
-}
-
-#[derive(Clone)]
-enum VoteKey {
-    Ed25519(Box<SecretKey>),
-    Bls(bls::SecretKey),
+    key: Box<SecretKey>,
+    /// Present under [`VoteScheme::Bls`].
+    bls_key: Option<bls::SecretKey>,
 }
 
 impl VoteSigner {
@@ -122,19 +134,28 @@ impl VoteSigner {
     pub fn new(epoch: &Epoch, key: &SecretKey) -> Self {
         Self {
             epoch_id: epoch.id,
-            key: match epoch.config.vote_scheme {
-                VoteScheme::Ed25519 => VoteKey::Ed25519(Box::new(key.clone())),
-                VoteScheme::Bls => VoteKey::Bls(bls::derive_secret_key(&key.to_seed())),
-            },
+            key: Box::new(key.clone()),
+            bls_key: (epoch.config.vote_scheme == VoteScheme::Bls)
+                .then(|| bls::derive_secret_key(&key.to_seed())),
         }
     }
 
     /// Votes for `header`. The caller must have re-executed the block and stored it durably.
     pub fn sign(&self, header: &Header) -> Vote {
         let message = encode_vote_message(&self.epoch_id, &header.hash());
-        match &self.key {
-            VoteKey::Ed25519(key) => Vote::Ed25519(key.sign(VOTE_NAMESPACE, &message)),
-            VoteKey::Bls(key) => Vote::Bls(bls::sign(key, &message).serialize()),
+        match &self.bls_key {
+            None => Vote::Ed25519(self.key.sign(VOTE_NAMESPACE, &message)),
+            Some(key) => Vote::Bls(bls::sign(key, &message).serialize()),
+        }
+    }
+
+    /// Votes for each of `blocks`, on the same conditions. `validator` is the signer's index.
+    pub fn sign_tick_vote(&self, validator: u16, blocks: BlockHashes) -> TickVote {
+        let message = encode_tick_vote_message(&self.epoch_id, &blocks);
+        TickVote {
+            validator,
+            blocks,
+            signature: self.key.sign(TICK_VOTE_NAMESPACE, &message),
         }
     }
 }

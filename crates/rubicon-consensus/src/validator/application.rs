@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_master::{MasterBlock, MasterState};
+use rubicon_master::{CertifiedHeader, MasterBlock, MasterState};
+use rubicon_runtime::Priority;
 use rubicon_types::{Hash, ShardId, TICK_MS};
 
 use super::{Event, Validator};
@@ -65,6 +66,7 @@ impl Validator {
         let parent = self.obtain_state(parent_hash).await;
         match self.check_block(view, parent, Arc::clone(&block)).await {
             Ok(state) => {
+                self.node().record_block_step("proposal_verified", &block);
                 self.insert_certificates(&block);
                 (self.proposals.lock()).insert(block_hash, block, Some(Arc::new(state)));
                 true
@@ -139,12 +141,21 @@ impl Validator {
     }
 
     /// Verifies the signatures of a block whose size `MasterState::apply` has bounded.
-    async fn verify_signatures(&self, block: &MasterBlock) -> Result<(), String> {
+    async fn verify_signatures(&self, block: &Arc<MasterBlock>) -> Result<(), String> {
+        let (committees, shared_block) = (self.committees.clone(), Arc::clone(block));
+        let verify_bundle = move || committees.verify_bundle(&shared_block);
+        let verdict = self
+            .node()
+            .runtime
+            .compute(Priority::Consensus, verify_bundle);
+        verdict.await.map_err(|error| error.to_string())?;
         for readiness in &block.readiness {
             (self.committees.verify_readiness(readiness)).map_err(|error| error.to_string())?;
         }
         // Certificates in the mempool are already verified.
-        let is_unverified = |certified: &&_| !self.mempool.lock().contains(certified);
+        let is_unverified = |certified: &&CertifiedHeader| {
+            certified.certificate.is_standalone() && !self.mempool.lock().contains(certified)
+        };
         let unverified: Vec<_> = block
             .headers
             .iter()

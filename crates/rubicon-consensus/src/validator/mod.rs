@@ -6,6 +6,7 @@
 //! message, like any other, so no certificate ever contains a vote that a crash could erase.
 
 mod application;
+mod dissemination;
 mod driver;
 mod engine;
 mod guard;
@@ -19,6 +20,7 @@ mod probe;
 mod proposals;
 mod rejoin;
 mod survey;
+mod tick_intake;
 
 use std::{
     collections::BTreeSet,
@@ -203,6 +205,7 @@ pub(crate) async fn start_validator(
         Journal::open(store, pruner, records, &chain.get_head(), node.epoch.id).await;
     survey::start_survey(&validator, &recovery);
     intake::start_intake(&validator);
+    tick_intake::start_tick_intake(&validator);
     proposals::start_committing(&validator);
     probe::start_probing(&validator);
     let driver = Driver::new(Arc::clone(&validator), key, journal, recovery);

@@ -6,10 +6,8 @@ use futures::{FutureExt, future::BoxFuture};
 use rubicon_store::{Store, StoreError};
 use tokio::sync::mpsc;
 
-use crate::{
-    chain::Chain,
-    message::{CONSENSUS_CHANNEL, ConsensusMessage},
-};
+use super::Validator;
+use crate::message::{CONSENSUS_CHANNEL, ConsensusMessage};
 
 /// Votes are dropped beyond this, which happens only while the disk is stalled.
 const MAX_QUEUED_VOTES: usize = 256;
@@ -31,10 +29,11 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn start(chain: &Arc<Chain>, store: Store) -> Self {
+    pub fn start(validator: &Arc<Validator>) -> Self {
         let (entries, receiver) = mpsc::channel(MAX_QUEUED_VOTES);
-        let task = send_entries(Arc::clone(chain), receiver);
-        chain.node.runtime.spawn("master_outbox", task);
+        let task = send_entries(Arc::clone(validator), receiver);
+        validator.node().runtime.spawn("master_outbox", task);
+        let store = validator.store.clone();
         Self { store, entries }
     }
 
@@ -55,25 +54,28 @@ impl Outbox {
     }
 }
 
-async fn send_entries(chain: Arc<Chain>, mut entries: mpsc::Receiver<Entry>) {
+async fn send_entries(validator: Arc<Validator>, mut entries: mpsc::Receiver<Entry>) {
+    let node = validator.node();
     while let Some(entry) = entries.recv().await {
-        if let Some(sync) = entry.sync
-            && let Err(error) = sync.await
-        {
-            tracing::error!(%error, "log sync failed; this validator stops voting");
+        if let Some(sync) = entry.sync {
+            let start_us = node.runtime.monotonic_us();
+            if let Err(error) = sync.await {
+                tracing::error!(%error, "log sync failed; this validator stops voting");
+                return;
+            }
+            metrics::histogram!("rubicon_master_vote_sync_seconds")
+                .record((node.runtime.monotonic_us() - start_us) as f64 / 1e6);
+        }
+        if validator.chain.is_halted() {
             return;
         }
-        if chain.is_halted() {
-            return;
-        }
-        match entry.recipients {
-            Recipients::All => chain.node.broadcast(CONSENSUS_CHANNEL, &entry.message),
-            Recipients::Validators(validators) => {
-                for validator in validators {
-                    chain
-                        .node
-                        .send(validator, CONSENSUS_CHANNEL, &entry.message);
-                }
+        match (entry.recipients, entry.message) {
+            (Recipients::All, ConsensusMessage::Proposal(vote, block)) => {
+                validator.send_proposal(vote, &block);
+            }
+            (Recipients::All, message) => node.broadcast(CONSENSUS_CHANNEL, &message),
+            (Recipients::Validators(validators), message) => {
+                node.send_to_each(&validators, CONSENSUS_CHANNEL, &message);
             }
         }
     }

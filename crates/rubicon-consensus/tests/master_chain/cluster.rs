@@ -18,8 +18,8 @@ use rubicon_network::simulated::{Delivery, Fabric};
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
 use rubicon_store::{MemoryDisk, Store, StoreConfig, confirm_start};
 use rubicon_types::{
-    Address, EpochConfig, Genesis, GenesisShard, Hash, Header, NodeEntry, NodeId, OpenRange,
-    QueueKey, Role, SecretKey, ShardAssignment, ShardSet, TICK_MS, Topology,
+    Address, EpochConfig, Genesis, GenesisShard, Hash, Header, MAX_SHARDS, NodeEntry, NodeId,
+    OpenRange, QueueKey, Role, SecretKey, ShardAssignment, ShardSet, TICK_MS, Topology,
 };
 
 const COLLATOR_COUNT: usize = 2;
@@ -37,6 +37,7 @@ pub struct Cluster {
     pub store_config: StoreConfig,
     pub disks: Vec<MemoryDisk>,
     processes: Vec<Option<Process>>,
+    produces_headers: bool,
     pub observations: Arc<Mutex<Observations>>,
 }
 
@@ -118,7 +119,7 @@ fn create_genesis(validator_count: usize) -> Genesis {
 fn create_topology(validator_count: usize) -> Topology {
     let validators = (0..validator_count as u16).map(|validator| Role::Verifier {
         validator,
-        shards: ShardSet::default(),
+        shards: ShardSet::all(MAX_SHARDS),
         runs_consensus: true,
     });
     let collators = (0..COLLATOR_COUNT as u16).map(|index| Role::Collator { index });
@@ -169,9 +170,28 @@ impl Cluster {
                 .inspect(|disk| confirm_start(disk).unwrap())
                 .collect(),
             processes: (0..node_count).map(|_| None).collect(),
+            produces_headers: true,
             observations,
             runtime,
         }
+    }
+
+    /// Creates a cluster whose collators make no headers, and whose committees are all validators.
+    pub fn with_idle_shards(
+        context: SimulatedContext,
+        validator_count: usize,
+        shard_count: usize,
+    ) -> Self {
+        let mut cluster = Self::new(context, validator_count);
+        let create_shard = |shard| ShardAssignment {
+            collators: vec![(shard % COLLATOR_COUNT) as u16],
+            committee: (0..validator_count as u16).collect(),
+        };
+        let genesis = Arc::make_mut(&mut cluster.genesis);
+        genesis.config.shards = (0..shard_count).map(create_shard).collect();
+        genesis.shards = vec![GenesisShard::default(); shard_count];
+        cluster.produces_headers = false;
+        cluster
     }
 
     /// Starts every process, and waits until all of them have a few blocks.
@@ -276,7 +296,9 @@ impl Cluster {
                 start_follower(runtime.clone(), network, store, &records, genesis, topology).await
             }
         };
-        if let Role::Collator { index } = role {
+        if let Role::Collator { index } = role
+            && self.produces_headers
+        {
             let task = produce_headers(
                 runtime.clone(),
                 chain.clone(),
@@ -417,22 +439,13 @@ async fn produce_headers(
         let tick_ms = (runtime.now_ms() / TICK_MS + 1) * TICK_MS;
         runtime.sleep_until_ms(tick_ms + 20).await;
         let state = chain.get_state();
-        let parent = &state.shards[usize::from(shard)].header;
-        let mut header = Header {
-            epoch: genesis.config.epoch,
-            height: parent.height + 1,
-            parent_hash: parent.hash(),
-            chain_time_ms: tick_ms,
-            master_ref: state.height,
-            retain_from_master_height: parent.master_ref,
-            ..parent.clone()
-        };
-        let range = OpenRange {
-            account: Address::default(),
-            from: QueueKey::default(),
-            pending_count: 1,
-        };
-        header.progress.oldest_ranges = vec![range; observations.lock().listed_range_count];
+        let header = create_header(
+            &state,
+            genesis.config.epoch,
+            shard.into(),
+            tick_ms,
+            &observations,
+        );
         let mut collector = VoteCollector::new(&committees, &header);
         let certificate = (0..)
             .zip(&signers)
@@ -443,4 +456,31 @@ async fn produce_headers(
             certified_at_ms: runtime.now_ms(),
         });
     }
+}
+
+/// Creates a child of the shard's final header.
+pub fn create_header(
+    state: &MasterState,
+    epoch: u32,
+    shard: usize,
+    tick_ms: u64,
+    observations: &Mutex<Observations>,
+) -> Header {
+    let parent = &state.shards[shard].header;
+    let mut header = Header {
+        epoch,
+        height: parent.height + 1,
+        parent_hash: parent.hash(),
+        chain_time_ms: tick_ms,
+        master_ref: state.height,
+        retain_from_master_height: parent.master_ref,
+        ..parent.clone()
+    };
+    let range = OpenRange {
+        account: Address::default(),
+        from: QueueKey::default(),
+        pending_count: 1,
+    };
+    header.progress.oldest_ranges = vec![range; observations.lock().listed_range_count];
+    header
 }

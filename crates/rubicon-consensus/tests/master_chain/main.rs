@@ -7,3 +7,4 @@ mod following;
 mod forks;
 mod migration;
 mod recovery;
+mod tick_votes;

@@ -103,8 +103,9 @@ fn certificate_is_bound_to_its_chain_scheme_and_signers() {
             vec![0b0111, 0],
         ] {
             let mut altered = valid.clone();
-            let (Certificate::Ed25519 { signers, .. } | Certificate::Bls { signers, .. }) =
-                &mut altered.certificate;
+            let (Certificate::Ed25519 { signers, .. }
+            | Certificate::Bls { signers, .. }
+            | Certificate::TickVotes { signers }) = &mut altered.certificate;
             *signers = SignerSet(bitmap);
             assert!(committees.verify_certificates([&altered]).is_err());
         }

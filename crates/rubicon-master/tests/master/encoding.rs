@@ -57,6 +57,7 @@ fn block_state_and_keys_keep_their_digests() {
             5,
         )],
         state_hash: Hash([6; 32]),
+        ..MasterBlock::default()
     };
     let keys = rubicon_master::derive_validator_keys(&create_validator_key(0));
     let mut genesis = create_genesis(2, 1, VoteScheme::Ed25519);

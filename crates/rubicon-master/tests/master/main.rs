@@ -8,4 +8,5 @@ mod fixture;
 mod forks;
 mod mempool;
 mod ownership;
+mod tick_votes;
 mod transition;

@@ -76,7 +76,7 @@ impl Driver {
             key,
             engine: Engine::start(&validator, recovery.find_finalization()),
             guard: VoteGuard::new(recovery.status.floors),
-            outbox: Outbox::start(&validator.chain, validator.store.clone()),
+            outbox: Outbox::start(&validator),
             journal,
             pacemaker: Pacemaker::new(validator.node().monotonic_ms()),
             entry_certificate: None,
@@ -182,8 +182,7 @@ impl Driver {
         }
         let is_nullify = matches!(subject, VoteSubject::Nullify(_));
         if self.collected_views.contains(&(view, is_nullify)) {
-            let message = ConsensusMessage::Certificate(certificate.clone());
-            self.validator.node().broadcast(CONSENSUS_CHANNEL, &message);
+            self.validator.send_certificate(&certificate);
         }
         if let VoteSubject::Notarize(_) = subject {
             self.notarizations.insert(view, certificate);
@@ -200,6 +199,9 @@ impl Driver {
             (self.journal).append(RecordKind::Proposal, entry.block.height, &entry.block);
         }
         if let Some(notarization) = self.notarizations.remove(&proposal.view) {
+            if let Some(entry) = ancestry.first() {
+                (self.validator.node()).record_block_step("notarized", &entry.block);
+            }
             (self.journal).append(RecordKind::Certificate, proposal.view, &notarization);
             self.advance_view(notarization);
         }
@@ -342,6 +344,12 @@ impl Driver {
         };
         match decode(payload) {
             Ok(ConsensusMessage::Proposal(vote, block)) => self.handle_proposal(peer, vote, block),
+            Ok(ConsensusMessage::CompactProposal(vote, block)) => {
+                let block = block.restore_block(&self.validator.chain.stored_blocks.lock());
+                if let Some(block) = block {
+                    self.handle_proposal(peer, vote, Arc::new(block));
+                }
+            }
             Ok(ConsensusMessage::CollectedVote(vote)) => self.handle_vote(peer, vote, true),
             Ok(ConsensusMessage::BroadcastVote(vote)) => self.handle_vote(peer, vote, false),
             Ok(ConsensusMessage::Certificate(certificate)) => {
@@ -373,6 +381,7 @@ impl Driver {
             && block.hash() == block_hash
             && self.pacemaker.handle_proposal(view, self.now_ms())
         {
+            (self.validator.node()).record_block_step("proposal_received", &block);
             self.validator.insert_proposal(block_hash, block);
             self.handle_vote(peer, vote, peer == self.validator.index);
         }

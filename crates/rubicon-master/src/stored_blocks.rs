@@ -1,0 +1,76 @@
+//! The blocks that a verifier process lists in its tick vote, and when it sends that vote.
+
+use std::collections::BTreeMap;
+
+use rubicon_types::{Hash, Header, ShardId, TICK_MS};
+
+use crate::{BlockHashes, MasterState};
+
+/// Once three quarters of the running shards are stored, the vote waits this long for each next one.
+const STRAGGLER_TIMEOUT_MS: u64 = 15;
+/// No stored block waits longer than this for its vote.
+const MAX_VOTE_DELAY_MS: u64 = 80;
+
+/// The newest block that a process has verified and stored in each shard.
+#[derive(Debug, Default)]
+pub struct StoredBlocks {
+    blocks: BTreeMap<ShardId, (Header, Hash)>,
+    pending_vote: Option<PendingVote>,
+}
+
+#[derive(Debug)]
+struct PendingVote {
+    send_at_ms: u64,
+    deadline_ms: u64,
+    has_most_shards: bool,
+}
+
+impl StoredBlocks {
+    /// Replaces the block of the header's shard. `hash` is the header's.
+    pub fn insert_block(&mut self, header: Header, hash: Hash, now_ms: u64) {
+        let tick_ms = header.chain_time_ms;
+        let previous = self.blocks.insert(header.shard, (header, hash));
+        if previous.is_some_and(|(_, previous_hash)| previous_hash == hash) {
+            return;
+        }
+        let count_shards = |from_ms| {
+            let blocks = self.blocks.values();
+            blocks
+                .filter(|(header, _)| header.chain_time_ms >= from_ms)
+                .count()
+        };
+        // A shard that missed the previous tick is not awaited.
+        let running_count = count_shards(tick_ms.saturating_sub(TICK_MS));
+        let stored_count = count_shards(tick_ms);
+        let vote = self.pending_vote.get_or_insert(PendingVote {
+            send_at_ms: 0,
+            deadline_ms: now_ms + MAX_VOTE_DELAY_MS,
+            has_most_shards: false,
+        });
+        vote.has_most_shards |= stored_count >= running_count * 3 / 4;
+        vote.send_at_ms = match (stored_count == running_count, vote.has_most_shards) {
+            (true, _) => now_ms,
+            (false, true) => vote.deadline_ms.min(now_ms + STRAGGLER_TIMEOUT_MS),
+            (false, false) => vote.deadline_ms,
+        };
+    }
+
+    /// When the next vote is due. `None` if the last one listed every block.
+    pub fn get_vote_time_ms(&self) -> Option<u64> {
+        self.pending_vote.as_ref().map(|vote| vote.send_at_ms)
+    }
+
+    /// Returns the list of a vote that is sent now: the blocks above the heights of `final_state`.
+    pub fn take_vote(&mut self, final_state: &MasterState) -> BlockHashes {
+        self.pending_vote = None;
+        (self.blocks.values())
+            .filter(|(header, _)| !final_state.has_final_height(header.shard, header.height))
+            .map(|(header, hash)| (header.shard, *hash))
+            .collect()
+    }
+
+    /// The newest stored header of `shard`.
+    pub fn get_header(&self, shard: ShardId) -> Option<&Header> {
+        self.blocks.get(&shard).map(|(header, _)| header)
+    }
+}
