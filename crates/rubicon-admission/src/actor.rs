@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
+use rubicon_ledger::PaymentsApplication;
 use rubicon_master::MasterState;
 use rubicon_replica::{FinalBlock, ReadError, ShardStatus};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -251,7 +252,10 @@ impl Actor {
             height.map(|height| read_block(&self.shared.runtime, &self.shared.shard, height));
     }
 
-    fn apply_backfill_block(&mut self, block: Result<Arc<FinalBlock>, ReadError>) {
+    fn apply_backfill_block(
+        &mut self,
+        block: Result<Arc<FinalBlock<PaymentsApplication>>, ReadError>,
+    ) {
         match block {
             Ok(block) => self
                 .window
@@ -267,7 +271,10 @@ impl Actor {
         self.continue_backfill();
     }
 
-    async fn apply_next_block(&mut self, block: Result<Arc<FinalBlock>, ReadError>) {
+    async fn apply_next_block(
+        &mut self,
+        block: Result<Arc<FinalBlock<PaymentsApplication>>, ReadError>,
+    ) {
         let height = self.window.last_block().height + 1;
         let block = match block {
             Ok(block) => block,

@@ -1,7 +1,7 @@
 //! The checks of a batch that run outside the actor: the senders' final state, then signatures.
 
 use rubicon_api::proto::Reason;
-use rubicon_ledger::{PaymentsState, SignedPayment, verify_payments};
+use rubicon_ledger::{PaymentsApplication, PaymentsState, SignedPayment, verify_payments};
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::{Priority, Runtime};
 use rubicon_types::TICK_MS;
@@ -123,7 +123,7 @@ pub(crate) struct CheckedBatch {
 
 /// Passes the locked state to `read_accounts`, and returns the height and time of its final block.
 pub(crate) async fn read_final_state(
-    shard: &ShardHandle,
+    shard: &ShardHandle<PaymentsApplication>,
     read_accounts: impl FnOnce(&PaymentsState),
 ) -> Option<BlockSummary> {
     let state = shard.lock_state().await?;
@@ -139,7 +139,7 @@ pub(crate) async fn read_final_state(
 /// A sender with less than `min_fee` is refused here, which spares the signature check.
 pub(crate) async fn check_batch(
     runtime: Runtime,
-    shard: ShardHandle,
+    shard: ShardHandle<PaymentsApplication>,
     min_fee: u64,
     mut candidates: Vec<Candidate>,
 ) -> CheckedBatch {

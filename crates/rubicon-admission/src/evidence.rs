@@ -10,7 +10,7 @@ use futures::{FutureExt, future::join_all};
 use rubicon_api::evidence::{
     AccountEntry, AccountEvidence, Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence,
 };
-use rubicon_ledger::{PaymentsState, SignedPayment};
+use rubicon_ledger::{PaymentsApplication, PaymentsState, SignedPayment};
 use rubicon_master::MasterState;
 use rubicon_replica::{FinalBlock, ReadError};
 use rubicon_runtime::Priority;
@@ -303,7 +303,10 @@ impl Admission {
             })
     }
 
-    pub(crate) async fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, EvidenceError> {
+    pub(crate) async fn read_block(
+        &self,
+        height: u64,
+    ) -> Result<Arc<FinalBlock<PaymentsApplication>>, EvidenceError> {
         let shard = self.0.shard.shard();
         self.0
             .shard

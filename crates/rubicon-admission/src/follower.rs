@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use rubicon_ledger::{Outcome, SignedPayment};
+use rubicon_ledger::{Outcome, PaymentsApplication, SignedPayment};
 use rubicon_replica::{FinalBlock, ReadError, ShardHandle, ShardStatus};
 use rubicon_runtime::Runtime;
 use rubicon_types::OutcomeLeaf;
@@ -14,7 +14,8 @@ use crate::window::BlockSummary;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const ATTEMPT_COUNT: usize = 3;
 
-pub(crate) type BlockRead = BoxFuture<'static, Result<Arc<FinalBlock>, ReadError>>;
+pub(crate) type BlockRead =
+    BoxFuture<'static, Result<Arc<FinalBlock<PaymentsApplication>>, ReadError>>;
 
 /// Runs `future` in its own task, so that no lock that it takes waits for the actor to poll it.
 pub(crate) fn spawn_with_result<T: Send + 'static>(
@@ -35,7 +36,11 @@ pub(crate) fn spawn_with_result<T: Send + 'static>(
 }
 
 /// Reads the block at `height` once it is final, with a few retries.
-pub(crate) fn read_block(runtime: &Runtime, shard: &ShardHandle, height: u64) -> BlockRead {
+pub(crate) fn read_block(
+    runtime: &Runtime,
+    shard: &ShardHandle<PaymentsApplication>,
+    height: u64,
+) -> BlockRead {
     let (timer, shard) = (runtime.clone(), shard.clone());
     spawn_with_result(runtime, "admission_read", async move {
         for _ in 1..ATTEMPT_COUNT {
@@ -48,7 +53,7 @@ pub(crate) fn read_block(runtime: &Runtime, shard: &ShardHandle, height: u64) ->
     })
 }
 
-pub(crate) fn summarize_block(source: &FinalBlock) -> BlockSummary {
+pub(crate) fn summarize_block(source: &FinalBlock<PaymentsApplication>) -> BlockSummary {
     let header = &source.block.header;
     BlockSummary {
         height: header.height,
@@ -66,14 +71,14 @@ pub(crate) fn summarize_status(status: &ShardStatus) -> BlockSummary {
 }
 
 pub(crate) fn list_leaves(
-    source: &FinalBlock,
+    source: &FinalBlock<PaymentsApplication>,
 ) -> impl ExactSizeIterator<Item = (&SignedPayment, OutcomeLeaf)> {
     let externals = source.block.externals.iter().enumerate();
     externals.map(|(index, payment)| (payment, source.block.get_outcome_leaf(index)))
 }
 
 pub(crate) fn list_outcomes(
-    source: &FinalBlock,
+    source: &FinalBlock<PaymentsApplication>,
 ) -> impl ExactSizeIterator<Item = (&SignedPayment, Outcome)> {
     let outcomes = source.block.outcomes.iter().map(|code| {
         Outcome::try_from(*code).expect("a final block has only the executor's outcomes")

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_api::proto::{PaymentResult, PaymentStatus};
 use rubicon_consensus::MasterChain;
-use rubicon_ledger::{Payments, SignedPayment};
+use rubicon_ledger::{Payments, PaymentsApplication, SignedPayment};
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Runtime;
 use rubicon_types::{EpochConfig, Genesis, Hash, encode};
@@ -59,7 +59,7 @@ pub(crate) struct Shared {
     /// The configuration of the epoch in which the process runs.
     pub config: Arc<EpochConfig>,
     pub chain_id: Hash,
-    pub shard: ShardHandle,
+    pub shard: ShardHandle<PaymentsApplication>,
     pub master: MasterChain,
     pub outcome_cache: Mutex<OutcomeCache>,
     pub executor: Payments,
@@ -81,7 +81,7 @@ impl Admission {
     pub fn start(
         runtime: Runtime,
         genesis: Arc<Genesis>,
-        shard: ShardHandle,
+        shard: ShardHandle<PaymentsApplication>,
         master: MasterChain,
     ) -> Self {
         let (commands, mailbox) = mpsc::channel(MAILBOX_CAPACITY);
@@ -103,7 +103,7 @@ impl Admission {
     }
 
     /// The shard's replica.
-    pub fn shard(&self) -> &ShardHandle {
+    pub fn shard(&self) -> &ShardHandle<PaymentsApplication> {
         &self.0.shard
     }
 

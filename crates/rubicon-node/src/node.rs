@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow, bail, ensure};
 use rubicon_admission::Admission;
 use rubicon_consensus::{APPROVAL_MARKER_FILE, MasterChain};
+use rubicon_ledger::PaymentsApplication;
 use rubicon_master::{Committees, VoteSigner};
 use rubicon_network::Network;
-use rubicon_replica::{Duty, GenesisStateLoader, ReplicaConfig, Replicas};
+use rubicon_replica::{GenesisStateLoader, ReplicaConfig, ReplicaRole, Replicas};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Disk, Location, RecordKey, Store, StoreConfig};
 use rubicon_types::{Genesis, Role, SecretKey, Topology, VoteScheme};
@@ -51,7 +52,7 @@ pub struct Node {
     /// The master chain.
     pub master: MasterChain,
     /// The shard replicas.
-    pub replicas: Replicas,
+    pub replicas: Replicas<PaymentsApplication>,
     /// On a collator, the admission of each replica, in the same order.
     pub admissions: Vec<Admission>,
     disk: Arc<dyn Disk>,
@@ -104,12 +105,12 @@ impl Node {
             )
             .await
         };
-        let duty = match role {
-            Role::Collator { index } => Duty::Collator {
+        let replica_role = match role {
+            Role::Collator { index } => ReplicaRole::Collator {
                 index,
                 key: Box::new(signing_key.clone()),
             },
-            Role::Verifier { .. } => Duty::Verifier {
+            Role::Verifier { .. } => ReplicaRole::Verifier {
                 signer: VoteSigner::new(master.epoch(), &signing_key),
             },
             _ => bail!("the role {role:?} holds no shards"),
@@ -122,12 +123,12 @@ impl Node {
             master: master.clone(),
             genesis: genesis.clone(),
             topology,
-            duty,
+            role: replica_role,
             load_genesis_state: parts.load_genesis_state,
             slot_pool: parts.slot_pool,
             inbound_cache_bytes: parts.inbound_cache_bytes,
         };
-        let replicas = Replicas::start(config, &records, pruner);
+        let replicas = Replicas::start(&PaymentsApplication, config, &records, pruner);
         let admitted_shards = replicas
             .handles()
             .iter()

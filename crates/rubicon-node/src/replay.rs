@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use rubicon_engine::SlotPool;
+use rubicon_ledger::PaymentsApplication;
 use rubicon_master::FinalityVerifier;
 use rubicon_replica::{ReplayReport, StoredChain};
 use rubicon_store::{FileDisk, Store};
@@ -35,6 +36,7 @@ pub async fn replay_block(
         "height is 0, the genesis state; blocks start at height 1"
     );
     let mut chain = StoredChain {
+        application: PaymentsApplication,
         finality: FinalityVerifier::new(&genesis),
         genesis,
         stores: Vec::new(),

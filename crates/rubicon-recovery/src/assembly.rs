@@ -4,6 +4,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use anyhow::Result;
+use rubicon_ledger::PaymentsApplication;
 use rubicon_ledger::PaymentsState;
 use rubicon_master::{CertifiedHeader, MasterState, ShardEntry};
 use rubicon_replica::ShardStore;
@@ -46,7 +47,7 @@ impl MissingData {
 /// Where a snapshot is.
 #[derive(Clone, Copy)]
 enum SnapshotSource<'a> {
-    Directory(&'a ShardStore),
+    Directory(&'a ShardStore<PaymentsApplication>),
     Archive,
     OpeningState,
 }
@@ -59,7 +60,7 @@ pub(crate) struct Assembly<'a> {
     /// The shards to assemble.
     shards: ShardSet,
     /// Indexed by shard. Empty without an output store.
-    shard_outputs: Vec<ShardStore>,
+    shard_outputs: Vec<ShardStore<PaymentsApplication>>,
 }
 
 impl<'a> Assembly<'a> {

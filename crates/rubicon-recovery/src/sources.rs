@@ -34,7 +34,7 @@ pub(crate) struct DataDirectory {
     pub store: Store,
     pub records: Vec<(RecordKey, Location)>,
     /// Indexed by shard.
-    pub shards: Vec<ShardStore>,
+    pub shards: Vec<ShardStore<PaymentsApplication>>,
     /// The hash of the highest verified master block.
     pub tip: Option<Hash>,
     pub has_fork_evidence: bool,

@@ -16,13 +16,14 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rubicon_engine::Application;
+use rubicon_shard::Finality;
 use rubicon_store::{Location, RecordKey, Store, StoreError};
 use rubicon_types::{Hash, ShardId, decode, encode};
 
 use crate::{
-    Finality,
     batch::Batch,
-    chain::PreparedBlock,
+    prepared_block::PreparedBlock,
     protocol::{BlockBody, ProvenSlice},
 };
 
@@ -36,15 +37,6 @@ const SLICE_KIND: u8 = 19;
 
 /// Kind, height and hash.
 type Key = (u8, u64, Hash);
-
-/// Proof that a block is durable. Only [`Archive::sync_block`] makes one, and only one can be voted for.
-pub(crate) struct StoredBlock<'a>(&'a PreparedBlock);
-
-impl StoredBlock<'_> {
-    pub fn header(&self) -> &rubicon_types::Header {
-        &self.0.block.header
-    }
-}
 
 #[derive(Default)]
 struct Index {
@@ -109,12 +101,12 @@ impl Archive {
             .find_map(|((height, _), first_segment)| (*first_segment < segment).then_some(*height))
     }
 
-    pub fn store_batch(&self, batch: &Batch) {
+    pub fn store_batch(&self, batch: &Batch<impl Application>) {
         self.append_once((BATCH_KIND, 0, batch.hash), || batch.bytes.clone());
     }
 
     /// Appends whichever of the block's records are not yet in the log.
-    pub fn store_block(&self, prepared: &PreparedBlock) {
+    pub fn store_block(&self, prepared: &PreparedBlock<impl Application>) {
         prepared
             .batches
             .iter()
@@ -139,24 +131,12 @@ impl Archive {
         }
     }
 
-    /// Stores the block and starts to sync it, so that a later [`Self::sync_block`] has little to wait for.
-    pub fn start_commit(&self, prepared: &PreparedBlock) {
-        self.store_block(prepared);
-        drop(self.store.sync());
-    }
-
-    /// Stores the block and waits until it is durable.
-    pub async fn sync_block<'a>(
-        &self,
-        prepared: &'a PreparedBlock,
-    ) -> Result<StoredBlock<'a>, StoreError> {
-        self.store_block(prepared);
-        self.store.sync().await?;
-        Ok(StoredBlock(prepared))
-    }
-
     /// Stores the block as final. No sync is needed: the master chain tells a restarted replica again.
-    pub fn store_final_block(&self, prepared: &PreparedBlock, finality: &Finality) {
+    pub fn store_final_block(
+        &self,
+        prepared: &PreparedBlock<impl Application>,
+        finality: &Finality,
+    ) {
         self.store_block(prepared);
         self.append_once(
             (FINALITY_KIND, prepared.block.header.height, prepared.hash),
@@ -175,12 +155,12 @@ impl Archive {
     }
 
     /// The commit record and the batches of a block, for [`PreparedBlock::decode`].
-    pub async fn read_block(
+    pub async fn read_block<A: Application>(
         &self,
         chain_id: &Hash,
         height: u64,
         hash: Hash,
-    ) -> Option<(Vec<u8>, Vec<Arc<Batch>>)> {
+    ) -> Option<(Vec<u8>, Vec<Arc<Batch<A>>>)> {
         let body = self.read_body(height, hash).await?;
         let mut batches = Vec::new();
         for hash in &body.batch_hashes {
@@ -213,26 +193,26 @@ impl Archive {
     }
 
     /// Whether the slice has a record of its own that the next pruning keeps.
-    pub fn keeps_slice(&self, height: u64, destination: ShardId) -> bool {
+    pub fn is_slice_retained(&self, height: u64, destination: ShardId) -> bool {
         self.index
             .lock()
-            .keeps(&create_slice_key(height, destination))
+            .is_retained(&create_slice_key(height, destination))
     }
 
     /// Whether the next pruning keeps the block with all of its batches and its finality record.
     /// An earlier pruning may have copied the block past that record.
-    pub async fn keeps_block(&self, height: u64, hash: Hash) -> bool {
+    pub async fn is_block_retained(&self, height: u64, hash: Hash) -> bool {
         let Some(body) = self.read_body(height, hash).await else {
             return false;
         };
         let index = self.index.lock();
         let finality_key = (FINALITY_KIND, height, hash);
-        index.keeps(&(BLOCK_KIND, height, hash))
-            && (index.keeps(&finality_key) || !index.locations.contains_key(&finality_key))
+        index.is_retained(&(BLOCK_KIND, height, hash))
+            && (index.is_retained(&finality_key) || !index.locations.contains_key(&finality_key))
             && body
                 .batch_hashes
                 .iter()
-                .all(|hash| index.keeps(&(BATCH_KIND, 0, *hash)))
+                .all(|hash| index.is_retained(&(BATCH_KIND, 0, *hash)))
     }
 
     /// Whether the log has a block at `height`, final or not.
@@ -267,7 +247,7 @@ impl Archive {
 
     fn append_once(&self, key: Key, get_payload: impl FnOnce() -> Bytes) {
         let mut index = self.index.lock();
-        if !index.keeps(&key) {
+        if !index.is_retained(&key) {
             let record_key = RecordKey {
                 kind: key.0,
                 shard: self.shard.0,
@@ -302,7 +282,7 @@ impl Archive {
 }
 
 impl Index {
-    fn keeps(&self, key: &Key) -> bool {
+    fn is_retained(&self, key: &Key) -> bool {
         self.locations
             .get(key)
             .is_some_and(|location| location.segment >= self.first_kept_segment)
@@ -341,10 +321,15 @@ mod tests {
                 record: Vec::new(),
             };
             archive.append_once((BLOCK_KIND, 1, Hash::ZERO), || encode(&body).into());
-            assert!(archive.keeps_block(1, Hash::ZERO).await);
+            assert!(archive.is_block_retained(1, Hash::ZERO).await);
             archive.start_pruning(store.current_segment());
-            assert!(archive.index.lock().keeps(&(BLOCK_KIND, 1, Hash::ZERO)));
-            assert!(!archive.keeps_block(1, Hash::ZERO).await);
+            assert!(
+                archive
+                    .index
+                    .lock()
+                    .is_retained(&(BLOCK_KIND, 1, Hash::ZERO))
+            );
+            assert!(!archive.is_block_retained(1, Hash::ZERO).await);
         });
     }
 }

@@ -1,4 +1,4 @@
-//! Reading final blocks from memory, the log or peers, and re-planning them.
+//! Reading final blocks and their batches from memory, the log or peers.
 
 use std::{
     collections::VecDeque,
@@ -9,74 +9,54 @@ use std::{
     time::Duration,
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use rubicon_engine::{
-    Block, BlockError, InboundQueue, InboundSlice, MissingInput, PlanError, Segment,
-};
-use rubicon_ledger::{Payments, PaymentsEngine};
+use rubicon_engine::{Application, Block, Engine, EngineOf};
 use rubicon_master::{CertifiedHeader, compute_quorum};
 use rubicon_runtime::Priority;
-use rubicon_types::{Hash, Header, NodeId, ProcessingPosition};
+use rubicon_shard::{Finality, MAX_BLOCK_BATCHES};
+use rubicon_store::{Location, RecordKey};
+use rubicon_types::{Hash, NodeId, ShardId};
 
 use crate::{
-    Duty,
+    archive::Archive,
     batch::Batch,
-    chain::PreparedBlock,
-    protocol::{BlockResponse, Request},
-    segments::{Selection, list_uncounted, merge_segment},
-    shard::Shard,
-    slices,
+    context::ShardContext,
+    prepared_block::PreparedBlock,
+    process::Process,
+    protocol::{BlockResponse, ProvenSlice, Request},
 };
 
 /// How long to look for an old master block or an old block's slices.
 pub(crate) const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long an old segment may take before asking whether it still exists. Longer than a tick.
-const PRUNING_CHECK_DELAY: Duration = Duration::from_millis(800);
 pub(crate) const BLOCK_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A collator's blocks are also read by admission and export; a verifier's only for their slices.
 const COLLATOR_RECENT_BLOCKS: usize = 8;
 const VERIFIER_RECENT_BLOCKS: usize = 2;
 const DECODED_BLOCKS: usize = 2;
 
-/// When and where a block became final.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Finality {
-    /// The master block that lists the block.
-    pub master_height: u64,
-    /// When the owner had the certificate, on its clock.
-    pub certified_at_ms: u64,
-    /// When this replica learned that the block is final; 0 if it was not following live.
-    pub finalized_at_ms: u64,
-    /// The number of signers in the certificate.
-    pub signer_count: u32,
-}
-
-impl Finality {
-    pub(crate) fn new(
-        master_height: u64,
-        certified: &CertifiedHeader,
-        finalized_at_ms: u64,
-    ) -> Self {
-        Self {
-            master_height,
-            certified_at_ms: certified.certified_at_ms,
-            finalized_at_ms,
-            signer_count: certified.certificate.signers().iter().count() as u32,
-        }
+pub(crate) fn create_finality(
+    master_height: u64,
+    certified: &CertifiedHeader,
+    finalized_at_ms: u64,
+) -> Finality {
+    Finality {
+        master_height,
+        certified_at_ms: certified.certified_at_ms,
+        finalized_at_ms,
+        signer_count: certified.certificate.signers().iter().count() as u32,
     }
 }
 
 /// A block that the master chain has made final.
-pub struct FinalBlock {
+pub struct FinalBlock<A: Application> {
     /// The block.
-    pub block: Arc<Block<Payments>>,
+    pub block: Arc<Block<A::Executor>>,
     /// When and where it became final.
     pub finality: Finality,
 }
 
-impl FinalBlock {
-    pub(crate) fn new(prepared: &PreparedBlock, finality: Finality) -> Arc<Self> {
+impl<A: Application> FinalBlock<A> {
+    pub(crate) fn new(prepared: &PreparedBlock<A>, finality: Finality) -> Arc<Self> {
         Arc::new(Self {
             block: prepared.block.clone(),
             finality,
@@ -98,14 +78,28 @@ pub enum ReadError {
     Inconsistent(String),
 }
 
-#[derive(Default)]
-pub(crate) struct BlockCache {
-    recent: Mutex<VecDeque<Arc<FinalBlock>>>,
+/// One shard's blocks.
+pub(crate) struct BlockStore<A: Application> {
+    context: ShardContext,
+    pub engine: EngineOf<A>,
+    pub archive: Archive,
+    recent: Mutex<VecDeque<Arc<FinalBlock<A>>>>,
     /// The last blocks read from the log. The lock makes the readers of one block's slices decode it once.
-    decoded: tokio::sync::Mutex<VecDeque<Arc<FinalBlock>>>,
+    decoded: tokio::sync::Mutex<VecDeque<Arc<FinalBlock<A>>>>,
 }
 
-fn find_block(blocks: &VecDeque<Arc<FinalBlock>>, height: u64) -> Option<Arc<FinalBlock>> {
+impl<A: Application> std::ops::Deref for BlockStore<A> {
+    type Target = ShardContext;
+
+    fn deref(&self) -> &ShardContext {
+        &self.context
+    }
+}
+
+fn find_block<A: Application>(
+    blocks: &VecDeque<Arc<FinalBlock<A>>>,
+    height: u64,
+) -> Option<Arc<FinalBlock<A>>> {
     blocks
         .iter()
         .rev()
@@ -113,45 +107,66 @@ fn find_block(blocks: &VecDeque<Arc<FinalBlock>>, height: u64) -> Option<Arc<Fin
         .cloned()
 }
 
-fn push_block(
-    blocks: &mut VecDeque<Arc<FinalBlock>>,
-    block: Arc<FinalBlock>,
+fn push_block<A: Application>(
+    blocks: &mut VecDeque<Arc<FinalBlock<A>>>,
+    block: Arc<FinalBlock<A>>,
     capacity: usize,
-) -> Option<Arc<FinalBlock>> {
+) -> Option<Arc<FinalBlock<A>>> {
     blocks.push_back(block);
     (blocks.len() > capacity)
         .then(|| blocks.pop_front())
         .flatten()
 }
 
-impl Shard {
-    pub fn cache_recent_block(&self, block: Arc<FinalBlock>) {
-        let capacity = match self.process.duty {
-            Duty::Collator { .. } => COLLATOR_RECENT_BLOCKS,
-            Duty::Verifier { .. } => VERIFIER_RECENT_BLOCKS,
+impl<A: Application> BlockStore<A> {
+    pub fn new(
+        application: &A,
+        process: Arc<Process>,
+        id: ShardId,
+        records: &[(RecordKey, Location)],
+    ) -> Self {
+        let config = &process.epoch.config;
+        Self {
+            engine: Engine::new(application.create_executor(config), id, config),
+            archive: Archive::new(process.store.clone(), id, records),
+            recent: Mutex::default(),
+            decoded: Default::default(),
+            context: ShardContext::new(process, id),
+        }
+    }
+
+    pub fn cache_recent_block(&self, block: Arc<FinalBlock<A>>) {
+        let capacity = match self.process.is_verifier() {
+            false => COLLATOR_RECENT_BLOCKS,
+            true => VERIFIER_RECENT_BLOCKS,
         };
         // Freed after the lock is released.
-        let _evicted = push_block(&mut self.blocks.recent.lock(), block, capacity);
+        let _evicted = push_block(&mut self.recent.lock(), block, capacity);
         // A decoded block holds its whole diff, which must not stay after its readers have finished.
-        let _expired =
-            (self.blocks.decoded.try_lock().ok()).and_then(|mut decoded| decoded.pop_front());
+        let _expired = (self.decoded.try_lock().ok()).and_then(|mut decoded| decoded.pop_front());
     }
 
-    pub fn get_recent_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
-        find_block(&self.blocks.recent.lock(), height)
+    pub fn get_recent_block(&self, height: u64) -> Option<Arc<FinalBlock<A>>> {
+        find_block(&self.recent.lock(), height)
     }
 
-    /// Returns the final block at `height` from memory or the log.
-    pub async fn read_local_block(self: &Arc<Self>, height: u64) -> Option<Arc<FinalBlock>> {
+    /// Returns the final block at `height` from memory or the log. Only readers that are behind
+    /// need the log, so it is decoded at background priority.
+    pub async fn read_local_block(self: &Arc<Self>, height: u64) -> Option<Arc<FinalBlock<A>>> {
         if let Some(block) = self.get_recent_block(height) {
             return Some(block);
         }
-        let mut decoded = self.blocks.decoded.lock().await;
+        let mut decoded = self.decoded.lock().await;
         if let Some(block) = find_block(&decoded, height) {
             return Some(block);
         }
         let (hash, finality) = self.archive.read_finality(height).await?;
-        let block = FinalBlock::new(&*self.read_stored_block(height, hash).await?, finality);
+        let block = FinalBlock::new(
+            &self
+                .read_stored_block(Priority::Background, height, hash)
+                .await?,
+            finality,
+        );
         push_block(&mut decoded, block.clone(), DECODED_BLOCKS);
         Some(block)
     }
@@ -159,14 +174,16 @@ impl Shard {
     /// Returns the block `hash` from the log, whether it is final or not.
     pub async fn read_stored_block(
         self: &Arc<Self>,
+        priority: Priority,
         height: u64,
         hash: Hash,
-    ) -> Option<Arc<PreparedBlock>> {
+    ) -> Option<PreparedBlock<A>> {
         let (record, batches) = self
             .archive
             .read_block(&self.process.chain_id, height, hash)
             .await?;
-        self.decode_block(hash, record, batches, None).await
+        self.decode_block(priority, hash, record, batches, None)
+            .await
     }
 
     /// Fetches the final block at `height` from `peer`, and checks it against the master chain.
@@ -176,9 +193,11 @@ impl Shard {
         peer: NodeId,
         height: u64,
         known: Option<(Hash, Finality)>,
-    ) -> Option<(Arc<PreparedBlock>, Finality)> {
+        known_batches: &[Arc<Batch<A>>],
+    ) -> Option<(PreparedBlock<A>, Finality)> {
         let response: BlockResponse = self
             .process
+            .peers
             .request_from(
                 peer,
                 &Request::Block {
@@ -195,14 +214,16 @@ impl Shard {
                     .await?;
                 (
                     certified.header.hash(),
-                    Finality::new(response.master_height, &certified, 0),
+                    create_finality(response.master_height, &certified, 0),
                 )
             }
         };
         let body = response.body;
-        let batches = self.collect_batches(&body.batch_hashes, Some(peer)).await?;
+        let batches = self
+            .collect_batches(&body.batch_hashes, known_batches, peer)
+            .await?;
         let prepared = self
-            .decode_block(hash, body.record, batches, Some(peer))
+            .decode_block(self.get_priority(), hash, body.record, batches, Some(peer))
             .await?;
         Some((prepared, finality))
     }
@@ -213,8 +234,11 @@ impl Shard {
         fetch: impl Fn(NodeId) -> F,
     ) -> Option<T> {
         self.process
+            .peers
             .fetch_hedged(
-                self.process.rank_providers(&self.peers.providers),
+                self.process
+                    .peers
+                    .rank_providers(&self.get_holders().providers),
                 BLOCK_HEDGE_DELAY,
                 fetch,
             )
@@ -238,161 +262,113 @@ impl Shard {
         master_block.block.headers.iter().find(is_match).cloned()
     }
 
+    /// Returns the final block at `height`, which must not be above the shard's final height.
+    pub async fn read_final_block(
+        self: &Arc<Self>,
+        height: u64,
+    ) -> Result<Arc<FinalBlock<A>>, ReadError> {
+        if let Some(block) = self.read_local_block(height).await {
+            return Ok(block);
+        }
+        let lacking_count = AtomicUsize::new(0);
+        let fetch = async |peer| {
+            let fetched = self.fetch_block_from(peer, height, None, &[]).await;
+            if self.get_holders().verifiers.contains_key(&peer)
+                && self.process.network.is_reachable(peer)
+            {
+                lacking_count.fetch_add(1, Ordering::Relaxed);
+            }
+            fetched
+        };
+        if let Some((prepared, finality)) = self.fetch_from_providers(&fetch).await {
+            return Ok(FinalBlock::new(&prepared, finality));
+        }
+        // An indexer makes a permanent gap of a pruned block, so an outage must not look like one.
+        match lacking_count.into_inner() >= compute_quorum(self.get_holders().verifiers.len()) {
+            true => Err(ReadError::Pruned),
+            false => Err(ReadError::Unavailable),
+        }
+    }
+
+    /// Returns the slice for `destination` of this shard's final block at `height`.
+    pub async fn read_outgoing_slice(
+        self: &Arc<Self>,
+        height: u64,
+        destination: ShardId,
+    ) -> Option<ProvenSlice> {
+        if let Some(slice) = self.archive.read_slice(height, destination).await {
+            return Some(slice);
+        }
+        ProvenSlice::from_diff(
+            &self.read_local_block(height).await?.block.diff,
+            destination,
+        )
+    }
+
+    /// Returns the batches `hashes` in order, from `known`, the log or `peer`. Returns `None` if one is
+    /// unavailable, or if they exceed the number or size of one block's batches.
+    pub async fn collect_batches(
+        &self,
+        hashes: &[Hash],
+        known: &[Arc<Batch<A>>],
+        peer: NodeId,
+    ) -> Option<Vec<Arc<Batch<A>>>> {
+        if hashes.len() > MAX_BLOCK_BATCHES {
+            return None;
+        }
+        let decode_batch = |bytes| Batch::decode(&self.process.chain_id, bytes).ok();
+        let mut remaining_bytes = self.process.epoch.config.limits.max_external_bytes;
+        let (mut batches, mut missing) = (Vec::new(), Vec::new());
+        for hash in hashes {
+            let batch = match known.iter().find(|batch| batch.hash == *hash) {
+                Some(batch) => Some(batch.clone()),
+                None => self
+                    .archive
+                    .read_encoded_batch(hash)
+                    .await
+                    .and_then(decode_batch),
+            };
+            match &batch {
+                Some(batch) => {
+                    remaining_bytes = remaining_bytes.checked_sub(batch.bytes.len() as u64)?
+                }
+                None => missing.push(*hash),
+            }
+            batches.push(batch);
+        }
+        let mut fetched: Vec<Vec<u8>> = Vec::new();
+        if !missing.is_empty() {
+            metrics::counter!("rubicon_batches_fetched_total").increment(missing.len() as u64);
+            let request = Request::Batches {
+                shard: self.id,
+                hashes: missing,
+            };
+            fetched = self.process.peers.request_from(peer, &request).await?;
+        }
+        let mut fetched = fetched.into_iter();
+        let fill_gap = |(batch, hash): (Option<_>, &Hash)| {
+            batch.or_else(|| {
+                decode_batch(fetched.next()?.into()).filter(|batch| batch.hash == *hash)
+            })
+        };
+        batches.into_iter().zip(hashes).map(fill_gap).collect()
+    }
+
     async fn decode_block(
         self: &Arc<Self>,
+        priority: Priority,
         hash: Hash,
         record: Vec<u8>,
-        batches: Vec<Arc<Batch>>,
+        batches: Vec<Arc<Batch<A>>>,
         peer: Option<NodeId>,
-    ) -> Option<Arc<PreparedBlock>> {
+    ) -> Option<PreparedBlock<A>> {
         let shard = self.clone();
         let decode = move || PreparedBlock::decode(&shard.engine, hash, record, batches);
-        let result = self
-            .process
-            .runtime
-            .compute(Priority::Critical, decode)
-            .await;
+        let result = self.process.runtime.compute(priority, decode).await;
         result
             .inspect_err(
                 |error| tracing::warn!(shard = self.id.0, ?peer, %error, "refused a block record"),
             )
             .ok()
-    }
-}
-
-/// Returns the final block at `height`, which must not be above the shard's final height.
-pub(crate) async fn read_final_block(
-    shard: &Arc<Shard>,
-    height: u64,
-) -> Result<Arc<FinalBlock>, ReadError> {
-    if let Some(block) = shard.read_local_block(height).await {
-        return Ok(block);
-    }
-    let lacking_count = AtomicUsize::new(0);
-    let fetch = async |peer| {
-        let fetched = shard.fetch_block_from(peer, height, None).await;
-        if shard.peers.verifiers.contains_key(&peer) && shard.process.network.is_reachable(peer) {
-            lacking_count.fetch_add(1, Ordering::Relaxed);
-        }
-        fetched
-    };
-    if let Some((prepared, finality)) = shard.fetch_from_providers(&fetch).await {
-        return Ok(FinalBlock::new(&prepared, finality));
-    }
-    // An indexer makes a permanent gap of a pruned block, so an outage must not look like one.
-    match lacking_count.into_inner() >= compute_quorum(shard.peers.verifiers.len()) {
-        true => Err(ReadError::Pruned),
-        false => Err(ReadError::Unavailable),
-    }
-}
-
-/// A function of the parent's header and position, a block and its inbound queue.
-type Replan<T> = fn(
-    &PaymentsEngine,
-    &Header,
-    &ProcessingPosition,
-    &Block<Payments>,
-    &InboundQueue,
-) -> Result<T, BlockError>;
-
-/// Calls `replan` with the final block at `height`, its parent and the segments that its plan reads.
-pub(crate) async fn replan_block<T: Send + 'static>(
-    shard: &Arc<Shard>,
-    height: u64,
-    priority: Priority,
-    replan: Replan<T>,
-) -> Result<(Arc<FinalBlock>, T), ReadError> {
-    let parent = Arc::new(match height.checked_sub(1).ok_or(ReadError::Pruned)? {
-        0 => (
-            shard.process.genesis.get_header(shard.id),
-            ProcessingPosition::default(),
-        ),
-        parent_height => {
-            let parent = read_final_block(shard, parent_height).await?;
-            (parent.block.header.clone(), parent.block.position.clone())
-        }
-    });
-    let final_block = read_final_block(shard, height).await?;
-    let runtime = &shard.process.runtime;
-    let mut queue = shard.inbound.get_view().queue;
-    loop {
-        let arguments = (
-            shard.clone(),
-            parent.clone(),
-            final_block.clone(),
-            queue.clone(),
-        );
-        let job = move || {
-            let (shard, parent, final_block, queue) = arguments;
-            replan(
-                &shard.engine,
-                &parent.0,
-                &parent.1,
-                &final_block.block,
-                &queue,
-            )
-        };
-        let error = match runtime.compute(priority, job).await {
-            Ok(value) => return Ok((final_block, value)),
-            Err(error) => error,
-        };
-        let BlockError::Plan(PlanError::Missing(input)) = error else {
-            return Err(ReadError::Inconsistent(error.to_string()));
-        };
-        let master_height = input.get_master_height();
-        let known = queue.get(master_height).cloned().unwrap_or_default();
-        let selection = select_slices(input, &known, parent.0.master_ref);
-        let mut segment = load_old_segment(shard, master_height, &selection).await?;
-        if let MissingInput::SliceLength(_) = input {
-            segment
-                .slices
-                .iter_mut()
-                .for_each(InboundSlice::drop_messages);
-        }
-        merge_segment(&mut segment, &known);
-        queue.insert(master_height, Arc::new(segment));
-    }
-}
-
-/// What to load for `input`. A segment that the parent block's queue already had is a backlog, of
-/// which one block reads little.
-fn select_slices(input: MissingInput, known: &Segment, parent_master_ref: u64) -> Selection {
-    match input {
-        MissingInput::Segment(height) if height > parent_master_ref => Selection::All,
-        MissingInput::Segment(_) => Selection::NONE,
-        MissingInput::SliceLength(_) => Selection::limit(known, list_uncounted(known)),
-        MissingInput::Slice(key) => {
-            let absent = known
-                .iterate_from(key)
-                .filter(|(_, inbound, _)| inbound.get_slice().is_none());
-            Selection::limit(known, absent.map(|(index, ..)| index))
-        }
-    }
-}
-
-/// Loads a segment that a final block has read. Its sources may have pruned it, although the block remains.
-async fn load_old_segment(
-    shard: &Arc<Shard>,
-    master_height: u64,
-    selection: &Selection,
-) -> Result<Segment, ReadError> {
-    let runtime = &shard.process.runtime;
-    let get_complete_height = || shard.inbound.get_view().complete_master_height;
-    let is_pruned = async {
-        let complete_height = get_complete_height();
-        runtime.sleep(PRUNING_CHECK_DELAY).await;
-        // While new segments do not arrive either, the cause may be an outage.
-        get_complete_height() > complete_height
-            && master_height
-                < shard.read_master_entry(|entry| entry.header.retain_from_master_height)
-            && slices::check_segment(shard, master_height).await.is_none()
-    };
-    // No new block waits for this load, so it reports no slice as missing.
-    let load = slices::load_segment(shard, master_height, selection, drop);
-    tokio::select! {
-        biased;
-        Some(segment) = runtime.timeout(HISTORY_TIMEOUT, load) => Ok(segment),
-        true = is_pruned => Err(ReadError::Pruned),
-        else => Err(ReadError::Unavailable),
     }
 }

@@ -1,250 +1,196 @@
-//! A shard's state with its stack of unfinalized blocks, and the three ways to change it: build a
-//! proposal, make a block final, and install a snapshot.
+//! A shard's state with its unfinalized blocks, and the jobs that change it.
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rubicon_engine::{Block, BlockInputs, BuildError, InboundQueue};
-use rubicon_ledger::{Payments, PaymentsEngine, PaymentsState};
-use rubicon_runtime::Priority;
-use rubicon_types::{Hash, MAX_UNFINALIZED_BLOCKS};
+use parking_lot::Mutex;
+use rubicon_engine::{Application, BuildError, QueueInputs, ShardState};
+use rubicon_shard::{BuildJob, BuildStep, FinalTip, Finality, record_block_phase};
+use rubicon_types::Header;
+use tokio::sync::{RwLock, watch};
 
 use crate::{
-    FinalBlock, Finality,
-    batch::{Batch, concatenate_payments},
-    protocol::{BlockBody, Proposal},
-    shard::Shard,
+    batch::Batch,
+    blocks::{BlockStore, FinalBlock},
+    inbound::Inbound,
+    prepared_block::PreparedBlock,
 };
 
 /// What one block adds to the cost of a restart, in messages.
 const BLOCK_REPLAY_COST: u64 = 100;
 
-/// A block in memory, with the batches that hold its externals.
-pub(crate) struct PreparedBlock {
-    pub block: Arc<Block<Payments>>,
-    pub hash: Hash,
-    pub batches: Vec<Arc<Batch>>,
-}
-
-impl PreparedBlock {
-    fn new(block: Block<Payments>, batches: Vec<Arc<Batch>>) -> Arc<Self> {
-        Arc::new(Self {
-            hash: block.header.hash(),
-            block: Arc::new(block),
-            batches,
-        })
-    }
-
-    /// Decodes a commit record, and checks it and `batches` against the header with `hash`.
-    pub fn decode(
-        engine: &PaymentsEngine,
-        hash: Hash,
-        record: Vec<u8>,
-        batches: Vec<Arc<Batch>>,
-    ) -> Result<Arc<Self>, String> {
-        let block = engine
-            .decode_block(record.into(), concatenate_payments(&batches))
-            .map_err(|error| error.to_string())?;
-        let prepared = Self::new(block, batches);
-        if prepared.hash != hash {
-            return Err(format!("block hash is {}; expected {hash}", prepared.hash));
-        }
-        Ok(prepared)
-    }
-
-    pub fn to_body(&self) -> BlockBody {
-        BlockBody {
-            batch_hashes: self.batches.iter().map(|batch| batch.hash).collect(),
-            record: self.block.record.to_vec(),
-        }
-    }
-}
-
-/// Why a proposal was not built.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum ProposalError {
-    #[error("the shard is already final at height {0}")]
-    AlreadyFinal(u64),
-    #[error(
-        "the parent block is unknown, or more than {MAX_UNFINALIZED_BLOCKS} blocks are unfinalized"
-    )]
-    ParentUnavailable,
-    #[error(transparent)]
-    Build(#[from] BuildError),
-}
-
 /// A shard's state and the unfinalized blocks on top of it.
-pub struct Chain {
-    pub(crate) state: PaymentsState,
+pub struct Chain<A: Application> {
+    pub(crate) state: ShardState<A::Executor>,
     /// The master block that made the state's final block final.
     pub(crate) final_master_height: u64,
     /// The blocks of the state's unfinalized stack, oldest first.
-    pending: VecDeque<Arc<PreparedBlock>>,
+    pending: VecDeque<PreparedBlock<A>>,
+    /// The batches that the state's open block has executed.
+    open_batches: Vec<Arc<Batch<A>>>,
+    /// The time that the open block's jobs have taken.
+    build_time_us: u64,
 }
 
-impl Chain {
-    pub(crate) fn new(state: PaymentsState, final_master_height: u64) -> Self {
+impl<A: Application> Chain<A> {
+    pub(crate) fn new(state: ShardState<A::Executor>, final_master_height: u64) -> Self {
         Self {
             state,
             final_master_height,
             pending: VecDeque::new(),
+            open_batches: Vec::new(),
+            build_time_us: 0,
         }
     }
 
-    pub(crate) fn find_pending(&self, hash: Hash) -> Option<Arc<PreparedBlock>> {
-        self.pending
-            .iter()
-            .find(|prepared| prepared.hash == hash)
-            .cloned()
-    }
-
-    /// Drops unfinalized blocks until `depth` remain.
+    /// Undoes the open block, and unfinalized blocks until `depth` remain.
     fn truncate(&mut self, depth: usize) {
+        self.state.abort_block();
+        (self.open_batches, self.build_time_us) = (Vec::new(), 0);
         while self.pending.len() > depth {
             self.pending.pop_back();
             self.state.revert_tip();
         }
     }
-
-    /// Drops the unfinalized blocks that do not lead to `proposal`'s parent.
-    fn select_parent(&mut self, proposal: &Proposal) -> Result<(), ProposalError> {
-        let final_header = self.state.final_header();
-        let Some(depth) = proposal.height.checked_sub(final_header.height + 1) else {
-            return Err(ProposalError::AlreadyFinal(final_header.height));
-        };
-        let parent_hash = match depth {
-            0 => Some(final_header.hash()),
-            depth if depth < MAX_UNFINALIZED_BLOCKS as u64 => self
-                .pending
-                .get(depth as usize - 1)
-                .map(|parent| parent.hash),
-            _ => None,
-        };
-        if parent_hash != Some(proposal.parent_hash) {
-            return Err(ProposalError::ParentUnavailable);
-        }
-        self.truncate(depth as usize);
-        Ok(())
-    }
 }
 
-impl Shard {
-    /// Runs `update` on a compute thread with the chain locked. Dropping the future does not
-    /// interrupt it, so every change to the chain is atomic.
+/// A [`Chain`] that the driver changes, one job at a time, and that other tasks read.
+pub(crate) struct SharedChain<A: Application> {
+    pub blocks: Arc<BlockStore<A>>,
+    pub inbound: Arc<Inbound<A>>,
+    /// `None` until a snapshot is loaded.
+    pub lock: Arc<RwLock<Option<Chain<A>>>>,
+    /// Set once recovery has finished reading the log.
+    pub is_recovered: watch::Sender<bool>,
+    /// Messages made final since the last snapshot, with a charge for each block.
+    pub replay_cost: Mutex<u64>,
+}
+
+impl<A: Application> SharedChain<A> {
+    pub fn new(inbound: Arc<Inbound<A>>) -> Self {
+        Self {
+            blocks: inbound.loader.shard.clone(),
+            inbound,
+            lock: Arc::default(),
+            is_recovered: watch::Sender::new(false),
+            replay_cost: Mutex::new(0),
+        }
+    }
+
+    /// Runs `update` on a compute thread with the chain locked.
     async fn update_chain<R: Send + 'static>(
         self: &Arc<Self>,
-        update: impl FnOnce(&Shard, &mut Option<Chain>) -> R + Send + 'static,
+        update: impl FnOnce(&Self, &mut Option<Chain<A>>) -> R + Send + 'static,
     ) -> R {
-        let (shard, mut guard) = (self.clone(), self.chain.clone().write_owned().await);
-        // Nobody waits for a synced standby, so it yields the cores to owners and verifiers.
-        let priority = if self.is_standby() {
-            Priority::Background
-        } else {
-            Priority::Critical
-        };
-        self.process
-            .runtime
-            .compute(priority, move || update(&shard, &mut guard))
+        let (shared, mut guard) = (self.clone(), self.lock.clone().write_owned().await);
+        let (runtime, priority) = (&self.blocks.process.runtime, self.blocks.get_priority());
+        runtime
+            .compute(priority, move || update(&shared, &mut guard))
             .await
     }
 
-    /// Reads the chain, which must have been loaded.
-    pub async fn read_chain<R>(&self, read: impl FnOnce(&Chain) -> R) -> R {
-        read(
-            self.chain
-                .read()
-                .await
-                .as_ref()
-                .expect("tasks start after recovery"),
-        )
-    }
-
-    /// Builds `proposal` on its parent. Owners, standbys and verifiers all come through here.
-    pub async fn build_proposal(
+    /// Executes `job`. If it finishes the block, appends that to the log and returns its header.
+    pub async fn run_build(
         self: &Arc<Self>,
-        proposal: Arc<Proposal>,
-        batches: Vec<Arc<Batch>>,
-        queue: InboundQueue,
-    ) -> Result<Arc<PreparedBlock>, ProposalError> {
-        let metered_build = self.start_metered_build(&batches);
-        self.update_chain(move |shard, chain| {
-            let chain = chain.as_mut().expect("tasks start after recovery");
-            chain.select_parent(&proposal)?;
-            let started_at_us = shard.process.runtime.monotonic_us();
-            let inputs = BlockInputs::new(
-                proposal.chain_time_ms,
-                proposal.master_ref,
-                concatenate_payments(&batches),
-            );
-            let block = shard.engine.build_block(
-                &mut chain.state,
-                &inputs,
-                &queue,
-                shard.process.slot_pool.as_deref(),
-            )?;
-            metrics::histogram!("rubicon_block_build_seconds")
-                .record((shard.process.runtime.monotonic_us() - started_at_us) as f64 / 1e6);
-            if let Some(build) = metered_build {
-                build.finish(&block.header);
-            }
-            let prepared = PreparedBlock::new(block, batches);
-            chain.pending.push_back(prepared.clone());
-            Ok(prepared)
-        })
-        .await
+        job: BuildJob<Batch<A>>,
+    ) -> Result<Option<Arc<Header>>, BuildError> {
+        self.update_chain(|shared, chain| shared.execute_job(get_loaded(chain), job))
+            .await
     }
 
-    /// Drops the unfinalized block `hash` and its descendants.
-    pub async fn revert_block(self: &Arc<Self>, hash: Hash) {
-        self.update_chain(move |_, chain| {
-            let chain = chain.as_mut().expect("tasks start after recovery");
-            if let Some(depth) = chain
-                .pending
-                .iter()
-                .position(|prepared| prepared.hash == hash)
-            {
-                chain.truncate(depth);
-            }
-        })
-        .await;
-    }
-
-    /// Makes the child of the final block final. A block that was not built here is applied from
-    /// its commit record, without execution; that fails if the record does not match its header.
-    pub async fn finalize_block(
-        self: &Arc<Self>,
-        prepared: Arc<PreparedBlock>,
-        finality: Finality,
-    ) -> Result<(), String> {
-        self.update_chain(move |shard, chain| {
-            let chain = chain
-                .as_mut()
-                .expect("blocks are finalized after a snapshot is loaded");
-            let prepared = match chain
-                .pending
-                .pop_front_if(|oldest| oldest.hash == prepared.hash)
-            {
-                Some(oldest) => oldest,
-                None => {
-                    chain.truncate(0);
-                    shard
-                        .engine
-                        .apply_block(&mut chain.state, &prepared.block)
-                        .map_err(|error| error.to_string())?;
-                    prepared
+    fn execute_job(
+        &self,
+        chain: &mut Chain<A>,
+        job: BuildJob<Batch<A>>,
+    ) -> Result<Option<Arc<Header>>, BuildError> {
+        let (engine, process) = (&self.blocks.engine, &self.blocks.process);
+        let (pool, started_at_us) = (process.slot_pool.as_deref(), process.runtime.monotonic_us());
+        if let Some(start) = job.start {
+            chain.truncate(start.depth);
+            engine.start_block(&mut chain.state, start.chain_time_ms)?;
+        }
+        for step in job.steps {
+            match step {
+                BuildStep::Externals(batch) => {
+                    engine.add_externals(&mut chain.state, &batch.externals, pool)?;
+                    chain.open_batches.push(batch);
                 }
-            };
-            shard.finalize_oldest(chain, &finality);
-            shard.archive.store_final_block(&prepared, &finality);
-            shard.batches.remove_all(&prepared.batches);
-            shard.cache_recent_block(FinalBlock::new(&prepared, finality));
-            shard.publish_final_state(chain);
-            Ok(())
+                BuildStep::Queue(announcement, queue) => {
+                    let inputs = QueueInputs {
+                        master_ref: announcement.master_ref,
+                        work_budget: announcement.work_budget,
+                    };
+                    engine.add_queue(&mut chain.state, inputs, &queue, pool)?;
+                }
+            }
+        }
+        let block = (job.is_last).then(|| engine.finish_block(&mut chain.state, pool));
+        chain.build_time_us += process.runtime.monotonic_us() - started_at_us;
+        let Some(block) = block.transpose()? else {
+            return Ok(None);
+        };
+        metrics::histogram!("rubicon_block_build_seconds").record(chain.build_time_us as f64 / 1e6);
+        let header = Arc::new(block.header.clone());
+        let prepared = PreparedBlock::new(block, std::mem::take(&mut chain.open_batches));
+        self.blocks.archive.store_block(&prepared);
+        chain.pending.push_back(prepared);
+        Ok(Some(header))
+    }
+
+    /// Makes the oldest unfinalized block final. That executes nothing, so it needs no compute thread.
+    pub async fn finalize_block(&self, finality: Finality) -> FinalTip {
+        let mut guard = self.lock.write().await;
+        let chain = get_loaded(&mut guard);
+        let prepared = chain.pending.pop_front().expect("the block was built here");
+        self.commit_block(chain, &prepared, finality)
+    }
+
+    /// Undoes the unfinalized blocks, and applies the commit record of the final block's child.
+    pub async fn apply_block(
+        self: &Arc<Self>,
+        prepared: PreparedBlock<A>,
+        finality: Finality,
+    ) -> FinalTip {
+        self.update_chain(move |shared, chain| {
+            let chain = get_loaded(chain);
+            chain.truncate(0);
+            if let Err(error) = (shared.blocks.engine).apply_block(&mut chain.state, &prepared.block) {
+                let header = &prepared.block.header;
+                tracing::warn!(shard = header.shard.0, height = header.height, %error, "refused a block record");
+                return shared.publish_final_state(chain);
+            }
+            shared.commit_block(chain, &prepared, finality)
         })
         .await
+    }
+
+    /// Replaces the whole chain by a verified snapshot.
+    pub async fn install_chain(self: &Arc<Self>, new_chain: Chain<A>) -> FinalTip {
+        self.update_chain(move |shared, chain| shared.publish_final_state(chain.insert(new_chain)))
+            .await
+    }
+
+    fn commit_block(
+        &self,
+        chain: &mut Chain<A>,
+        prepared: &PreparedBlock<A>,
+        finality: Finality,
+    ) -> FinalTip {
+        self.finalize_oldest(chain, &finality);
+        self.blocks.archive.store_final_block(prepared, &finality);
+        self.blocks
+            .cache_recent_block(FinalBlock::new(prepared, finality));
+        if finality.finalized_at_ms > 0 {
+            record_block_phase(
+                "final",
+                prepared.block.header.chain_time_ms,
+                finality.finalized_at_ms,
+            );
+        }
+        self.publish_final_state(chain)
     }
 
     /// Makes the oldest block of the state's unfinalized stack final.
-    pub fn finalize_oldest(&self, chain: &mut Chain, finality: &Finality) {
+    pub fn finalize_oldest(&self, chain: &mut Chain<A>, finality: &Finality) {
         chain.state.finalize_oldest();
         chain.final_master_height = finality.master_height;
         let header = chain.state.final_header();
@@ -252,22 +198,28 @@ impl Shard {
             u64::from(header.external_count) + u64::from(header.internal_count) + BLOCK_REPLAY_COST;
     }
 
-    /// Replaces the whole chain by a verified snapshot.
-    pub async fn install_chain(self: &Arc<Self>, new_chain: Chain) {
-        self.update_chain(move |shard, chain| shard.publish_final_state(chain.insert(new_chain)))
-            .await;
-    }
-
-    fn publish_final_state(&self, chain: &Chain) {
+    fn publish_final_state(&self, chain: &Chain<A>) -> FinalTip {
         let header = chain.state.final_header();
         self.inbound
             .set_position(header, chain.state.final_position());
-        self.status.send_modify(|status| {
+        self.blocks.status.send_modify(|status| {
             status.has_state = true;
             status.final_height = header.height;
             status.final_master_height = chain.final_master_height;
             status.final_chain_time_ms = header.chain_time_ms;
         });
-        self.height_advanced.notify_waiters();
+        self.blocks.height_advanced.notify_waiters();
+        FinalTip {
+            height: header.height,
+            hash: header.hash(),
+            master_height: chain.final_master_height,
+            has_stored_child: self.blocks.archive.has_block_at(header.height + 1),
+        }
     }
+}
+
+fn get_loaded<A: Application>(chain: &mut Option<Chain<A>>) -> &mut Chain<A> {
+    chain
+        .as_mut()
+        .expect("blocks follow the loading of a state")
 }

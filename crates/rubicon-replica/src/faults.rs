@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use parking_lot::RwLock;
 use rubicon_types::{ShardId, ShardSet};
 
-use crate::process::Process;
+use crate::config::ReplicaConfig;
 
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -19,38 +20,48 @@ pub struct SliceFault {
     pub discards: bool,
 }
 
-/// Whether a delivery reaches the shard. Waits while the delivery is held.
-pub(crate) async fn pass_delivery(
-    process: &Process,
-    source: ShardId,
-    destination: ShardId,
-    master_height: u64,
-) -> bool {
-    // `None` if no fault applies, and otherwise whether any of them discards.
-    let find_effect = || {
-        (process.slice_faults.borrow().iter())
-            .filter(|fault| {
-                fault.destinations.contains(destination) && fault.sources.contains(source)
-            })
-            .map(|fault| fault.discards)
-            .max()
-    };
-    match find_effect() {
-        None => true,
-        Some(true) => false,
-        Some(false) => {
-            // Polling releases concurrent deliveries in a reproducible order; a `watch` would not.
-            while find_effect().is_some() {
-                process.runtime.sleep(RELEASE_POLL_INTERVAL).await;
+#[derive(Default)]
+pub(crate) struct SliceFaults(RwLock<Vec<SliceFault>>);
+
+impl SliceFaults {
+    pub fn replace(&self, faults: Vec<SliceFault>) {
+        *self.0.write() = faults;
+    }
+
+    /// Whether a delivery reaches the shard. Waits while the delivery is held.
+    pub async fn pass_delivery(
+        &self,
+        process: &ReplicaConfig,
+        source: ShardId,
+        destination: ShardId,
+        master_height: u64,
+    ) -> bool {
+        // `None` if no fault applies, and otherwise whether any of them discards.
+        let find_effect = || {
+            (self.0.read().iter())
+                .filter(|fault| {
+                    fault.destinations.contains(destination) && fault.sources.contains(source)
+                })
+                .map(|fault| fault.discards)
+                .max()
+        };
+        match find_effect() {
+            None => true,
+            Some(true) => false,
+            Some(false) => {
+                // Polling releases concurrent deliveries in a reproducible order; a `watch` would not.
+                while find_effect().is_some() {
+                    process.runtime.sleep(RELEASE_POLL_INTERVAL).await;
+                }
+                let age = process
+                    .master
+                    .watch_state()
+                    .borrow()
+                    .height
+                    .saturating_sub(master_height);
+                process.runtime.sleep(Duration::from_millis(age)).await;
+                true
             }
-            let age = process
-                .master
-                .watch_state()
-                .borrow()
-                .height
-                .saturating_sub(master_height);
-            process.runtime.sleep(Duration::from_millis(age)).await;
-            true
         }
     }
 }

@@ -1,18 +1,16 @@
-//! Shard replicas: the part of a collator or verifier process that builds, signs and keeps blocks.
+//! The drivers of a process's shard replicas: they give `rubicon-shard`'s state machine its
+//! network, disk, threads and clock.
 //!
-//! Every replica of a shard runs the same tasks over one `Shard`, and differs only in its [`Duty`]:
+//! Each shard has three tasks:
 //!
 //! | Module | Task |
 //! |---|---|
-//! | `owner` | While the master chain names this collator: streams batches, proposes at each tick, collects votes |
-//! | `verifier` | Builds the owner's proposals; a validator also checks signatures, syncs and votes |
-//! | `finality` | Makes blocks final in master chain order, fetching those that it did not build |
+//! | `driver` | Runs the state machine, and its actions in `chain`, `fetch`, `signatures`, `snapshot` and `recovery` |
 //! | `inbound` | Loads the slices that master blocks release to this shard |
 //! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments |
 //!
-//! `router` feeds them from the network, and `server` answers peers' requests. `flow_control` and
-//! `capacity` slow an owner to what its verifiers can check and execute. `archival` serves archivers
-//! and indexers, and keeps what is not archived yet.
+//! `router` feeds the drivers from the network, and `server` answers peers' requests. `archival`
+//! serves archivers and indexers, and keeps what is not archived yet.
 //!
 //! All I/O and time go through `Runtime`, `Network` and `Store`, so the same code runs in the seeded
 //! simulator.
@@ -21,37 +19,43 @@ mod archival;
 mod archive;
 mod batch;
 mod blocks;
-mod capacity;
 mod chain;
+mod config;
+mod context;
+mod driver;
 mod faults;
-mod finality;
-mod flow_control;
+mod fetch;
 mod handle;
 mod inbound;
 mod offline;
-mod owner;
 mod peers;
+mod pool;
+mod prepared_block;
 mod process;
-mod proposals;
 pub mod protocol;
 mod recovery;
+mod replan;
 mod replay;
+mod replicas;
 mod retention;
 mod router;
 mod segments;
 mod server;
-mod shard;
 mod signatures;
 mod slices;
 mod snapshot;
-mod verifier;
-mod work;
 
-pub use batch::{FLUSH_OFFSETS_MS, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
-pub use blocks::{FinalBlock, Finality, ReadError};
+pub use batch::{MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
+pub use blocks::{FinalBlock, ReadError};
+pub use config::{GenesisStateLoader, ReplicaConfig, ReplicaRole};
+pub use context::ShardStatus;
 pub use faults::SliceFault;
-pub use handle::{MissingSlice, ShardHandle, ShardStatus, StateGuard};
+pub use handle::{ShardHandle, StateGuard};
 pub use inbound::DEFAULT_INBOUND_CACHE_BYTES;
 pub use offline::ShardStore;
-pub use process::{Duty, GenesisStateLoader, ReplicaConfig, Replicas};
 pub use replay::{ReplayError, ReplayReport, StoredChain};
+pub use replicas::Replicas;
+pub use rubicon_shard::{Finality, MissingSlice};
+
+/// When in the tick admission releases payments: just before the owner's flushes.
+pub const FLUSH_OFFSETS_MS: [u64; 3] = [200, 380, 520];

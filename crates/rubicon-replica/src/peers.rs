@@ -5,11 +5,12 @@ use std::{collections::BTreeMap, time::Duration};
 use borsh::BorshDeserialize;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use rubicon_network::RequestError;
-use rubicon_types::{Hash, NodeId, Role, ShardId, decode, encode};
+use rubicon_network::{Network, RequestError};
+use rubicon_runtime::Runtime;
+use rubicon_types::{Hash, NodeId, Role, ShardId, ShardSet, decode, encode};
 
 use crate::{
-    process::Process,
+    config::ReplicaConfig,
     protocol::{REQUEST_CHANNEL, Request},
 };
 
@@ -34,7 +35,7 @@ pub(crate) struct ShardPeers {
 }
 
 impl ShardPeers {
-    pub fn new(process: &crate::ReplicaConfig, shard: ShardId) -> Self {
+    fn new(process: &ReplicaConfig, shard: ShardId) -> Self {
         let (topology, local_id) = (&process.topology, process.network.local_id());
         let find_collator = |&index: &u16| Some((topology.find_collator(index)?, index));
         let collators: Vec<_> = process.epoch.config.shards[shard.index()]
@@ -72,9 +73,15 @@ impl ShardPeers {
     }
 }
 
-/// Peers that recently failed to deliver in time.
-#[derive(Default)]
-pub(crate) struct Suspects(Mutex<BTreeMap<NodeId, Suspicion>>);
+/// The holders of every shard, and how they have answered this process.
+pub(crate) struct Peers {
+    runtime: Runtime,
+    network: Network,
+    /// Indexed by shard.
+    shards: Vec<ShardPeers>,
+    /// Peers that recently failed to deliver in time.
+    suspects: Mutex<BTreeMap<NodeId, Suspicion>>,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Suspicion {
@@ -82,14 +89,31 @@ struct Suspicion {
     expires_at_ms: u64,
 }
 
-impl Process {
+impl Peers {
+    pub fn new(config: &ReplicaConfig) -> Self {
+        let shards = ShardSet::all(config.genesis.shard_count());
+        Self {
+            runtime: config.runtime.clone(),
+            network: config.network.clone(),
+            shards: shards
+                .iter()
+                .map(|shard| ShardPeers::new(config, shard))
+                .collect(),
+            suspects: Mutex::default(),
+        }
+    }
+
+    pub fn get_holders(&self, shard: ShardId) -> &ShardPeers {
+        &self.shards[shard.index()]
+    }
+
     /// Moves `peer` to the end of the provider order for a while.
     pub fn suspect_peer(&self, peer: NodeId) {
         self.suspect_peer_for(peer, SUSPECT_DURATION_MS);
     }
 
     fn suspect_peer_for(&self, peer: NodeId, duration_ms: u64) {
-        let (now_ms, mut suspects) = (self.runtime.now_ms(), self.suspects.0.lock());
+        let (now_ms, mut suspects) = (self.runtime.now_ms(), self.suspects.lock());
         let suspicion = suspects.entry(peer).or_default();
         suspicion.failed_at_ms = now_ms;
         suspicion.expires_at_ms = suspicion.expires_at_ms.max(now_ms + duration_ms);
@@ -114,7 +138,7 @@ impl Process {
     }
 
     fn get_suspicion(&self, peer: NodeId) -> (bool, Option<u64>) {
-        let suspicion = self.suspects.0.lock().get(&peer).copied();
+        let suspicion = self.suspects.lock().get(&peer).copied();
         let recent_failure_ms = suspicion
             .filter(|suspicion| self.runtime.now_ms() < suspicion.expires_at_ms)
             .map(|suspicion| suspicion.failed_at_ms);

@@ -1,18 +1,18 @@
-//! The messages that replicas exchange. All are Borsh-encoded, except that a batch is
-//! `shard:u8` followed by concatenated payments.
+//! The messages that replicas exchange. All are Borsh-encoded.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_master::Vote;
 use rubicon_network::{Channel, Lane};
-use rubicon_types::{Hash, ShardId, SliceProof};
+pub use rubicon_shard::{MAX_BLOCK_BATCHES, Proposal, QueueAnnouncement};
+use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof};
 
-/// Batches of externals, from an owner to the shard's other replicas.
+/// A [`Proposal`] followed by the encoding of its last batch, from an owner to the shard's other replicas.
 pub const BATCH_CHANNEL: Channel = Channel {
     id: 16,
     lane: Lane::Bulk,
 };
-/// [`Proposal`]s, from an owner to the shard's other replicas.
+/// [`Proposal`]s without a new batch, from an owner to the shard's other replicas.
 pub const PROPOSAL_CHANNEL: Channel = Channel {
     id: 17,
     lane: Lane::Control,
@@ -43,29 +43,8 @@ pub const REQUEST_CHANNEL: Channel = Channel {
     lane: Lane::Bulk,
 };
 
-/// The maximum number of batches in one block.
-pub const MAX_BLOCK_BATCHES: usize = 1024;
 /// The maximum number of slices in one request.
 pub const MAX_REQUESTED_SLICES: usize = 1024;
-
-/// A block's inputs. The network authenticates the owner as their origin.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
-    /// The shard.
-    pub shard: ShardId,
-    /// The ownership term under which the sender proposes.
-    pub term: u64,
-    /// The height of the block.
-    pub height: u64,
-    /// The block to build on.
-    pub parent_hash: Hash,
-    /// The tick.
-    pub chain_time_ms: u64,
-    /// The end of the inbound queue.
-    pub master_ref: u64,
-    /// The externals are the concatenation of these batches.
-    pub batch_hashes: Vec<Hash>,
-}
 
 /// A verifier's vote for the block that it built and stored.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -138,4 +117,34 @@ pub struct ProvenSlice {
     pub proof: SliceProof,
     /// The encoded slice.
     pub bytes: Vec<u8>,
+}
+
+impl ProvenSlice {
+    /// Returns the slice of `diff` for `destination`, if it is not empty.
+    pub(crate) fn from_diff(diff: &QueueDiff, destination: ShardId) -> Option<Self> {
+        Some(Self {
+            proof: diff.prove_slice(destination)?,
+            bytes: diff.get_slice(destination)?.as_bytes().to_vec(),
+        })
+    }
+
+    /// Returns the slice if it is the one for `destination` of the block with `header`.
+    pub(crate) fn verify(
+        self,
+        header: &Header,
+        destination: ShardId,
+        peer: NodeId,
+    ) -> Option<Slice> {
+        if !self.proof.verify(header, destination, &self.bytes) {
+            tracing::warn!(
+                shard = destination.0,
+                source_shard = header.shard.0,
+                source_height = header.height,
+                peer = peer.0,
+                "refused a slice that does not match its header"
+            );
+            return None;
+        }
+        Slice::decode(self.bytes.into()).ok()
+    }
 }

@@ -2,35 +2,44 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_ledger::PaymentsState;
+use rubicon_engine::{Application, ShardState};
 use rubicon_runtime::Priority;
+use rubicon_shard::FinalTip;
 
-use crate::{ReadError, blocks, chain::Chain, shard::Shard, snapshot::decode_snapshot};
+use crate::{
+    blocks::{BlockStore, ReadError},
+    chain::{Chain, SharedChain},
+    inbound::Inbound,
+    replan::replan_block,
+    snapshot::decode_snapshot,
+};
 
 /// How long a starting collator waits for the slices that its last block read.
 const REPLAN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Restores as much as the disk holds. Whatever is missing or damaged comes from peers afterwards.
-pub(crate) async fn recover_state(shard: &Arc<Shard>) {
+pub(crate) async fn recover_state(shared: &Arc<SharedChain<impl Application>>) -> Option<FinalTip> {
+    let shard = &shared.blocks;
     let Some(mut chain) = load_newest_snapshot(shard).await else {
         tracing::info!(shard = shard.id.0, "no usable snapshot; syncing from peers");
-        return;
+        return None;
     };
     let snapshot_height = chain.state.final_header().height;
     let mut is_applied = true;
     while is_applied {
-        (chain, is_applied) = apply_next_record(shard, chain).await;
+        (chain, is_applied) = apply_next_record(shared, chain).await;
     }
-    shard.install_chain(chain).await;
+    let tip = shared.install_chain(chain).await;
     tracing::info!(
         shard = shard.id.0,
         snapshot_height,
         height = shard.final_height(),
         "recovered from disk"
     );
+    Some(tip)
 }
 
-async fn load_newest_snapshot(shard: &Arc<Shard>) -> Option<Chain> {
+async fn load_newest_snapshot<A: Application>(shard: &Arc<BlockStore<A>>) -> Option<Chain<A>> {
     let (store, runtime) = (&shard.process.store, &shard.process.runtime);
     for height in store.list_snapshots(shard.id.0).into_iter().rev() {
         let result = match store.read_snapshot(shard.id.0, height).await {
@@ -59,12 +68,12 @@ async fn load_newest_snapshot(shard: &Arc<Shard>) -> Option<Chain> {
     runtime.compute(Priority::Critical, load_genesis).await
 }
 
-pub(crate) fn decode_genesis_state(
+pub(crate) fn decode_genesis_state<A: Application>(
     genesis: &rubicon_types::Genesis,
     shard: rubicon_types::ShardId,
     bytes: &[u8],
-) -> Result<Chain, String> {
-    let state = PaymentsState::from_snapshot(bytes).map_err(|error| error.to_string())?;
+) -> Result<Chain<A>, String> {
+    let state = ShardState::from_snapshot(bytes).map_err(|error| error.to_string())?;
     if *state.final_header() != genesis.get_header(shard) {
         return Err(format!(
             "the opening state of shard {shard} belongs to another genesis"
@@ -74,7 +83,11 @@ pub(crate) fn decode_genesis_state(
 }
 
 /// Applies the account changes of the next final block in the log, and returns whether there was one.
-async fn apply_next_record(shard: &Arc<Shard>, mut chain: Chain) -> (Chain, bool) {
+async fn apply_next_record<A: Application>(
+    shared: &Arc<SharedChain<A>>,
+    mut chain: Chain<A>,
+) -> (Chain<A>, bool) {
+    let shard = &shared.blocks;
     let height = chain.state.final_header().height + 1;
     let read_record = async {
         let (hash, finality) = shard.archive.read_finality(height).await?;
@@ -86,13 +99,13 @@ async fn apply_next_record(shard: &Arc<Shard>, mut chain: Chain) -> (Chain, bool
     let Some((record, finality)) = read_record.await else {
         return (chain, false);
     };
-    let task_shard = shard.clone();
+    let (task_shard, shared) = (shard.clone(), shared.clone());
     let apply = move || {
         let result = task_shard
             .engine
             .apply_record(&mut chain.state, &record.into());
         match &result {
-            Ok(()) => task_shard.finalize_oldest(&mut chain, &finality),
+            Ok(()) => shared.finalize_oldest(&mut chain, &finality),
             Err(error) => {
                 tracing::warn!(shard = task_shard.id.0, height, %error, "skipped a logged block")
             }
@@ -109,13 +122,14 @@ async fn apply_next_record(shard: &Arc<Shard>, mut chain: Chain) -> (Chain, bool
 /// Rebuilds the last final block's groups from its parent's position, and fails if they differ
 /// from its `groups_hash`. The state is already checked against the header, so missing data only
 /// skips this second check.
-pub(crate) async fn check_last_plan(shard: &Arc<Shard>) -> Result<(), String> {
+pub(crate) async fn check_last_plan(inbound: &Inbound<impl Application>) -> Result<(), String> {
+    let shard = &inbound.loader.shard;
     let height = shard.final_height();
     if height == 0 {
         return Ok(());
     }
-    let replan = blocks::replan_block(
-        shard,
+    let replan = replan_block(
+        inbound,
         height,
         Priority::Critical,
         |engine, header, position, block, queue| {

@@ -5,16 +5,17 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment};
-use rubicon_ledger::{PaymentsEngine, PaymentsState};
+use rubicon_engine::{
+    Application, BlockInputs, BuildError, Engine, EngineOf, InboundQueue, InboundSlice, PlanError,
+    Segment, ShardState,
+};
 use rubicon_master::{FinalMasterBlock, FinalityVerifier};
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, Slice};
+use rubicon_types::{EpochConfig, Genesis, Hash, Header, ShardId, ShardSet, Slice};
 
 use crate::{
-    GenesisStateLoader, archive::Archive, chain::PreparedBlock, inbound::get_missing_input,
-    recovery::decode_genesis_state, segments::list_sources, shard::create_engine,
-    snapshot::decode_snapshot,
+    archive::Archive, config::GenesisStateLoader, prepared_block::PreparedBlock,
+    recovery::decode_genesis_state, segments::list_sources, snapshot::decode_snapshot,
 };
 
 /// A block cannot be replayed, or the result differs.
@@ -62,7 +63,9 @@ pub struct ReplayReport {
 }
 
 /// The union of one or more nodes' stores, opened read-only.
-pub struct StoredChain {
+pub struct StoredChain<A> {
+    /// Executes the blocks.
+    pub application: A,
     /// The chain's parameters.
     pub genesis: Arc<Genesis>,
     /// The epochs that the stores know.
@@ -75,7 +78,7 @@ pub struct StoredChain {
     pub load_genesis_state: GenesisStateLoader,
 }
 
-impl StoredChain {
+impl<A: Application> StoredChain<A> {
     /// Executes the final block at `height` again, with its slots on `slot_pool`.
     pub async fn replay_block(
         &self,
@@ -88,7 +91,7 @@ impl StoredChain {
         let header = &stored.block.header;
         let epoch = (self.finality.get_epoch(header.epoch))
             .ok_or(ReplayError::MissingEpoch(header.epoch))?;
-        let engine = create_engine(&epoch.config, shard);
+        let engine = self.create_engine(&epoch.config, shard);
         let mut state = self.load_state(shard, height).await?;
         for parent_height in state.final_header().height + 1..height {
             let parent = reader.read_block(shard, parent_height).await?;
@@ -102,15 +105,14 @@ impl StoredChain {
         let rebuilt = loop {
             match engine.build_block(&mut state, &inputs, &queue, slot_pool) {
                 Ok(block) => break block,
-                Err(error) => {
-                    let master_height = get_missing_input(&error)
-                        .ok_or_else(|| ReplayError::Invalid(error.to_string()))?
-                        .get_master_height();
+                Err(BuildError::Plan(PlanError::Missing(input))) => {
+                    let master_height = input.get_master_height();
                     queue.insert(
                         master_height,
                         reader.read_segment(shard, master_height).await?,
                     );
                 }
+                Err(error) => return Err(ReplayError::Invalid(error.to_string())),
             }
         };
         if rebuilt.record != stored.block.record || rebuilt.diff != stored.block.diff {
@@ -125,8 +127,16 @@ impl StoredChain {
         })
     }
 
+    fn create_engine(&self, config: &EpochConfig, shard: ShardId) -> EngineOf<A> {
+        Engine::new(self.application.create_executor(config), shard, config)
+    }
+
     /// The newest state of `shard` below `height`.
-    async fn load_state(&self, shard: ShardId, height: u64) -> Result<PaymentsState, ReplayError> {
+    async fn load_state(
+        &self,
+        shard: ShardId,
+        height: u64,
+    ) -> Result<ShardState<A::Executor>, ReplayError> {
         let snapshots = self.stores.iter().flat_map(|(store, _)| {
             store
                 .list_snapshots(shard.0)
@@ -141,7 +151,7 @@ impl StoredChain {
                 .read_snapshot(shard.0, height)
                 .await
                 .map_err(|error| error.to_string())
-                .and_then(|bytes| decode_snapshot(&bytes)),
+                .and_then(|bytes| decode_snapshot::<A>(&bytes)),
             None => decode_genesis_state(
                 &self.genesis,
                 shard,
@@ -153,21 +163,21 @@ impl StoredChain {
 }
 
 /// Reads a [`StoredChain`]'s blocks and slices. It indexes a shard's records on first use.
-struct Reader<'a> {
-    chain: &'a StoredChain,
+struct Reader<'a, A: Application> {
+    chain: &'a StoredChain<A>,
     chain_id: Hash,
-    shards: Vec<OnceLock<StoredShard>>,
+    shards: Vec<OnceLock<StoredShard<A>>>,
 }
 
-struct StoredShard {
+struct StoredShard<A: Application> {
     /// Decodes the blocks of any epoch.
-    engine: PaymentsEngine,
+    engine: EngineOf<A>,
     /// One per store.
     archives: Vec<Archive>,
 }
 
-impl<'a> Reader<'a> {
-    fn new(chain: &'a StoredChain) -> Self {
+impl<'a, A: Application> Reader<'a, A> {
+    fn new(chain: &'a StoredChain<A>) -> Self {
         let shards = ShardSet::all(chain.genesis.shard_count());
         Self {
             chain,
@@ -176,9 +186,11 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn get_shard(&self, shard: ShardId) -> &StoredShard {
+    fn get_shard(&self, shard: ShardId) -> &StoredShard<A> {
         self.shards[shard.index()].get_or_init(|| StoredShard {
-            engine: create_engine(&self.chain.finality.latest_epoch().config, shard),
+            engine: self
+                .chain
+                .create_engine(&self.chain.finality.latest_epoch().config, shard),
             archives: (self.chain.stores.iter())
                 .map(|(store, records)| Archive::new(store.clone(), shard, records))
                 .collect(),
@@ -189,7 +201,7 @@ impl<'a> Reader<'a> {
         &self,
         shard: ShardId,
         height: u64,
-    ) -> Result<Arc<PreparedBlock>, ReplayError> {
+    ) -> Result<PreparedBlock<A>, ReplayError> {
         let StoredShard { engine, archives } = self.get_shard(shard);
         for archive in archives {
             if let Some(hash) = archive.get_final_hash(height)

@@ -11,12 +11,18 @@
 
 use std::sync::Arc;
 
+use rubicon_engine::Application;
+use rubicon_runtime::Priority;
 use rubicon_store::{Pruner, StoreError};
 use rubicon_types::{Header, ShardId};
 
 use crate::{
-    blocks::HISTORY_TIMEOUT, peers::RETRY_DELAY, protocol::ProvenSlice, shard::Shard,
-    slices::fetch_slice, snapshot::write_snapshot,
+    blocks::{BlockStore, HISTORY_TIMEOUT},
+    context::ShardMap,
+    peers::RETRY_DELAY,
+    protocol::ProvenSlice,
+    slices::fetch_slice,
+    snapshot::{Snapshots, write_snapshot},
 };
 
 /// A snapshot is due when a restart would apply this many messages per account, plus up to half as
@@ -37,55 +43,61 @@ enum MissingSlicePolicy {
 }
 
 /// Takes snapshots to bound the restart time, and completes the outgoing slices after a restart or sync.
-pub(crate) async fn run(shard: Arc<Shard>) {
-    shard.is_recovered.send_replace(true);
+pub(crate) async fn run(snapshots: Arc<Snapshots<impl Application>>) {
     // The store reports its own failure, and the process then stops.
-    let _ = futures::try_join!(repair_outbox(&shard), take_snapshots(&shard));
+    let _ = futures::try_join!(repair_outbox(&snapshots), take_snapshots(&snapshots));
 }
 
-async fn repair_outbox(shard: &Arc<Shard>) -> Result<(), StoreError> {
+async fn repair_outbox(snapshots: &Snapshots<impl Application>) -> Result<(), StoreError> {
+    let shard = &snapshots.chain.blocks;
     loop {
         shard.wait_for_status(|status| status.is_synced).await;
-        keep_outgoing_slices(shard, MissingSlicePolicy::Fetch).await;
-        shard.outbox_repair.notified().await;
+        keep_outgoing_slices(snapshots, MissingSlicePolicy::Fetch).await;
+        snapshots.outbox_repair.notified().await;
         // A synced state is on no local disk yet.
-        write_snapshot(shard).await?;
+        write_snapshot(snapshots).await?;
     }
 }
 
-async fn take_snapshots(shard: &Shard) -> Result<(), StoreError> {
+async fn take_snapshots(snapshots: &Snapshots<impl Application>) -> Result<(), StoreError> {
+    let shard = &snapshots.chain.blocks;
     loop {
         let percent = 100 + shard.process.runtime.random_u64() % 50;
         let account_count = shard.read_master_entry(|entry| entry.header.account_count);
         let max_replay_cost =
             MIN_REPLAY_COST.max(account_count * REPLAY_MESSAGES_PER_ACCOUNT) * percent / 100;
-        shard
-            .wait_for_status(|status| {
-                status.is_synced && *shard.replay_cost.lock() > max_replay_cost
-            })
-            .await;
-        write_snapshot(shard).await?;
+        while !shard.status.borrow().is_synced
+            || *snapshots.chain.replay_cost.lock() <= max_replay_cost
+        {
+            shard.height_advanced.notified().await;
+        }
+        write_snapshot(snapshots).await?;
     }
 }
 
 /// Releases log segments when the store asks. Shards take turns, which spreads the snapshot writes.
-pub(crate) async fn run_pruner(mut pruner: Pruner, shards: Vec<Arc<Shard>>) {
+pub(crate) async fn run_pruner(mut pruner: Pruner, shards: ShardMap<Snapshots<impl Application>>) {
     loop {
         let segment = pruner.wait_for_request().await;
-        for shard in &shards {
-            if prepare_pruning(shard, segment).await.is_err() {
+        for snapshots in shards.values() {
+            if prepare_pruning(snapshots, segment).await.is_err() {
                 return;
             }
         }
         pruner.release(segment);
         shards
-            .iter()
-            .for_each(|shard| shard.archive.finish_pruning());
+            .values()
+            .for_each(|snapshots| snapshots.chain.blocks.archive.finish_pruning());
     }
 }
 
-async fn prepare_pruning(shard: &Arc<Shard>, segment: u64) -> Result<(), StoreError> {
-    let _ = shard
+async fn prepare_pruning(
+    snapshots: &Snapshots<impl Application>,
+    segment: u64,
+) -> Result<(), StoreError> {
+    let shard = &snapshots.chain.blocks;
+    let _ = snapshots
+        .chain
         .is_recovered
         .subscribe()
         .wait_for(|is_recovered| *is_recovered)
@@ -94,12 +106,12 @@ async fn prepare_pruning(shard: &Arc<Shard>, segment: u64) -> Result<(), StoreEr
     let has_state = shard.status.borrow().has_state;
     let snapshot_height = match shard.process.store.list_snapshots(shard.id.0).last() {
         _ if !has_state => 0,
-        Some(&height) if keeps_final_block(shard, height).await => height,
-        _ => write_snapshot(shard).await?,
+        Some(&height) if is_final_block_retained(shard, height).await => height,
+        _ => write_snapshot(snapshots).await?,
     };
     // The snapshot that is being downloaded replaces these blocks, which failed attempts logged.
     let replaced_heights = shard.final_height() + MAX_VOTE_LEAD_BLOCKS
-        ..shard.download_start_height.lock().saturating_sub(1);
+        ..snapshots.download_start_height.lock().saturating_sub(1);
     // A block that became final after the request may have been stored before it.
     let unarchived_height = shard
         .archive
@@ -118,8 +130,10 @@ async fn prepare_pruning(shard: &Arc<Shard>, segment: u64) -> Result<(), StoreEr
             .filter(|(final_hash, _)| *final_hash == hash);
         let is_abandoned = is_final_height && finality.is_none();
         if !is_abandoned
-            && !shard.archive.keeps_block(height, hash).await
-            && let Some(prepared) = shard.read_stored_block(height, hash).await
+            && !shard.archive.is_block_retained(height, hash).await
+            && let Some(prepared) = shard
+                .read_stored_block(Priority::Background, height, hash)
+                .await
         {
             match finality {
                 Some((_, finality)) => shard.archive.store_final_block(&prepared, &finality),
@@ -127,19 +141,20 @@ async fn prepare_pruning(shard: &Arc<Shard>, segment: u64) -> Result<(), StoreEr
             }
         }
     }
-    keep_outgoing_slices(shard, MissingSlicePolicy::Defer).await;
+    keep_outgoing_slices(snapshots, MissingSlicePolicy::Defer).await;
     shard.process.store.sync().await
 }
 
-async fn keeps_final_block(shard: &Shard, height: u64) -> bool {
+async fn is_final_block_retained(shard: &BlockStore<impl Application>, height: u64) -> bool {
     match shard.archive.read_finality(height).await {
-        Some((hash, _)) => shard.archive.keeps_block(height, hash).await,
+        Some((hash, _)) => shard.archive.is_block_retained(height, hash).await,
         None => false,
     }
 }
 
 /// Gives each outgoing slice that is still needed a record of its own, unless its block stays in the log.
-async fn keep_outgoing_slices(shard: &Arc<Shard>, policy: MissingSlicePolicy) {
+async fn keep_outgoing_slices(snapshots: &Snapshots<impl Application>, policy: MissingSlicePolicy) {
+    let shard = &snapshots.chain.blocks;
     let (master, runtime) = (&shard.process.master, &shard.process.runtime);
     // The log of a replica that is behind can hold blocks above its own final one.
     let last_master_height = shard.read_master_entry(|entry| entry.finalized_at);
@@ -161,18 +176,18 @@ async fn keep_outgoing_slices(shard: &Arc<Shard>, policy: MissingSlicePolicy) {
             .map(|certified| &certified.header);
         for header in headers.filter(|header| header.shard == shard.id) {
             let is_kept = match header.height <= shard.final_height() {
-                true => keeps_final_block(shard, header.height).await,
+                true => is_final_block_retained(shard, header.height).await,
                 false => {
                     policy == MissingSlicePolicy::Fetch
                         || shard
                             .archive
-                            .keeps_block(header.height, header.hash())
+                            .is_block_retained(header.height, header.hash())
                             .await
                 }
             };
             if !is_kept {
                 for destination in header.destinations.iter() {
-                    keep_slice(shard, header, destination, master_height, policy).await;
+                    keep_slice(snapshots, header, destination, master_height, policy).await;
                 }
             }
         }
@@ -182,12 +197,13 @@ async fn keep_outgoing_slices(shard: &Arc<Shard>, policy: MissingSlicePolicy) {
 
 /// Returns once the slice is in a kept record, its destination no longer needs it, or `policy` defers it.
 async fn keep_slice(
-    shard: &Arc<Shard>,
+    snapshots: &Snapshots<impl Application>,
     header: &Header,
     destination: ShardId,
     master_height: u64,
     policy: MissingSlicePolicy,
 ) {
+    let shard = &snapshots.chain.blocks;
     let process = &shard.process;
     let is_needed = || {
         process.master.watch_state().borrow().shards[destination.index()]
@@ -195,18 +211,21 @@ async fn keep_slice(
             .retain_from_master_height
             <= master_height
     };
-    while is_needed() && !shard.archive.keeps_slice(header.height, destination) {
+    while is_needed() && !shard.archive.is_slice_retained(header.height, destination) {
         let slice = match shard.read_outgoing_slice(header.height, destination).await {
             Some(slice) => Some(slice),
             // A block that was voted for, and then skipped by a snapshot, has no finality record.
-            None => match shard.read_stored_block(header.height, header.hash()).await {
+            None => match shard
+                .read_stored_block(Priority::Background, header.height, header.hash())
+                .await
+            {
                 Some(stored) => ProvenSlice::from_diff(&stored.block.diff, destination),
                 None if policy == MissingSlicePolicy::Fetch => {
                     fetch_slice(process, header, destination).await
                 }
                 None => {
                     if header.height <= shard.final_height() {
-                        shard.outbox_repair.notify_one();
+                        snapshots.outbox_repair.notify_one();
                     }
                     return;
                 }

@@ -1,135 +1,83 @@
-//! Delivers batches, proposals and votes from the network to their shards.
+//! Delivers proposals, batches and votes from the network to the drivers of their shards.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use rubicon_network::Channel;
 use rubicon_types::{NodeId, ShardId, decode};
-use tokio::sync::Semaphore;
+use tokio::sync::mpsc;
 
 use crate::{
-    batch::Batch,
-    capacity::WorkLimitMessage,
-    flow_control::FlowMessage,
+    batch::MAX_BATCH_BYTES,
+    driver::Message,
+    peers::ShardPeers,
     process::Process,
-    protocol::{
-        BATCH_CHANNEL, FLOW_CHANNEL, PROPOSAL_CHANNEL, Proposal, VOTE_CHANNEL, VoteMessage,
-        WORK_LIMIT_CHANNEL,
-    },
-    shard::Shard,
-    verifier::log_refusal,
+    protocol::{BATCH_CHANNEL, PROPOSAL_CHANNEL, Proposal, VOTE_CHANNEL, VoteMessage},
 };
 
-/// A new owner's proposal can overtake the master block that starts its term. It is held this long.
-const NEW_TERM_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_HELD_PROPOSALS: usize = 256;
+/// Above the size of a batch with its proposal.
+const MAX_MESSAGE_BYTES: usize = MAX_BATCH_BYTES + (64 << 10);
 
-pub(crate) fn start(process: &Arc<Process>) {
-    route_channel(process, BATCH_CHANNEL, handle_batch);
-    route_channel(process, VOTE_CHANNEL, handle_vote);
-    route_channel(process, FLOW_CHANNEL, handle_flow_message);
-    route_channel(process, WORK_LIMIT_CHANNEL, handle_work_limit);
-    let held_proposals = Arc::new(Semaphore::new(MAX_HELD_PROPOSALS));
-    route_channel(process, PROPOSAL_CHANNEL, move |process, origin, bytes| {
-        handle_proposal(process, origin, &bytes, &held_proposals)
-    });
+struct Router {
+    process: Arc<Process>,
+    mailboxes: BTreeMap<ShardId, mpsc::Sender<Message>>,
 }
 
-/// `handle` returns `None` for a message that is malformed, or not from a process that may send it.
-fn route_channel(
-    process: &Arc<Process>,
-    channel: Channel,
-    handle: impl Fn(&Process, NodeId, Bytes) -> Option<()> + Send + 'static,
-) {
-    let (mut inbox, task_process) = (process.network.register(channel), process.clone());
-    process.runtime.spawn("router", async move {
-        while let Some((origin, bytes)) = inbox.recv().await {
-            if handle(&task_process, origin, bytes).is_none() {
-                metrics::counter!("rubicon_messages_ignored_total").increment(1);
-                tracing::debug!(origin = origin.0, channel = channel.id, "ignored a message");
+/// Returns `None` for a message that is malformed, or not from a process that may send it.
+type Parser = fn(&Router, NodeId, Bytes) -> Option<(ShardId, Message)>;
+
+pub(crate) fn start(process: &Arc<Process>, mailboxes: BTreeMap<ShardId, mpsc::Sender<Message>>) {
+    let router = Arc::new(Router {
+        process: process.clone(),
+        mailboxes,
+    });
+    router.route_channel(BATCH_CHANNEL, Router::parse_proposal);
+    router.route_channel(PROPOSAL_CHANNEL, Router::parse_proposal);
+    router.route_channel(VOTE_CHANNEL, Router::parse_vote);
+}
+
+impl Router {
+    /// A driver never blocks, so waiting for its mailbox is brief. Meanwhile the network's inbox
+    /// limits each origin.
+    fn route_channel(self: &Arc<Self>, channel: Channel, parse: Parser) {
+        let (mut inbox, router) = (self.process.network.register(channel), self.clone());
+        self.process.runtime.spawn("router", async move {
+            while let Some((origin, bytes)) = inbox.recv().await {
+                if bytes.len() <= MAX_MESSAGE_BYTES
+                    && let Some((shard, message)) = parse(&router, origin, bytes)
+                {
+                    let _ = router.mailboxes[&shard].send(message).await;
+                } else {
+                    metrics::counter!("rubicon_messages_ignored_total").increment(1);
+                    tracing::debug!(origin = origin.0, channel = channel.id, "ignored a message");
+                }
             }
-        }
-    });
-}
-
-/// Only the owner may fill the batch cache. A batch that overtakes the start of its term is fetched later.
-fn handle_batch(process: &Process, origin: NodeId, bytes: Bytes) -> Option<()> {
-    let shard = process
-        .get_shard(ShardId(*bytes.first()?))
-        .filter(|shard| shard.find_current_owner() == Some(origin))?;
-    if shard.status.borrow().is_synced {
-        shard.accept_batch(&Batch::decode(&process.chain_id, bytes.slice(1..)).ok()?);
+        });
     }
-    Some(())
-}
 
-fn handle_vote(process: &Process, origin: NodeId, bytes: Bytes) -> Option<()> {
-    let message: VoteMessage = decode(&bytes).ok()?;
-    let shard = process.get_shard(message.shard)?;
-    shard
-        .owner
-        .submit_vote(*shard.peers.verifiers.get(&origin)?, message);
-    Some(())
-}
-
-fn handle_flow_message(process: &Process, origin: NodeId, bytes: Bytes) -> Option<()> {
-    let message: FlowMessage = decode(&bytes).ok()?;
-    let shard = process.get_shard(message.shard)?;
-    shard.handle_flow_message(*shard.peers.verifiers.get(&origin)?, &message);
-    Some(())
-}
-
-fn handle_work_limit(process: &Process, origin: NodeId, bytes: Bytes) -> Option<()> {
-    let message: WorkLimitMessage = decode(&bytes).ok()?;
-    let shard = process.get_shard(message.shard)?;
-    shard.handle_work_limit(*shard.peers.verifiers.get(&origin)?, &message);
-    Some(())
-}
-
-fn handle_proposal(
-    process: &Process,
-    origin: NodeId,
-    bytes: &[u8],
-    held_proposals: &Arc<Semaphore>,
-) -> Option<()> {
-    let proposal: Proposal = decode(bytes).ok()?;
-    let shard = process
-        .get_shard(proposal.shard)
-        .filter(|shard| shard.peers.is_collator(origin))?;
-    let arrived_at_ms = process.runtime.now_ms();
-    if shard.read_master_entry(|entry| entry.term) >= proposal.term {
-        return accept_proposal(&shard, proposal, origin, arrived_at_ms);
+    /// The holders of `shard`, if this process is among them.
+    fn find_holders(&self, shard: ShardId) -> Option<&ShardPeers> {
+        (self.mailboxes.contains_key(&shard)).then(|| self.process.peers.get_holders(shard))
     }
-    let permit = held_proposals.clone().try_acquire_owned().ok()?;
-    process.runtime.spawn("held_proposal", async move {
-        let term_started =
-            shard.wait_for_master(|state| state.shards[shard.id.index()].term >= proposal.term);
-        shard
-            .process
-            .runtime
-            .timeout(NEW_TERM_TIMEOUT, term_started)
-            .await;
-        accept_proposal(&shard, proposal, origin, arrived_at_ms);
-        drop(permit);
-    });
-    Some(())
-}
 
-fn accept_proposal(
-    shard: &Shard,
-    proposal: Proposal,
-    origin: NodeId,
-    arrived_at_ms: u64,
-) -> Option<()> {
-    shard
-        .find_owner(proposal.term)
-        .filter(|owner| *owner == origin)?;
-    shard.proposals.send_modify(|proposals| {
-        match proposals.insert(proposal.clone(), origin, arrived_at_ms) {
-            Ok(Some(vote)) => shard.process.network.send(origin, VOTE_CHANNEL, vote),
-            Ok(None) => {}
-            Err(refusal) => log_refusal(&proposal, origin, &refusal),
-        }
-    });
-    Some(())
+    fn parse_proposal(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {
+        let mut rest = &bytes[..];
+        let proposal = Proposal::deserialize(&mut rest).ok()?;
+        let (shard, batch) = (proposal.shard, bytes.slice_ref(rest));
+        (self.find_holders(shard)?.is_collator(origin)).then_some((
+            shard,
+            Message::Proposal {
+                origin,
+                proposal,
+                batch,
+            },
+        ))
+    }
+
+    fn parse_vote(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {
+        let message: VoteMessage = decode(&bytes).ok()?;
+        let validator = *self.find_holders(message.shard)?.verifiers.get(&origin)?;
+        Some((message.shard, Message::Vote(validator, message)))
+    }
 }

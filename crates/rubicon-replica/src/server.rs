@@ -2,13 +2,18 @@
 
 use std::{sync::Arc, time::Duration};
 
+use rubicon_engine::Application;
 use rubicon_types::{Hash, ShardId, decode, encode};
 use tokio::sync::Semaphore;
 
 use crate::{
+    context::ShardMap,
     process::Process,
-    protocol::{BlockResponse, MAX_REQUESTED_SLICES, ProvenSlice, REQUEST_CHANNEL, Request},
-    snapshot,
+    protocol::{
+        BlockResponse, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, ProvenSlice, REQUEST_CHANNEL,
+        Request,
+    },
+    snapshot::{self, Snapshots},
 };
 
 /// A requester can learn of finality before this process does. Its request waits this long.
@@ -23,7 +28,8 @@ const SLICE_RESPONSE_BYTES: usize = 8 << 20;
 /// The slices that one peer's incomplete responses may hold. A response that would exceed it is closed.
 const MAX_SLICE_BYTES_PER_PEER: usize = 32 << 20;
 
-pub(crate) fn start(process: &Arc<Process>) {
+pub(crate) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl Application>>) {
+    let shards = shards.clone();
     let (mut requests, process) = (process.network.serve(REQUEST_CHANNEL), process.clone());
     let permits: Vec<_> = process
         .topology
@@ -48,14 +54,14 @@ pub(crate) fn start(process: &Arc<Process>) {
                 responder.respond(encode(&None::<()>).into());
                 continue;
             };
-            let task_process = process.clone();
+            let (task_process, shards) = (process.clone(), shards.clone());
             process.runtime.spawn("request", async move {
                 let _batch_permit = match request {
                     Request::Batches { .. } => batch_permits.acquire().await.ok(),
                     _ => None,
                 };
                 responder.respond(
-                    answer_request(&task_process, request, &slice_bytes)
+                    answer_request(&task_process, &shards, request, &slice_bytes)
                         .await
                         .into(),
                 );
@@ -65,40 +71,57 @@ pub(crate) fn start(process: &Arc<Process>) {
     });
 }
 
-async fn answer_request(process: &Process, request: Request, slice_bytes: &Semaphore) -> Vec<u8> {
+async fn answer_request(
+    process: &Process,
+    shards: &ShardMap<Snapshots<impl Application>>,
+    request: Request,
+    slice_bytes: &Semaphore,
+) -> Vec<u8> {
     match request {
-        Request::Batches { shard, hashes } => encode(&read_batches(process, shard, &hashes).await),
-        Request::Block { shard, height } => encode(&read_block(process, shard, height).await),
+        Request::Batches { shard, hashes } => encode(&read_batches(shards, shard, &hashes).await),
+        Request::Block { shard, height } => encode(&read_block(shards, shard, height).await),
         Request::Slices {
             destination,
             sources,
         } => encode(&Some(
-            read_slices(process, destination, &sources, slice_bytes).await,
+            read_slices(process, shards, destination, &sources, slice_bytes).await,
         )),
         Request::Snapshot {
             shard,
             height,
             offset,
-        } => encode(&match process.get_shard(shard) {
-            Some(shard) => snapshot::serve_chunk(&shard, height, offset).await,
+        } => encode(&match shards.get(&shard) {
+            Some(snapshots) => snapshot::serve_chunk(snapshots, height, offset).await,
             None => None,
         }),
     }
 }
 
-async fn read_batches(process: &Process, shard: ShardId, hashes: &[Hash]) -> Option<Vec<Vec<u8>>> {
-    let shard = process.get_shard(shard)?;
+async fn read_batches(
+    shards: &ShardMap<Snapshots<impl Application>>,
+    shard: ShardId,
+    hashes: &[Hash],
+) -> Option<Vec<Vec<u8>>> {
+    let shard = &shards.get(&shard)?.chain.blocks;
+    if hashes.len() > MAX_BLOCK_BATCHES {
+        return None;
+    }
     // They are not decoded: the requester checks them, and a catch-up asks for millions of payments.
-    let batches = shard.read_local_batches(
-        hashes,
-        |batch| batch.bytes.to_vec(),
-        |bytes| Some(bytes.to_vec()),
-    );
-    batches.await?.into_iter().collect()
+    let (mut batches, mut remaining_bytes) = (Vec::new(), shard.engine.limits().max_external_bytes);
+    for hash in hashes {
+        let bytes = shard.archive.read_encoded_batch(hash).await?;
+        remaining_bytes = remaining_bytes.checked_sub(bytes.len() as u64)?;
+        batches.push(bytes.into());
+    }
+    Some(batches)
 }
 
-async fn read_block(process: &Process, shard: ShardId, height: u64) -> Option<BlockResponse> {
-    let shard = process.get_shard(shard)?;
+async fn read_block(
+    shards: &ShardMap<Snapshots<impl Application>>,
+    shard: ShardId,
+    height: u64,
+) -> Option<BlockResponse> {
+    let shard = &shards.get(&shard)?.chain.blocks;
     shard
         .wait_if_next(height, Duration::from_millis(FINALITY_TIMEOUT_MS))
         .await;
@@ -112,6 +135,7 @@ async fn read_block(process: &Process, shard: ShardId, height: u64) -> Option<Bl
 /// Reads a prefix of `sources`. Each byte that it holds takes a permit of `slice_bytes`.
 async fn read_slices(
     process: &Process,
+    shards: &ShardMap<Snapshots<impl Application>>,
     destination: ShardId,
     sources: &[(ShardId, u64)],
     slice_bytes: &Semaphore,
@@ -120,7 +144,7 @@ async fn read_slices(
     let (mut slices, mut permits, mut total_bytes) = (Vec::new(), Vec::new(), 0);
     for &(source, height) in sources.iter().take(MAX_REQUESTED_SLICES) {
         let timeout = Duration::from_millis(deadline_ms.saturating_sub(process.runtime.now_ms()));
-        let slice = match process.get_shard(source) {
+        let slice = match shards.get(&source).map(|snapshots| &snapshots.chain.blocks) {
             Some(source) if source.wait_if_next(height, timeout).await => {
                 source.read_outgoing_slice(height, destination).await
             }

@@ -1,134 +1,116 @@
-//! A verifier's signature checks ahead of the tick.
+//! A verifier's signature checks.
 //!
-//! Batches of all shards share one queue. A job verifies several as one, because the cost per
-//! signature falls with the size of a check (`journal/signature-batches.md`).
+//! Before the tick, batches of all shards share one queue. A job verifies several as one, because
+//! the cost per signature falls with the size of a check (`journal/signature-batches.md`).
 
 use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
+    collections::VecDeque,
+    sync::{Arc, Weak},
 };
 
+use futures::future::join_all;
 use parking_lot::Mutex;
-use rubicon_runtime::Priority;
-use rubicon_types::Hash;
+use rubicon_engine::Application;
+use rubicon_runtime::{Priority, Runtime};
 
-use crate::{
-    batch::{Batch, verify_batches},
-    process::Process,
-    shard::Shard,
-};
+use crate::batch::{Batch, verify_batches};
 
-/// A job takes batches until it has this many payments.
-const JOB_PAYMENTS: usize = 1024;
-/// A verifier that is further behind the master chain checks no signatures ahead of a proposal.
-const MAX_CHECK_LAG_BLOCKS: u64 = 1;
+/// A job takes batches until it has this many externals.
+const JOB_EXTERNALS: usize = 1024;
 
-/// A verifier process's unfinished checks. The shards' limits on live batches bound them.
-#[derive(Default)]
-pub(crate) struct CheckQueue(Mutex<QueueState>);
+/// A verifier process's unfinished checks. The shards' limits on accepted batches bound them.
+pub(crate) struct CheckQueue<A: Application> {
+    runtime: Runtime,
+    state: Mutex<QueueState<A>>,
+}
 
-#[derive(Default)]
-struct QueueState {
-    waiting: VecDeque<Check>,
-    /// The waiting and running checks, by the time at which they were queued.
-    unfinished: BTreeSet<(u64, Hash)>,
+struct QueueState<A: Application> {
+    /// A batch is freed once its height is final, so a verifier that is behind the quorum skips it.
+    waiting: VecDeque<Weak<Batch<A>>>,
     /// The jobs that are submitted or running. It is not zero while a check waits.
     job_count: usize,
-    /// The payments queued since the last job was submitted.
-    unassigned_payment_count: usize,
+    /// The externals queued since the last job was submitted.
+    unassigned_count: usize,
 }
 
-struct Check {
-    shard: Arc<Shard>,
-    hash: Hash,
-    payment_count: usize,
-    queued_at_ms: u64,
-}
-
-impl Check {
-    /// Returns `None` if the batch became final or expired meanwhile, or the shard lags, so that a
-    /// verifier that is behind the quorum does not fall further behind.
-    fn find_batch(&self) -> Option<Arc<Batch>> {
-        let master_final_height = self.shard.read_master_entry(|entry| entry.header.height);
-        let is_current = master_final_height <= self.shard.final_height() + MAX_CHECK_LAG_BLOCKS;
-        self.shard.batches.get(&self.hash).filter(|_| is_current)
-    }
-}
-
-impl QueueState {
-    /// Returns whether the caller must submit a job.
-    fn push_check(&mut self, check: Check) -> bool {
-        self.unfinished.insert((check.queued_at_ms, check.hash));
-        self.unassigned_payment_count += check.payment_count;
-        self.waiting.push_back(check);
-        self.reserve_job()
-    }
-
+impl<A: Application> QueueState<A> {
     /// Returns whether another job is needed, and if so counts it.
     fn reserve_job(&mut self) -> bool {
         let is_needed = !self.waiting.is_empty()
-            && (self.job_count == 0 || self.unassigned_payment_count >= JOB_PAYMENTS);
+            && (self.job_count == 0 || self.unassigned_count >= JOB_EXTERNALS);
         if is_needed {
             self.job_count += 1;
-            self.unassigned_payment_count = 0;
+            self.unassigned_count = 0;
         }
         is_needed
     }
 
-    fn take_checks(&mut self) -> Vec<Check> {
-        let mut payment_count = 0;
-        std::iter::from_fn(|| {
-            let check = self
-                .waiting
-                .pop_front_if(|_| payment_count < JOB_PAYMENTS)?;
-            payment_count += check.payment_count;
-            Some(check)
-        })
-        .collect()
-    }
-
-    /// Returns whether the caller must submit a job.
-    fn finish_job(&mut self, checks: &[Check]) -> bool {
-        for check in checks {
-            self.unfinished.remove(&(check.queued_at_ms, check.hash));
+    fn take_batches(&mut self) -> Vec<Arc<Batch<A>>> {
+        let (mut batches, mut external_count) = (Vec::new(), 0);
+        while external_count < JOB_EXTERNALS
+            && let Some(waiting) = self.waiting.pop_front()
+        {
+            batches.extend(
+                (waiting.upgrade()).inspect(|batch| external_count += batch.externals.len()),
+            );
         }
-        self.job_count -= 1;
-        self.reserve_job()
+        batches
     }
 }
 
-impl Shard {
-    /// Checks the signatures of the live batch `batch` in the background.
-    pub fn start_signature_check(self: &Arc<Self>, batch: &Batch) {
-        let (queue, now_ms) = (&self.process.checks.0, self.process.runtime.now_ms());
-        let oldest_queued_at_ms = queue.lock().unfinished.first().map(|(at_ms, _)| *at_ms);
-        self.record_queued_check(oldest_queued_at_ms.unwrap_or(now_ms), now_ms);
-        let needs_job = queue.lock().push_check(Check {
-            shard: self.clone(),
-            hash: batch.hash,
-            payment_count: batch.payments.len(),
-            queued_at_ms: now_ms,
+impl<A: Application> CheckQueue<A> {
+    pub fn new(runtime: Runtime) -> Self {
+        let state = QueueState {
+            waiting: VecDeque::new(),
+            job_count: 0,
+            unassigned_count: 0,
+        };
+        Self {
+            runtime,
+            state: Mutex::new(state),
+        }
+    }
+
+    /// Verifies `batch` in the background.
+    pub fn precheck_batch(self: &Arc<Self>, batch: &Arc<Batch<A>>) {
+        self.update_queue(|state| {
+            state.unassigned_count += batch.externals.len();
+            state.waiting.push_back(Arc::downgrade(batch));
         });
-        if needs_job {
-            submit_job(&self.process);
+    }
+
+    /// Whether all of `batches` are valid. Those without a verdict are verified at once, in parallel.
+    pub fn check_batches(
+        &self,
+        batches: Vec<Arc<Batch<A>>>,
+    ) -> impl Future<Output = bool> + use<A> {
+        let unchecked = batches
+            .into_iter()
+            .filter(|batch| batch.get_verdict() != Some(true));
+        let checks = join_all(unchecked.map(|batch| {
+            self.runtime
+                .compute(Priority::Critical, move || batch.verify_signatures())
+        }));
+        async { !checks.await.contains(&false) }
+    }
+
+    /// Applies `update`, and submits a job if one is needed then.
+    fn update_queue(self: &Arc<Self>, update: impl FnOnce(&mut QueueState<A>)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        if state.reserve_job() {
+            drop(state);
+            let queue = self.clone();
+            drop(
+                self.runtime
+                    .compute(Priority::Background, move || queue.run_job()),
+            );
         }
     }
-}
 
-fn submit_job(process: &Arc<Process>) {
-    let job_process = process.clone();
-    drop((process.runtime).compute(Priority::Background, move || run_job(&job_process)));
-}
-
-fn run_job(process: &Arc<Process>) {
-    let checks = process.checks.0.lock().take_checks();
-    let batches: Vec<_> = checks.iter().filter_map(Check::find_batch).collect();
-    verify_batches(&batches);
-    let needs_job = process.checks.0.lock().finish_job(&checks);
-    for check in checks {
-        check.shard.record_finished_check();
-    }
-    if needs_job {
-        submit_job(process);
+    fn run_job(self: &Arc<Self>) {
+        let batches = self.state.lock().take_batches();
+        verify_batches(&batches);
+        self.update_queue(|state| state.job_count -= 1);
     }
 }

@@ -7,18 +7,17 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use rubicon_engine::{InboundSlice, Segment, SliceContent};
-use rubicon_types::{Header, NodeId, QueueDiff, ShardId, Slice};
+use rubicon_engine::{Application, InboundSlice, Segment, SliceContent};
+use rubicon_shard::MissingSlice;
+use rubicon_types::{Header, NodeId, ShardId, Slice};
 
 use crate::{
-    MissingSlice,
-    blocks::{BLOCK_HEDGE_DELAY, HISTORY_TIMEOUT},
-    faults,
+    blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT},
+    context::ShardMap,
     peers::{HEDGE_DELAY, RETRY_DELAY},
     process::Process,
     protocol::{MAX_REQUESTED_SLICES, ProvenSlice, Request},
     segments::{Selection, list_sources},
-    shard::Shard,
 };
 
 /// How long to wait for a local replica that has built a source block to learn that it is final.
@@ -26,63 +25,30 @@ const LOCAL_FINALITY_TIMEOUT: Duration = Duration::from_millis(100);
 /// The hedge delay grows to this multiple, so that a slow link is not flooded with copies.
 const MAX_HEDGE_FACTOR: u32 = 4;
 
-impl Shard {
-    /// Returns the slice for `destination` of this shard's final block at `height`.
-    pub async fn read_outgoing_slice(
-        self: &Arc<Self>,
-        height: u64,
-        destination: ShardId,
-    ) -> Option<ProvenSlice> {
-        if let Some(slice) = self.archive.read_slice(height, destination).await {
-            return Some(slice);
-        }
-        ProvenSlice::from_diff(
-            &self.read_local_block(height).await?.block.diff,
-            destination,
-        )
-    }
-
-    /// Whether the block at `height` is final here or becomes so soon. A replica that is catching up does not wait.
-    pub async fn wait_if_next(&self, height: u64, timeout: Duration) -> bool {
-        height <= self.final_height().saturating_add(2)
-            && self.wait_for_height(height, timeout).await
-    }
+/// Loads the inbound slices of one shard.
+pub(crate) struct SliceLoader<A: Application> {
+    /// The destination.
+    pub shard: Arc<BlockStore<A>>,
+    /// The shards that this process holds.
+    local_sources: ShardMap<BlockStore<A>>,
 }
 
-impl ProvenSlice {
-    /// Returns the slice of `diff` for `destination`, if it is not empty.
-    pub(crate) fn from_diff(diff: &QueueDiff, destination: ShardId) -> Option<Self> {
-        Some(Self {
-            proof: diff.prove_slice(destination)?,
-            bytes: diff.get_slice(destination)?.as_bytes().to_vec(),
-        })
-    }
-
-    /// Returns the slice if it is the one for `destination` of the block with `header`.
-    pub(crate) fn verify(
-        self,
-        header: &Header,
-        destination: ShardId,
-        peer: NodeId,
-    ) -> Option<Slice> {
-        if !self.proof.verify(header, destination, &self.bytes) {
-            tracing::warn!(
-                shard = destination.0,
-                source_shard = header.shard.0,
-                source_height = header.height,
-                peer = peer.0,
-                "refused a slice that does not match its header"
-            );
-            return None;
+impl<A: Application> SliceLoader<A> {
+    pub fn new(destination: ShardId, local_sources: ShardMap<BlockStore<A>>) -> Self {
+        Self {
+            shard: local_sources[&destination].clone(),
+            local_sources,
         }
-        Slice::decode(self.bytes.into()).ok()
     }
 }
 
 /// Loads a `selection` of the slices that master block `master_height` releases to `shard`. Retries until it has
 /// them, and passes the first overdue one to `report_missing`.
-pub(crate) async fn load_segment(
-    shard: &Arc<Shard>,
+pub(crate) async fn load_segment<A: Application>(
+    SliceLoader {
+        shard,
+        local_sources,
+    }: &SliceLoader<A>,
     master_height: u64,
     selection: &Selection,
     report_missing: impl Fn(MissingSlice),
@@ -105,6 +71,7 @@ pub(crate) async fn load_segment(
         .collect();
     let mut load = SegmentLoad {
         shard,
+        local_sources,
         master_height,
         slices: vec![None; headers.len()],
         missing_count: headers.len(),
@@ -128,7 +95,7 @@ pub(crate) async fn load_segment(
         {
             load.busy_peers
                 .iter()
-                .for_each(|peer| shard.process.suspect_peer(*peer));
+                .for_each(|peer| shard.process.peers.suspect_peer(*peer));
         } else if load.missing_count > 0 && round > 1 {
             runtime.sleep(RETRY_DELAY).await;
         }
@@ -148,14 +115,20 @@ pub(crate) async fn load_segment(
 }
 
 /// Returns `None` if no reachable replica has master block `master_height`, or one of its slices for `shard`.
-pub(crate) async fn check_segment(shard: &Shard, master_height: u64) -> Option<()> {
+pub(crate) async fn check_segment<A: Application>(
+    SliceLoader {
+        shard,
+        local_sources,
+    }: &SliceLoader<A>,
+    master_height: u64,
+) -> Option<()> {
     let process = &shard.process;
     let master_block = process
         .master
         .fetch_block(master_height, HISTORY_TIMEOUT)
         .await?;
     for header in list_sources(&master_block, shard.id) {
-        if let Some(source) = process.get_shard(header.shard)
+        if let Some(source) = local_sources.get(&header.shard)
             && source
                 .read_outgoing_slice(header.height, shard.id)
                 .await
@@ -180,6 +153,7 @@ pub(crate) async fn fetch_slice(
     };
     let fetch = async |peer| {
         let slice = process
+            .peers
             .request_from::<Vec<Option<ProvenSlice>>>(peer, &request)
             .await?
             .pop()??;
@@ -188,8 +162,11 @@ pub(crate) async fn fetch_slice(
             .verify(header, destination, peer)
             .map(|_| slice)
     };
-    let providers = process.rank_providers(&process.peers[header.shard.index()].providers);
+    let providers = process
+        .peers
+        .rank_providers(&process.peers.get_holders(header.shard).providers);
     process
+        .peers
         .fetch_hedged(providers, BLOCK_HEDGE_DELAY, &fetch)
         .await
 }
@@ -202,8 +179,9 @@ enum Event {
 }
 
 /// The state of [`load_segment`]. Each round asks new providers; earlier requests stay in flight.
-struct SegmentLoad<'a> {
-    shard: &'a Shard,
+struct SegmentLoad<'a, A: Application> {
+    shard: &'a BlockStore<A>,
+    local_sources: &'a ShardMap<BlockStore<A>>,
     master_height: u64,
     headers: Vec<&'a Header>,
     slices: Vec<Option<Slice>>,
@@ -212,7 +190,7 @@ struct SegmentLoad<'a> {
     busy_peers: BTreeSet<NodeId>,
 }
 
-impl<'a> SegmentLoad<'a> {
+impl<'a, A: Application> SegmentLoad<'a, A> {
     fn find_missing_slice(&self) -> Option<MissingSlice> {
         let header = self.headers[self.slices.iter().position(Option::is_none)?];
         Some(MissingSlice {
@@ -230,18 +208,21 @@ impl<'a> SegmentLoad<'a> {
             .filter(|&index| self.slices[index].is_none())
         {
             let header = self.headers[index];
-            if let Some(source) = process.get_shard(header.shard) {
+            if let Some(source) = self.local_sources.get(&header.shard) {
                 self.deliver_slice(index, read_local_slice(source, header.height, destination));
                 if round == 0 {
                     continue;
                 }
             }
-            let providers = process.peers[header.shard.index()]
+            let providers = process
+                .peers
+                .get_holders(header.shard)
                 .providers
                 .iter()
                 .copied();
-            if let Some(peer) =
-                process.choose_provider(providers.filter(|peer| !self.busy_peers.contains(peer)))
+            if let Some(peer) = process
+                .peers
+                .choose_provider(providers.filter(|peer| !self.busy_peers.contains(peer)))
             {
                 requests.entry(peer).or_default().push(index);
             }
@@ -263,6 +244,7 @@ impl<'a> SegmentLoad<'a> {
                         peer,
                         indexes,
                         process
+                            .peers
                             .request_from(peer, &request)
                             .await
                             .unwrap_or_default(),
@@ -304,7 +286,7 @@ impl<'a> SegmentLoad<'a> {
                 .and_then(|slice| slice.verify(self.headers[index], self.shard.id, peer))
             {
                 Some(slice) => self.deliver_slice(index, std::future::ready(Some(slice))),
-                None => self.shard.process.suspect_peer(peer),
+                None => self.shard.process.peers.suspect_peer(peer),
             }
         }
     }
@@ -315,14 +297,22 @@ impl<'a> SegmentLoad<'a> {
         let deliver = async move {
             let slice = read.await;
             let is_delivered = slice.is_some()
-                && faults::pass_delivery(&shard.process, source, shard.id, master_height).await;
+                && shard
+                    .process
+                    .slice_faults
+                    .pass_delivery(&shard.process, source, shard.id, master_height)
+                    .await;
             Event::Delivery(index, slice.filter(|_| is_delivered))
         };
         self.events.push(deliver.boxed());
     }
 }
 
-async fn read_local_slice(source: Arc<Shard>, height: u64, destination: ShardId) -> Option<Slice> {
+async fn read_local_slice<A: Application>(
+    source: &Arc<BlockStore<A>>,
+    height: u64,
+    destination: ShardId,
+) -> Option<Slice> {
     if !source.wait_if_next(height, LOCAL_FINALITY_TIMEOUT).await {
         return None;
     }

@@ -6,16 +6,20 @@
 use std::{convert::Infallible, io::Write, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rubicon_archive::protocol::compute_max_snapshot_bytes;
-use rubicon_ledger::PaymentsState;
+use rubicon_engine::{Application, Executor, ShardState};
 use rubicon_runtime::Priority;
+use rubicon_shard::FinalTip;
 use rubicon_store::StoreError;
 use rubicon_types::{ByteReader, NodeId};
+use tokio::sync::Notify;
 
 use crate::{
-    chain::Chain,
+    blocks::BlockStore,
+    chain::{Chain, SharedChain},
+    context::ShardContext,
     protocol::{Request, SnapshotChunk},
-    shard::Shard,
 };
 
 /// The newest, and one to fall back on if it is damaged.
@@ -26,40 +30,65 @@ const CHUNK_BYTES: usize = SnapshotChunk::FULL_BYTES;
 const SERVED_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The snapshot that peers are downloading. It is in memory, so rotation on disk cannot cut a download short.
-pub(crate) struct ServedSnapshot {
+struct ServedSnapshot {
     height: u64,
     bytes: Bytes,
     was_requested: bool,
 }
 
+/// Writes, serves and downloads the snapshots of one shard.
+pub(crate) struct Snapshots<A: Application> {
+    pub chain: Arc<SharedChain<A>>,
+    /// The first height that the latest attempt to download a snapshot logs; 0 before any attempt.
+    pub download_start_height: Mutex<u64>,
+    /// Wakes the retention task when the outgoing slices are incomplete, as after a download.
+    pub outbox_repair: Notify,
+    served: tokio::sync::Mutex<Option<ServedSnapshot>>,
+    write_lock: tokio::sync::Mutex<()>,
+    /// Rotated past each peer that served one, because a Byzantine peer could otherwise serve one
+    /// outdated snapshot after another.
+    providers: Mutex<Vec<NodeId>>,
+}
+
+impl<A: Application> Snapshots<A> {
+    pub fn new(chain: Arc<SharedChain<A>>) -> Self {
+        Self {
+            download_start_height: Mutex::new(0),
+            outbox_repair: Notify::new(),
+            served: Default::default(),
+            write_lock: Default::default(),
+            providers: Mutex::new(chain.blocks.get_holders().providers.clone()),
+            chain,
+        }
+    }
+}
+
 /// Decodes a snapshot. The engine checks the state against the header in it; the caller checks that header.
-pub(crate) fn decode_snapshot(bytes: &[u8]) -> Result<Chain, String> {
+pub(crate) fn decode_snapshot<A: Application>(bytes: &[u8]) -> Result<Chain<A>, String> {
     let mut reader = ByteReader::new(bytes);
     let master_height = reader.read_u64().map_err(|error| error.to_string())?;
-    let state =
-        PaymentsState::from_snapshot(reader.remaining()).map_err(|error| error.to_string())?;
+    let state = ShardState::from_snapshot(reader.remaining()).map_err(|error| error.to_string())?;
     Ok(Chain::new(state, master_height))
 }
 
 /// Captures the final state. Returns its height and a function that encodes it.
-async fn capture_snapshot(
-    shard: &Shard,
+async fn capture_snapshot<A: Application>(
+    chain: &SharedChain<A>,
 ) -> (
     u64,
-    impl FnOnce(&mut dyn Write) -> std::io::Result<()> + Send + use<>,
+    impl FnOnce(&mut dyn Write) -> std::io::Result<()> + Send + use<A>,
 ) {
-    let capture = |chain: &Chain| {
-        let write = create_snapshot_writer(&chain.state, chain.final_master_height);
-        (chain.state.final_header().height, write)
-    };
-    shard.read_chain(capture).await
+    let guard = chain.lock.read().await;
+    let chain = guard.as_ref().expect("a state has been loaded");
+    let write = create_snapshot_writer(&chain.state, chain.final_master_height);
+    (chain.state.final_header().height, write)
 }
 
 /// Captures the final block's state, which master block `master_height` lists, for later encoding.
-pub(crate) fn create_snapshot_writer(
-    state: &PaymentsState,
+pub(crate) fn create_snapshot_writer<E: Executor>(
+    state: &ShardState<E>,
     master_height: u64,
-) -> impl FnOnce(&mut dyn Write) -> std::io::Result<()> + Send + use<> {
+) -> impl FnOnce(&mut dyn Write) -> std::io::Result<()> + Send + use<E> {
     let snapshot = state.capture_snapshot();
     move |output| {
         output.write_all(&master_height.to_le_bytes())?;
@@ -68,11 +97,14 @@ pub(crate) fn create_snapshot_writer(
 }
 
 /// Writes the final state to disk, and returns its height.
-pub(crate) async fn write_snapshot(shard: &Shard) -> Result<u64, StoreError> {
-    let _guard = shard.snapshot_lock.lock().await;
+pub(crate) async fn write_snapshot(
+    snapshots: &Snapshots<impl Application>,
+) -> Result<u64, StoreError> {
+    let shard = &snapshots.chain.blocks;
+    let _guard = snapshots.write_lock.lock().await;
     let store = &shard.process.store;
-    *shard.replay_cost.lock() = 0;
-    let (height, write) = capture_snapshot(shard).await;
+    *snapshots.chain.replay_cost.lock() = 0;
+    let (height, write) = capture_snapshot(&snapshots.chain).await;
     // The snapshot's block must be durable first: its outgoing slices are not in the snapshot.
     store.sync().await?;
     store.write_snapshot(shard.id.0, height, write).await?;
@@ -89,13 +121,14 @@ pub(crate) async fn write_snapshot(shard: &Shard) -> Result<u64, StoreError> {
 
 /// Returns a chunk of the served snapshot. A new download captures one if none is being served.
 pub(crate) async fn serve_chunk(
-    shard: &Arc<Shard>,
+    snapshots: &Arc<Snapshots<impl Application>>,
     height: Option<u64>,
     offset: u64,
 ) -> Option<SnapshotChunk> {
-    let mut served = shard.served_snapshot.lock().await;
+    let shard = &snapshots.chain.blocks;
+    let mut served = snapshots.served.lock().await;
     if served.is_none() && height.is_none() && shard.status.borrow().has_state {
-        let (height, write) = capture_snapshot(shard).await;
+        let (height, write) = capture_snapshot(&snapshots.chain).await;
         let encode = move || {
             let mut bytes = Vec::new();
             write(&mut bytes).map(|()| bytes)
@@ -107,7 +140,7 @@ pub(crate) async fn serve_chunk(
             .await
             .ok()?
             .into();
-        let release = release_served_snapshot(shard.clone(), bytes.len().div_ceil(CHUNK_BYTES));
+        let release = release_served_snapshot(snapshots.clone(), bytes.len().div_ceil(CHUNK_BYTES));
         *served = Some(ServedSnapshot {
             height,
             bytes,
@@ -128,11 +161,12 @@ pub(crate) async fn serve_chunk(
     })
 }
 
-async fn release_served_snapshot(shard: Arc<Shard>, chunk_count: usize) {
+async fn release_served_snapshot(snapshots: Arc<Snapshots<impl Application>>, chunk_count: usize) {
+    let shard = &snapshots.chain.blocks;
     for remaining_count in (0..chunk_count).rev() {
         shard.process.runtime.sleep(SERVED_IDLE_TIMEOUT).await;
         let released =
-            shard.served_snapshot.lock().await.take_if(|served| {
+            snapshots.served.lock().await.take_if(|served| {
                 remaining_count == 0 || !std::mem::take(&mut served.was_requested)
             });
         if released.is_some() {
@@ -141,33 +175,34 @@ async fn release_served_snapshot(shard: Arc<Shard>, chunk_count: usize) {
     }
 }
 
-/// Installs a peer's snapshot if it is final and ahead of the local state. Returns whether it did.
-///
-/// `providers` is rotated past the peer that served it, because a Byzantine peer could otherwise
-/// serve one outdated snapshot after another.
-pub(crate) async fn sync_from_peers(shard: &Arc<Shard>, providers: &mut [NodeId]) -> bool {
-    let process = &shard.process;
-    let Ok(_permit) = process.download_permits.acquire().await else {
-        return false;
-    };
+/// Installs a peer's snapshot if it is final and ahead of the local state.
+pub(crate) async fn sync_from_peers(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
+    let _permit = snapshots
+        .chain
+        .blocks
+        .process
+        .download_permits
+        .acquire()
+        .await;
     tokio::select! {
         biased;
-        is_installed = install_snapshot(shard, providers) => is_installed,
-        never = store_new_blocks(shard) => match never {},
+        tip = install_snapshot(snapshots) => tip,
+        never = store_new_blocks(snapshots) => match never {},
     }
 }
 
 /// Logs each block that becomes final. The peers may prune it before a long download ends, and
 /// the snapshot could then never be brought up to date.
-async fn store_new_blocks(shard: &Arc<Shard>) -> Infallible {
+async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible {
+    let shard = &snapshots.chain.blocks;
     let mut height = shard.read_master_entry(|entry| entry.header.height).max(1);
-    *shard.download_start_height.lock() = height;
+    *snapshots.download_start_height.lock() = height;
     loop {
         shard
             .wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)
             .await;
         if let Some((prepared, _)) = shard
-            .fetch_from_providers(|peer| shard.fetch_block_from(peer, height, None))
+            .fetch_from_providers(|peer| shard.fetch_block_from(peer, height, None, &[]))
             .await
         {
             shard.archive.store_block(&prepared);
@@ -176,9 +211,11 @@ async fn store_new_blocks(shard: &Arc<Shard>) -> Infallible {
     }
 }
 
-async fn install_snapshot(shard: &Arc<Shard>, providers: &mut [NodeId]) -> bool {
+async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
+    let shard = &snapshots.chain.blocks;
     let process = &shard.process;
-    for peer in process.rank_providers(providers) {
+    let ranked = process.peers.rank_providers(&snapshots.providers.lock());
+    for peer in ranked {
         let Some(bytes) = download_snapshot(shard, peer).await else {
             continue;
         };
@@ -190,29 +227,30 @@ async fn install_snapshot(shard: &Arc<Shard>, providers: &mut [NodeId]) -> bool 
                     peer = peer.0,
                     "installed a snapshot"
                 );
-                shard.install_chain(chain).await;
-                shard.outbox_repair.notify_one();
+                let tip = snapshots.chain.install_chain(chain).await;
+                snapshots.outbox_repair.notify_one();
+                let mut providers = snapshots.providers.lock();
                 let index = providers.iter().position(|provider| *provider == peer);
                 providers.rotate_left(index.map_or(0, |index| index + 1));
-                return true;
+                return Some(tip);
             }
             Err(error) => {
                 tracing::warn!(shard = shard.id.0, peer = peer.0, %error, "refused a snapshot");
-                process.suspect_peer(peer);
+                process.peers.suspect_peer(peer);
             }
         }
     }
-    false
+    None
 }
 
 /// Whether a snapshot at `height` is ahead of the local state.
-fn is_useful(shard: &Shard, height: u64) -> bool {
+fn is_useful(shard: &ShardContext, height: u64) -> bool {
     let status = shard.status.borrow();
     !status.has_state || height > status.final_height
 }
 
-async fn download_snapshot(shard: &Shard, peer: NodeId) -> Option<Vec<u8>> {
-    let max_bytes = compute_max_snapshot_bytes::<rubicon_ledger::PaymentsApplication>(
+async fn download_snapshot<A: Application>(shard: &BlockStore<A>, peer: NodeId) -> Option<Vec<u8>> {
+    let max_bytes = compute_max_snapshot_bytes::<A>(
         shard.read_master_entry(|entry| entry.header.account_count),
     );
     let (mut bytes, mut height) = (Vec::new(), None);
@@ -224,10 +262,11 @@ async fn download_snapshot(shard: &Shard, peer: NodeId) -> Option<Vec<u8>> {
         };
         let Some(chunk) = shard
             .process
+            .peers
             .request_from::<SnapshotChunk>(peer, &request)
             .await
         else {
-            shard.process.suspect_peer(peer);
+            shard.process.peers.suspect_peer(peer);
             return None;
         };
         if chunk.total_bytes > max_bytes || !is_useful(shard, chunk.height) {
@@ -241,11 +280,14 @@ async fn download_snapshot(shard: &Shard, peer: NodeId) -> Option<Vec<u8>> {
     }
 }
 
-async fn verify_snapshot(shard: &Shard, bytes: Vec<u8>) -> Result<Chain, String> {
+async fn verify_snapshot<A: Application>(
+    shard: &BlockStore<A>,
+    bytes: Vec<u8>,
+) -> Result<Chain<A>, String> {
     let chain = shard
         .process
         .runtime
-        .compute(Priority::Background, move || decode_snapshot(&bytes))
+        .compute(Priority::Background, move || decode_snapshot::<A>(&bytes))
         .await?;
     let (header, master_height) = (
         chain.state.final_header().clone(),

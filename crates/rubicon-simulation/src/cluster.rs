@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use rubicon_ledger::PaymentsApplication;
 use rubicon_master::MasterState;
 use rubicon_network::Network;
 use rubicon_network::simulated::{Delivery, Fabric};
@@ -239,7 +240,11 @@ impl Cluster {
     }
 
     /// Returns node `id`'s replica of `shard`, if the node is running and has one.
-    pub fn get_replica(&self, id: NodeId, shard: ShardId) -> Option<ShardHandle> {
+    pub fn get_replica(
+        &self,
+        id: NodeId,
+        shard: ShardId,
+    ) -> Option<ShardHandle<PaymentsApplication>> {
         self.get_node(id)?
             .replicas
             .handles()

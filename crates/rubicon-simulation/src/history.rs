@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rubicon_audit::{Audit, AuditConfig, AuditReport, Entry, merge_summaries};
 use rubicon_consensus::{CONSENSUS_CHANNEL, decode_vote};
 use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment};
-use rubicon_ledger::{Payments, PaymentsEngine, PaymentsState};
+use rubicon_ledger::{Payments, PaymentsApplication, PaymentsEngine, PaymentsState};
 use rubicon_master::{MasterState, VoteSubject};
 use rubicon_network::Channel;
 use rubicon_network::simulated::Delivery;
@@ -47,7 +47,7 @@ struct HistoryState {
     master_state_hashes: BTreeMap<u64, (Hash, Hash)>,
     /// The header hash and master height of each final block.
     block_hashes: BTreeMap<(ShardId, u64), (Hash, u64)>,
-    blocks: BTreeMap<(ShardId, u64), Arc<FinalBlock>>,
+    blocks: BTreeMap<(ShardId, u64), Arc<FinalBlock<PaymentsApplication>>>,
     trace_hashes: BTreeMap<(ShardId, u64), Hash>,
 }
 
@@ -136,7 +136,7 @@ impl History {
         }
     }
 
-    pub(crate) fn record_block(&self, block: Arc<FinalBlock>) {
+    pub(crate) fn record_block(&self, block: Arc<FinalBlock<PaymentsApplication>>) {
         let mut state = self.0.lock();
         let header = &block.block.header;
         let key = (header.shard, header.height);
@@ -149,7 +149,7 @@ impl History {
         state.blocks.entry(key).or_insert(block);
     }
 
-    pub(crate) fn record_trace(&self, block: &FinalBlock, trace: &[u8]) {
+    pub(crate) fn record_trace(&self, block: &FinalBlock<PaymentsApplication>, trace: &[u8]) {
         let header = &block.block.header;
         check_agreement(
             "traces",
@@ -175,7 +175,7 @@ impl History {
     }
 
     /// Returns the final blocks of `shard` that some replica has reported, by height.
-    pub fn list_blocks(&self, shard: ShardId) -> Vec<Arc<FinalBlock>> {
+    pub fn list_blocks(&self, shard: ShardId) -> Vec<Arc<FinalBlock<PaymentsApplication>>> {
         let state = self.0.lock();
         state
             .blocks
@@ -275,7 +275,7 @@ pub(crate) async fn check_safety(cluster: &Cluster) -> AuditReport {
 fn replay_shard(
     cluster: &Cluster,
     shard: ShardId,
-    blocks: &[Arc<FinalBlock>],
+    blocks: &[Arc<FinalBlock<PaymentsApplication>>],
     last_master_height: u64,
 ) -> Vec<Entry> {
     let genesis = &cluster.chain.genesis;
@@ -283,7 +283,7 @@ fn replay_shard(
     let mut state = PaymentsState::from_snapshot(&cluster.chain.opening_snapshots[shard.index()])
         .expect("the opening snapshot is valid");
     let queue = build_queue(shard, blocks, last_master_height);
-    let replay_block = |final_block: &Arc<FinalBlock>| {
+    let replay_block = |final_block: &Arc<FinalBlock<PaymentsApplication>>| {
         let (expected, master_height) = (&final_block.block, final_block.finality.master_height);
         let header = &expected.header;
         let name = format!("block {} of shard {shard}", header.height);
@@ -326,7 +326,7 @@ fn replay_shard(
 /// Builds the inbound queue of `destination` from `blocks`, which are sorted by shard and height.
 fn build_queue(
     destination: ShardId,
-    blocks: &[Arc<FinalBlock>],
+    blocks: &[Arc<FinalBlock<PaymentsApplication>>],
     last_master_height: u64,
 ) -> InboundQueue {
     let mut segments = vec![Vec::new(); last_master_height as usize + 1];

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use rubicon_ledger::PaymentsApplication;
 use rubicon_node::Node;
 use rubicon_replica::{ReadError, ShardHandle};
 use rubicon_runtime::Runtime;
@@ -35,7 +36,7 @@ pub(crate) fn start_monitors(cluster: &Cluster, runtime: &Runtime, node: &Node) 
 }
 
 /// Records the replica's newest block, and any earlier one that no replica has reported.
-async fn monitor_blocks(cluster: Cluster, replica: ShardHandle) {
+async fn monitor_blocks(cluster: Cluster, replica: ShardHandle<PaymentsApplication>) {
     let (mut status, mut height) = (replica.watch_status(), 0);
     while let Some(final_height) = status
         .wait_for(|status| status.final_height > height)
@@ -58,7 +59,7 @@ async fn monitor_blocks(cluster: Cluster, replica: ShardHandle) {
 }
 
 /// Records the traces that a collator exports.
-async fn monitor_export(cluster: Cluster, replica: ShardHandle) {
+async fn monitor_export(cluster: Cluster, replica: ShardHandle<PaymentsApplication>) {
     let mut status = replica.watch_status();
     while let Some(height) = status
         .wait_for(|status| status.is_synced)

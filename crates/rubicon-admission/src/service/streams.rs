@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rubicon_api::proto;
 use rubicon_consensus::MasterChain;
+use rubicon_ledger::PaymentsApplication;
 use rubicon_replica::{ReadError, ShardHandle};
 use rubicon_types::encode;
 use tonic::{Status, codegen::BoxStream};
@@ -85,7 +86,7 @@ fn create_proof_message(master: &MasterChain) -> proto::MasterSummary {
 }
 
 async fn export_block(
-    shard: &ShardHandle,
+    shard: &ShardHandle<PaymentsApplication>,
     height: u64,
     is_header_only: bool,
 ) -> Result<proto::ExportedBlock, ReadError> {

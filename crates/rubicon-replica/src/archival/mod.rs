@@ -16,24 +16,36 @@ use std::{
 
 use rubicon_archive::protocol::{ACKNOWLEDGEMENT_CHANNEL, ArchiveProgress};
 use rubicon_consensus::MasterChain;
+use rubicon_engine::Application;
 use rubicon_master::compute_quorum;
 use rubicon_types::{NodeId, decode, encode};
 
-use crate::{Duty, process::Process, protocol::STORAGE_CHANNEL, shard::Shard};
+use crate::{
+    blocks::BlockStore,
+    context::{ShardContext, ShardMap},
+    process::Process,
+    protocol::STORAGE_CHANNEL,
+    snapshot::Snapshots,
+};
 use policy::{DiskUsage, Observation, RetentionPolicy};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// A verifier's statement about its disk counts for this long.
 const REPORT_LIFETIME_US: u64 = 2_000_000;
 
-pub(crate) fn start(process: &Arc<Process>) {
-    server::start(process);
+pub(crate) fn start<A: Application>(
+    process: &Arc<Process>,
+    shards: &ShardMap<BlockStore<A>>,
+    snapshots: &ShardMap<Snapshots<A>>,
+) {
+    server::start(process, snapshots);
     if !process.topology.list_archivers().is_empty() {
-        process
-            .list_shards()
+        shards
+            .values()
             .for_each(|shard| shard.archive.track_unarchived_blocks());
         let keeper = HistoryKeeper {
             process: process.clone(),
+            shards: shards.clone(),
             policy: RetentionPolicy::default(),
             acknowledgements: BTreeMap::new(),
             reports: BTreeMap::new(),
@@ -55,8 +67,9 @@ async fn is_on_local_chain(master: &MasterChain, progress: &ArchiveProgress) -> 
         && hashes.is_none_or(|(local, hash)| local.block.hash() == hash)
 }
 
-struct HistoryKeeper {
+struct HistoryKeeper<A: Application> {
     process: Arc<Process>,
+    shards: ShardMap<BlockStore<A>>,
     policy: RetentionPolicy,
     /// The latest one of each archiver.
     acknowledgements: BTreeMap<NodeId, ArchiveProgress>,
@@ -65,7 +78,7 @@ struct HistoryKeeper {
     is_full: bool,
 }
 
-impl HistoryKeeper {
+impl<A: Application> HistoryKeeper<A> {
     async fn run(mut self) {
         let (network, runtime) = (self.process.network.clone(), self.process.runtime.clone());
         let mut acknowledgements = network.register(ACKNOWLEDGEMENT_CHANNEL);
@@ -111,7 +124,7 @@ impl HistoryKeeper {
     }
 
     fn send_report(&self, recipient: NodeId) {
-        if self.is_verifier() {
+        if self.process.is_verifier() {
             self.process
                 .network
                 .send(recipient, STORAGE_CHANNEL, encode(&self.is_full).into());
@@ -127,17 +140,17 @@ impl HistoryKeeper {
             budget_bytes: store.budget_bytes(),
             free_bytes,
         };
-        let has_quorum = |shard: Arc<Shard>| {
-            self.count_reports(&shard, false) >= compute_quorum(shard.peers.verifiers.len())
+        let has_quorum = |shard: &Arc<BlockStore<A>>| {
+            self.count_reports(shard, false) >= compute_quorum(shard.get_holders().verifiers.len())
         };
-        let is_kept_elsewhere = !self.is_verifier() || self.process.list_shards().all(has_quorum);
+        let is_kept_elsewhere = !self.process.is_verifier() || self.shards.values().all(has_quorum);
         if self.policy.decide_release(usage, is_kept_elsewhere) {
             tracing::error!(
                 free_bytes,
                 "the disk is nearly full; pruning unarchived blocks that a quorum keeps"
             );
-            self.process
-                .list_shards()
+            self.shards
+                .values()
                 .for_each(|shard| shard.archive.release_blocks(shard.final_height()));
             store.retain_segments(store.current_segment());
         } else {
@@ -160,7 +173,7 @@ impl HistoryKeeper {
             archived_height: newest.as_ref().map_or(0, get_height),
             first_block_segment: u64::MAX,
         };
-        for shard in self.process.list_shards() {
+        for shard in self.shards.values() {
             let covering = self
                 .acknowledgements
                 .values()
@@ -185,16 +198,16 @@ impl HistoryKeeper {
 
     fn publish_status(&self) {
         let mut recipients = BTreeSet::new();
-        for shard in self.process.list_shards() {
-            let member_count = shard.peers.verifiers.len();
+        for shard in self.shards.values() {
+            let member_count = shard.get_holders().verifiers.len();
             let is_full =
-                member_count - self.count_reports(&shard, true) < compute_quorum(member_count);
+                member_count - self.count_reports(shard, true) < compute_quorum(member_count);
             shard.status.send_if_modified(|status| {
                 std::mem::replace(&mut status.is_storage_full, is_full) != is_full
             });
             recipients.extend(
                 shard
-                    .peers
+                    .get_holders()
                     .providers
                     .iter()
                     .copied()
@@ -207,19 +220,15 @@ impl HistoryKeeper {
     }
 
     /// The number of verifiers of `shard` whose current report is `is_full`.
-    fn count_reports(&self, shard: &Shard, is_full: bool) -> usize {
+    fn count_reports(&self, shard: &ShardContext, is_full: bool) -> usize {
         let now_us = self.process.runtime.monotonic_us();
         let reports = shard
-            .peers
+            .get_holders()
             .verifiers
             .keys()
             .filter_map(|node| self.reports.get(node));
         reports
             .filter(|(reported, at_us)| *reported == is_full && now_us < at_us + REPORT_LIFETIME_US)
             .count()
-    }
-
-    fn is_verifier(&self) -> bool {
-        matches!(self.process.duty, Duty::Verifier { .. })
     }
 }

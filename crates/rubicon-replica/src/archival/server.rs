@@ -5,10 +5,16 @@ use std::{sync::Arc, time::Duration};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rubicon_archive::protocol::{Answer, HISTORY_CHANNEL, HistoryRequest, MasterBlocks};
+use rubicon_engine::Application;
 use rubicon_types::{Hash, Role, ShardId, decode, encode};
 use tokio::sync::Semaphore;
 
-use crate::{process::Process, server::FINALITY_TIMEOUT_MS, snapshot};
+use crate::{
+    context::ShardMap,
+    process::Process,
+    server::FINALITY_TIMEOUT_MS,
+    snapshot::{self, Snapshots},
+};
 
 const MAX_REQUESTS_PER_PEER: usize = 1024;
 /// Each read holds a block in memory. A peer's further ones wait.
@@ -19,7 +25,8 @@ const MAX_MASTER_BLOCKS: u64 = 64;
 /// A response takes no further master block once it is this large.
 const MASTER_RESPONSE_BYTES: usize = 2 << 20;
 
-pub(super) fn start(process: &Arc<Process>) {
+pub(super) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl Application>>) {
+    let shards = shards.clone();
     let (mut requests, process) = (process.network.serve(HISTORY_CHANNEL), process.clone());
     let create_permits = |role| {
         let is_reader = matches!(role, Role::Archiver { .. } | Role::Indexer { .. });
@@ -42,17 +49,21 @@ pub(super) fn start(process: &Arc<Process>) {
                 && let Ok(request) = decode(&bytes)
                 && let Ok(request_permit) = request_permits.try_acquire_owned()
             {
-                let task_process = process.clone();
+                let (task_process, shards) = (process.clone(), shards.clone());
                 process.runtime.spawn("history_request", async move {
                     let _permits = (request_permit, read_permits.acquire().await);
-                    responder.respond(answer_request(&task_process, request).await);
+                    responder.respond(answer_request(&task_process, &shards, request).await);
                 });
             }
         }
     });
 }
 
-async fn answer_request(process: &Process, request: HistoryRequest) -> Bytes {
+async fn answer_request(
+    process: &Process,
+    shards: &ShardMap<Snapshots<impl Application>>,
+    request: HistoryRequest,
+) -> Bytes {
     let master = &process.master;
     match request {
         HistoryRequest::EpochStarts => encode_response(
@@ -69,14 +80,14 @@ async fn answer_request(process: &Process, request: HistoryRequest) -> Bytes {
             shard,
             height,
             hash,
-        } => encode_response(process, read_block(process, shard, height, hash).await),
+        } => encode_response(process, read_block(shards, shard, height, hash).await),
         HistoryRequest::Snapshot {
             shard,
             height,
             offset,
         } => {
             let read_chunk =
-                async { snapshot::serve_chunk(&process.get_shard(shard)?, height, offset).await };
+                async { snapshot::serve_chunk(shards.get(&shard)?, height, offset).await };
             encode_response(process, read_chunk.await.map(Answer::Found))
         }
     }
@@ -120,12 +131,12 @@ async fn read_master_blocks(process: &Process, first_height: u64) -> Option<Answ
 
 /// Reads the block without decoding it: the requester verifies it.
 async fn read_block(
-    process: &Process,
+    shards: &ShardMap<Snapshots<impl Application>>,
     shard: ShardId,
     height: u64,
     hash: Hash,
 ) -> Option<Answer<Vec<u8>>> {
-    let shard = process.get_shard(shard)?;
+    let shard = &shards.get(&shard)?.chain.blocks;
     let is_final = shard
         .wait_if_next(height, Duration::from_millis(FINALITY_TIMEOUT_MS))
         .await;

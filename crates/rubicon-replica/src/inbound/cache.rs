@@ -11,9 +11,9 @@ use std::{
 };
 
 use rubicon_engine::{InboundQueue, MissingInput, Segment};
+use rubicon_shard::InboundView;
 use rubicon_types::{Header, ProcessingPosition, QueueKey};
 
-use super::InboundView;
 use crate::segments::{Selection, estimate_slice_length, list_uncounted, merge_segment};
 
 /// The number of segments from each read point that are listed whatever the cache's size.
@@ -247,10 +247,10 @@ impl Cache {
         demand: &Demand,
         master_height: u64,
     ) -> impl Iterator<Item = u64> {
-        let has_room = !self.has_overflowed
+        let has_capacity = !self.has_overflowed
             && self.count_bytes() < self.limit_bytes / 2
             && self.entries.len() < MAX_CACHED_SEGMENTS / 2;
-        let span = if has_room {
+        let span = if has_capacity {
             MAX_CACHED_SEGMENTS as u64 / 2
         } else {
             LOOKAHEAD_SEGMENTS
@@ -310,8 +310,7 @@ impl Cache {
         InboundView {
             queue,
             complete_master_height: find_gap(read_height).saturating_sub(1),
-            covers_ranges: find_gap(demand.oldest()) >= read_height
-                && !self.has_incomplete_segment(demand),
+            missing_slice: None,
         }
     }
 }

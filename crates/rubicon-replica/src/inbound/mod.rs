@@ -10,35 +10,35 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use rubicon_engine::{BuildError, InboundQueue, MissingInput, PlanError};
+use rubicon_engine::{Application, MissingInput};
+use rubicon_shard::{InboundView, MissingSlice};
 use rubicon_types::{Header, ProcessingPosition};
 use tokio::sync::watch;
 
 use self::cache::{Cache, Demand};
-use crate::{MissingSlice, shard::Shard, slices};
+use crate::slices::{self, SliceLoader};
 
 /// The default of [`crate::ReplicaConfig::inbound_cache_bytes`].
 pub const DEFAULT_INBOUND_CACHE_BYTES: usize = 48 << 20;
 const MAX_CONCURRENT_LOADS: usize = 32;
 
-/// The cached segments at one moment.
-#[derive(Clone, Default)]
-pub(crate) struct InboundView {
-    pub queue: InboundQueue,
-    /// Every segment from `read_to` up to this master height is cached; those above the final `master_ref` whole.
-    pub complete_master_height: u64,
-    /// Whether every slice from the oldest open range up to that height is in memory.
-    pub covers_ranges: bool,
-}
-
-#[derive(Default)]
-pub(crate) struct Inbound {
+pub(crate) struct Inbound<A: Application> {
+    pub loader: SliceLoader<A>,
     view: watch::Sender<InboundView>,
     demand: watch::Sender<Demand>,
     missing: Mutex<BTreeMap<u64, MissingSlice>>,
 }
 
-impl Inbound {
+impl<A: Application> Inbound<A> {
+    pub fn new(loader: SliceLoader<A>) -> Self {
+        Self {
+            loader,
+            view: watch::Sender::default(),
+            demand: watch::Sender::default(),
+            missing: Mutex::default(),
+        }
+    }
+
     pub fn get_view(&self) -> InboundView {
         self.view.borrow().clone()
     }
@@ -61,71 +61,73 @@ impl Inbound {
 
     fn report_missing_slice(&self, slice: MissingSlice) {
         self.missing.lock().insert(slice.master_height, slice);
+        let missing_slice = self.get_missing_slice();
+        self.view.send_if_modified(|view| {
+            std::mem::replace(&mut view.missing_slice, missing_slice) != missing_slice
+        });
     }
 
     pub fn get_missing_slice(&self) -> Option<MissingSlice> {
         self.missing.lock().values().next().copied()
     }
-}
 
-/// The part of the queue whose absence caused `error`, if that is the cause.
-pub(crate) fn get_missing_input(error: &BuildError) -> Option<MissingInput> {
-    match error {
-        BuildError::Plan(PlanError::Missing(input)) => Some(*input),
-        _ => None,
-    }
-}
+    /// Keeps the slices that the next blocks read in memory.
+    pub async fn run(self: Arc<Self>) {
+        let (inbound, shard) = (&*self, &self.loader.shard);
+        shard.wait_for_status(|status| status.is_synced).await;
 
-pub(crate) async fn run(shard: Arc<Shard>) {
-    shard.wait_for_status(|status| status.is_synced).await;
-    let inbound = &shard.inbound;
-    let (mut master_state, mut demand) = (
-        shard.process.master.watch_state(),
-        inbound.demand.subscribe(),
-    );
-    let mut cache = Cache::new(shard.process.inbound_cache_bytes);
-    let mut loads = FuturesUnordered::new();
-    let mut loading: BTreeMap<u64, AbortHandle> = BTreeMap::new();
-    loop {
-        let master_height = master_state.borrow_and_update().height;
-        {
-            let demand = demand.borrow_and_update();
-            cache.evict(&demand);
-            let needed = loading.split_off(&demand.oldest());
-            std::mem::replace(&mut loading, needed)
-                .values()
-                .for_each(AbortHandle::abort);
-            inbound
-                .missing
-                .lock()
-                .retain(|height, _| loading.contains_key(height));
-            let candidates = cache.list_loads(&demand, master_height).into_iter();
-            for (height, selection) in candidates.take(MAX_CONCURRENT_LOADS) {
-                let has_capacity =
-                    loading.len() < MAX_CONCURRENT_LOADS || demand.get_distance(height) == 0;
-                if has_capacity && !loading.contains_key(&height) {
-                    let shard = &shard;
-                    let (load, handle) = abortable(async move {
-                        let report = |slice| inbound.report_missing_slice(slice);
-                        let segment = slices::load_segment(shard, height, &selection, report).await;
-                        (height, segment)
-                    });
-                    loads.push(load);
-                    loading.insert(height, handle);
+        let (mut master_state, mut demand) = (
+            shard.process.master.watch_state(),
+            inbound.demand.subscribe(),
+        );
+        let mut cache = Cache::new(shard.process.inbound_cache_bytes);
+        let mut loads = FuturesUnordered::new();
+        let mut loading: BTreeMap<u64, AbortHandle> = BTreeMap::new();
+        loop {
+            let master_height = master_state.borrow_and_update().height;
+            {
+                let demand = demand.borrow_and_update();
+                cache.evict(&demand);
+                let needed = loading.split_off(&demand.oldest());
+                std::mem::replace(&mut loading, needed)
+                    .values()
+                    .for_each(AbortHandle::abort);
+                inbound
+                    .missing
+                    .lock()
+                    .retain(|height, _| loading.contains_key(height));
+                let candidates = cache.list_loads(&demand, master_height).into_iter();
+                for (height, selection) in candidates.take(MAX_CONCURRENT_LOADS) {
+                    let has_capacity =
+                        loading.len() < MAX_CONCURRENT_LOADS || demand.get_distance(height) == 0;
+                    if has_capacity && !loading.contains_key(&height) {
+                        let (load, handle) = abortable(async move {
+                            let report = |slice| inbound.report_missing_slice(slice);
+                            let segment =
+                                slices::load_segment(&inbound.loader, height, &selection, report)
+                                    .await;
+                            (height, segment)
+                        });
+                        loads.push(load);
+                        loading.insert(height, handle);
+                    }
                 }
+                inbound.view.send_replace(InboundView {
+                    missing_slice: inbound.get_missing_slice(),
+                    ..cache.create_view(&demand)
+                });
             }
-            inbound.view.send_replace(cache.create_view(&demand));
-        }
-        tokio::select! {
-            biased;
-            Some(result) = loads.next() => {
-                if let Ok((height, segment)) = result {
-                    loading.remove(&height);
-                    cache.insert(height, segment);
+            tokio::select! {
+                biased;
+                Some(result) = loads.next() => {
+                    if let Ok((height, segment)) = result {
+                        loading.remove(&height);
+                        cache.insert(height, segment);
+                    }
                 }
+                _ = demand.changed() => {}
+                Ok(()) = master_state.changed() => {}
             }
-            _ = demand.changed() => {}
-            Ok(()) = master_state.changed() => {}
         }
     }
 }

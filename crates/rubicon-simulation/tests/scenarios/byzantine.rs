@@ -30,7 +30,7 @@ fn verifiers_refuse_and_log_invalid_inputs() {
                     payments.push(mock.create_payment(Some(&SecretKey::from_seed(&[1; 32]))))
                 }
                 "work limit" => payments.extend((0..80).map(|_| mock.create_payment(None))),
-                _ => proposal.master_ref -= 1,
+                _ => proposal.queue.as_mut().unwrap().master_ref -= 1,
             }
             let refusal_count = cluster.get_event_count("refused a proposal");
             assert!(

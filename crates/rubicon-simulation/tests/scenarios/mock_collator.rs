@@ -10,7 +10,7 @@ use rubicon_ledger::{Action, Payments, PaymentsEngine, Recipient, SignedPayment,
 use rubicon_master::{CertifiedHeader, Committees, VoteCollector};
 use rubicon_network::Network;
 use rubicon_replica::protocol::{
-    BATCH_CHANNEL, PROPOSAL_CHANNEL, Proposal, VOTE_CHANNEL, VoteMessage,
+    BATCH_CHANNEL, Proposal, QueueAnnouncement, VOTE_CHANNEL, VoteMessage,
 };
 use rubicon_simulation::Cluster;
 use rubicon_types::{Hash, Header, NodeId, SecretKey, TICK_MS, decode, encode};
@@ -66,7 +66,7 @@ impl<'a> MockCollator<'a> {
         self.cluster.sign_content(&content, key.unwrap_or(sender))
     }
 
-    /// Waits for the middle of the next tick, and returns a valid proposal without payments.
+    /// Waits for the middle of the next tick, and returns a proposal that lacks only its batch.
     pub(crate) async fn create_proposal(&self) -> Proposal {
         let tick_ms = (self.cluster.runtime.now_ms() / TICK_MS + 1) * TICK_MS;
         self.cluster
@@ -80,8 +80,13 @@ impl<'a> MockCollator<'a> {
             height: parent.height + 1,
             parent_hash: parent.hash(),
             chain_time_ms: tick_ms,
-            master_ref: parent.master_ref,
             batch_hashes: Vec::new(),
+            queue: Some(QueueAnnouncement {
+                master_ref: parent.master_ref,
+                work_budget: u64::MAX,
+                leading_batch_count: 1,
+            }),
+            is_sealed: true,
         }
     }
 
@@ -117,9 +122,9 @@ impl<'a> MockCollator<'a> {
         network.multicast(
             verifiers,
             BATCH_CHANNEL,
-            Bytes::from([&[SOURCE.0], &batch[..]].concat()),
+            Bytes::from([&encode(&proposal)[..], &batch[..]].concat()),
         );
-        network.multicast(verifiers, PROPOSAL_CHANNEL, encode(&proposal).into());
+
         self.cluster.sleep_ms(100).await;
         std::mem::take(&mut self.votes.lock())
     }
@@ -140,11 +145,11 @@ impl<'a> MockCollator<'a> {
             state.revert_tip();
         }
         let mut queue = InboundQueue::default();
-        (0..=proposal.master_ref)
+        (0..=proposal.queue.unwrap().master_ref)
             .for_each(|height| queue.insert(height, Arc::new(Segment { slices: Vec::new() })));
         let inputs = BlockInputs::new(
             proposal.chain_time_ms,
-            proposal.master_ref,
+            proposal.queue.unwrap().master_ref,
             payments.to_vec(),
         );
         let engine = PaymentsEngine::new(Payments::new(&genesis.config), SOURCE, &genesis.config);

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_ledger::Action;
 use rubicon_replica::ReadError;
-use rubicon_replica::protocol::{BATCH_CHANNEL, REQUEST_CHANNEL, Request, SnapshotChunk};
+use rubicon_replica::protocol::{BATCH_CHANNEL, Proposal, REQUEST_CHANNEL, Request, SnapshotChunk};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{NodeId, decode, encode};
 
@@ -233,8 +233,23 @@ fn standby_cannot_displace_the_owners_batches() {
         let payment = cluster.sign_content(&cluster.create_content(key, Action::Close), key);
         let verifier = cluster.chain.list_verifiers(SOURCE)[0];
         for index in 0..4_096u16 {
-            let mut message = [&[SOURCE.0], &payment.as_bytes()[..]].concat();
-            *message.last_chunk_mut().unwrap() = index.to_le_bytes();
+            let mut batch = payment.as_bytes().to_vec();
+            *batch.last_chunk_mut().unwrap() = index.to_le_bytes();
+            let entry = &cluster.get_master_state().shards[SOURCE.index()];
+            let proposal = Proposal {
+                shard: SOURCE,
+                term: entry.term,
+                height: entry.header.height + 1,
+                parent_hash: entry.header_hash,
+                chain_time_ms: cluster
+                    .runtime
+                    .now_ms()
+                    .next_multiple_of(rubicon_types::TICK_MS),
+                batch_hashes: vec![rubicon_types::Hash::of(&batch)],
+                queue: None,
+                is_sealed: false,
+            };
+            let message = [rubicon_types::encode(&proposal), batch].concat();
             network.send(verifier, BATCH_CHANNEL, message.into());
             if index % 256 == 0 {
                 cluster.sleep_ms(10).await;

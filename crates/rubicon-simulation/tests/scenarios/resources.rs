@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rubicon_network::simulated::Delivery;
 use rubicon_replica::protocol::{
-    PROPOSAL_CHANNEL, Proposal, ProvenSlice, REQUEST_CHANNEL, Request,
+    BATCH_CHANNEL, PROPOSAL_CHANNEL, ProvenSlice, REQUEST_CHANNEL, Request,
 };
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::{RecordKey, Store};
@@ -131,9 +131,8 @@ fn unsynced_shard_keeps_the_slices_that_a_stopped_destination_needs() {
         // Without proposals the destination finalizes nothing, so its inbound slices stay needed.
         let id = cluster.chain.list_verifiers(SOURCE)[0];
         cluster.set_filter(move |delivery| {
-            let is_proposal = delivery.channel == PROPOSAL_CHANNEL
-                && decode::<Proposal>(&delivery.payload)
-                    .is_ok_and(|proposal| proposal.shard == DESTINATION);
+            let is_proposal = [PROPOSAL_CHANNEL, BATCH_CHANNEL].contains(&delivery.channel)
+                && delivery.payload.first() == Some(&DESTINATION.0);
             (!is_proposal).then(|| refuse_snapshot(id, delivery))
         });
         let first_height = cluster.get_height(SOURCE) + 1;

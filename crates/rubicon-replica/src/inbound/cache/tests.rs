@@ -3,14 +3,13 @@
 use std::{collections::HashSet, mem::discriminant};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rubicon_engine::{BlockInputs, InboundSlice, SliceContent};
+use rubicon_engine::{BlockInputs, BuildError, InboundSlice, PlanError, SliceContent};
 use rubicon_ledger::{Payments, PaymentsEngine, PaymentsState, Transfer, TransferKind};
 use rubicon_types::{
     Address, EpochConfig, Hash, Limits, MAX_UNFINALIZED_BLOCKS, Message, ShardId, SliceBuilder,
 };
 
 use super::*;
-use crate::inbound::get_missing_input;
 
 const SLICE_LENGTH: u32 = 400;
 /// Less than one slice.
@@ -147,7 +146,7 @@ impl Replica {
                     break;
                 };
                 assert!(
-                    self.demand.add_input(get_missing_input(&error).unwrap()),
+                    self.demand.add_input(get_missing_input(&error)),
                     "{error} again"
                 );
                 self.miss_count += 1;
@@ -281,7 +280,7 @@ fn any_cache_size_builds_the_blocks_of_the_whole_queue() {
                 let queue = cache.create_view(&demand).queue;
                 let input = match engine.build_block(&mut state, &inputs, &queue, None) {
                     Ok(block) => break block,
-                    Err(error) => get_missing_input(&error).unwrap(),
+                    Err(error) => get_missing_input(&error),
                 };
                 assert!(
                     demand.add_input(input),
@@ -305,4 +304,11 @@ fn any_cache_size_builds_the_blocks_of_the_whole_queue() {
         3,
         "a kind of MissingInput did not occur"
     );
+}
+
+fn get_missing_input(error: &BuildError) -> MissingInput {
+    let BuildError::Plan(PlanError::Missing(input)) = error else {
+        panic!("{error}")
+    };
+    *input
 }

@@ -1,0 +1,119 @@
+//! A replica's identity and published status.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rubicon_master::{MasterState, ShardEntry};
+use rubicon_runtime::Priority;
+use rubicon_types::ShardId;
+use serde::Serialize;
+use tokio::sync::{Notify, watch};
+
+use crate::{peers::ShardPeers, process::Process};
+
+/// One value for each shard of the process.
+pub(crate) type ShardMap<T> = Arc<BTreeMap<ShardId, Arc<T>>>;
+
+/// A replica's progress.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ShardStatus {
+    /// Whether a snapshot has been loaded.
+    pub has_state: bool,
+    /// Whether the replica has caught up with the master chain. Until then it neither votes nor answers.
+    pub is_synced: bool,
+    /// The ownership term, while this process owns the shard and accepts batches.
+    pub owner_term: Option<u64>,
+    /// The height of the last final block.
+    pub final_height: u64,
+    /// The master block that made that block final.
+    pub final_master_height: u64,
+    /// That block's chain time.
+    pub final_chain_time_ms: u64,
+    /// The declared work of the batches that wait for a block.
+    pub pool_work: u64,
+    /// The declared work that the next block can take, while execution capacity limits it.
+    pub max_pool_work: Option<u64>,
+    /// The time from tick to certificate of the owner's last block, or so far if it has none yet.
+    pub certification_ms: u64,
+    /// Until this time no payments should be submitted, because the verifiers are behind with signatures.
+    pub paused_until_ms: u64,
+    /// Whether no payments may be submitted, because too many verifiers' disks are filling with unarchived blocks.
+    pub is_storage_full: bool,
+    /// The height of the last block that this verifier voted for since it started.
+    pub voted_height: u64,
+}
+
+pub(crate) struct ShardContext {
+    pub process: Arc<Process>,
+    pub id: ShardId,
+    pub status: watch::Sender<ShardStatus>,
+    /// Wakes waiters in FIFO order. `status` wakes those of one task in an order that no seed controls.
+    pub height_advanced: Notify,
+}
+
+impl ShardContext {
+    pub fn new(process: Arc<Process>, id: ShardId) -> Self {
+        Self {
+            process,
+            id,
+            status: watch::Sender::default(),
+            height_advanced: Notify::new(),
+        }
+    }
+
+    pub fn get_holders(&self) -> &ShardPeers {
+        self.process.peers.get_holders(self.id)
+    }
+
+    /// Reads this shard's entry in the latest final master state.
+    pub fn read_master_entry<R>(&self, read: impl FnOnce(&ShardEntry) -> R) -> R {
+        read(&self.process.master.watch_state().borrow().shards[self.id.index()])
+    }
+
+    /// No block waits for a standby or for a replica that is catching up, so they yield the cores.
+    pub fn get_priority(&self) -> Priority {
+        let status = self.status.borrow();
+        match status.is_synced && (self.process.is_verifier() || status.owner_term.is_some()) {
+            true => Priority::Critical,
+            false => Priority::Background,
+        }
+    }
+
+    pub fn final_height(&self) -> u64 {
+        self.status.borrow().final_height
+    }
+
+    /// Waits until `condition` holds for the status.
+    pub async fn wait_for_status(&self, condition: impl FnMut(&ShardStatus) -> bool) {
+        let _ = self.status.subscribe().wait_for(condition).await;
+    }
+
+    /// Waits until `condition` holds for the final master state.
+    pub async fn wait_for_master(&self, mut condition: impl FnMut(&MasterState) -> bool) {
+        let _ = self
+            .process
+            .master
+            .watch_state()
+            .wait_for(|state| condition(state))
+            .await;
+    }
+
+    /// Whether the block at `height` is final here, or becomes so within `timeout`.
+    pub async fn wait_for_height(&self, height: u64, timeout: Duration) -> bool {
+        let wait = async {
+            loop {
+                let advanced = self.height_advanced.notified();
+                if self.final_height() >= height {
+                    return;
+                }
+                advanced.await;
+            }
+        };
+        self.final_height() >= height || self.process.runtime.timeout(timeout, wait).await.is_some()
+    }
+
+    /// Whether the block at `height` is final here or becomes so soon. A replica that is catching up does not wait.
+    pub async fn wait_if_next(&self, height: u64, timeout: Duration) -> bool {
+        height <= self.final_height().saturating_add(2)
+            && self.wait_for_height(height, timeout).await
+    }
+}

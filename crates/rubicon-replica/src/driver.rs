@@ -1,0 +1,321 @@
+//! The task that runs one shard's state machine: it feeds it events, and starts its actions.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesUnordered,
+};
+use rubicon_engine::Application;
+use rubicon_master::{Committees, MasterState, Readiness};
+use rubicon_shard::{
+    Action, Event, InboundView, MachineStatus, Now, Proposal, ShardConfig, ShardMachine,
+};
+use rubicon_types::{Header, NodeId, encode};
+use tokio::sync::{mpsc, watch};
+
+use crate::{
+    archive::MAX_UNWRITTEN_BYTES,
+    batch::Batch,
+    chain::SharedChain,
+    config::ReplicaRole,
+    fetch,
+    pool::Pool,
+    process::Process,
+    protocol::{BATCH_CHANNEL, PROPOSAL_CHANNEL, VOTE_CHANNEL, VoteMessage},
+    recovery,
+    signatures::CheckQueue,
+    snapshot::{self, Snapshots},
+};
+
+const MAILBOX_CAPACITY: usize = 16;
+
+/// An input from another task.
+pub(crate) enum Message {
+    Proposal {
+        origin: NodeId,
+        proposal: Proposal,
+        /// The encoding of the proposal's last batch, or nothing.
+        batch: Bytes,
+    },
+    Vote(u16, VoteMessage),
+}
+
+pub(crate) struct Driver<A: Application> {
+    machine: ShardMachine<Batch<A>>,
+    process: Arc<Process>,
+    snapshots: Arc<Snapshots<A>>,
+    checks: Arc<CheckQueue<A>>,
+    pub pool: Arc<Pool<A>>,
+    mailbox: mpsc::Receiver<Message>,
+    master_state: watch::Receiver<Arc<MasterState>>,
+    inbound_view: watch::Receiver<InboundView>,
+    /// The outstanding actions.
+    jobs: FuturesUnordered<BoxFuture<'static, Event<Batch<A>>>>,
+    /// The armed timer, with its monotonic deadline.
+    timer: Option<(u64, BoxFuture<'static, ()>)>,
+    /// The last vote, so that a repeated proposal costs no signature.
+    last_vote: Option<(Arc<Header>, Bytes)>,
+}
+
+impl<A: Application> Driver<A> {
+    pub fn new(
+        snapshots: Arc<Snapshots<A>>,
+        checks: Arc<CheckQueue<A>>,
+        committees: Committees,
+    ) -> (Self, mpsc::Sender<Message>) {
+        let shard = snapshots.chain.blocks.clone();
+        let (process, holders) = (shard.process.clone(), shard.get_holders());
+        let config = ShardConfig {
+            shard: shard.id,
+            local_id: process.network.local_id(),
+            collators: holders.collators.clone(),
+            verifiers: holders.verifiers.clone(),
+            committees,
+            limits: process.epoch.config.limits.clone(),
+        };
+        let (sender, mailbox) = mpsc::channel(MAILBOX_CAPACITY);
+        let driver = Self {
+            machine: ShardMachine::new(config, process.master.get_state()),
+            master_state: process.master.watch_state(),
+            inbound_view: snapshots.chain.inbound.watch_view(),
+            pool: Arc::new(Pool::new(shard)),
+            jobs: FuturesUnordered::new(),
+            timer: None,
+            last_vote: None,
+            process,
+            snapshots,
+            checks,
+            mailbox,
+        };
+        (driver, sender)
+    }
+
+    pub async fn run(mut self) {
+        self.master_state.mark_changed();
+        let mut status = MachineStatus::default();
+        loop {
+            while let Some(action) = self.machine.poll_action() {
+                self.start_action(action);
+            }
+            if std::mem::replace(&mut status, self.machine.get_status()) != status {
+                self.publish_status(status);
+            }
+            self.arm_timer();
+            self.handle_next_event().await;
+            // Most changes of the view matter only to the next build, so they wake nothing.
+            if self.inbound_view.has_changed().unwrap_or(false) {
+                let view = self.inbound_view.borrow_and_update().clone();
+                self.handle_event(Event::InboundChanged(view));
+            }
+        }
+    }
+
+    async fn handle_next_event(&mut self) {
+        let timer = OptionFuture::from(self.timer.as_mut().map(|(_, sleep)| sleep));
+        tokio::select! {
+            biased;
+            Ok(()) = self.master_state.changed() => {
+                let is_synced = self.process.master.is_synced();
+                let state = self.master_state.borrow().clone();
+                self.handle_event(Event::MasterChanged { state, is_synced });
+            }
+            Some(event) = self.jobs.next() => self.handle_event(event),
+            Some(message) = self.mailbox.recv() => self.handle_message(message),
+            Ok(()) = self.inbound_view.changed(), if self.machine.is_waiting_for_inbound() => self.inbound_view.mark_changed(),
+            Some(()) = timer => {
+                self.timer = None;
+                self.handle_event(Event::Timeout);
+            }
+            // The process is ending.
+            else => std::future::pending().await,
+        }
+    }
+
+    fn handle_event(&mut self, event: Event<Batch<A>>) {
+        let runtime = &self.process.runtime;
+        let now = Now {
+            chain_ms: runtime.now_ms(),
+            monotonic_ms: runtime.monotonic_us() / 1000,
+        };
+        self.machine.handle_event(now, event);
+    }
+
+    fn handle_message(&mut self, message: Message) {
+        match message {
+            Message::Proposal {
+                origin,
+                proposal,
+                batch,
+            } => {
+                self.handle_event(Event::ProposalReceived(origin, proposal));
+                if !batch.is_empty()
+                    && self.machine.accepts_batches_from(origin)
+                    && let Ok(batch) = Batch::decode(&self.process.chain_id, batch)
+                {
+                    self.handle_event(Event::BatchReceived(batch));
+                }
+            }
+            Message::Vote(
+                validator,
+                VoteMessage {
+                    block_hash, vote, ..
+                },
+            ) => self.handle_event(Event::VoteReceived {
+                validator,
+                block_hash,
+                vote,
+            }),
+        }
+    }
+
+    /// An armed timer stays unless the deadline is earlier, because an early timeout is harmless.
+    fn arm_timer(&mut self) {
+        if let Some(deadline_ms) = self.machine.get_deadline_ms()
+            && self
+                .timer
+                .as_ref()
+                .is_none_or(|(armed_ms, _)| deadline_ms < *armed_ms)
+        {
+            let runtime = &self.process.runtime;
+            let delay_us = (deadline_ms * 1000).saturating_sub(runtime.monotonic_us());
+            self.timer = Some((deadline_ms, runtime.sleep(Duration::from_micros(delay_us))));
+        }
+    }
+
+    fn publish_status(&self, new: MachineStatus) {
+        self.snapshots.chain.blocks.status.send_modify(|status| {
+            (status.is_synced, status.owner_term) = (new.is_synced, new.owner_term);
+            (status.certification_ms, status.voted_height) =
+                (new.certification_ms, new.voted_height);
+        });
+    }
+
+    fn start_job<F>(&self, job: impl FnOnce(Arc<SharedChain<A>>) -> F)
+    where
+        F: Future<Output = Event<Batch<A>>> + Send + 'static,
+    {
+        self.jobs.push(job(self.snapshots.chain.clone()).boxed());
+    }
+
+    fn start_action(&mut self, action: Action<Batch<A>>) {
+        let (process, shard) = (&self.process, &self.snapshots.chain.blocks);
+        let term = self.machine.get_status().owner_term.unwrap_or_default();
+        match action {
+            Action::LoadState => self.start_job(async |chain| {
+                let tip = recovery::recover_state(&chain).await;
+                chain.is_recovered.send_replace(true);
+                Event::StateReplaced(tip)
+            }),
+            Action::Build(job) => {
+                self.start_job(async move |chain| Event::BuildEnded(chain.run_build(job).await))
+            }
+            Action::FinalizeBlock(block) => self.start_job(|chain| async move {
+                fetch::wait_for_disk(&chain.blocks).await;
+                Event::BlockFinalized(chain.finalize_block(block.finality).await)
+            }),
+            Action::ApplyBlock(block, batches) => self.start_job(|chain| async move {
+                Event::StateReplaced(fetch::apply_final_block(&chain, block, &batches).await)
+            }),
+            Action::InstallSnapshot => {
+                let snapshots = self.snapshots.clone();
+                self.start_job(|_| async move {
+                    Event::StateReplaced(snapshot::sync_from_peers(&snapshots).await)
+                })
+            }
+            Action::ListFinalBlocks {
+                final_height,
+                master_heights,
+            } => self.start_job(|chain| async move {
+                let blocks = fetch::list_final_blocks(&chain.blocks, final_height, master_heights);
+                Event::FinalBlocksListed(blocks.await.unwrap_or_default())
+            }),
+            Action::FetchBatches { id, owner, hashes } => self.start_job(|chain| async move {
+                let batches = fetch::fetch_batches(&chain.blocks, owner, &hashes).await;
+                Event::BatchesFetched(id, batches.unwrap_or_default())
+            }),
+            Action::SyncLog(id) => self.start_job(|chain| async move {
+                fetch::sync_log(&chain.blocks).await;
+                Event::LogSynced(id)
+            }),
+            Action::CheckLastPlan => self.start_job(async |chain| {
+                if let Err(reason) = recovery::check_last_plan(&chain.inbound).await {
+                    chain.blocks.process.failure.send_replace(Some(reason));
+                    std::future::pending().await
+                }
+                Event::LastPlanChecked
+            }),
+            Action::CheckSignatures(id, batches) => {
+                let check = self.checks.check_batches(batches);
+                self.start_job(|_| {
+                    check.map(move |are_valid| Event::SignaturesChecked(id, are_valid))
+                })
+            }
+            Action::PrecheckSignatures(batch) => self.checks.precheck_batch(&batch),
+            Action::LoadInboundInput(input) => self.snapshots.chain.inbound.demand_input(input),
+            // The batch is then appended with its block.
+            Action::StoreBatch(_) if process.store.pending_bytes() >= MAX_UNWRITTEN_BYTES => {}
+            Action::StoreBatch(batch) => shard.archive.store_batch(&batch),
+            Action::TakeExternals(space) => {
+                self.handle_event(Event::ExternalsTaken(self.pool.take_externals(term, space)))
+            }
+            Action::ReturnExternals { batches, .. } => self.pool.return_batches(term, &batches),
+            Action::MulticastBatch(proposal, batch) => {
+                let message = [&encode(&proposal)[..], &batch.bytes].concat();
+                (process.network).multicast(
+                    &shard.get_holders().providers,
+                    BATCH_CHANNEL,
+                    message.into(),
+                );
+            }
+            Action::SendProposal(proposal, recipients) => {
+                let message = Bytes::from(encode(&proposal));
+                for recipient in recipients {
+                    process
+                        .network
+                        .send(recipient, PROPOSAL_CHANNEL, message.clone());
+                }
+            }
+            Action::SendVote(owner, header) => self.send_vote(owner, header),
+            Action::SubmitCertificate(certified) => process.master.submit_certificate(*certified),
+            Action::SubmitReadiness {
+                term,
+                height,
+                complete_master_height,
+            } => {
+                if let ReplicaRole::Collator { index, key } = &process.role {
+                    let readiness = Readiness::sign(
+                        &process.epoch.id,
+                        key,
+                        *index,
+                        shard.id,
+                        term,
+                        height,
+                        complete_master_height,
+                    );
+                    process.master.submit_readiness(readiness);
+                }
+            }
+        }
+    }
+
+    fn send_vote(&mut self, owner: NodeId, header: Arc<Header>) {
+        let ReplicaRole::Verifier { signer } = &self.process.role else {
+            return;
+        };
+        self.last_vote.take_if(|(voted, _)| *voted != header);
+        let (_, message) = self.last_vote.get_or_insert_with(|| {
+            let message = VoteMessage {
+                shard: header.shard,
+                block_hash: header.hash(),
+                vote: signer.sign(&header),
+            };
+            (header, encode(&message).into())
+        });
+        self.process
+            .network
+            .send(owner, VOTE_CHANNEL, message.clone());
+    }
+}

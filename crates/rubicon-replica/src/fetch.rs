@@ -1,0 +1,106 @@
+//! The state machine's actions that read from the master chain, the log and peers.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use rubicon_engine::Application;
+use rubicon_shard::{FinalBlockId, FinalTip};
+use rubicon_types::{Hash, NodeId};
+
+use crate::{
+    archive::MAX_UNWRITTEN_BYTES,
+    batch::Batch,
+    blocks::{BlockStore, HISTORY_TIMEOUT, create_finality},
+    chain::SharedChain,
+    context::ShardContext,
+    peers::HEDGE_DELAY,
+};
+
+/// Fetches batches that `owner` has listed in a proposal.
+pub(crate) async fn fetch_batches<A: Application>(
+    shard: &BlockStore<A>,
+    owner: NodeId,
+    hashes: &[Hash],
+) -> Option<Vec<Arc<Batch<A>>>> {
+    let peers = &shard.process.peers;
+    // Another verifier is asked first, because the owner cannot serve the whole committee.
+    let mut providers = peers.rank_providers(&shard.get_holders().providers);
+    providers.retain(|peer| *peer != owner);
+    providers.insert(providers.len().min(1), owner);
+    providers.truncate(3);
+    let fetch = |peer| shard.collect_batches(hashes, &[], peer);
+    peers.fetch_hedged(providers, HEDGE_DELAY, fetch).await
+}
+
+/// The shard's blocks above `final_height` in the first of `master_heights` that has any.
+pub(crate) async fn list_final_blocks(
+    shard: &ShardContext,
+    final_height: u64,
+    master_heights: RangeInclusive<u64>,
+) -> Option<Vec<FinalBlockId>> {
+    let (process, mut master_height) = (&shard.process, *master_heights.start());
+    while master_heights.contains(&master_height) {
+        let Some(master_block) = process
+            .master
+            .fetch_block(master_height, HISTORY_TIMEOUT)
+            .await
+        else {
+            // After a long stall of this shard, the search can start in pruned master blocks.
+            let retained_height = process.master.get_state().retain_from_master_height();
+            master_height = (master_height < retained_height).then_some(retained_height)?;
+            continue;
+        };
+        let is_live = shard.status.borrow().is_synced;
+        let finalized_at_ms = if is_live { process.runtime.now_ms() } else { 0 };
+        let blocks: Vec<_> = (master_block.block.get_shard_headers(shard.id).iter())
+            .filter(|certified| certified.header.height > final_height)
+            .map(|certified| FinalBlockId {
+                height: certified.header.height,
+                hash: certified.header.hash(),
+                finality: create_finality(master_height, certified, finalized_at_ms),
+            })
+            .collect();
+        if !blocks.is_empty() {
+            return Some(blocks);
+        }
+        master_height += 1;
+    }
+    None
+}
+
+/// Reads a final block from the log or a peer, and applies it. `known_batches` need no fetch.
+pub(crate) async fn apply_final_block<A: Application>(
+    chain: &Arc<SharedChain<A>>,
+    FinalBlockId {
+        height,
+        hash,
+        finality,
+    }: FinalBlockId,
+    known_batches: &[Arc<Batch<A>>],
+) -> Option<FinalTip> {
+    let shard = &chain.blocks;
+    metrics::counter!("rubicon_blocks_applied_total").increment(1);
+    let fetch = |peer| shard.fetch_block_from(peer, height, Some((hash, finality)), known_batches);
+    let prepared = match shard
+        .read_stored_block(shard.get_priority(), height, hash)
+        .await
+    {
+        Some(prepared) => prepared,
+        None => shard.fetch_from_providers(fetch).await?.0,
+    };
+    wait_for_disk(shard).await;
+    Some(chain.apply_block(prepared, finality).await)
+}
+
+/// Keeps finality from outrunning a slow disk.
+pub(crate) async fn wait_for_disk(shard: &ShardContext) {
+    if shard.process.store.pending_bytes() > MAX_UNWRITTEN_BYTES {
+        sync_log(shard).await;
+    }
+}
+
+/// Completes once the log is durable. It never does after a failure, which stops the process.
+pub(crate) async fn sync_log(shard: &ShardContext) {
+    if shard.process.store.sync().await.is_err() {
+        std::future::pending().await
+    }
+}

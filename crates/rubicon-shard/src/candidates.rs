@@ -1,0 +1,239 @@
+//! Which proposals a replica accepts, and how it collects their batches.
+//!
+//! A replica holds one draft and up to [`MAX_UNFINALIZED_BLOCKS`] sealed proposals. Ids only rise,
+//! and each proposal takes at most one block's batches, which bounds what an owner can make it
+//! store and verify per tick.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, NodeId};
+
+use crate::{
+    action::Action,
+    context::Context,
+    event::BatchSummary,
+    proposal::{MAX_BLOCK_BATCHES, Proposal, ProposalId, Refusal},
+};
+
+/// Relays can reorder batches. A missing one is fetched once none has arrived for this long.
+const BATCH_ARRIVAL_TIMEOUT_MS: u64 = 50;
+/// A proposal that is still waiting for data after this long has been abandoned by its owner.
+const PROPOSAL_TIMEOUT_MS: u64 = 10_000;
+
+/// An accepted proposal and this replica's progress with it.
+pub(crate) struct Candidate<B> {
+    pub proposal: Proposal,
+    pub owner: NodeId,
+    pub batches: BTreeMap<Hash, Arc<B>>,
+    pub stage: Stage,
+    pub signatures: SignatureCheck,
+    /// How often its execution has started from the parent.
+    pub start_count: u32,
+    /// The version of the inbound view in which its build lacked a slice.
+    pub incomplete_inbound_version: Option<u64>,
+    accepted_at_ms: u64,
+    /// When to fetch the missing batches. `None` during a fetch.
+    fetch_at_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Building,
+    Built(Arc<Header>),
+    Durable(Arc<Header>),
+    Voted(Arc<Header>),
+    Refused,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SignatureCheck {
+    NotStarted,
+    Running,
+    Passed,
+}
+
+impl<B: BatchSummary> Candidate<B> {
+    /// Keeps those of `batches` that `proposal` lists.
+    fn new(
+        proposal: Proposal,
+        owner: NodeId,
+        mut batches: BTreeMap<Hash, Arc<B>>,
+        now_ms: u64,
+    ) -> Self {
+        batches.retain(|hash, _| proposal.batch_hashes.contains(hash));
+        Self {
+            proposal,
+            owner,
+            batches,
+            stage: Stage::Building,
+            signatures: SignatureCheck::NotStarted,
+            start_count: 0,
+            incomplete_inbound_version: None,
+            accepted_at_ms: now_ms,
+            fetch_at_ms: Some(now_ms + BATCH_ARRIVAL_TIMEOUT_MS),
+        }
+    }
+
+    pub fn refuse(&mut self, reason: &Refusal) {
+        if std::mem::replace(&mut self.stage, Stage::Refused) != Stage::Refused {
+            self.proposal.log_refusal(reason);
+        }
+    }
+
+    pub fn list_missing_batches(&self) -> impl Iterator<Item = Hash> {
+        (self.proposal.batch_hashes.iter().copied()).filter(|hash| !self.batches.contains_key(hash))
+    }
+
+    /// Adds `batch` if the proposal lists it and it is new. Returns whether it did.
+    fn insert_batch(&mut self, context: &Context<B>, batch: &Arc<B>) -> bool {
+        let (hash, max_bytes) = (batch.hash(), context.config.limits.max_external_bytes);
+        if self.stage != Stage::Building
+            || self.batches.contains_key(&hash)
+            || !self.proposal.batch_hashes.contains(&hash)
+        {
+            return false;
+        }
+        let batches = self.batches.values().chain([batch]);
+        if batches.map(|batch| batch.byte_count()).sum::<u64>() > max_bytes
+            || self.batches.len() == MAX_BLOCK_BATCHES
+        {
+            self.refuse(&Refusal::TooLarge(max_bytes));
+            return false;
+        }
+        self.batches.insert(hash, batch.clone());
+        self.postpone_fetch(context.now.monotonic_ms);
+        true
+    }
+
+    fn postpone_fetch(&mut self, now_ms: u64) {
+        if self.fetch_at_ms.is_some() {
+            self.schedule_fetch(now_ms);
+        }
+    }
+
+    pub fn schedule_fetch(&mut self, now_ms: u64) {
+        self.fetch_at_ms = Some(now_ms + BATCH_ARRIVAL_TIMEOUT_MS);
+    }
+
+    /// Fetches the overdue batches, or gives up.
+    pub fn request_batches(&mut self, context: &mut Context<B>) {
+        if self.stage != Stage::Building {
+            return;
+        }
+        if context.now.monotonic_ms >= self.accepted_at_ms + PROPOSAL_TIMEOUT_MS {
+            return self.refuse(&Refusal::Timeout(PROPOSAL_TIMEOUT_MS));
+        }
+        let hashes: Vec<_> = self.list_missing_batches().collect();
+        if !hashes.is_empty()
+            && self
+                .fetch_at_ms
+                .take_if(|at_ms| context.poll_deadline(*at_ms))
+                .is_some()
+        {
+            let (id, owner) = (self.proposal.id(), self.owner);
+            context.push_action(Action::FetchBatches { id, owner, hashes });
+        }
+    }
+}
+
+/// The accepted proposals whose heights are not final.
+pub(crate) struct Candidates<B> {
+    /// Ascending by height and id. Only the last one can be a draft.
+    entries: VecDeque<Candidate<B>>,
+    last_sealed: Option<Proposal>,
+}
+
+impl<B: BatchSummary> Candidates<B> {
+    pub fn new() -> Self {
+        Self {
+            entries: VecDeque::new(),
+            last_sealed: None,
+        }
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Candidate<B>> {
+        self.entries.iter_mut()
+    }
+
+    pub fn find_by_id(&mut self, id: ProposalId) -> Option<&mut Candidate<B>> {
+        self.iter_mut().find(|entry| entry.proposal.id() == id)
+    }
+
+    pub fn find_by_height(&self, height: u64) -> Option<&Candidate<B>> {
+        (self.entries.iter()).find(|entry| entry.proposal.height == height)
+    }
+
+    /// Handles a proposal of the current `owner`.
+    pub fn insert_proposal(&mut self, context: &mut Context<B>, owner: NodeId, proposal: Proposal) {
+        if let Some(sealed) = self
+            .last_sealed
+            .as_ref()
+            .filter(|sealed| proposal.id() <= sealed.id())
+        {
+            if proposal == *sealed {
+                self.repeat_vote(context, proposal.id());
+            } else if proposal.id() == sealed.id() {
+                proposal.log_refusal(&Refusal::Equivocation);
+            }
+            return;
+        }
+        if let Err(refusal) = proposal.validate(context.now.chain_ms) {
+            return proposal.log_refusal(&refusal);
+        }
+        let now_ms = context.now.monotonic_ms;
+        let mut draft = self.entries.pop_back_if(|entry| !entry.proposal.is_sealed);
+        if proposal.is_sealed {
+            // The next tick's draft can overtake this proposal.
+            let replaced = draft.take_if(|draft| draft.proposal.id() <= proposal.id());
+            let batches = replaced.map(|draft| draft.batches).unwrap_or_default();
+            self.last_sealed = Some(proposal.clone());
+            self.push_candidate(Candidate::new(proposal, owner, batches, now_ms));
+        } else if let Some(draft) = draft
+            .as_mut()
+            .filter(|draft| draft.proposal.id() >= proposal.id())
+        {
+            if draft.proposal.id() == proposal.id()
+                && draft.proposal.get_revision() < proposal.get_revision()
+            {
+                draft.proposal = proposal;
+                draft.postpone_fetch(now_ms);
+            }
+        } else {
+            draft = Some(Candidate::new(proposal, owner, BTreeMap::new(), now_ms));
+        }
+        if let Some(draft) = draft {
+            self.push_candidate(draft);
+        }
+    }
+
+    /// Replaces the candidates at the same height and above, which their owner has abandoned.
+    fn push_candidate(&mut self, candidate: Candidate<B>) {
+        (self.entries).retain(|entry| entry.proposal.height < candidate.proposal.height);
+        if self.entries.len() > MAX_UNFINALIZED_BLOCKS {
+            self.entries.pop_front();
+        }
+        self.entries.push_back(candidate);
+    }
+
+    fn repeat_vote(&mut self, context: &mut Context<B>, id: ProposalId) {
+        if let Some(candidate) = self.find_by_id(id)
+            && let Stage::Voted(header) = &candidate.stage
+        {
+            context.push_action(Action::SendVote(candidate.owner, header.clone()));
+        }
+    }
+
+    /// Gives `batch` to the candidates that wait for it. Returns whether there was one.
+    pub fn insert_batch(&mut self, context: &Context<B>, batch: &Arc<B>) -> bool {
+        (self.iter_mut()).fold(false, |is_new, entry| {
+            entry.insert_batch(context, batch) | is_new
+        })
+    }
+
+    pub fn remove_final(&mut self, final_height: u64) {
+        (self.entries).retain(|entry| entry.proposal.height > final_height);
+    }
+}

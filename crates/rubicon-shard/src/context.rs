@@ -1,0 +1,114 @@
+//! What every part of the state machine reads, and the queue to which it writes.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use rubicon_master::{Committees, MasterState, ShardEntry};
+use rubicon_types::{Limits, NodeId, ShardId, TICK_MS};
+
+use crate::{action::Action, event::InboundView};
+
+/// A reading of the process's clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// The chain clock, which defines ticks. It can step.
+    pub chain_ms: u64,
+    /// The clock of timeouts.
+    pub monotonic_ms: u64,
+}
+
+impl Now {
+    /// The last tick.
+    pub(crate) fn tick_ms(self) -> u64 {
+        self.chain_ms / TICK_MS * TICK_MS
+    }
+}
+
+/// The parameters of one replica for one epoch.
+#[derive(Clone)]
+pub struct ShardConfig {
+    /// The shard.
+    pub shard: ShardId,
+    /// This process. It is among `collators` or `verifiers`.
+    pub local_id: NodeId,
+    /// The shard's collator processes, with their indexes in the epoch.
+    pub collators: Vec<(NodeId, u16)>,
+    /// The validator of each of the shard's verifier processes.
+    pub verifiers: BTreeMap<NodeId, u16>,
+    /// Verifies votes.
+    pub committees: Committees,
+    /// The block limits.
+    pub limits: Limits,
+}
+
+impl ShardConfig {
+    pub(crate) fn find_collator_index(&self, node: NodeId) -> Option<u16> {
+        (self.collators.iter()).find_map(|(collator, index)| (*collator == node).then_some(*index))
+    }
+
+    pub(crate) fn is_verifier(&self) -> bool {
+        self.find_collator_index(self.local_id).is_none()
+    }
+
+    /// The other replicas, verifiers first.
+    pub(crate) fn list_peers(&self) -> Vec<NodeId> {
+        let collators = self.collators.iter().map(|(node, _)| node);
+        let nodes = self.verifiers.keys().chain(collators).copied();
+        nodes.filter(|node| *node != self.local_id).collect()
+    }
+}
+
+pub(crate) struct Context<B> {
+    pub config: ShardConfig,
+    pub now: Now,
+    pub master: Arc<MasterState>,
+    pub inbound: InboundView,
+    /// The number of changes of `inbound`.
+    pub inbound_version: u64,
+    pub actions: VecDeque<Action<B>>,
+    /// The earliest monotonic time that a pending decision waits for.
+    pub deadline_ms: Option<u64>,
+}
+
+impl<B> Context<B> {
+    /// The shard's entry in the final master state.
+    pub fn get_entry(&self) -> &ShardEntry {
+        &self.master.shards[self.config.shard.index()]
+    }
+
+    pub fn is_owner(&self, node: NodeId) -> bool {
+        self.config.find_collator_index(node) == Some(self.get_entry().owner)
+    }
+
+    pub fn push_action(&mut self, action: Action<B>) {
+        self.actions.push_back(action);
+    }
+
+    /// Returns whether the monotonic clock has reached `deadline_ms`. If not, requests a timeout then.
+    pub fn poll_deadline(&mut self, deadline_ms: u64) -> bool {
+        let is_reached = self.now.monotonic_ms >= deadline_ms;
+        if !is_reached {
+            self.deadline_ms = Some(deadline_ms.min(self.deadline_ms.unwrap_or(u64::MAX)));
+        }
+        is_reached
+    }
+
+    /// Like [`Self::poll_deadline`], for the chain clock. A step of that clock is noticed within a tick.
+    pub fn poll_chain_time(&mut self, chain_time_ms: u64) -> bool {
+        let delay_ms = chain_time_ms.saturating_sub(self.now.chain_ms);
+        self.poll_deadline(self.now.monotonic_ms + delay_ms.min(TICK_MS))
+    }
+
+    /// Records that a phase of the block of tick `chain_time_ms` has just ended.
+    pub fn record_phase(&self, phase: &'static str, chain_time_ms: u64) {
+        record_block_phase(phase, chain_time_ms, self.now.chain_ms);
+    }
+}
+
+/// Records the time from a block's tick to the end of one of its phases.
+pub fn record_block_phase(phase: &'static str, chain_time_ms: u64, ended_at_ms: u64) {
+    metrics::histogram!("rubicon_block_phase_seconds", "phase" => phase)
+        .record(ended_at_ms.saturating_sub(chain_time_ms) as f64 / 1e3);
+}

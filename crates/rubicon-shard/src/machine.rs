@@ -1,0 +1,361 @@
+//! Routes events to the parts of a replica, and orders their decisions.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use rubicon_engine::BuildError;
+use rubicon_master::MasterState;
+use rubicon_types::{Header, NodeId, TICK_MS};
+
+use crate::{
+    action::Action,
+    builder::Builder,
+    candidates::{Candidates, Stage},
+    context::{Context, Now, ShardConfig},
+    event::{BatchSummary, Event, FinalTip, Flush, InboundView},
+    owner::Owner,
+    proposal::{Proposal, ProposalId},
+    standby::Standby,
+    sync::{Synchronizer, compute_lag},
+    verifier,
+};
+
+/// How long a verifier that is slower than the quorum goes on with a block that is already final.
+const VERIFIER_BUILD_TIMEOUT_MS: u64 = 100;
+/// An owner recognizes its final block by the hash, so it goes on for longer.
+const OWNER_BUILD_TIMEOUT_MS: u64 = 2 * TICK_MS;
+/// A verifier that is further behind the master chain checks no signatures before the tick.
+const MAX_PRECHECK_LAG_BLOCKS: u64 = 1;
+
+/// One replica of one shard: an owner, a standby or a verifier.
+///
+/// A driver repeats these steps:
+///
+/// 1. Call [`Self::handle_event`] for whatever has happened.
+/// 2. Call [`Self::poll_action`] until it returns `None`, and start each action.
+/// 3. Wait for the next event, at most until [`Self::get_deadline_ms`].
+pub struct ShardMachine<B> {
+    context: Context<B>,
+    candidates: Candidates<B>,
+    builder: Builder,
+    synchronizer: Synchronizer,
+    role: Role<B>,
+    /// Each collator's last sealed proposal that overtook the master block that starts its term.
+    early_proposals: BTreeMap<NodeId, Proposal>,
+    voted_height: u64,
+    has_new_events: bool,
+}
+
+enum Role<B> {
+    Verifier,
+    /// A collator that has not caught up since it started.
+    Starting,
+    CheckingLastPlan,
+    Standby(Standby),
+    Owner(Box<Owner<B>>),
+}
+
+/// What a replica reports about itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MachineStatus {
+    /// Whether the replica has caught up with the master chain. Until then it neither votes nor answers.
+    pub is_synced: bool,
+    /// The ownership term, while this process owns the shard.
+    pub owner_term: Option<u64>,
+    /// The time from tick to certificate of the owner's last block, or so far if that is longer.
+    pub certification_ms: u64,
+    /// The height of the last block that this verifier voted for since it started.
+    pub voted_height: u64,
+}
+
+impl<B: BatchSummary> ShardMachine<B> {
+    /// Creates a replica without a state. Its first action is [`Action::LoadState`].
+    pub fn new(config: ShardConfig, master: Arc<MasterState>) -> Self {
+        let mut machine = Self {
+            role: if config.is_verifier() {
+                Role::Verifier
+            } else {
+                Role::Starting
+            },
+            context: Context {
+                config,
+                now: Now::default(),
+                master,
+                inbound: InboundView::default(),
+                inbound_version: 0,
+                actions: VecDeque::new(),
+                deadline_ms: None,
+            },
+            candidates: Candidates::new(),
+            builder: Builder::default(),
+            synchronizer: Synchronizer::default(),
+            early_proposals: BTreeMap::new(),
+            voted_height: 0,
+            has_new_events: false,
+        };
+        (machine.builder).start_sync_job(&mut machine.context, Action::LoadState);
+        machine
+    }
+
+    /// Records `event`. Decisions wait for [`Self::poll_action`], so that events which arrive
+    /// together cause one build job.
+    pub fn handle_event(&mut self, now: Now, event: Event<B>) {
+        (self.context.now, self.has_new_events) = (now, true);
+        match event {
+            Event::Timeout => {}
+            Event::MasterChanged { state, is_synced } => self.handle_master_state(state, is_synced),
+            Event::InboundChanged(view) => {
+                self.context.inbound = view;
+                self.context.inbound_version += 1;
+            }
+            Event::ProposalReceived(origin, proposal) => self.handle_proposal(origin, proposal),
+            Event::BatchReceived(batch) => self.handle_batch(batch),
+            Event::VoteReceived {
+                validator,
+                block_hash,
+                vote,
+            } => {
+                if let Role::Owner(owner) = &mut self.role {
+                    owner.handle_vote(validator, block_hash, vote);
+                }
+            }
+            Event::ExternalsReady => {
+                if let Role::Owner(owner) = &mut self.role {
+                    owner.handle_ready_externals();
+                }
+            }
+            Event::ExternalsTaken(flush) => self.handle_flush(flush),
+            Event::BatchesFetched(id, batches) => {
+                if let Some(candidate) = self.candidates.find_by_id(id) {
+                    candidate.schedule_fetch(now.monotonic_ms);
+                }
+                batches
+                    .into_iter()
+                    .for_each(|batch| self.handle_batch(batch));
+            }
+            Event::BuildEnded(result) => self.handle_build_result(result),
+            Event::SignaturesChecked(id, are_valid) => {
+                if let Some(candidate) = self.candidates.find_by_id(id) {
+                    verifier::handle_signature_result(candidate, are_valid);
+                }
+            }
+            Event::LogSynced(id) => self.handle_log_sync(id),
+            Event::FinalBlocksListed(blocks) => (self.synchronizer).handle_list(
+                now.monotonic_ms,
+                self.builder.final_height(),
+                blocks,
+            ),
+            Event::StateReplaced(tip) => {
+                let old_hash = self.builder.tip.map(|tip| tip.hash);
+                self.builder.handle_replacement(tip);
+                match tip.filter(|tip| Some(tip.hash) != old_hash) {
+                    Some(tip) => self.handle_final_block(tip),
+                    None => self.synchronizer.handle_failure(now.monotonic_ms),
+                }
+            }
+            Event::BlockFinalized(tip) => {
+                self.builder.handle_finalization(tip);
+                self.handle_final_block(tip);
+            }
+            Event::LastPlanChecked => self.role = Role::Standby(Standby::default()),
+        }
+    }
+
+    /// Returns the next action, if there is one.
+    pub fn poll_action(&mut self) -> Option<Action<B>> {
+        if self.context.actions.is_empty() && std::mem::take(&mut self.has_new_events) {
+            self.make_decisions();
+        }
+        self.context.actions.pop_front()
+    }
+
+    /// The monotonic time at which the machine needs [`Event::Timeout`].
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        self.context.deadline_ms
+    }
+
+    /// Whether a build waits for [`Event::InboundChanged`]. If not, that event may be deferred until the next one.
+    pub fn is_waiting_for_inbound(&self) -> bool {
+        self.builder.is_waiting_for_inbound
+    }
+
+    /// Whether a batch from `origin` is worth decoding.
+    pub fn accepts_batches_from(&self, origin: NodeId) -> bool {
+        self.synchronizer.is_synced && self.context.is_owner(origin)
+    }
+
+    /// The status after the last action.
+    pub fn get_status(&self) -> MachineStatus {
+        let (owner_term, certification_ms) = match &self.role {
+            Role::Owner(owner) => (Some(owner.term), owner.certification_ms),
+            _ => (None, 0),
+        };
+        MachineStatus {
+            is_synced: self.synchronizer.is_synced,
+            owner_term,
+            certification_ms,
+            voted_height: self.voted_height,
+        }
+    }
+
+    fn handle_master_state(&mut self, state: Arc<MasterState>, is_synced: bool) {
+        (self.context.master, self.synchronizer.is_master_synced) = (state, is_synced);
+        for (origin, proposal) in std::mem::take(&mut self.early_proposals) {
+            self.handle_proposal(origin, proposal);
+        }
+    }
+
+    fn handle_proposal(&mut self, origin: NodeId, proposal: Proposal) {
+        let (term, context) = (self.context.get_entry().term, &mut self.context);
+        // Until the master chain is synced, neither the term nor the chain clock is known.
+        if !self.synchronizer.is_master_synced {
+            return;
+        }
+        if proposal.term == term && context.is_owner(origin) {
+            self.candidates.insert_proposal(context, origin, proposal);
+        } else if proposal.term > term
+            && proposal.is_sealed
+            && context.config.find_collator_index(origin).is_some()
+        {
+            self.early_proposals.insert(origin, proposal);
+        }
+    }
+
+    fn handle_batch(&mut self, batch: Arc<B>) {
+        if !self.candidates.insert_batch(&self.context, &batch) {
+            return;
+        }
+        if matches!(self.role, Role::Verifier)
+            && compute_lag(&self.context, &self.builder) <= MAX_PRECHECK_LAG_BLOCKS
+        {
+            self.context
+                .push_action(Action::PrecheckSignatures(batch.clone()));
+        }
+        self.context.push_action(Action::StoreBatch(batch));
+    }
+
+    fn handle_flush(&mut self, flush: Flush<B>) {
+        if let Role::Owner(owner) = &mut self.role
+            && let Some(proposal) = owner.handle_flush(&mut self.context, &flush)
+        {
+            self.handle_proposal(self.context.config.local_id, proposal);
+            flush
+                .batches
+                .into_iter()
+                .for_each(|batch| self.handle_batch(batch));
+        }
+    }
+
+    fn handle_build_result(&mut self, result: Result<Option<Arc<Header>>, BuildError>) {
+        let sealed_id =
+            (self.builder).handle_build_result(&mut self.context, &mut self.candidates, &result);
+        match (&mut self.role, sealed_id, result) {
+            (Role::Owner(owner), Some(id), result) => {
+                owner.handle_build_result(&mut self.context, id, result)
+            }
+            (Role::Verifier, _, Ok(Some(header))) => {
+                self.context.record_phase("built", header.chain_time_ms)
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_log_sync(&mut self, id: ProposalId) {
+        if let Some(candidate) = self.candidates.find_by_id(id)
+            && let Stage::Built(header) = &candidate.stage
+        {
+            candidate.stage = Stage::Durable(header.clone());
+        }
+        if let Role::Owner(owner) = &mut self.role {
+            owner.handle_log_sync(id);
+        }
+    }
+
+    fn handle_final_block(&mut self, tip: FinalTip) {
+        self.synchronizer.handle_progress();
+        self.candidates.remove_final(tip.height);
+        if let Role::Owner(owner) = &mut self.role {
+            owner.handle_final_block(&mut self.context, tip);
+        }
+    }
+
+    fn make_decisions(&mut self) {
+        self.context.deadline_ms = None;
+        self.synchronizer
+            .update_status(&self.context, &self.builder);
+        self.update_role();
+        let Self {
+            context,
+            candidates,
+            builder,
+            synchronizer,
+            role,
+            ..
+        } = self;
+        // A standby executes nothing: it applies each block's commit record once that is final.
+        let build_timeout_ms = match role {
+            Role::Verifier => Some(VERIFIER_BUILD_TIMEOUT_MS),
+            Role::Owner(_) => Some(OWNER_BUILD_TIMEOUT_MS),
+            _ => None,
+        };
+        synchronizer.request_next_step(context, builder, candidates, build_timeout_ms.unwrap_or(0));
+        if !synchronizer.is_synced {
+            return;
+        }
+        if build_timeout_ms.is_some() {
+            candidates
+                .iter_mut()
+                .for_each(|candidate| candidate.request_batches(context));
+            builder.request_build(context, candidates);
+        }
+        match role {
+            Role::Verifier => {
+                for candidate in candidates.iter_mut() {
+                    verifier::request_signature_check(context, builder, candidate);
+                    if verifier::request_vote(context, candidate) {
+                        self.voted_height = candidate.proposal.height;
+                    }
+                }
+            }
+            Role::Owner(owner) => owner.advance(context, builder.final_height()),
+            Role::Standby(standby) => {
+                if let Some(index) = context.config.find_collator_index(context.config.local_id) {
+                    standby.attest_readiness(context, index, builder.final_height());
+                }
+            }
+            Role::Starting | Role::CheckingLastPlan => {}
+        }
+    }
+
+    /// Follows the master state's ownership.
+    fn update_role(&mut self) {
+        let (term, context) = (self.context.get_entry().term, &mut self.context);
+        if matches!(&self.role, Role::Owner(owner) if owner.term != term)
+            && let Role::Owner(owner) =
+                std::mem::replace(&mut self.role, Role::Standby(Standby::default()))
+        {
+            owner.end_term(context);
+        }
+        match self.role {
+            _ if !self.synchronizer.is_synced => {}
+            Role::Starting => {
+                self.role = Role::CheckingLastPlan;
+                context.push_action(Action::CheckLastPlan);
+            }
+            Role::Standby(_) if context.is_owner(context.config.local_id) => {
+                let last_block_age_ms =
+                    (context.now.chain_ms).saturating_sub(context.get_entry().header.chain_time_ms);
+                tracing::info!(
+                    shard = context.config.shard.0,
+                    term,
+                    last_block_age_ms,
+                    "term started"
+                );
+                self.role = Role::Owner(Box::new(Owner::new(term)));
+            }
+            _ => {}
+        }
+    }
+}

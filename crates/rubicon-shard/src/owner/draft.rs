@@ -1,0 +1,174 @@
+//! The block that an owner is filling: when it flushes, and when it announces the queue.
+
+use std::sync::Arc;
+
+use rubicon_types::{Hash, Header, TICK_MS};
+
+use crate::{
+    action::{Action, BlockSpace},
+    context::Context,
+    event::{BatchSummary, Flush},
+    proposal::{MAX_BLOCK_BATCHES, Proposal, QueueAnnouncement},
+};
+
+/// How long after a tick an owner flushes, besides at the next tick. The intervals shrink, so that
+/// little work remains for after the tick (`journal/incremental-builds.md`).
+pub const FLUSH_OFFSETS_MS: [u64; 3] = [220, 400, 545];
+/// A shard that has missed this many ticks is not expected in the next master block.
+const MAX_STRAGGLER_TICKS: u64 = 3;
+
+pub(super) struct Draft<B> {
+    pub proposal: Proposal,
+    pub batches: Vec<Arc<B>>,
+    /// The limit that ended the last flush.
+    pub binding_limit: &'static str,
+    declared_work: u64,
+    parent_master_ref: u64,
+    flushed_at_ms: u64,
+    pub has_ready_externals: bool,
+}
+
+impl<B: BatchSummary> Draft<B> {
+    pub fn new(term: u64, parent: &Header, parent_hash: Hash, chain_time_ms: u64) -> Self {
+        Self {
+            proposal: Proposal {
+                shard: parent.shard,
+                term,
+                height: parent.height + 1,
+                parent_hash,
+                chain_time_ms,
+                batch_hashes: Vec::new(),
+                queue: None,
+                is_sealed: false,
+            },
+            batches: Vec::new(),
+            binding_limit: "",
+            declared_work: 0,
+            parent_master_ref: parent.master_ref,
+            flushed_at_ms: 0,
+            has_ready_externals: false,
+        }
+    }
+
+    /// Moves a draft that has missed its tick. Its batches stay, and execute again.
+    pub fn set_chain_time(&mut self, chain_time_ms: u64) {
+        if self.proposal.chain_time_ms != chain_time_ms {
+            (self.proposal.chain_time_ms, self.proposal.queue) = (chain_time_ms, None);
+        }
+    }
+
+    /// Asks for externals if a flush is due. The flush at the tick waits until `may_seal`.
+    pub fn request_flush(&mut self, context: &mut Context<B>, may_seal: bool) {
+        let chain_time_ms = self.proposal.chain_time_ms;
+        let is_last_flush = context.poll_chain_time(chain_time_ms);
+        let is_due = match is_last_flush {
+            true => may_seal,
+            false if self.has_ready_externals => true,
+            false => {
+                (self.find_next_flush_time()).is_some_and(|at_ms| context.poll_chain_time(at_ms))
+            }
+        };
+        if is_due {
+            self.proposal.is_sealed = is_last_flush;
+            let limits = &context.config.limits;
+            let byte_count = self.batches.iter().map(|batch| batch.byte_count()).sum();
+            context.push_action(Action::TakeExternals(BlockSpace {
+                chain_time_ms,
+                is_last_flush,
+                declared_work: limits.max_external_work.saturating_sub(self.declared_work),
+                byte_count: limits.max_external_bytes.saturating_sub(byte_count),
+                batch_count: MAX_BLOCK_BATCHES - self.batches.len(),
+            }));
+        }
+    }
+
+    fn find_next_flush_time(&self) -> Option<u64> {
+        let start_ms = self.proposal.chain_time_ms - TICK_MS;
+        let scheduled = FLUSH_OFFSETS_MS.map(|offset_ms| start_ms + offset_ms);
+        scheduled
+            .into_iter()
+            .find(|at_ms| *at_ms > self.flushed_at_ms)
+    }
+
+    /// Adds the batches, and the queue if it is ready, and sends what is new. The proposal travels
+    /// with the batches, or directly if there are none.
+    pub fn handle_flush(&mut self, context: &mut Context<B>, flush: &Flush<B>) {
+        (self.flushed_at_ms, self.has_ready_externals) = (context.now.chain_ms, false);
+        self.binding_limit = flush.binding_limit;
+        self.declared_work += flush.declared_work;
+        self.batches.extend(flush.batches.iter().cloned());
+        let queue = self.choose_queue(context, flush.inbound_work_budget);
+        let (last_batch, other_batches) = flush.batches.split_last().unzip();
+        for batch in other_batches.unwrap_or_default() {
+            self.proposal.batch_hashes.push(batch.hash());
+            let draft = Proposal {
+                is_sealed: false,
+                ..self.proposal.clone()
+            };
+            context.push_action(Action::MulticastBatch(draft, batch.clone()));
+        }
+        self.proposal.queue = queue.or(self.proposal.queue);
+        if let Some(batch) = last_batch {
+            self.proposal.batch_hashes.push(batch.hash());
+            context.push_action(Action::MulticastBatch(self.proposal.clone(), batch.clone()));
+        } else if self.proposal.is_sealed || (queue.is_some() && self.has_inbound_work(context)) {
+            context.push_action(Action::SendProposal(
+                self.proposal.clone(),
+                context.config.list_peers(),
+            ));
+        }
+    }
+
+    fn has_inbound_work(&self, context: &Context<B>) -> bool {
+        has_messages_above(context, self.parent_master_ref)
+            || context.get_entry().header.progress.backlog_count > 0
+    }
+
+    /// A new announcement, which puts the queue after the batches so far. It is made once no further
+    /// credits are expected before the tick, and replaced if some arrive nevertheless.
+    fn choose_queue(&self, context: &Context<B>, work_budget: u64) -> Option<QueueAnnouncement> {
+        let limits = &context.config.limits;
+        if (self.proposal.queue).is_some_and(|queue| !has_messages_above(context, queue.master_ref))
+        {
+            return None;
+        }
+        // Before the tick, the queue must leave the externals all of their share of the block.
+        let max_budget = match self.proposal.is_sealed {
+            true => limits.max_block_work,
+            false if self.expects_credits(context) => return None,
+            false => limits
+                .max_block_work
+                .saturating_sub(limits.max_external_work),
+        };
+        let min_budget = limits.get_min_inbound_work();
+        (min_budget <= max_budget).then(|| QueueAnnouncement {
+            master_ref: context
+                .inbound
+                .complete_master_height
+                .max(self.parent_master_ref),
+            work_budget: work_budget.clamp(min_budget, max_budget),
+            leading_batch_count: self.batches.len() as u16,
+        })
+    }
+
+    /// Whether a final slice has not arrived, or a running shard's block of the last tick is not final.
+    fn expects_credits(&self, context: &Context<B>) -> bool {
+        let last_tick_ms = self.proposal.chain_time_ms - TICK_MS;
+        let straggling_ms =
+            last_tick_ms.saturating_sub(MAX_STRAGGLER_TICKS * TICK_MS)..last_tick_ms;
+        context.inbound.complete_master_height < context.master.height
+            || (context.master.shards.iter())
+                .any(|entry| straggling_ms.contains(&entry.header.chain_time_ms))
+    }
+}
+
+/// Whether the complete segments above `master_ref` have any messages.
+fn has_messages_above<B>(context: &Context<B>, master_ref: u64) -> bool {
+    let inbound = &context.inbound;
+    (master_ref + 1..=inbound.complete_master_height).any(|height| {
+        inbound
+            .queue
+            .get(height)
+            .is_some_and(|segment| !segment.slices.is_empty())
+    })
+}

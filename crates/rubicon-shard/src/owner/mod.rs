@@ -1,0 +1,227 @@
+//! One ownership term: fills a draft between ticks, seals it at the tick, and collects its votes.
+//!
+//! Every attempt is logged with `outcome` set to `produced` (certified and stored), `abandoned`
+//! (its externals return to the mempool) or `aborted` (it could not be built).
+
+mod attempt;
+mod draft;
+
+use std::{collections::VecDeque, fmt::Display, sync::Arc};
+
+use rubicon_engine::{BuildError, PlanError};
+use rubicon_master::Vote;
+use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
+
+pub use self::draft::FLUSH_OFFSETS_MS;
+use self::{
+    attempt::{Attempt, count_attempt},
+    draft::Draft,
+};
+use crate::{
+    action::Action,
+    context::Context,
+    event::{BatchSummary, FinalTip, Flush},
+    proposal::{MAX_CLOCK_DIFFERENCE_MS, Proposal, ProposalId},
+};
+
+/// An attempt is given up at the last tick at which verifiers would still accept its proposal.
+const CERTIFICATE_TIMEOUT_MS: u64 = MAX_CLOCK_DIFFERENCE_MS / TICK_MS * TICK_MS;
+const TIMEOUT_REASON: &str = "no_certificate";
+
+pub(crate) struct Owner<B> {
+    pub term: u64,
+    /// The time from tick to certificate of the last block, or so far if that is longer.
+    pub certification_ms: u64,
+    /// Oldest first. Only the last one can lack a certificate.
+    attempts: VecDeque<Attempt<B>>,
+    /// The child of the last attempt, or of the final block if there is none.
+    draft: Option<Draft<B>>,
+    /// The chain time of the last sealed proposal. Verifiers accept one per tick.
+    sealed_tick_ms: u64,
+    /// The tick of the last `aborted` event, so that retries within a tick log once.
+    aborted_tick_ms: u64,
+}
+
+impl<B: BatchSummary> Owner<B> {
+    pub fn new(term: u64) -> Self {
+        Self {
+            term,
+            certification_ms: 0,
+            attempts: VecDeque::new(),
+            draft: None,
+            sealed_tick_ms: 0,
+            aborted_tick_ms: 0,
+        }
+    }
+
+    /// Takes every step that is due. The local final block has `final_height`.
+    pub fn advance(&mut self, context: &mut Context<B>, final_height: u64) {
+        self.attempts
+            .iter_mut()
+            .for_each(|attempt| attempt.advance(context));
+        if let Some(last) = self.attempts.back() {
+            let ended_at_ms = last.certified_at_ms.unwrap_or(context.now.chain_ms);
+            let elapsed_ms = ended_at_ms.saturating_sub(last.proposal.chain_time_ms);
+            if last.is_certified() || elapsed_ms > self.certification_ms {
+                self.certification_ms = elapsed_ms;
+            }
+            if !last.is_certified()
+                && context.poll_chain_time(last.proposal.chain_time_ms + CERTIFICATE_TIMEOUT_MS)
+            {
+                self.abandon_from(context, self.attempts.len() - 1, TIMEOUT_REASON);
+            }
+        }
+        self.open_draft(context, final_height);
+        let may_seal = self.attempts.back().is_none_or(Attempt::is_certified);
+        if let Some(draft) = &mut self.draft {
+            draft.request_flush(context, may_seal);
+        }
+    }
+
+    /// Fixes the next block's parent and tick, as soon as the parent has been built.
+    fn open_draft(&mut self, context: &mut Context<B>, final_height: u64) {
+        let (entry, tick_ms) = (context.get_entry(), context.now.tick_ms());
+        let (parent, parent_hash) = match self.attempts.back().map(|last| &last.built) {
+            Some(Some((header, hash))) => (&**header, *hash),
+            None if final_height == entry.header.height => (&entry.header, entry.header_hash),
+            _ => return,
+        };
+        let previous_ms = parent.chain_time_ms.max(self.sealed_tick_ms);
+        let chain_time_ms = (previous_ms + 1).next_multiple_of(TICK_MS).max(tick_ms);
+        if self.attempts.len() < MAX_UNFINALIZED_BLOCKS {
+            let create_draft = || Draft::new(self.term, parent, parent_hash, chain_time_ms);
+            return self
+                .draft
+                .get_or_insert_with(create_draft)
+                .set_chain_time(chain_time_ms);
+        }
+        let height = parent.height + 1;
+        context.poll_chain_time(tick_ms + TICK_MS);
+        if chain_time_ms == tick_ms {
+            let detail = "the master chain has not finalized the previous blocks";
+            self.log_abort(context, height, "not_final", &detail);
+        }
+    }
+
+    pub fn handle_ready_externals(&mut self) {
+        if let Some(draft) = &mut self.draft {
+            draft.has_ready_externals = true;
+        }
+    }
+
+    /// Sends the flush. Returns the proposal, which the owner builds like any other replica.
+    pub fn handle_flush(&mut self, context: &mut Context<B>, flush: &Flush<B>) -> Option<Proposal> {
+        let draft = self.draft.as_mut()?;
+        draft.handle_flush(context, flush);
+        let proposal = draft.proposal.clone();
+        if let Some(sealed) = self.draft.take_if(|_| proposal.is_sealed) {
+            self.sealed_tick_ms = proposal.chain_time_ms;
+            self.attempts
+                .push_back(Attempt::new(sealed, context.now.monotonic_ms));
+            if let Some(missing) = context.inbound.missing_slice {
+                // The block with the newest master block cannot be built. This one reads the newest complete one.
+                self.log_abort(context, proposal.height, "missing_slice", &missing);
+            }
+        }
+        Some(proposal)
+    }
+
+    /// Handles the end of a job for the sealed proposal `id`.
+    pub fn handle_build_result(
+        &mut self,
+        context: &mut Context<B>,
+        id: ProposalId,
+        result: Result<Option<Arc<Header>>, BuildError>,
+    ) {
+        let Some(last) = self
+            .attempts
+            .back_mut()
+            .filter(|last| last.proposal.id() == id)
+        else {
+            return;
+        };
+        let height = last.proposal.height;
+        match result {
+            Ok(header) => last.built = header.map(|header| (header.clone(), header.hash())),
+            Err(BuildError::Plan(PlanError::Missing(input))) => {
+                self.log_abort(context, height, "missing_slice", &input)
+            }
+            Err(error) => {
+                self.log_abort(context, height, "build_failed", &error);
+                self.abandon_from(context, self.attempts.len() - 1, "build_failed");
+            }
+        }
+    }
+
+    pub fn handle_log_sync(&mut self, id: ProposalId) {
+        for attempt in &mut self.attempts {
+            attempt.is_durable |= attempt.proposal.id() == id;
+        }
+    }
+
+    pub fn handle_vote(&mut self, validator: u16, block_hash: Hash, vote: Vote) {
+        if let Some(last) = self.attempts.back_mut().filter(|last| !last.is_certified()) {
+            last.handle_vote(validator, block_hash, vote);
+        }
+    }
+
+    /// Forgets the attempt that became final, or abandons them all if another block won its height.
+    pub fn handle_final_block(&mut self, context: &mut Context<B>, tip: FinalTip) {
+        let is_final = |oldest: &mut Attempt<B>| {
+            oldest
+                .built
+                .as_ref()
+                .is_some_and(|(_, hash)| *hash == tip.hash)
+        };
+        if self.attempts.pop_front_if(is_final).is_none() {
+            self.abandon_from(context, 0, "lost_race");
+        }
+    }
+
+    /// The externals are dropped with the mempool, and clients resend them in order.
+    pub fn end_term(self, context: &Context<B>) {
+        let uncertified = self
+            .attempts
+            .iter()
+            .filter(|attempt| !attempt.is_certified());
+        uncertified.for_each(|attempt| attempt.log_abandonment("term_ended"));
+        tracing::info!(
+            shard = context.config.shard.0,
+            term = self.term,
+            "term ended"
+        );
+    }
+
+    /// Abandons the draft, and the attempts from `index`.
+    fn abandon_from(&mut self, context: &mut Context<B>, index: usize, reason: &'static str) {
+        let mut batches = Vec::new();
+        for attempt in self.attempts.drain(index..) {
+            attempt.log_abandonment(reason);
+            batches.extend(attempt.batches);
+        }
+        batches.extend(
+            self.draft
+                .take()
+                .into_iter()
+                .flat_map(|draft| draft.batches),
+        );
+        context.push_action(Action::ReturnExternals {
+            batches,
+            is_timeout: reason == TIMEOUT_REASON,
+        });
+    }
+
+    fn log_abort(
+        &mut self,
+        context: &Context<B>,
+        height: u64,
+        reason: &'static str,
+        detail: &dyn Display,
+    ) {
+        let tick_ms = context.now.tick_ms();
+        if std::mem::replace(&mut self.aborted_tick_ms, tick_ms) != tick_ms {
+            count_attempt("aborted", reason);
+            tracing::warn!(shard = context.config.shard.0, height, term = self.term, outcome = "aborted", reason, %detail, "attempt");
+        }
+    }
+}

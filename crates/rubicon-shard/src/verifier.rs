@@ -1,0 +1,55 @@
+//! When a validator votes: after it has built the block, verified its signatures and made it durable.
+
+use crate::{
+    action::Action,
+    builder::Builder,
+    candidates::{Candidate, SignatureCheck, Stage},
+    context::Context,
+    event::BatchSummary,
+    proposal::Refusal,
+};
+
+/// Checks a sealed proposal's signatures beside its build. A replica that lacks the parent is
+/// catching up, and would spend its cores on a block that becomes final without it.
+pub(crate) fn request_signature_check<B: BatchSummary>(
+    context: &mut Context<B>,
+    builder: &Builder,
+    candidate: &mut Candidate<B>,
+) {
+    if candidate.proposal.is_sealed
+        && candidate.signatures == SignatureCheck::NotStarted
+        && candidate.stage != Stage::Refused
+        && candidate.list_missing_batches().next().is_none()
+        && builder.find_depth(&candidate.proposal).is_some()
+    {
+        candidate.signatures = SignatureCheck::Running;
+        context.record_phase("received", candidate.proposal.chain_time_ms);
+        let batches = candidate.batches.values().cloned().collect();
+        context.push_action(Action::CheckSignatures(candidate.proposal.id(), batches));
+    }
+}
+
+pub(crate) fn handle_signature_result<B: BatchSummary>(
+    candidate: &mut Candidate<B>,
+    are_valid: bool,
+) {
+    match are_valid {
+        true => candidate.signatures = SignatureCheck::Passed,
+        false => candidate.refuse(&Refusal::InvalidSignature),
+    }
+}
+
+/// Votes if every condition holds and the block's tick has come. Returns whether it did.
+pub(crate) fn request_vote<B>(context: &mut Context<B>, candidate: &mut Candidate<B>) -> bool {
+    let (Stage::Durable(header), SignatureCheck::Passed) = (&candidate.stage, candidate.signatures)
+    else {
+        return false;
+    };
+    if !context.poll_chain_time(header.chain_time_ms) {
+        return false;
+    }
+    context.record_phase("voted", header.chain_time_ms);
+    context.push_action(Action::SendVote(candidate.owner, header.clone()));
+    candidate.stage = Stage::Voted(header.clone());
+    true
+}
