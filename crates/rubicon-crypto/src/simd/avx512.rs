@@ -5,7 +5,8 @@
 
 use std::{
     arch::{asm, x86_64::*},
-    mem::transmute,
+    hint::black_box,
+    mem::{MaybeUninit, transmute},
 };
 
 use super::{Arithmetic, Multiply52, Row, Vector, define_operations};
@@ -24,6 +25,8 @@ impl Avx512 {
 #[inline(never)]
 #[target_feature(enable = "avx512ifma,avx512dq,bmi2")]
 fn call_with_features<T>(body: impl FnOnce() -> T) -> T {
+    // Without an aligned local, the compiler lets spilled registers straddle cache lines.
+    black_box(&MaybeUninit::<__m512i>::uninit());
     body()
 }
 
