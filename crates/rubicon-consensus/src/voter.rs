@@ -129,17 +129,20 @@ impl Inner {
 
     fn send_tick_vote(&self, leaders: &[u16], voted_at_ms: u64) {
         let (node, state) = (&self.chain.node, self.chain.get_head().state);
-        let blocks = self.chain.stored_blocks.lock().take_vote(&state);
-        if blocks.is_empty() {
+        let mut stored = self.chain.stored_blocks.lock();
+        let blocks = stored.take_vote(&state);
+        let headers = blocks.keys().filter_map(|&shard| stored.get_header(shard));
+        let Some(tick_ms) = headers.map(|header| header.chain_time_ms).max() else {
             return;
-        }
+        };
+        drop(stored);
         let vote = self.signer.sign_tick_vote(self.validator, blocks);
         node.send_to_each(
             leaders,
             TICK_CHANNEL,
             &TickMessage::Vote { vote, voted_at_ms },
         );
-        node.record_step("vote_sent", voted_at_ms - voted_at_ms % TICK_MS);
+        node.record_step("vote_sent", tick_ms);
     }
 
     async fn send_acknowledgements(self: Arc<Self>) {

@@ -60,7 +60,7 @@ fn print_costs(scheme: VoteScheme, validator_count: u16) {
             .collect()
     };
     let headers: Vec<_> = (0..SHARD_COUNT)
-        .map(|shard| genesis.get_header(ShardId(shard)))
+        .map(|shard| fixture::create_child(&genesis.get_header(ShardId(shard)), 1, 0))
         .collect();
     let certified: Vec<_> = headers
         .iter()

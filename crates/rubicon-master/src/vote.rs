@@ -106,7 +106,7 @@ pub struct CertifiedHeader {
     pub header: Header,
     /// The votes for it.
     pub certificate: Certificate,
-    /// When a quorum had stored the block, by the voters' clocks. Unsigned, and used only in reports.
+    /// When a quorum had voted, by the voters' clocks. Unsigned, and used only in reports.
     pub certified_at_ms: u64,
 }
 
