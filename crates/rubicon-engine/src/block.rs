@@ -4,11 +4,11 @@ use std::fmt;
 
 use bytes::Bytes;
 use rubicon_types::{
-    Address, BounceList, Charge, Hash, Header, OutcomeLeaf, ProcessingPosition, QueueDiff, ShardId,
-    merkle,
+    Address, BounceList, Charge, Header, Message, OutcomeLeaf, ProcessingPosition, QueueDiff,
+    ShardId, Slice, merkle,
 };
 
-use crate::{Executor, diff::CreditIndex, hashing::StreamHasher};
+use crate::{Executor, diff::CreditIndex, hashing::StreamHasher, prefetch::prefetch, v1};
 
 /// What a block depends on, besides its parent's state and the inbound queue.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,12 +100,20 @@ impl<E: Executor> Block<E> {
             })
     }
 
-    /// The external that emitted the message at `lt`, if one did. The caller must check the result:
-    /// it is another external for a message of an internal one, and may be so in epoch 0.
-    #[inline]
-    pub fn guess_emitter(&self, lt: u64) -> Option<&E::External> {
-        let end = self.external_lts.partition_point(|&start| start < lt);
-        self.externals[..end].last()
+    /// For each message of `slice`, the external that emitted it, if one did. The caller must check the
+    /// result: it is another external for a message of an internal one, and may be so in epoch 0.
+    pub fn guess_emitters(&self, slice: &Slice) -> Vec<Option<&E::External>> {
+        let guess_emitter = |message: Message<'_>| {
+            let end = self.external_lts.partition_point(|&lt| lt < message.lt);
+            self.externals[..end]
+                .last()
+                .inspect(|&external| prefetch(external))
+        };
+        let emitters: Vec<_> = slice.iter().map(guess_emitter).collect();
+        for bytes in emitters.iter().flatten().map(|external| external.as_ref()) {
+            prefetch(&bytes[..bytes.len().min(96)]);
+        }
+        emitters
     }
 
     /// For each external in input order, the messages that it emitted.
@@ -192,10 +200,16 @@ impl<E: Executor> OutcomeLeaves<'_, E> {
     }
 }
 
-pub(crate) fn hash_externals(externals: &[impl AsRef<[u8]>]) -> Hash {
-    let mut hasher = StreamHasher::default();
-    externals
-        .iter()
-        .for_each(|external| hasher.write(external.as_ref()));
-    hasher.finish()
+/// Adds `externals` to the [`Header::externals_hash`] of a block of `epoch`.
+pub(crate) fn hash_externals<E: Executor>(
+    hasher: &mut StreamHasher,
+    epoch: u32,
+    externals: &[E::External],
+) {
+    for external in externals {
+        hasher.write(match epoch {
+            v1::EPOCH => external.as_ref(),
+            _ => E::get_witness(external),
+        });
+    }
 }

@@ -102,11 +102,13 @@ impl<E: Executor> Engine<E> {
             header.external_count as usize,
             externals.len(),
         )?;
+        let mut externals_hasher = StreamHasher::default();
+        hash_externals::<E>(&mut externals_hasher, header.epoch, &externals);
         check_field(
             "externals_hash",
             height,
             header.externals_hash,
-            hash_externals(&externals),
+            externals_hasher.finish(),
         )?;
         let (diff, credits) = derive_diff(
             &self.executor,

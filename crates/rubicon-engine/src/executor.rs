@@ -32,6 +32,12 @@ pub trait Executor: Send + Sync + 'static {
     /// The id under which the header commits to the outcome of `external`.
     fn get_id(external: &Self::External) -> Hash;
 
+    /// The bytes of `external` that its id does not determine, such as its signature. The header commits
+    /// to these and to the id, so together they must determine the whole encoding.
+    fn get_witness(external: &Self::External) -> &[u8] {
+        external.as_ref()
+    }
+
     /// The sequence number of `_external`, if the application has them.
     fn get_sequence(_external: &Self::External) -> u64 {
         0

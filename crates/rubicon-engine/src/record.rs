@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! record  = version:u8(2) borsh(header) borsh(position) body
-//! body    = (outcome:u8 lt:delta){external_count}      in input order; the first lt is from end_lt
+//! body    = run*                                       external_count externals, in input order
 //!           (outcome:u8 run_length:varint)*            internal_count outcomes, in execution order
-//!           emitted_length:varint message*             emitted by internal messages, by lt
-//!           (sequence_count:varint fee:varint){external_count}      absent in version 1
+//!           emitted_length:varint message*             those that depend on an account, by lt
 //!           bounce_count:varint (source_shard:u8 lt:delta)*         absent in version 1; ascending
 //!           changes                                    see state/changes.rs
+//! run     = length:varint outcome:u8 lt_step:varint fee:varint sequence_count:varint{length}
 //! ```
+//!
+//! `lt_step` is each external's distance from the previous one, or from 0. For version 1, see `v1.rs`.
 
 use bytes::Bytes;
 use rubicon_types::{
@@ -34,13 +36,11 @@ impl Results {
     /// Encodes the body of the record of the block with `header`.
     pub fn encode_body(&self, header: &Header, changes: &[u8]) -> Vec<u8> {
         let mut body = Vec::with_capacity(
-            6 * self.external_lts.len() + self.emitted.len() + changes.len() + 16,
+            8 * self.external_lts.len() + self.emitted.len() + changes.len() + 16,
         );
-        let mut previous_lt = header.end_lt;
-        for (&outcome, &lt) in self.external_outcomes.iter().zip(&self.external_lts) {
-            body.push(outcome);
-            varint::write_delta(&mut body, previous_lt, lt);
-            previous_lt = lt;
+        match header.epoch {
+            v1::EPOCH => v1::write_externals(self, header, &mut body),
+            _ => self.write_externals(&mut body),
         }
         for &(outcome, run_length) in &self.internal_outcomes {
             body.push(outcome);
@@ -49,17 +49,66 @@ impl Results {
         varint::write(&mut body, self.emitted.len() as u64);
         body.extend_from_slice(&self.emitted);
         if header.epoch != v1::EPOCH {
-            self.write_charges_and_bounces(&mut body);
+            self.write_bounces(&mut body);
         }
         body.extend_from_slice(changes);
         body
     }
 
-    fn write_charges_and_bounces(&self, body: &mut Vec<u8>) {
-        for charge in &self.charges {
-            varint::write(body, charge.sequence_count);
-            varint::write(body, charge.fee);
+    fn write_externals(&self, body: &mut Vec<u8>) {
+        let lts = &self.external_lts;
+        let get_shared_fields = |index: usize| {
+            let previous_lt = index.checked_sub(1).map_or(0, |previous| lts[previous]);
+            let lt_step = lts[index].wrapping_sub(previous_lt);
+            (
+                self.external_outcomes[index],
+                lt_step,
+                self.charges[index].fee,
+            )
+        };
+        let mut start = 0;
+        while start < lts.len() {
+            let fields @ (outcome, lt_step, fee) = get_shared_fields(start);
+            let end = (start + 1..lts.len())
+                .find(|&index| get_shared_fields(index) != fields)
+                .unwrap_or(lts.len());
+            varint::write(body, (end - start) as u64);
+            body.push(outcome);
+            varint::write(body, lt_step);
+            varint::write(body, fee);
+            for charge in &self.charges[start..end] {
+                varint::write(body, charge.sequence_count);
+            }
+            start = end;
         }
+    }
+
+    /// Each external takes at least one byte, so the input's length bounds the work.
+    fn read_externals(
+        &mut self,
+        reader: &mut ByteReader<'_>,
+        external_count: u32,
+    ) -> Result<(), DecodeError> {
+        let (mut remaining_count, mut lt) = (external_count, 0u64);
+        while remaining_count > 0 {
+            let run_length = read_run_length(reader, &mut remaining_count)?;
+            let outcome = reader.read_u8()?;
+            let (lt_step, fee) = (varint::read(reader)?, varint::read(reader)?);
+            for _ in 0..run_length {
+                let sequence_count = varint::read(reader)?;
+                lt = lt.wrapping_add(lt_step);
+                self.external_outcomes.push(outcome);
+                self.external_lts.push(lt);
+                self.charges.push(Charge {
+                    sequence_count,
+                    fee,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn write_bounces(&self, body: &mut Vec<u8>) {
         varint::write(body, self.bounces.as_slice().len() as u64);
         let mut previous_lt = 0;
         for bounce in self.bounces.as_slice() {
@@ -69,10 +118,7 @@ impl Results {
         }
     }
 
-    fn read_charges_and_bounces(&mut self, reader: &mut ByteReader<'_>) -> Result<(), DecodeError> {
-        for charge in &mut self.charges {
-            (charge.sequence_count, charge.fee) = (varint::read(reader)?, varint::read(reader)?);
-        }
+    fn read_bounces(&mut self, reader: &mut ByteReader<'_>) -> Result<(), DecodeError> {
         let (mut bounces, mut lt) = (Vec::new(), 0);
         for _ in 0..varint::read(reader)? {
             let source_shard = reader.read_borsh()?;
@@ -89,22 +135,15 @@ impl Results {
         header: &Header,
     ) -> Result<Self, DecodeError> {
         let mut results = Self::default();
-        let mut lt = header.end_lt;
-        for _ in 0..header.external_count {
-            results.external_outcomes.push(reader.read_u8()?);
-            lt = varint::read_delta(reader, lt)?;
-            results.external_lts.push(lt);
+        match header.epoch {
+            v1::EPOCH => v1::read_externals(&mut results, header, reader)?,
+            _ => results.read_externals(reader, header.external_count)?,
         }
-        let mut remaining_count = u64::from(header.internal_count);
+        let mut remaining_count = header.internal_count;
         while remaining_count > 0 {
-            let (outcome, run_length) = (reader.read_u8()?, varint::read(reader)?);
-            remaining_count = remaining_count.checked_sub(run_length).ok_or_else(|| {
-                DecodeError(format!(
-                    "a run of {run_length} outcomes exceeds internal_count {}",
-                    header.internal_count
-                ))
-            })?;
-            results.internal_outcomes.push((outcome, run_length as u32));
+            let outcome = reader.read_u8()?;
+            let run_length = read_run_length(reader, &mut remaining_count)?;
+            results.internal_outcomes.push((outcome, run_length));
         }
         let emitted_length = usize::try_from(varint::read(reader)?).unwrap_or(usize::MAX);
         results.emitted = record.slice_ref(reader.read_bytes(emitted_length)?);
@@ -112,12 +151,26 @@ impl Results {
         while !framing.remaining().is_empty() {
             Message::read_from(&mut framing)?;
         }
-        results.charges = vec![Charge::default(); results.external_lts.len()];
         if header.epoch != v1::EPOCH {
-            results.read_charges_and_bounces(reader)?;
+            results.read_bounces(reader)?;
         }
         Ok(results)
     }
+}
+
+/// Reads the length of a run, and subtracts it from `remaining_count`.
+fn read_run_length(
+    reader: &mut ByteReader<'_>,
+    remaining_count: &mut u32,
+) -> Result<u32, DecodeError> {
+    let run_length = varint::read(reader)?;
+    if run_length > u64::from(*remaining_count) {
+        return Err(DecodeError(format!(
+            "a run of {run_length} outcomes exceeds the {remaining_count} that remain"
+        )));
+    }
+    *remaining_count -= run_length as u32;
+    Ok(run_length as u32)
 }
 
 pub(crate) fn encode_record(header: &Header, position: &ProcessingPosition, body: &[u8]) -> Bytes {

@@ -5,7 +5,7 @@ use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, Hash};
 
 use crate::{
     Account, Action, FULL_SHARE_BASIS_POINTS, ForwardingRule, MAX_FORWARD_HOPS, OpeningRule,
-    Outcome, SignedPayment, Transfer, TransferKind, v1,
+    Outcome, SignedPayment, Transfer, TransferKind, payment::SIGNATURE_BYTES, v1,
 };
 
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
@@ -241,6 +241,12 @@ impl Executor for Payments {
     #[inline]
     fn get_id(payment: &SignedPayment) -> Hash {
         *payment.id()
+    }
+
+    #[inline]
+    fn get_witness(payment: &SignedPayment) -> &[u8] {
+        let bytes = payment.as_bytes();
+        &bytes[bytes.len() - SIGNATURE_BYTES..]
     }
 
     #[inline]

@@ -37,7 +37,7 @@ pub struct Header {
     pub fees: u64,
     /// The number of accounts after this block.
     pub account_count: u64,
-    /// The BLAKE3 hash of the concatenated externals, signatures included.
+    /// The BLAKE3 hash of the externals' concatenated signatures; in epoch 0, of their whole encodings.
     pub externals_hash: Hash,
     /// The Merkle root of each external's [`OutcomeLeaf`](crate::OutcomeLeaf), in input order.
     pub outcomes_root: Hash,

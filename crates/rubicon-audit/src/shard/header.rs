@@ -1,7 +1,6 @@
 //! Checks a block's header against its parent, its replay and its signed payments.
 
-use bytes::Bytes;
-use rubicon_ledger::{SignedPayment, encode_payments, verify_payments};
+use rubicon_ledger::{SignedPayment, verify_payments};
 use rubicon_types::{BlockTrace, BounceList, Hash, Header, OutcomeLeaf, build_outcome_tree, v1};
 
 use super::{BlockReplay, ShardAuditor};
@@ -163,20 +162,29 @@ impl ShardAuditor {
             .into_iter()
             .map(|(_, payment, _)| payment)
             .collect();
-        let encoded: Bytes = encode_payments(&payments);
+        let mut hashed = Vec::new();
+        for payment in &payments {
+            match header.epoch {
+                rubicon_types::v1::EPOCH => hashed.extend_from_slice(payment.as_bytes()),
+                _ => hashed.extend_from_slice(&payment.signature().0),
+            }
+        }
         violations.check_equal(
             Commitment,
             "externals_hash",
             header.externals_hash,
-            Hash::of(&encoded),
+            Hash::of(&hashed),
         );
+        let byte_count: usize = payments
+            .iter()
+            .map(|payment| payment.as_bytes().len())
+            .sum();
         let limit = self.limits.max_external_bytes;
         check!(
             violations,
             Limit,
-            encoded.len() as u64 <= limit,
-            "the externals have {} bytes; max_external_bytes is {limit}",
-            encoded.len()
+            byte_count as u64 <= limit,
+            "the externals have {byte_count} bytes; max_external_bytes is {limit}"
         );
         for payment in payments {
             self.external_count += 1;

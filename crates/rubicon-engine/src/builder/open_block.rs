@@ -6,7 +6,7 @@ use rubicon_types::{
 
 use crate::{
     Block, BuildStatus, Engine, Executor, SlotPool,
-    block::OutcomeLeaves,
+    block::{OutcomeLeaves, hash_externals},
     diff::DiffBuilder,
     execution::{EdgeCounts, Effects, Execution},
     executor::BlockContext,
@@ -165,9 +165,7 @@ impl<E: Executor> OpenBlock<E> {
             .add_leaves(hash_outcome_leaves(leaves.epoch, leaves.iter()));
         self.diff
             .add_externals(executor, externals, leaves.outcomes, leaves.lts);
-        for external in externals {
-            self.externals_hasher.write(external.as_ref());
-        }
+        hash_externals::<E>(&mut self.externals_hasher, self.header.epoch, externals);
         self.externals.extend_from_slice(externals);
     }
 

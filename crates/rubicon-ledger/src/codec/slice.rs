@@ -33,7 +33,7 @@ pub(crate) fn compress_slice(block: &PaymentsBlock, slice: &Slice) -> Option<Byt
     let mut output = Vec::with_capacity(slice.as_bytes().len() * 2 / 3);
     let (mut fields, mut dictionary) = (FieldCodec::default(), HashMap::default());
     let (mut destination, mut lt) = (Address::default(), 0);
-    for message in slice.iter() {
+    for (message, payment) in slice.iter().zip(block.guess_emitters(slice)) {
         let transfer = Transfer::decode(message.payload).ok()?;
         let (flags_offset, mut flags) = (output.len(), 0);
         output.push(0);
@@ -45,7 +45,6 @@ pub(crate) fn compress_slice(block: &PaymentsBlock, slice: &Slice) -> Option<Byt
         varint::write(&mut output, transfer.amount);
         (destination, lt) = (message.destination, message.lt);
 
-        let payment = block.guess_emitter(lt);
         if let Some(payment) =
             payment.filter(|payment| is_sole_credit(payment, destination, &transfer))
         {

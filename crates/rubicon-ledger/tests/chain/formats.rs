@@ -77,8 +77,8 @@ fn record_and_snapshot_match_their_golden_hashes() {
     assert_eq!(
         hash_fixture(1),
         [
-            "bfdde5419508d4ced3925d1bafbaafe98439bdc0dee0b719eccf11ceafef753a",
-            "0d8ec17aa07ddaccb525ce4365d50c27046de516f62733cdf0ddd807986feb20"
+            "a0aee48d00bae7b11a6af0df9ac38475ea20e175244c4e39fa66512aa5909c51",
+            "1dec5d08b0634db7b2e4471ad75d49137411b157a438ae8e0afa9d74f76f3695"
         ]
     );
     assert_eq!(
