@@ -9,7 +9,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use rubicon_bench::{Traffic, Workload};
-use rubicon_engine::{Application, BlockInputs, InboundQueue, InboundSlice, Segment};
+use rubicon_engine::{
+    AccountDirectory, Application, BlockInputs, InboundQueue, InboundSlice, Segment,
+};
 use rubicon_ledger::{
     Account, Payments, PaymentsApplication, PaymentsBlock, PaymentsEngine, PaymentsState,
     SignedPayment, decode_payments,
@@ -73,6 +75,7 @@ struct Shard {
     id: ShardId,
     engine: PaymentsEngine,
     state: PaymentsState,
+    directory: AccountDirectory,
     queue: InboundQueue,
     payments: Vec<SignedPayment>,
     dictionary: StreamDictionary,
@@ -96,7 +99,7 @@ fn measure_batches(meter: &mut Meter, shards: &mut [Shard], batches: &[Vec<Signe
     for (shard, payments) in shards.iter().zip(batches) {
         encodings.push(meter.time("ns: batch, compress", || {
             let senders: Vec<_> = payments.iter().map(SignedPayment::sender).collect();
-            let indexes = shard.state.find_final_indexes(&senders, u64::MAX);
+            let indexes = shard.directory.find_indexes(&senders);
             PaymentsApplication::compress_batch(payments, &indexes)
         }));
     }
@@ -104,7 +107,7 @@ fn measure_batches(meter: &mut Meter, shards: &mut [Shard], batches: &[Vec<Signe
     for (shard, batch) in shards.iter_mut().zip(&encodings) {
         let senders = meter.time("ns: batch, resolve senders", || {
             let indexes = PaymentsApplication::list_batch_accounts(batch).unwrap();
-            shard.state.get_final_addresses(&indexes).unwrap()
+            shard.directory.get_addresses(&indexes).unwrap()
         });
         let plain = meter.time("ns: batch, expand", || {
             PaymentsApplication::expand_batch(batch, &senders, usize::MAX).unwrap()
@@ -138,8 +141,7 @@ fn measure_recipients(meter: &mut Meter, shards: &mut [Shard], batches: &[Vec<Si
         let mut indexes = vec![Vec::new(); shards.len()];
         for address in recipients {
             let destination = address.shard(shards.len() as u8).index();
-            let state = &shards[destination].state;
-            indexes[destination].extend(state.find_final_indexes(&[address], u64::MAX)[0]);
+            indexes[destination].extend(shards[destination].directory.find_indexes(&[address])[0]);
         }
         account_indexes.push(indexes);
     }
@@ -156,7 +158,7 @@ fn measure_recipients(meter: &mut Meter, shards: &mut [Shard], batches: &[Vec<Si
             .iter()
             .flat_map(|batch| shards.iter().zip(batch))
         {
-            black_box(shard.state.get_final_addresses(indexes));
+            black_box(shard.directory.get_addresses(indexes));
         }
     });
 }
@@ -239,6 +241,7 @@ fn main() -> Result<()> {
             id,
             engine: PaymentsEngine::new(Payments::new(&config), id, &config),
             state: PaymentsState::from_genesis_accounts(id, accounts),
+            directory: AccountDirectory::with_index(),
             queue: InboundQueue::new(),
             payments: Vec::new(),
             dictionary: StreamDictionary::default(),
@@ -251,6 +254,9 @@ fn main() -> Result<()> {
     };
     let mut payment_count = 0;
     for tick in 0..tick_count {
+        for shard in &mut shards {
+            shard.directory.add_accounts(&shard.state);
+        }
         for offset_ms in FLUSH_OFFSETS_MS {
             let take = |shard: &Shard| traffic.take_payments(shard.id, tick * TICK_MS + offset_ms);
             let batches: Vec<_> = shards.iter().map(take).collect();

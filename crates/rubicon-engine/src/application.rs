@@ -56,6 +56,7 @@ pub trait Application: Clone + Send + Sync + 'static {
 
     /// Encodes `externals` as a batch, for the network and the log. It may name a sender by its entry
     /// in `_sender_indexes`, which is an account index that every replica of the shard can resolve.
+    /// The batch must not be longer than the concatenated externals.
     ///
     /// Implement it together with the next two methods, which must go on reading every logged form.
     fn compress_batch(externals: &[ExternalOf<Self>], _sender_indexes: &[Option<u32>]) -> Bytes {

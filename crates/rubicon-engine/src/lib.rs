@@ -38,5 +38,5 @@ pub use error::{BlockError, BuildError, MissingInput, PlanError, SnapshotError};
 pub use executor::{Cost, DECLARATION_EXCEEDED, Executor, Outbox, SlotContext};
 pub use queue::{InboundQueue, InboundSlice, Segment, SliceContent};
 pub use rubicon_types::{AccountState, varint};
-pub use state::{ShardState, StateSnapshot};
+pub use state::{AccountDirectory, ShardState, StateSnapshot};
 pub use workers::SlotPool;

@@ -21,7 +21,7 @@ use rubicon_types::{
 
 use self::accounts::{Accounts, Changes, Entry, Undo};
 pub(crate) use self::open::OpenAccounts;
-pub use self::snapshot::StateSnapshot;
+pub use self::{directory::AccountDirectory, snapshot::StateSnapshot};
 use crate::{
     AccountState, Block, BlockError, BuildError, BuildStatus, Executor, builder::OpenBlock,
     error::check_field,

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! batch     = 0x82 sender_count:varint account_index:varint{sender_count} row*
-//!           | payment*                                                  version 1
+//!           | payment*                    version 1, and wherever that is shorter
 //! row       = flags:u8 fields [transfer_count:u8, if flags & 8] transfer{transfer_count} signature:64
 //!           | 0x80 length:varint payment
 //! transfer  = [is_repeated:u8] (recipient:32 | dictionary_index:varint) amount:varint
@@ -18,7 +18,7 @@ use foldhash::{HashMap, HashMapExt};
 use rubicon_types::{Address, ByteReader, DecodeError, varint};
 
 use super::{check_expanded_size, fields::FieldCodec, read_entry, read_number};
-use crate::{SignedPayment, payment::SIGNATURE_BYTES};
+use crate::{SignedPayment, encode_payments, payment::SIGNATURE_BYTES};
 
 /// Version 2. No payment starts with this byte.
 const FORMAT_TAG: u8 = 0x82;
@@ -48,7 +48,11 @@ pub(crate) fn compress_batch(payments: &[SignedPayment], sender_indexes: &[Optio
             None => writer.write_plain_row(payment),
         }
     }
-    writer.output.into()
+    let plain_bytes = payments.iter().map(|payment| payment.as_bytes().len());
+    match writer.output.len() < plain_bytes.sum() {
+        true => writer.output.into(),
+        false => encode_payments(payments),
+    }
 }
 
 struct RowWriter {

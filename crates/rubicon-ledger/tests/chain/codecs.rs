@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rubicon_engine::Application;
+use rubicon_engine::{AccountDirectory, Application};
 use rubicon_ledger::{
-    Action, PaymentContent, PaymentsApplication, PaymentsBlock, PaymentsState, SignedPayment,
-    encode_payments,
+    Action, PaymentContent, PaymentsApplication, PaymentsBlock, SignedPayment, encode_payments,
 };
-use rubicon_types::{Hash, Limits, Slice};
+use rubicon_types::{Hash, Limits, MAX_UNFINALIZED_BLOCKS, Slice};
 
 use crate::{
     formats::list_mutations,
@@ -16,14 +15,20 @@ use crate::{
 
 const MAX_BYTES: usize = 1 << 20;
 
-fn compress_batch(state: &PaymentsState, payments: &[SignedPayment]) -> Bytes {
-    let senders: Vec<_> = payments.iter().map(SignedPayment::sender).collect();
-    PaymentsApplication::compress_batch(payments, &state.find_final_indexes(&senders, u64::MAX))
+fn create_directory(chain: &Chain) -> AccountDirectory {
+    let mut directory = AccountDirectory::with_index();
+    directory.add_accounts(&chain.shards[0].state);
+    directory
 }
 
-fn expand_batch(state: &PaymentsState, batch: &Bytes, max_bytes: usize) -> Option<Bytes> {
+fn compress_batch(directory: &AccountDirectory, payments: &[SignedPayment]) -> Bytes {
+    let senders: Vec<_> = payments.iter().map(SignedPayment::sender).collect();
+    PaymentsApplication::compress_batch(payments, &directory.find_indexes(&senders))
+}
+
+fn expand_batch(directory: &AccountDirectory, batch: &Bytes, max_bytes: usize) -> Option<Bytes> {
     let indexes = PaymentsApplication::list_batch_accounts(batch).ok()?;
-    PaymentsApplication::expand_batch(batch, &state.get_final_addresses(&indexes)?, max_bytes).ok()
+    PaymentsApplication::expand_batch(batch, &directory.get_addresses(&indexes)?, max_bytes).ok()
 }
 
 fn compress_slice(block: &PaymentsBlock, slice: &Slice) -> Bytes {
@@ -46,7 +51,7 @@ fn draw_u64(random: &mut StdRng) -> u64 {
 }
 
 /// A block with a plain payment, a repeated recipient, a reference, a payout and a closure.
-fn create_fixture() -> (PaymentsState, PaymentsBlock) {
+fn create_fixture() -> (AccountDirectory, PaymentsBlock) {
     let mut chain = Chain::new(1, 6, EXECUTOR, &Limits::default());
     chain.set_epoch(1);
     chain.submit(0, create_transfers([(1, 10)]));
@@ -58,13 +63,13 @@ fn create_fixture() -> (PaymentsState, PaymentsBlock) {
     chain.submit(3, create_transfers([(4, 1), (1, 2), (4, 3)]));
     chain.submit(5, Action::Close);
     let block = chain.run_tick().remove(0);
-    (chain.shards.remove(0).state, block)
+    (create_directory(&chain), block)
 }
 
 #[test]
 fn batches_of_arbitrary_payments_expand_to_the_same_bytes() {
     let mut random = StdRng::seed_from_u64(1);
-    let state = &Chain::new(1, 200, EXECUTOR, &Limits::default()).shards[0].state;
+    let directory = &create_directory(&Chain::new(1, 200, EXECUTOR, &Limits::default()));
     for payment_count in (0..600).step_by(20) {
         let draw_payment = |_| {
             let transfer_count = [0, 1, 1, 1, 1, 2, 3, 255][random.random_range(0..8)];
@@ -83,7 +88,7 @@ fn batches_of_arbitrary_payments_expand_to_the_same_bytes() {
             })
         };
         let payments: Vec<_> = (0..payment_count).map(draw_payment).collect();
-        let expanded = expand_batch(state, &compress_batch(state, &payments), usize::MAX);
+        let expanded = expand_batch(directory, &compress_batch(directory, &payments), usize::MAX);
         assert_eq!(expanded, Some(encode_payments(&payments)));
     }
 }
@@ -114,7 +119,7 @@ fn slices_of_both_versions_expand_to_the_same_bytes() {
 
 #[test]
 fn batch_matches_its_golden_bytes() {
-    let (state, block) = create_fixture();
+    let (directory, block) = create_fixture();
     let (signature, closure) = ([0; 64], block.externals[3].as_bytes());
     let expected: [&[u8]; 13] = [
         &[0x82, 3, 0, 2, 3],
@@ -131,14 +136,21 @@ fn batch_matches_its_golden_bytes() {
         &[0x80, 116],
         closure,
     ];
-    assert_eq!(compress_batch(&state, &block.externals), expected.concat());
+    assert_eq!(
+        compress_batch(&directory, &block.externals),
+        expected.concat()
+    );
 }
 
 #[test]
-fn version_1_batch_is_its_own_expansion() {
-    let (state, block) = create_fixture();
+fn batch_without_indexes_has_the_version_1_form() {
+    let (directory, block) = create_fixture();
     let batch = encode_payments(&block.externals);
-    assert_eq!(expand_batch(&state, &batch, MAX_BYTES), Some(batch));
+    assert_eq!(
+        compress_batch(&AccountDirectory::default(), &block.externals),
+        batch
+    );
+    assert_eq!(expand_batch(&directory, &batch, MAX_BYTES), Some(batch));
 }
 
 #[test]
@@ -152,27 +164,32 @@ fn slice_holds_each_destination_once_and_only_the_ids_of_payouts() {
 }
 
 #[test]
-fn only_final_accounts_have_an_index() {
+fn index_resolves_once_final_and_is_used_once_every_voter_knows_it() {
     let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
     chain.submit(0, create_transfers([(2, 10)]));
     chain.run_tick();
     let inputs = chain.take_inputs(0);
     let shard = &mut chain.shards[0];
-    let state = &mut shard.state;
-    (shard.engine.build_block(state, &inputs, &shard.queue, None)).unwrap();
-    let addresses = [1, 2].map(get_address);
-    assert!(state.get_account(&addresses[1]).is_some());
-    assert_eq!(state.find_final_indexes(&addresses, 3), [Some(1), None]);
-    assert_eq!(state.get_final_addresses(&[1, 2]), None);
-    state.finalize_oldest();
-    assert_eq!(state.find_final_indexes(&addresses, 2), [Some(1), None]);
-    assert_eq!(state.find_final_indexes(&addresses, 3), [Some(1), Some(2)]);
-    assert_eq!(state.get_final_addresses(&[1, 2]).unwrap(), addresses);
+    (shard
+        .engine
+        .build_block(&mut shard.state, &inputs, &shard.queue, None))
+    .unwrap();
+    assert!(shard.state.get_account(&get_address(2)).is_some());
+    let (mut directory, addresses) = (create_directory(&chain), [1, 2].map(get_address));
+    assert_eq!(directory.get_addresses(&[1, 2]), None);
+
+    chain.shards[0].state.finalize_oldest();
+    for _ in 0..=MAX_UNFINALIZED_BLOCKS {
+        assert_eq!(directory.find_indexes(&addresses), [Some(1), None]);
+        directory.add_accounts(&chain.shards[0].state);
+        assert_eq!(directory.get_addresses(&[1, 2]).unwrap(), addresses);
+    }
+    assert_eq!(directory.find_indexes(&addresses), [Some(1), Some(2)]);
 }
 
 #[test]
 fn expansion_of_damaged_input_stays_within_its_limit() {
-    let (state, block) = create_fixture();
+    let (directory, block) = create_fixture();
     let slice = block.diff.iter().next().unwrap().1;
     let check_limit = |bytes: Bytes, expand: &dyn Fn(&Bytes, usize) -> Option<Bytes>| {
         let length = expand(&bytes, MAX_BYTES).unwrap().len();
@@ -182,7 +199,8 @@ fn expansion_of_damaged_input_stays_within_its_limit() {
         }
     };
     check_limit(compress_slice(&block, slice), &expand_slice);
-    check_limit(compress_batch(&state, &block.externals), &|batch, limit| {
-        expand_batch(&state, batch, limit)
-    });
+    check_limit(
+        compress_batch(&directory, &block.externals),
+        &|batch, limit| expand_batch(&directory, batch, limit),
+    );
 }
