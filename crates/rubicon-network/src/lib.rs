@@ -103,7 +103,26 @@ impl Network {
     /// Sends `payload` to every recipient: directly to a few, through relays to many.
     /// Relayed messages arrive at most once, in any order, with the local process as origin.
     pub fn multicast(&self, recipients: &[NodeId], channel: Channel, payload: Bytes) {
-        multicast::send_multicast(&self.endpoint, recipients, channel, payload);
+        multicast::send_multicast(&self.endpoint, recipients, channel, payload, 0);
+    }
+
+    /// Multicasts the concatenation of `message` and `attachment`. A relay can alter the attachment,
+    /// so `message` must hold its hash, and recipients must check it.
+    pub fn multicast_with_attachment(
+        &self,
+        recipients: &[NodeId],
+        channel: Channel,
+        message: &[u8],
+        attachment: &[u8],
+    ) {
+        let payload = [message, attachment].concat().into();
+        multicast::send_multicast(
+            &self.endpoint,
+            recipients,
+            channel,
+            payload,
+            attachment.len(),
+        );
     }
 
     /// Queues a request now and returns a future of its response.

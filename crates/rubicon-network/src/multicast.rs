@@ -4,6 +4,7 @@
 //! The origin sends each message to a random one of each group's faster members, and tries the next if
 //! the acknowledgement fails or is late. The origin's signature covers the recipients, a timestamp
 //! and the payload: a relay can withhold a message but cannot alter, redirect or replay it.
+//! An *attachment* at the payload's end is not signed, so that its recipient hashes it only once.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -37,11 +38,16 @@ struct Envelope {
     /// Strictly increasing per origin, so it also identifies the message.
     timestamp_us: u64,
     recipients: Vec<NodeId>,
+    /// The length of the payload's unsigned end.
+    attachment_length: u32,
 }
 
 impl Envelope {
     fn encode_signed_content(&self, chain_id: Hash, channel: Channel, payload: &[u8]) -> Vec<u8> {
-        rubicon_types::encode(&(chain_id, channel, self, Hash::of(payload)))
+        let signed = &payload[..payload
+            .len()
+            .saturating_sub(self.attachment_length as usize)];
+        rubicon_types::encode(&(chain_id, channel, self, Hash::of(signed)))
     }
 
     fn list_groups(&self) -> impl Iterator<Item = &[NodeId]> {
@@ -54,6 +60,7 @@ pub(crate) fn send_multicast(
     recipients: &[NodeId],
     channel: Channel,
     payload: Bytes,
+    attachment_length: usize,
 ) {
     let mut recipients: BTreeSet<NodeId> = recipients.iter().copied().collect();
     recipients.retain(|id| endpoint.get_peer(*id).is_some());
@@ -67,7 +74,12 @@ pub(crate) fn send_multicast(
         }
         return;
     }
-    let (envelope, frame) = sign_message(endpoint, recipients.into_iter().collect(), message);
+    let (envelope, frame) = sign_message(
+        endpoint,
+        recipients.into_iter().collect(),
+        message,
+        attachment_length as u32,
+    );
     let total_bytes = frame.get_encoded_length() * envelope.list_groups().count();
     let transmission_us = total_bytes as u64 / UPLINK_BYTES_PER_US;
     let task_endpoint = Arc::clone(endpoint);
@@ -79,12 +91,18 @@ pub(crate) fn send_multicast(
     });
 }
 
-fn sign_message(endpoint: &Endpoint, recipients: Vec<NodeId>, message: Frame) -> (Envelope, Frame) {
+fn sign_message(
+    endpoint: &Endpoint,
+    recipients: Vec<NodeId>,
+    message: Frame,
+    attachment_length: u32,
+) -> (Envelope, Frame) {
     let identity = &endpoint.identity;
     let envelope = Envelope {
         origin: identity.local_id,
         timestamp_us: endpoint.multicast.take_timestamp(endpoint.runtime.now_us()),
         recipients,
+        attachment_length,
     };
     let content =
         envelope.encode_signed_content(identity.chain_id, message.channel, &message.payload);
@@ -224,6 +242,29 @@ mod tests {
     };
 
     #[test]
+    fn relay_can_alter_only_the_content_of_an_attachment() {
+        simulate(1, |context| async move {
+            let runtime = SimulatedProcess::start(&context).runtime();
+            let fabric = Fabric::new(3);
+            let [origin, recipient] = [0, 2].map(|id| fabric.start_node(&runtime, NodeId(id)));
+            let message = Frame::new(FrameKind::Message, CHANNEL, "hash:batch".into());
+            let (_, frame) = sign_message(&origin.endpoint, vec![NodeId(2)], message, 5);
+            let body = [frame.prefix, frame.payload].concat();
+            let is_accepted = |body: Vec<u8>| {
+                let frame = Frame::new(FrameKind::Forward, CHANNEL, body.into());
+                verify_frame(&recipient.endpoint, NodeId(1), &frame).is_some()
+            };
+            for index in 0..body.len() {
+                let mut altered = body.clone();
+                altered[index] ^= 1;
+                assert_eq!(is_accepted(altered), index >= body.len() - 5);
+                assert!(!is_accepted(body[..index].to_vec()));
+            }
+            assert!(!is_accepted([&body[..], b"!"].concat()));
+        });
+    }
+
+    #[test]
     fn relay_cannot_alter_redirect_or_replay() {
         simulate(1, |context| async move {
             let runtime = SimulatedProcess::start(&context).runtime();
@@ -235,7 +276,7 @@ mod tests {
             let create_body = || {
                 let message = Frame::new(FrameKind::Message, CHANNEL, Bytes::from_static(b"batch"));
                 let (_, frame) =
-                    sign_message(&origin.endpoint, vec![NodeId(1), NodeId(2)], message);
+                    sign_message(&origin.endpoint, vec![NodeId(1), NodeId(2)], message, 0);
                 [frame.prefix, frame.payload].concat()
             };
             let forward = |target: &crate::Network, body: &[u8]| {
