@@ -97,6 +97,8 @@ impl Prover {
     fn apply_answers(&mut self, answers: Answers, facts: Option<Facts>) {
         self.capacity.merge(answers.capacity);
         let (mut results, now) = (Vec::new(), Instant::now());
+        let mut tickets = Vec::with_capacity(answers.reports.len());
+        let mut encodings = Vec::with_capacity(answers.reports.len());
         for (submission, refusal) in answers.reports {
             let ticket = Ticket {
                 tag: submission.tag,
@@ -107,8 +109,12 @@ impl Prover {
                 results.push((ticket, refusal.into()));
                 continue;
             }
-            let Ok(payment) = SignedPayment::decode(self.client.chain_id(), submission.payment)
-            else {
+            tickets.push(ticket);
+            encodings.push(submission.payment);
+        }
+        let payments = SignedPayment::decode_many(self.client.chain_id(), encodings);
+        for (ticket, payment) in tickets.into_iter().zip(payments) {
+            let Ok(payment) = payment else {
                 results.push((ticket, PaymentResult::from_refusal(Reason::Malformed)));
                 continue;
             };
