@@ -1,5 +1,6 @@
 //! Prints the microseconds per signature of each batch verifier on this processor, by batch size,
 //! and per payment id. Each figure is the best and the median of passes that alternate the rivals.
+//! With `RUBICON_KERNEL=avx2`, the library and the ids are those of a processor without AVX-512.
 
 use std::{hint::black_box, time::Instant};
 
@@ -34,20 +35,6 @@ fn print_costs(item_count: usize, rivals: &[Rival<'_>]) {
     println!();
 }
 
-fn verify_with_zebra(items: &[BatchItem<'_>]) -> bool {
-    let mut verifier = ed25519_zebra::batch::Verifier::new();
-    let framed = [PREFIX, MESSAGE].concat();
-    for item in items {
-        let key = ed25519_zebra::VerificationKeyBytes::from(item.public_key);
-        verifier.queue((
-            key,
-            ed25519_zebra::Signature::from_bytes(&item.signature),
-            &framed,
-        ));
-    }
-    verifier.verify(rand::rng()).is_ok()
-}
-
 fn main() {
     let create_check = |index| {
         let key = derive_account_key(1, index);
@@ -61,13 +48,10 @@ fn main() {
     let items: Vec<_> = checks.iter().map(BatchItem::from).collect();
     for length in [1, 2, 4, 8, 16, 32, 100, 350, 1024, 5000] {
         let (checks, items) = (&checks[..length], &items[..length]);
-        let mut rivals: Vec<Rival<'_>> = vec![
-            (
-                "library",
-                Box::new(|| verify_signatures_with_library(NAMESPACE, checks.iter().copied())),
-            ),
-            ("zebra", Box::new(|| verify_with_zebra(items))),
-        ];
+        let mut rivals: Vec<Rival<'_>> = vec![(
+            "library",
+            Box::new(|| verify_signatures_with_library(NAMESPACE, checks.iter().copied())),
+        )];
         for kernel in Kernel::list_supported() {
             rivals.push((
                 kernel.name(),

@@ -151,11 +151,32 @@ pub fn verify_signatures_with_library<'a>(
     checks: impl IntoIterator<Item = SignatureCheck<'a>>,
 ) -> bool {
     let checks: Vec<_> = checks.into_iter().collect();
-    if checks.len() >= MIN_BATCH_LENGTH {
-        return verify_batch_with_library(namespace, &checks);
+    if checks.len() < MIN_BATCH_LENGTH {
+        return (checks.iter())
+            .all(|check| (check.public_key).verify(namespace, check.message, &check.signature));
     }
-    (checks.iter())
-        .all(|check| (check.public_key).verify(namespace, check.message, &check.signature))
+    // commonware has vector code for AVX-512 and NEON, and zebra for AVX2.
+    match Kernel::get_default().map(Kernel::name) {
+        Some("avx2") => verify_batch_with_zebra(namespace, &checks),
+        _ => verify_batch_with_commonware(namespace, &checks),
+    }
+}
+
+/// Returns the bytes that a signature of `message` covers.
+fn frame_message(namespace: &[u8], message: &[u8]) -> Vec<u8> {
+    [&namespace.len().encode(), namespace, message].concat()
+}
+
+fn verify_batch_with_zebra(namespace: &[u8], checks: &[SignatureCheck<'_>]) -> bool {
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
+    for check in checks {
+        verifier.queue((
+            ed25519_zebra::VerificationKeyBytes::from(check.public_key.0),
+            ed25519_zebra::Signature::from_bytes(&check.signature.0),
+            &frame_message(namespace, check.message),
+        ));
+    }
+    verifier.verify(rand::rng()).is_ok()
 }
 
 fn verify_batch_with_kernel(
@@ -163,14 +184,14 @@ fn verify_batch_with_kernel(
     namespace: &[u8],
     checks: &[SignatureCheck<'_>],
 ) -> bool {
-    let prefix = [&namespace.len().encode(), namespace].concat();
+    let prefix = frame_message(namespace, &[]);
     kernel.verify_batch(
         &prefix,
         &checks.iter().map(BatchItem::from).collect::<Vec<_>>(),
     )
 }
 
-fn verify_batch_with_library<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> bool {
+fn verify_batch_with_commonware<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> bool {
     let decode_check = |check: &SignatureCheck<'a>| {
         let public_key: signing::VerifyingKey = decode_fixed(&check.public_key.0);
         let signature: signing::Signature = decode_fixed(&check.signature.0);
@@ -207,7 +228,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn both_batch_verifiers_frame_the_namespace_alike() {
+    fn all_batch_verifiers_frame_the_namespace_alike() {
         let key = SecretKey::from_seed(&[1; 32]);
         for namespace in [&[][..], b"short", &[7; 300]] {
             let checks = [&b"first"[..], b"second"].map(|message| SignatureCheck {
@@ -216,7 +237,8 @@ mod tests {
                 signature: key.sign(namespace, message),
             });
             for (namespace, expected) in [(namespace, true), (b"other", false)] {
-                assert_eq!(verify_batch_with_library(namespace, &checks), expected);
+                assert_eq!(verify_batch_with_commonware(namespace, &checks), expected);
+                assert_eq!(verify_batch_with_zebra(namespace, &checks), expected);
                 for kernel in Kernel::list_supported() {
                     assert_eq!(
                         verify_batch_with_kernel(&kernel, namespace, &checks),
@@ -281,9 +303,10 @@ mod tests {
                 check
                     .public_key
                     .verify(b"", check.message, &check.signature),
-                verify_batch_with_library(b"", &[check; 5]),
+                verify_batch_with_commonware(b"", &[check; 5]),
+                verify_batch_with_zebra(b"", &[check; 5]),
             ];
-            assert_eq!(verdicts, [expected; 2], "{check:?}");
+            assert_eq!(verdicts, [expected; 3], "{check:?}");
             for kernel in Kernel::list_supported() {
                 let verdict = verify_batch_with_kernel(&kernel, b"", &[check; 5]);
                 assert_eq!(verdict, expected, "{} on {check:?}", kernel.name());

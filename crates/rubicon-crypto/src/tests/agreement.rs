@@ -6,7 +6,7 @@ use curve25519_dalek::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use sha2::{Digest, Sha512};
 
-use super::list_kernels;
+use super::{list_emulated_kernels, list_kernels};
 use crate::BatchItem;
 
 const PREFIX: &[u8] = b"prefix";
@@ -72,6 +72,16 @@ fn one_forgery_fails_a_batch_of_any_size() {
             assert_verdict(&items, false);
             items[index].message = MESSAGE;
         }
+    }
+}
+
+#[test]
+fn emulated_kernels_tell_a_valid_batch_from_a_forged_one() {
+    let mut rng = StdRng::seed_from_u64(6);
+    let items = [(); 20].map(|()| draw_item(&mut rng));
+    for kernel in list_emulated_kernels() {
+        assert!(kernel.verify_batch(PREFIX, &items));
+        assert!(!kernel.verify_batch(b"other", &items));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Tests of the generic code. The emulated kernels run on every processor, beside the native ones.
+//! Tests of the generic code. They cover both kernels on every processor.
 
 mod agreement;
 mod bounds;
@@ -12,11 +12,21 @@ use crate::{
 };
 use emulated::Emulated;
 
-fn list_kernels() -> Vec<Kernel> {
-    let mut kernels = Kernel::list_supported();
-    kernels.push(Kernel::new::<Radix51<Emulated<8>>>("emulated avx512"));
-    kernels.push(Kernel::new::<Radix25<Emulated<4>>>("emulated avx2"));
-    kernels
+fn list_emulated_kernels() -> [Kernel; 2] {
+    [
+        Kernel::new::<Radix51<Emulated<8>>>("avx512"),
+        Kernel::new::<Radix25<Emulated<4>>>("avx2"),
+    ]
+}
+
+/// Returns both kernels, each emulated if the processor lacks its instructions.
+fn list_kernels() -> [Kernel; 2] {
+    list_emulated_kernels().map(|emulated| {
+        let mut supported = Kernel::list_supported().into_iter();
+        supported
+            .find(|kernel| kernel.name == emulated.name)
+            .unwrap_or(emulated)
+    })
 }
 
 #[test]
