@@ -128,6 +128,11 @@ impl SessionSender {
             payments,
             ..SubmitRequest::default()
         };
+        self.submit_request(request).await
+    }
+
+    /// Like [`Self::submit_payments`], with the `min_next_sequences` and `clients` of `request`.
+    pub async fn submit_request(&mut self, request: SubmitRequest) -> Result<(), AdmissionError> {
         self.submit_or_refuse(request, None).await
     }
 

@@ -1,6 +1,7 @@
 //! Naming a payment in a request, and reading its result.
 
 use bytes::Bytes;
+#[cfg(feature = "payments")]
 use rubicon_ledger::SignedPayment;
 use rubicon_types::{Address, Hash};
 use tonic::Code;
@@ -20,7 +21,10 @@ impl PaymentLocator {
             hint: sender.map(|sender| Hint::Sender(Bytes::copy_from_slice(&sender.0))),
         }
     }
+}
 
+#[cfg(feature = "payments")]
+impl PaymentLocator {
     /// Names a payment by its bytes, which also lets a server report it as expired or superseded.
     pub fn from_payment(payment: &SignedPayment) -> Self {
         Self {

@@ -1,7 +1,7 @@
 //! The Rubicon Pay API definition and its Rust SDK.
 //!
 //! ```no_run
-//! # async fn run(recipient: rubicon_types::Address) -> Result<(), Box<dyn std::error::Error>> {
+//! # async fn run(recipient: rubicon_client::Address) -> Result<(), Box<dyn std::error::Error>> {
 //! let client = rubicon_client::Client::connect(rubicon_client::DEFAULT_API_URL).await?;
 //! let key = rubicon_client::read_key_file("devnet/accounts/0.key".as_ref())?;
 //! let sent = client.pay(&key, recipient, 250).await?;
@@ -12,12 +12,14 @@
 //!
 //! Every final result and balance is checked against a final master block; see [`evidence`] and
 //! [`Client::pin_chain`].
+//! Another application than payments uses [`Client::submit_external`] and [`Client::get_account_state`].
 //! For high rates, use [`Client::connect_direct`] and [`Client::open_stream`].
 
 mod client;
 mod clock;
 mod epochs;
 pub mod evidence;
+mod external;
 mod hedging;
 mod history;
 pub mod json;
@@ -31,8 +33,10 @@ mod status;
 mod stream;
 mod subscription;
 
+pub use bytes::Bytes;
 pub use client::{Client, DEFAULT_API_URL};
-pub use evidence::{ClaimedBlock, ProofError, Verifier};
+pub use evidence::{ClaimedBlock, ProofError, ProvedAccount, Verifier};
+pub use external::{EncodedExternal, ProvedOutcome};
 pub use pay::{PayOptions, SentPayment};
 pub use proof::{Claim, Proof};
 pub use routing::RoutingReceiver;
@@ -40,5 +44,15 @@ pub use rubicon_api::{
     ClientError, Code, KeyFileError, READ_TIMEOUT, get_unix_time_ms, is_key_file_exposed,
     parse_field, proto, read_key_file, write_key_file,
 };
-pub use stream::{PaymentSender, ResultReceiver, StreamOptions, Submission};
+pub use rubicon_ledger::{
+    Account, Action, ForwardingRule, Outcome, PaymentContent, Recipient, SignedPayment,
+};
+pub use rubicon_master::{BlockSummary, FinalityProof, FinalityVerifier, MasterState, StateProof};
+pub use rubicon_types::{
+    AccountState, Address, CreditSet, DecodeError, EpochConfig, Genesis, Hash, Header, OutcomeLeaf,
+    PublicKey, SecretKey, ShardId, Signature,
+};
+pub use stream::{
+    PaymentSender, Predecessors, ResultReceiver, SendQueue, StreamOptions, Submission,
+};
 pub use subscription::{ExportBudget, Subscription};

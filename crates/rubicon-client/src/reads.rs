@@ -1,12 +1,13 @@
 //! Reads of accounts and master blocks, verified before they are returned.
 
 use bytes::Bytes;
+use rubicon_ledger::Account;
 use rubicon_master::FinalMasterBlock;
-use rubicon_types::{Address, decode};
+use rubicon_types::{AccountState, Address, decode};
 
 use crate::{
     Client, ClientError, Code,
-    evidence::{AccountEvidence, MasterPosition},
+    evidence::{AccountEvidence, MasterPosition, ProvedAccount},
     hedging::{call_for_evidence, repeat_attempts},
     proto::{GetAccountRequest, GetAccountResponse, GetMasterBlockRequest, GetMasterBlockResponse},
     server::Stub,
@@ -16,6 +17,36 @@ impl Client {
     /// Reads an account, or its absence, with a verified proof. The state is at least as new as
     /// every master block that this client has verified, so it reflects every returned result.
     pub async fn get_account(&self, address: &Address) -> Result<GetAccountResponse, ClientError> {
+        let (proved, response) = self.fetch_account::<Account>(address).await?;
+        let account = proved.account.as_ref();
+        Ok(GetAccountResponse {
+            exists: account.is_some(),
+            balance: account.map_or(0, |account| account.balance),
+            next_sequence: account.map_or(0, |account| account.next_sequence),
+            is_closed: account.is_some_and(|account| account.is_closed()),
+            account: account.map(|_| response.account).unwrap_or_default(),
+            shard: proved.block.shard.into(),
+            height: proved.block.height,
+            master_height: proved.block.master_height,
+            chain_time_ms: proved.block.chain_time_ms,
+            proof: response.proof,
+            header: response.header,
+        })
+    }
+
+    /// Like [`get_account`](Self::get_account), for an application whose accounts have the type `T`.
+    pub async fn get_account_state<T: AccountState>(
+        &self,
+        address: &Address,
+    ) -> Result<ProvedAccount<T>, ClientError> {
+        Ok(self.fetch_account(address).await?.0)
+    }
+
+    /// Of the response, only `proof`, `header` and the encoding of an existing account are verified.
+    async fn fetch_account<T: AccountState>(
+        &self,
+        address: &Address,
+    ) -> Result<(ProvedAccount<T>, GetAccountResponse), ClientError> {
         let shard = address.shard(self.shard_count());
         let has_verified_block = self.verifier().get_newest_position() != MasterPosition::default();
         let min_height = match self.is_direct() || has_verified_block {
@@ -29,17 +60,17 @@ impl Client {
         .await
     }
 
-    async fn ask_account(
+    async fn ask_account<T: AccountState>(
         &self,
         mut stub: Stub,
         address: &Address,
         min_height: u64,
-    ) -> Result<GetAccountResponse, ClientError> {
+    ) -> Result<(ProvedAccount<T>, GetAccountResponse), ClientError> {
         let request = GetAccountRequest {
             address: Bytes::copy_from_slice(&address.0),
             include_proof: true,
         };
-        let response = stub.get_account(request).await?.into_inner();
+        let mut response = stub.get_account(request).await?.into_inner();
         let evidence = AccountEvidence::from_response(address, &response).map_err(|error| {
             ClientError::new(
                 Code::Unavailable,
@@ -57,20 +88,8 @@ impl Client {
             );
             return Err(ClientError::new(Code::Unavailable, message));
         }
-        let account = proved.account.as_ref();
-        Ok(GetAccountResponse {
-            exists: account.is_some(),
-            balance: account.map_or(0, |account| account.balance),
-            next_sequence: account.map_or(0, |account| account.next_sequence),
-            is_closed: account.is_some_and(|account| account.is_closed()),
-            account: account.map(|_| response.account).unwrap_or_default(),
-            shard: proved.block.shard.into(),
-            height: proved.block.height,
-            master_height: proved.block.master_height,
-            chain_time_ms: proved.block.chain_time_ms,
-            proof: response.proof,
-            header: evidence.block.as_ref().map(Into::into),
-        })
+        response.header = evidence.block.as_ref().map(Into::into);
+        Ok((proved, response))
     }
 
     /// Fetches and verifies the final master block at `height`, or the newest. It is `OUT_OF_RANGE`

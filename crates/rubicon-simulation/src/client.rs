@@ -1,6 +1,7 @@
 //! Clients: one ordered stream per shard, and a status poller. They check that a final answer
 //! never changes.
 //!
+//! They order, resend and prove payments with the SDK's [`SendQueue`] and [`Verifier`].
 //! They call admission directly, so they also reach a former owner that is cut off from its peers.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,15 +10,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rubicon_admission::{Admission, PaymentQuery, ResultBatch};
 use rubicon_audit::{AnswerStatus, ClientAnswer};
-use rubicon_client::evidence::Evidence;
+use rubicon_client::evidence::{CreditTracker, Evidence, Facts};
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
+use rubicon_client::{Predecessors, SendQueue, Submission, Verifier};
 use rubicon_ledger::SignedPayment;
-use rubicon_types::{Address, ShardId, decode};
+use rubicon_types::{Address, ShardId, TICK_MS, decode};
 
-use crate::{Cluster, TestChain, Traffic, proofs};
+use crate::{Cluster, TestChain, Traffic};
 
-const CALL_TIMEOUT: Duration = Duration::from_millis(500);
-const FLUSH_INTERVAL_MS: u64 = 40;
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const FLUSH_INTERVAL_MS: u64 = 40;
 /// A stream with outstanding payments and no result for this long is replaced.
 const STREAM_TIMEOUT_MS: u64 = 3_000;
 const MIN_RETRY_DELAY_MS: u64 = 300;
@@ -27,8 +29,12 @@ const STATUS_POLL_INTERVAL_MS: u64 = 100;
 pub type PaymentIndex = usize;
 
 /// The submitted payments and their answers.
-#[derive(Default)]
-pub struct Clients(pub(crate) Mutex<ClientState>);
+pub struct Clients {
+    pub(crate) state: Mutex<ClientState>,
+    pub(crate) verifier: Verifier,
+    /// The debited payments that await their credits.
+    pub(crate) credits: Mutex<CreditTracker<PaymentIndex>>,
+}
 
 #[derive(Default)]
 pub(crate) struct ClientState {
@@ -37,10 +43,10 @@ pub(crate) struct ClientState {
     pub(crate) traffic: Option<Traffic>,
     /// The furthest that any node's clock has been ahead of the clients'.
     pub(crate) max_clock_offset_ms: u64,
-    /// The payments that await a result on a stream, with the earliest time to send each.
-    unanswered: BTreeMap<PaymentIndex, u64>,
-    /// The debited payments that await their credits.
-    unsettled: BTreeMap<PaymentIndex, PaymentResult>,
+    /// The payments that await a result on a stream.
+    unanswered: BTreeSet<PaymentIndex>,
+    /// Those of them that are in no send queue, with the earliest time to queue each.
+    unqueued: BTreeMap<PaymentIndex, u64>,
 }
 
 pub(crate) struct TrackedPayment {
@@ -52,18 +58,19 @@ pub(crate) struct TrackedPayment {
 }
 
 impl TrackedPayment {
-    /// Returns whether `evidence` decides the payment. If so, it must agree with `result`, which
-    /// gets its logical time.
-    fn check_evidence(&self, result: &mut PaymentResult, evidence: &Evidence) -> bool {
-        let Some((status, lt)) = proofs::derive_status(evidence, &self.payment) else {
-            return false;
-        };
-        assert_eq!(status, result.status(), "payment {}", self.payment.id());
-        result.logical_time = lt;
-        true
+    /// Returns the result that `facts` prove, which must have the status of `reported`.
+    fn derive_result(&self, reported: &PaymentResult, facts: &Facts) -> Option<PaymentResult> {
+        let proved = facts.decide_payment(&self.payment)?;
+        assert_eq!(
+            proved.status(),
+            reported.status(),
+            "payment {}",
+            self.payment.id()
+        );
+        Some(proved)
     }
 
-    fn record_answer(&mut self, result: &PaymentResult, received_at_ms: u64) {
+    pub(crate) fn record_answer(&mut self, result: &PaymentResult, received_at_ms: u64) {
         use PaymentStatus::{Bounced, Debited, Expired, Failed, Settled, Superseded};
         let status = result.status();
         if !matches!(
@@ -96,9 +103,17 @@ impl TrackedPayment {
 }
 
 impl Clients {
+    pub(crate) fn new(chain: &TestChain) -> Self {
+        Self {
+            state: Mutex::default(),
+            verifier: Verifier::new(chain.genesis.clone()),
+            credits: Mutex::new(CreditTracker::new(chain.parameters.shard_count)),
+        }
+    }
+
     /// Returns the final answer to a payment, if it has one.
     pub fn get_answer(&self, index: PaymentIndex) -> Option<PaymentStatus> {
-        self.0.lock().payments[index]
+        self.state.lock().payments[index]
             .answer
             .as_ref()
             .map(|(result, _)| result.status())
@@ -106,7 +121,7 @@ impl Clients {
 
     /// Returns the number of payments that have `status` as their final answer.
     pub fn count_answers(&self, status: PaymentStatus) -> usize {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let answers = state
             .payments
             .iter()
@@ -118,13 +133,36 @@ impl Clients {
 
     /// Returns whether no payment awaits a result.
     pub fn is_idle(&self) -> bool {
-        let state = self.0.lock();
-        state.unanswered.is_empty() && state.unsettled.is_empty()
+        self.credits.lock().is_empty() && self.state.lock().unanswered.is_empty()
     }
 
     /// Sends an earlier payment again, unless it still awaits a result.
     pub fn resend_payment(&self, index: PaymentIndex) {
-        self.0.lock().unanswered.entry(index).or_default();
+        let mut state = self.state.lock();
+        if state.unanswered.insert(index) {
+            state.unqueued.insert(index, 0);
+        }
+    }
+
+    /// Moves the payments of `shard` that are due at `now_ms` to `queue`.
+    fn queue_payments(&self, shard: ShardId, queue: &mut SendQueue, now_ms: u64) {
+        // Even shards cover the SDK's default of `resends_under_load`, and odd ones its opposite.
+        let is_retained = shard.0.is_multiple_of(2);
+        let ClientState {
+            payments, unqueued, ..
+        } = &mut *self.state.lock();
+        let is_due =
+            |index: &usize, due_ms: &mut u64| payments[*index].shard == shard && *due_ms <= now_ms;
+        for (index, _) in unqueued.extract_if(.., is_due) {
+            queue.push_submission(
+                Submission::new(index as u64, &payments[index].payment),
+                is_retained,
+            );
+        }
+    }
+
+    fn verify_evidence(&self, evidence: &Evidence) -> Facts {
+        (self.verifier.verify_evidence(evidence)).expect("the server is honest")
     }
 
     pub(crate) fn add_payment(
@@ -133,7 +171,7 @@ impl Clients {
         payment: SignedPayment,
         is_forged: bool,
     ) -> PaymentIndex {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let (index, shard) = (
             state.payments.len(),
             payment.sender().shard(chain.parameters.shard_count),
@@ -144,12 +182,13 @@ impl Clients {
             is_forged,
             answer: None,
         });
-        state.unanswered.insert(index, 0);
+        state.unanswered.insert(index);
+        state.unqueued.insert(index, 0);
         index
     }
 
     pub(crate) fn list_answers(&self, shard: ShardId) -> Vec<ClientAnswer> {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let convert_answer = |tracked: &TrackedPayment| {
             if tracked.is_forged {
                 return Some(ClientAnswer::new(
@@ -182,7 +221,7 @@ impl Clients {
     }
 
     pub(crate) fn describe_unanswered(&self) -> String {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let describe_payment = |index: &PaymentIndex| {
             let TrackedPayment {
                 payment,
@@ -197,14 +236,14 @@ impl Clients {
         };
         let oldest: Vec<_> = state
             .unanswered
-            .keys()
-            .chain(state.unsettled.keys())
+            .iter()
             .take(3)
             .map(describe_payment)
             .collect();
         format!(
-            "{} unanswered payments: {oldest:#?}",
-            state.unanswered.len() + state.unsettled.len()
+            "all credits are decided: {}; {} unanswered payments: {oldest:#?}",
+            self.credits.lock().is_empty(),
+            state.unanswered.len()
         )
     }
 }
@@ -214,8 +253,9 @@ impl Cluster {
         for shard in self.chain.list_shards() {
             let cluster = self.clone();
             self.runtime.spawn("client", async move {
+                let mut queue = SendQueue::new(cluster.chain.chain_id, Predecessors::default());
                 loop {
-                    cluster.run_stream(shard).await;
+                    cluster.run_stream(shard, &mut queue).await;
                     cluster.sleep_ms(FLUSH_INTERVAL_MS).await;
                 }
             });
@@ -237,34 +277,31 @@ impl Cluster {
     }
 
     /// Sends the unanswered payments of `shard` in order, and returns when the stream fails.
-    async fn run_stream(&self, shard: ShardId) -> Option<()> {
+    async fn run_stream(&self, shard: ShardId, queue: &mut SendQueue) -> Option<()> {
         let runtime = &self.runtime;
         let admission = self.choose_admission(shard)?;
         let (mut sender, mut receiver) = runtime
             .timeout(CALL_TIMEOUT, admission.open_session(0))
             .await?
             .ok()?;
-        let (mut sent, mut in_flight) = (Vec::new(), BTreeSet::new());
-        let mut last_progress_ms = runtime.now_ms();
+        queue.start_call();
+        let (mut sent_count, mut in_flight) = (0, BTreeSet::new());
+        let (mut last_progress_ms, mut last_round_ms) = (runtime.now_ms(), runtime.now_ms());
         while runtime.now_ms() < last_progress_ms + STREAM_TIMEOUT_MS {
-            let mut batch = Vec::new();
-            {
-                let state = self.clients.0.lock();
-                for (index, send_at_ms) in &state.unanswered {
-                    let tracked = &state.payments[*index];
-                    if tracked.shard == shard
-                        && *send_at_ms <= runtime.now_ms()
-                        && in_flight.insert(*index)
-                    {
-                        sent.push(*index);
-                        batch.push(tracked.payment.as_bytes().clone());
-                    }
-                }
+            self.clients.queue_payments(shard, queue, runtime.now_ms());
+            if !queue.has_held() || runtime.now_ms() >= last_round_ms + TICK_MS {
+                queue.start_round();
+                last_round_ms = runtime.now_ms();
             }
-            runtime
-                .timeout(CALL_TIMEOUT, sender.submit_payments(batch))
-                .await?
-                .ok()?;
+            while queue.has_unsent() {
+                let request = queue.take_request();
+                in_flight.extend((sent_count..).take(request.payments.len()));
+                sent_count += request.payments.len() as u64;
+                runtime
+                    .timeout(CALL_TIMEOUT, sender.submit_request(request))
+                    .await?
+                    .ok()?;
+            }
             let results = runtime
                 .timeout(
                     Duration::from_millis(FLUSH_INTERVAL_MS),
@@ -278,88 +315,71 @@ impl Cluster {
             let evidence = runtime
                 .timeout(CALL_TIMEOUT, admission.prove_results(evidence_request))
                 .await?;
-            proofs::assert_valid(&evidence);
+            let facts = self.clients.verify_evidence(&evidence);
             if in_flight.is_empty() || !results.is_empty() {
                 last_progress_ms = runtime.now_ms();
             }
             for result in results {
-                let index = sent[result.index as usize];
                 assert!(
-                    in_flight.remove(&index),
+                    in_flight.remove(&result.index),
                     "submission {} has a second result: {result:?}",
                     result.index
                 );
-                self.handle_result(index, result, &evidence);
+                self.events.count_event(format!(
+                    "result {:?} {:?}",
+                    result.status(),
+                    result.reason()
+                ));
+                if let Some(submission) = queue.apply_result(&result) {
+                    self.handle_result(submission.tag as usize, &result, &facts);
+                }
             }
         }
         None
     }
 
-    fn handle_result(&self, index: PaymentIndex, mut result: PaymentResult, evidence: &Evidence) {
-        self.events.count_event(format!(
-            "result {:?} {:?}",
-            result.status(),
-            result.reason()
-        ));
+    /// Handles a result that the send queue has passed on, as a caller of the SDK would.
+    fn handle_result(&self, index: PaymentIndex, result: &PaymentResult, facts: &Facts) {
         let now_ms = self.runtime.now_ms();
-        let mut state = self.clients.0.lock();
+        let mut state = self.clients.state.lock();
         let tracked = &mut state.payments[index];
-        tracked.record_answer(&result, now_ms);
-        // Another payment in the same batch may supersede a refused one.
-        let is_proved = result.status() != PaymentStatus::Refused
-            && tracked.check_evidence(&mut result, evidence);
-        let is_bad_signature = result.reason() == Reason::BadSignature;
-        assert!(
-            tracked.is_forged || !is_bad_signature,
-            "payment {} has a valid signature",
-            tracked.payment.id()
-        );
-        let is_debited = result.status() == PaymentStatus::Debited;
-        if (result.status() == PaymentStatus::Refused && !is_bad_signature)
-            || (is_debited && !is_proved)
-        {
-            state.unanswered.insert(
-                index,
-                now_ms + MIN_RETRY_DELAY_MS.max(result.retry_after_ms.into()),
-            );
-        } else {
-            state.unanswered.remove(&index);
-            state
-                .unsettled
-                .extend(is_debited.then_some((index, result)));
-        }
-    }
-
-    async fn settle_payments(self) {
-        loop {
-            self.sleep_ms(FLUSH_INTERVAL_MS).await;
-            let indexes: Vec<_> = self.clients.0.lock().unsettled.keys().copied().collect();
-            futures::future::join_all(indexes.into_iter().map(|index| self.settle_payment(index)))
-                .await;
-        }
-    }
-
-    async fn settle_payment(&self, index: PaymentIndex) -> Option<()> {
-        let (payment, mut result) = {
-            let state = self.clients.0.lock();
-            (
-                state.payments[index].payment.clone(),
-                state.unsettled[&index].clone(),
-            )
+        // An honest collator's report must be true even if its evidence is missing.
+        tracked.record_answer(result, now_ms);
+        let is_answered = match (result.status(), result.reason()) {
+            (PaymentStatus::Refused, Reason::BadSignature) => {
+                assert!(
+                    tracked.is_forged,
+                    "payment {} has a valid signature",
+                    tracked.payment.id()
+                );
+                true
+            }
+            (PaymentStatus::Refused, _) => false,
+            (status, _) => match tracked.derive_result(result, facts) {
+                Some(proved) if status == PaymentStatus::Debited => {
+                    tracked.record_answer(&proved, now_ms);
+                    self.clients
+                        .credits
+                        .lock()
+                        .add_debit(index, &tracked.payment, proved);
+                    true
+                }
+                proved => proved.is_some() || !status.is_final(),
+            },
         };
-        result.set_status(self.prove_credits(&payment, &result, CALL_TIMEOUT).await?);
-        self.events
-            .count_event(format!("result {:?} None", result.status()));
-        let mut state = self.clients.0.lock();
-        state.payments[index].record_answer(&result, self.runtime.now_ms());
-        state.unsettled.remove(&index).map(drop)
+        if is_answered {
+            state.unanswered.remove(&index);
+        } else {
+            let delay_ms = MIN_RETRY_DELAY_MS.max(result.retry_after_ms.into());
+            state.unqueued.insert(index, now_ms + delay_ms);
+        }
     }
 
     /// Asks owners and standbys about random payments, mostly recent ones.
     async fn poll_statuses(self) {
         loop {
             self.sleep_ms(STATUS_POLL_INTERVAL_MS).await;
-            let payment_count = self.clients.0.lock().payments.len() as u64;
+            let payment_count = self.clients.state.lock().payments.len() as u64;
             let max_age = self.choose_item(&[50, 500, u64::MAX]).min(payment_count);
             if max_age > 0 {
                 self.poll_status((payment_count - self.draw_number(1..=max_age)) as usize)
@@ -370,7 +390,7 @@ impl Cluster {
 
     async fn poll_status(&self, index: PaymentIndex) -> Option<()> {
         let (payment, shard) = {
-            let tracked = &self.clients.0.lock().payments[index];
+            let tracked = &self.clients.state.lock().payments[index];
             (tracked.payment.clone(), tracked.shard)
         };
         let query = if self.draw_percent(50) {
@@ -379,14 +399,14 @@ impl Cluster {
             PaymentQuery::Payment(payment)
         };
         let admission = self.choose_admission(shard)?;
-        let mut result = self
+        let result = self
             .runtime
             .timeout(CALL_TIMEOUT, admission.prove_status(&query))
             .await?
             .ok()?;
         let evidence = decode(&result.evidence).unwrap_or_default();
-        proofs::assert_valid(&evidence);
-        let tracked = &mut self.clients.0.lock().payments[index];
+        let facts = self.clients.verify_evidence(&evidence);
+        let tracked = &mut self.clients.state.lock().payments[index];
         tracked.record_answer(&result, self.runtime.now_ms());
         // An expired payment's sequence number can be used while its sender's account is being read.
         let needs_proof = matches!(
@@ -394,7 +414,7 @@ impl Cluster {
             PaymentStatus::Debited | PaymentStatus::Failed | PaymentStatus::Superseded
         );
         assert!(
-            tracked.check_evidence(&mut result, &evidence) || !needs_proof,
+            tracked.derive_result(&result, &facts).is_some() || !needs_proof,
             "{result:?} has no evidence"
         );
         Some(())

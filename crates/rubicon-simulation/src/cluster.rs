@@ -94,7 +94,7 @@ impl Cluster {
             machines: chain.topology.nodes.iter().map(create_machine).collect(),
             fabric: Fabric::new(chain.topology.nodes.len()),
             history: History::default(),
-            clients: Clients::default(),
+            clients: Clients::new(&chain),
             filter: Mutex::new(None),
             chain,
             runtime,

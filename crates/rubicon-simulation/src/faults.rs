@@ -124,7 +124,7 @@ impl Cluster {
             .process
             .iter()
             .for_each(|process| process.set_clock_offset_ms(machine.clock_offset_ms));
-        let mut clients = self.clients.0.lock();
+        let mut clients = self.clients.state.lock();
         clients.max_clock_offset_ms = clients
             .max_clock_offset_ms
             .max(machine.clock_offset_ms.max(0) as u64);

@@ -16,8 +16,8 @@ mod history;
 mod liveness;
 mod message_faults;
 mod monitor;
-mod proofs;
 mod random_scenario;
+mod settlement;
 mod traffic;
 
 use rubicon_runtime::simulate;

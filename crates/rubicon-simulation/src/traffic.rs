@@ -58,17 +58,17 @@ impl Cluster {
 
     /// Starts or replaces the random traffic. It stops during the final liveness check.
     pub fn set_traffic(&self, traffic: Traffic) {
-        self.clients.0.lock().traffic = Some(traffic);
+        self.clients.state.lock().traffic = Some(traffic);
     }
 
     /// Stops generating payments. Unanswered ones are still resent.
     pub fn stop_traffic(&self) {
-        self.clients.0.lock().traffic = None;
+        self.clients.state.lock().traffic = None;
     }
 
     /// Returns a payment of `sender` with its next sequence number.
     pub fn create_content(&self, sender: &SecretKey, action: Action) -> PaymentContent {
-        let mut state = self.clients.0.lock();
+        let mut state = self.clients.state.lock();
         let next_sequence = state.next_sequences.entry(sender.address()).or_default();
         *next_sequence += 1;
         PaymentContent {
@@ -132,7 +132,7 @@ impl Cluster {
         const INTERVAL_MS: u64 = 50;
         loop {
             self.sleep_ms(INTERVAL_MS).await;
-            let Some(traffic) = self.clients.0.lock().traffic.clone() else {
+            let Some(traffic) = self.clients.state.lock().traffic.clone() else {
                 continue;
             };
             let mean_thousandths = traffic.payments_per_s * INTERVAL_MS;
@@ -169,7 +169,7 @@ impl Cluster {
         let mut content = self.create_content(&key, Action::Transfers(recipients));
         if self.draw_percent(traffic.irregular_percent) {
             let address = self.choose_recipient(traffic);
-            let payment_count = self.clients.0.lock().payments.len() as u64;
+            let payment_count = self.clients.state.lock().payments.len() as u64;
             match self.draw_number(0..=39) {
                 0 => content.action = Action::Close,
                 1..=3 => {

@@ -12,12 +12,16 @@ use rubicon_master::{
     ProvenBlock, StateProof,
 };
 use rubicon_types::{
-    Address, CreditSet, DecodeError, Genesis, Hash, Header, OutcomeLeaf, ShardId, verify_outcomes,
+    AccountState, Address, ByteReader, CreditSet, DecodeError, Genesis, Hash, Header, OutcomeLeaf,
+    ShardId, verify_outcomes,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{AccountEntry, AccountEvidence, Evidence, Facts, HeaderEvidence, SettlementEvidence};
+use super::{
+    AccountEntry, AccountEvidence, Evidence, Facts, HeaderEvidence, OutcomeEvidence,
+    SettlementEvidence,
+};
 
 /// How many finality proofs are remembered, so that the shards of one master block share a check.
 const MAX_CACHED_PROOFS: usize = 256;
@@ -100,11 +104,11 @@ impl ClaimedBlock {
 
 /// An account after a final block.
 #[derive(Clone, Debug)]
-pub struct ProvedAccount {
+pub struct ProvedAccount<T = Account> {
     /// The account's address.
     pub address: Address,
     /// `None` if it does not exist.
-    pub account: Option<Account>,
+    pub account: Option<T>,
     /// The block.
     pub block: ClaimedBlock,
 }
@@ -187,16 +191,7 @@ impl Verifier {
     pub fn verify_evidence(&self, evidence: &Evidence) -> Result<Facts, ProofError> {
         let (mut leaves, mut accounts) = (Vec::new(), Vec::new());
         for outcomes in &evidence.outcomes {
-            let block = self.verify_header(&outcomes.block)?;
-            check_condition(
-                verify_outcomes(&outcomes.block.header, &outcomes.leaves, &outcomes.nodes),
-                || {
-                    format!(
-                        "block {} of shard {} does not have these outcomes",
-                        block.height, block.shard
-                    )
-                },
-            )?;
+            let block = self.verify_leaves(outcomes)?;
             leaves.extend(outcomes.leaves.iter().map(|(_, leaf)| (*leaf, block)));
         }
         for entries in &evidence.accounts {
@@ -211,11 +206,24 @@ impl Verifier {
         Ok(Facts::new(leaves, accounts))
     }
 
+    /// Checks that a final block has the leaves of `outcomes`.
+    pub fn verify_leaves(&self, outcomes: &OutcomeEvidence) -> Result<ClaimedBlock, ProofError> {
+        let block = self.verify_header(&outcomes.block)?;
+        let is_valid = verify_outcomes(&outcomes.block.header, &outcomes.leaves, &outcomes.nodes);
+        check_condition(is_valid, || {
+            format!(
+                "block {} of shard {} does not have these outcomes",
+                block.height, block.shard
+            )
+        })?;
+        Ok(block)
+    }
+
     /// Returns the accounts of `evidence`, in order.
-    pub fn verify_accounts(
+    pub fn verify_accounts<T: AccountState>(
         &self,
         evidence: &AccountEvidence,
-    ) -> Result<Vec<ProvedAccount>, ProofError> {
+    ) -> Result<Vec<ProvedAccount<T>>, ProofError> {
         let Some((first_address, _)) = evidence.accounts.first() else {
             return Ok(Vec::new());
         };
@@ -236,9 +244,7 @@ impl Verifier {
             })?;
             Ok(ProvedAccount {
                 address: *address,
-                account: encoding
-                    .map(|bytes| Account::from_bytes(bytes))
-                    .transpose()?,
+                account: encoding.map(|bytes| decode_account(bytes)).transpose()?,
                 block,
             })
         };
@@ -333,6 +339,12 @@ impl Verifier {
     fn lock_verified(&self) -> MutexGuard<'_, VerifiedBlocks> {
         self.verified.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn decode_account<T: AccountState>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let mut reader = ByteReader::new(bytes);
+    let account = T::read_from(&mut reader)?;
+    reader.expect_end().map(|()| account)
 }
 
 /// A leaf of protocol version 1 has only an id. If that is `payment`'s, it implies the sender and

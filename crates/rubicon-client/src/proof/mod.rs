@@ -7,7 +7,7 @@ mod fetch;
 mod v1;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_ledger::{SignedPayment, verify_payments};
+use rubicon_ledger::{Account, SignedPayment, verify_payments};
 use rubicon_types::{Address, ApprovedEpochStart, Hash, decode, encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -249,7 +249,7 @@ impl Verifier {
         &self,
         evidence: &AccountEvidence,
     ) -> Result<(Claim, ClaimedBlock), ProofError> {
-        let Ok([proved]) = <[_; 1]>::try_from(self.verify_accounts(evidence)?) else {
+        let Ok([proved]) = <[_; 1]>::try_from(self.verify_accounts::<Account>(evidence)?) else {
             return Err(ProofError::from_reason("expected one account"));
         };
         let is_absent = proved.account.is_none();

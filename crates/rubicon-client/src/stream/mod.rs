@@ -17,8 +17,8 @@ use rubicon_types::ShardId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::Code;
 
-pub(crate) use self::predecessors::Predecessors;
 use self::{lane::Lane, prover::Prover};
+pub use self::{predecessors::Predecessors, send_queue::SendQueue};
 use crate::{
     Client, ClientError,
     proto::{PaymentResult, SubmitResponse, WaitLevel},

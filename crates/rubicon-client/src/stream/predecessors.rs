@@ -19,7 +19,7 @@ pub(super) struct OrderKey {
 
 /// Shared by a client's streams, so that a copy on one cannot overtake a payment on another.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Predecessors(Arc<Mutex<BTreeSet<OrderKey>>>);
+pub struct Predecessors(Arc<Mutex<BTreeSet<OrderKey>>>);
 
 impl Predecessors {
     /// The highest sequence number of the sender of `key` below its own.

@@ -49,9 +49,13 @@ struct Sender {
     admitted_count: Option<usize>,
 }
 
-/// A lane's payments without a result.
+/// One shard's payments without a result, for a caller with its own transport.
+///
+/// After [`start_call`](Self::start_call), send each [`take_request`](Self::take_request) and pass
+/// each result to [`apply_result`](Self::apply_result). While payments are held, call
+/// [`start_round`](Self::start_round) once per tick.
 #[derive(Debug, Default)]
-pub(super) struct SendQueue {
+pub struct SendQueue {
     id: u64,
     chain_id: Hash,
     predecessors: Predecessors,
@@ -69,6 +73,7 @@ pub(super) struct SendQueue {
 }
 
 impl SendQueue {
+    /// An empty queue that keeps order with the other queues that share `predecessors`.
     pub fn new(chain_id: Hash, predecessors: Predecessors) -> Self {
         let mut queue = Self::default();
         (queue.chain_id, queue.predecessors) = (chain_id, predecessors);
@@ -76,18 +81,22 @@ impl SendQueue {
         queue
     }
 
+    /// Whether every payment has had its result.
     pub fn is_empty(&self) -> bool {
         self.sent.is_empty() && !self.has_unsent() && !self.has_held()
     }
 
+    /// Whether a payment waits for [`take_request`](Self::take_request).
     pub fn has_unsent(&self) -> bool {
         !self.resends.is_empty() || !self.unsent.is_empty()
     }
 
+    /// Whether a payment waits for [`start_round`](Self::start_round).
     pub fn has_held(&self) -> bool {
         self.held_count > 0
     }
 
+    /// Appends `submission`. With `is_retained`, it is resent whenever it is refused for load.
     pub fn push_submission(&mut self, submission: Submission, is_retained: bool) {
         let mut entry = Entry {
             submission,

@@ -1,0 +1,103 @@
+//! Drives the SDK's `CreditTracker`, which follows the clients' debits to settlement.
+
+use rubicon_admission::{Admission, EvidenceError, OUTCOME_WINDOW_MS};
+use rubicon_client::evidence::CreditQuery;
+use rubicon_replica::ReadError;
+use rubicon_types::{SearchStep, SettlementProof, SettlementSearch, TICK_MS};
+
+use crate::{
+    Cluster,
+    client::{CALL_TIMEOUT, FLUSH_INTERVAL_MS},
+};
+
+impl Cluster {
+    pub(crate) async fn settle_payments(self) {
+        loop {
+            self.sleep_ms(FLUSH_INTERVAL_MS).await;
+            let master = self.get_master_state();
+            let mut credits = self.clients.credits.lock();
+            for entry in &master.shards {
+                for query in credits.apply_header(&entry.header, entry.finalized_at) {
+                    self.runtime
+                        .spawn("credit_query", self.clone().answer_query(query));
+                }
+            }
+            for (index, result) in credits.take_results() {
+                self.events
+                    .count_event(format!("result {:?} None", result.status()));
+                self.clients.state.lock().payments[index]
+                    .record_answer(&result, self.runtime.now_ms());
+            }
+        }
+    }
+
+    async fn answer_query(self, query: CreditQuery) {
+        loop {
+            if let Some((bounced_lts, master_height)) = self.fetch_bounces(&query).await {
+                let mut credits = self.clients.credits.lock();
+                return credits.apply_bounces(query, &bounced_lts, master_height);
+            }
+            self.sleep_ms(FLUSH_INTERVAL_MS).await;
+        }
+    }
+
+    /// Returns the logical times of the bounced credits, and a master height at which they are final.
+    async fn fetch_bounces(&self, query: &CreditQuery) -> Option<(Vec<u64>, u64)> {
+        let admission = self.choose_admission(query.shard)?;
+        let call = admission.prove_settlement(query.set.clone());
+        match self.runtime.timeout(CALL_TIMEOUT, call).await? {
+            Ok(evidence) => {
+                let bounced_lts = (self.clients.verifier)
+                    .verify_settlement(query.shard, &query.set, &evidence)
+                    .expect("the server is honest");
+                Some((bounced_lts, evidence.block.master_height()))
+            }
+            Err(EvidenceError::Pruned(_)) => {
+                let proof = self.search_history(query)?;
+                self.runtime
+                    .timeout(CALL_TIMEOUT, assert_pruned(&admission, &proof))
+                    .await?;
+                self.events
+                    .count_event("settlement proved from history".to_owned());
+                let bounced_lts = proof.verify(&query.set).expect("the history is final");
+                Some((bounced_lts, self.get_master_state().height))
+            }
+            Err(_) => None,
+        }
+    }
+
+    /// Does the work of an indexer, which the simulation does not run.
+    fn search_history(&self, query: &CreditQuery) -> Option<SettlementProof> {
+        let blocks = self.history.list_blocks(query.shard);
+        let mut search =
+            SettlementSearch::new(query.set.clone(), 1, blocks.last()?.block.header.height);
+        loop {
+            let index = blocks
+                .binary_search_by_key(&search.next_height(), |entry| entry.block.header.height);
+            let block = &blocks[index.ok()?].block;
+            match search.add_block(&block.header, &block.position, &block.bounces) {
+                SearchStep::Continue => {}
+                SearchStep::Found(proof) => return Some(proof),
+                SearchStep::Incomplete | SearchStep::Pruned => return None,
+            }
+        }
+    }
+}
+
+/// Panics if `admission`, which has answered that the blocks are pruned, could have served `proof`.
+async fn assert_pruned(admission: &Admission, proof: &SettlementProof) {
+    let shard = admission.shard();
+    for height in proof.blocks.iter().map(|block| block.header.height) {
+        let final_height = shard.watch_status().borrow().final_height;
+        if height + 2 * OUTCOME_WINDOW_MS / TICK_MS < final_height
+            || matches!(shard.read_final_block(height).await, Err(ReadError::Pruned))
+        {
+            return;
+        }
+    }
+    panic!(
+        "a collator of shard {} reports as pruned the blocks from height {}, which it has",
+        shard.shard(),
+        proof.blocks[0].header.height
+    );
+}
