@@ -92,6 +92,14 @@ impl Deployment {
         self.get_node_directory(node).join("log")
     }
 
+    /// The API URLs of the gateways and collators, any of which describes the chain to a client.
+    pub fn list_api_urls(&self) -> Vec<&str> {
+        (self.topology.nodes.iter())
+            .filter(|entry| matches!(entry.role, Role::Gateway | Role::Collator { .. }))
+            .filter_map(|entry| entry.api_url.as_deref())
+            .collect()
+    }
+
     /// The first gateway's URL.
     pub fn get_gateway_url(&self) -> Option<&str> {
         let gateway = self

@@ -85,8 +85,14 @@ impl Signals {
     }
 }
 
-/// Keeps an early SIGHUP from ending the process, and lets it open as many files as it may.
+/// Makes a panic end the process, and an early SIGHUP not, and raises its open-file limit.
 pub(crate) fn prepare_process() -> Result<()> {
+    // An application's build may unwind, and the node would then go on without the failed task.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::abort();
+    }));
     signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::default())?;
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // macOS refuses an unlimited value. Ports adapt their connection limit to what is in force.

@@ -26,8 +26,6 @@ pub(crate) struct BlockSample {
     pub external_count: u32,
     pub internal_count: u32,
     pub open_range_count: u32,
-    /// Absent from the partial reports of version 0.1.0.
-    #[serde(default)]
     pub backlog_count: u64,
     pub signer_count: u32,
 }

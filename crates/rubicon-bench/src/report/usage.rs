@@ -51,10 +51,8 @@ pub struct RoleReport {
     /// The peak of their total disk use.
     pub peak_disk_bytes: u64,
     /// `cpu_s` per settled payment, in microseconds.
-    #[serde(default)]
     pub cpu_us_per_payment: f64,
     /// The growth of their disk use from the first phase's start, per settled payment.
-    #[serde(default)]
     pub disk_bytes_per_payment: f64,
 }
 
