@@ -2,13 +2,15 @@
 
 use rubicon_admission::{Admission, EvidenceError, OUTCOME_WINDOW_MS};
 use rubicon_client::evidence::CreditQuery;
-use rubicon_replica::ReadError;
 use rubicon_types::{SearchStep, SettlementProof, SettlementSearch, TICK_MS};
 
 use crate::{
     Cluster,
     client::{CALL_TIMEOUT, FLUSH_INTERVAL_MS},
 };
+
+/// A block looks pruned for a moment if its few remaining holders fail.
+const MAX_FALSE_REFUSALS: u32 = 8;
 
 impl Cluster {
     pub(crate) async fn settle_payments(self) {
@@ -32,8 +34,11 @@ impl Cluster {
     }
 
     async fn answer_query(self, query: CreditQuery) {
+        let mut refusal_count = 0;
         loop {
-            if let Some((bounced_lts, master_height)) = self.fetch_bounces(&query).await {
+            if let Some((bounced_lts, master_height)) =
+                self.fetch_bounces(&query, &mut refusal_count).await
+            {
                 let mut credits = self.clients.credits.lock();
                 return credits.apply_bounces(query, &bounced_lts, master_height);
             }
@@ -42,7 +47,11 @@ impl Cluster {
     }
 
     /// Returns the logical times of the bounced credits, and a master height at which they are final.
-    async fn fetch_bounces(&self, query: &CreditQuery) -> Option<(Vec<u64>, u64)> {
+    async fn fetch_bounces(
+        &self,
+        query: &CreditQuery,
+        refusal_count: &mut u32,
+    ) -> Option<(Vec<u64>, u64)> {
         let admission = self.choose_admission(query.shard)?;
         let call = admission.prove_settlement(query.set.clone());
         match self.runtime.timeout(CALL_TIMEOUT, call).await? {
@@ -54,9 +63,19 @@ impl Cluster {
             }
             Err(EvidenceError::Pruned(_)) => {
                 let proof = self.search_history(query)?;
-                self.runtime
-                    .timeout(CALL_TIMEOUT, assert_pruned(&admission, &proof))
-                    .await?;
+                if self
+                    .runtime
+                    .timeout(CALL_TIMEOUT, can_serve_proof(&admission, &proof))
+                    .await
+                    == Some(true)
+                {
+                    *refusal_count += 1;
+                    assert!(
+                        *refusal_count <= MAX_FALSE_REFUSALS,
+                        "collators keep reporting as pruned the blocks that they have: {query:?}"
+                    );
+                    return None;
+                }
                 self.events
                     .count_event("settlement proved from history".to_owned());
                 let bounced_lts = proof.verify(&query.set).expect("the history is final");
@@ -84,20 +103,18 @@ impl Cluster {
     }
 }
 
-/// Panics if `admission`, which has answered that the blocks are pruned, could have served `proof`.
-async fn assert_pruned(admission: &Admission, proof: &SettlementProof) {
-    let shard = admission.shard();
-    for height in proof.blocks.iter().map(|block| block.header.height) {
-        let final_height = shard.watch_status().borrow().final_height;
-        if height + 2 * OUTCOME_WINDOW_MS / TICK_MS < final_height
-            || matches!(shard.read_final_block(height).await, Err(ReadError::Pruned))
-        {
-            return;
+/// Whether `admission` can read every block from the start of `proof` to its newest. A collator does
+/// not search below a gap.
+async fn can_serve_proof(admission: &Admission, proof: &SettlementProof) -> bool {
+    let (shard, first_height) = (admission.shard(), proof.blocks[0].header.height);
+    let final_height = shard.watch_status().borrow().final_height;
+    if first_height + 2 * OUTCOME_WINDOW_MS / TICK_MS < final_height {
+        return false;
+    }
+    for height in first_height..=final_height {
+        if shard.read_final_block(height).await.is_err() {
+            return false;
         }
     }
-    panic!(
-        "a collator of shard {} reports as pruned the blocks from height {}, which it has",
-        shard.shard(),
-        proof.blocks[0].header.height
-    );
+    true
 }
