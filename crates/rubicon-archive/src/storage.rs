@@ -1,6 +1,6 @@
 //! The operations on one chain's objects. Names are relative to the chain's prefix.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path, prefix::PrefixStore};
@@ -15,13 +15,23 @@ pub struct Archive(pub(crate) Backend);
 #[derive(Clone)]
 pub(crate) enum Backend {
     Store(Arc<dyn ObjectStore>),
+    /// A directory that was unreachable when it was opened. Each operation tries again.
+    Deferred(Arc<(ArchiveConfig, Hash, OnceLock<Archive>)>),
     Archivers(Arc<RemoteArchive>),
 }
 
 impl Archive {
-    /// Opens the archive of the chain `chain_id`. It sends no request.
+    /// Opens the archive of the chain `chain_id`. It sends no request, and an unreachable
+    /// directory fails only the later operations.
     pub fn open(config: &ArchiveConfig, chain_id: Hash) -> Result<Self> {
-        Ok(Self::from_store(config.create_store()?, chain_id))
+        match (config.create_store(), config) {
+            (Err(_), ArchiveConfig::Directory(_)) => Ok(Self(Backend::Deferred(Arc::new((
+                config.clone(),
+                chain_id,
+                OnceLock::new(),
+            ))))),
+            (store, _) => Ok(Self::from_store(store?, chain_id)),
+        }
     }
 
     /// Uses the objects of the chain `chain_id` in `store`.
@@ -35,10 +45,12 @@ impl Archive {
     /// Returns `None` if the object does not exist.
     pub(crate) async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
         match &self.0 {
-            Backend::Store(store) => match ignore_missing(store.get(&Path::from(name)).await)? {
-                Some(response) => Ok(Some(response.bytes().await?)),
-                None => Ok(None),
-            },
+            Backend::Store(_) | Backend::Deferred(_) => {
+                match ignore_missing(self.get_store()?.get(&Path::from(name)).await)? {
+                    Some(response) => Ok(Some(response.bytes().await?)),
+                    None => Ok(None),
+                }
+            }
             Backend::Archivers(remote) => remote.get_object(name).await,
         }
     }
@@ -46,8 +58,9 @@ impl Archive {
     /// Lists the last name component of each object in `directory`, in ascending order.
     pub(crate) async fn list_objects(&self, directory: &str) -> Result<Vec<String>> {
         let mut names = match &self.0 {
-            Backend::Store(store) => {
-                let listing = store
+            Backend::Store(_) | Backend::Deferred(_) => {
+                let listing = self
+                    .get_store()?
                     .list_with_delimiter(Some(&Path::from(directory)))
                     .await?;
                 let names = listing
@@ -65,7 +78,9 @@ impl Archive {
     /// Durably creates an object. Returns `false`, and changes nothing, if it exists.
     pub(crate) async fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
         match &self.0 {
-            Backend::Store(_) => self.put_object(name, bytes, PutMode::Create).await,
+            Backend::Store(_) | Backend::Deferred(_) => {
+                self.put_object(name, bytes, PutMode::Create).await
+            }
             Backend::Archivers(remote) => remote.create_object(name, bytes).await,
         }
     }
@@ -80,6 +95,16 @@ impl Archive {
     pub(crate) fn get_store(&self) -> Result<&dyn ObjectStore> {
         match &self.0 {
             Backend::Store(store) => Ok(&**store),
+            Backend::Deferred(deferred) => {
+                let (config, chain_id, opened) = &**deferred;
+                if let Some(archive) = opened.get() {
+                    return archive.get_store();
+                }
+                let store = config.create_store()?;
+                opened
+                    .get_or_init(|| Self::from_store(store, *chain_id))
+                    .get_store()
+            }
             Backend::Archivers(_) => Err(ArchiveError::Unavailable(
                 "the configuration has no [archive] table".into(),
             )),

@@ -313,3 +313,21 @@ fn s3_needs_an_endpoint_and_both_credentials() {
         "{message}"
     );
 }
+
+#[tokio::test]
+async fn unreachable_directory_fails_operations_until_it_returns() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("archive");
+    std::fs::write(&path, "").unwrap();
+    let config = crate::ArchiveConfig::Directory(path.clone());
+    let archive = Archive::open(&config, Hash::ZERO).unwrap();
+    assert!(matches!(
+        archive.get_object("name").await,
+        Err(ArchiveError::Unavailable(_))
+    ));
+
+    std::fs::remove_file(path).unwrap();
+    assert!(archive.create_object("name", "value".into()).await.unwrap());
+    let reopened = Archive::open(&config, Hash::ZERO).unwrap();
+    assert_eq!(reopened.get_object("name").await.unwrap().unwrap(), "value");
+}

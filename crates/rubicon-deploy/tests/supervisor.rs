@@ -174,7 +174,9 @@ fn clusters_get_distinct_ports_and_resume_on_free_ones() {
     };
     let ((directory, first), (_other_directory, second)) = (create_cluster(""), create_cluster(""));
     let old_addresses = list_addresses(&first);
-    assert!(old_addresses.len() == 10 && old_addresses.is_disjoint(&list_addresses(&second)));
+    let process_count = first.supervisor.list_nodes().len();
+    assert_eq!(old_addresses.len(), 2 * process_count);
+    assert!(old_addresses.is_disjoint(&list_addresses(&second)));
     assert!(
         LocalCluster::resume(directory.path(), create_options()).is_err(),
         "the directory is locked"
