@@ -148,12 +148,10 @@ impl<'a> Chain<'a> {
             let engine = PaymentsEngine::new(executor, shard, &self.record.genesis.config);
             let (state, queue) = (&mut self.states[shard.index()], &self.queues[shard.index()]);
             let mut inputs = BlockInputs::new(chain_time_ms, tick - 1, externals);
-            inputs.leading_external_count /= 2;
-            let works = inputs
-                .externals
-                .iter()
-                .map(|payment| executor.declare_work(payment));
-            inputs.inbound_work_budget = engine.limits().max_block_work - works.sum::<u64>();
+            if engine.limits().max_block_work == Limits::default().max_block_work {
+                // A smaller block would leave no work for trailing externals.
+                inputs.leading_external_count /= 2;
+            }
             let block = engine.build_block(state, &inputs, queue, None).unwrap();
             let trace =
                 engine.trace_block(state.final_header(), state.final_position(), &block, queue);
