@@ -1,10 +1,11 @@
 //! Derives a block's queue diff from its externals and results. Building and decoding share it.
 
-use rubicon_types::{QueueDiff, ShardId, Slice, SliceBuilder};
+use rubicon_types::{Message, QueueDiff, ShardId, Slice, SliceBuilder};
 
 use crate::{
     Executor, Outbox,
     executor::{derive_messages, get_message, iterate_messages},
+    prefetch::prefetch,
     record::Results,
     workers::Workers,
 };
@@ -37,7 +38,6 @@ struct SortEntry {
 }
 
 /// Collects a block's outgoing messages, one batch of externals at a time.
-#[derive(Clone)]
 pub(crate) struct DiffBuilder {
     outbox: Outbox,
     /// The messages of `outbox`, by destination shard.
@@ -57,6 +57,17 @@ impl DiffBuilder {
         }
     }
 
+    /// Reserves space for the messages of about `external_count` more externals.
+    pub fn reserve(&mut self, external_count: usize) {
+        const TYPICAL_MESSAGE_BYTES: usize = 120;
+        (self.outbox.bytes).reserve(external_count * TYPICAL_MESSAGE_BYTES);
+        self.ends.reserve(external_count);
+        let bucket_capacity = external_count * 5 / 4 / self.buckets.len();
+        for bucket in &mut self.buckets {
+            bucket.reserve(bucket_capacity);
+        }
+    }
+
     /// Adds the messages of the next `externals` in input order, which ran at `lts` with `outcomes`.
     pub fn add_externals<E: Executor>(
         &mut self,
@@ -65,20 +76,20 @@ impl DiffBuilder {
         outcomes: &[u8],
         lts: &[u64],
     ) {
-        const TYPICAL_MESSAGE_BYTES: usize = 120;
-        (self.outbox.bytes).reserve(externals.len() * TYPICAL_MESSAGE_BYTES);
-        self.ends.reserve(externals.len());
-        let bucket_capacity = externals.len() * 3 / 2 / self.buckets.len();
-        for bucket in &mut self.buckets {
-            bucket.reserve(bucket_capacity);
-        }
+        const READ_BACK_BYTES: usize = 16 << 10;
+        self.reserve(externals.len());
+        let (mut start, mut end) = (self.outbox.bytes.len(), self.message_count);
         for ((external, &outcome), &lt) in externals.iter().zip(outcomes).zip(lts) {
-            let start = self.outbox.bytes.len();
             self.outbox.start_message(lt, u8::MAX);
             derive_messages(executor, external, outcome, &mut self.outbox);
-            self.add_to_buckets(start);
-            self.ends.push(self.message_count);
+            end += u32::from(u8::MAX - self.outbox.remaining_count);
+            self.ends.push(end);
+            // Reading each message back at once would wait for its stores to reach the cache.
+            if self.outbox.bytes.len() - start >= READ_BACK_BYTES {
+                self.add_to_buckets(std::mem::replace(&mut start, self.outbox.bytes.len()));
+            }
         }
+        self.add_to_buckets(start);
     }
 
     /// Adds the messages of the outbox from byte `start` on to their buckets.
@@ -138,11 +149,15 @@ pub(crate) fn derive_diff<E: Executor>(
 
 /// Sorts `entries` by (destination, logical time), and copies their messages from `bytes`.
 fn build_slice(entries: &mut [SortEntry], bytes: &[u8], average_bytes: usize) -> Slice {
-    const FRAMING_BYTES: usize = 41;
+    const PREFETCH_DISTANCE: usize = 16;
+    let prefetch_message = |entry: &SortEntry| {
+        let rest = &bytes[entry.offset as usize..];
+        prefetch(&rest[..rest.len().min(average_bytes)]);
+    };
     entries
         .sort_unstable_by_key(|entry| (u128::from(entry.key[0]) << 64) | u128::from(entry.key[1]));
     let get_destination = |entry: &SortEntry| &bytes[entry.offset as usize..][..32];
-    let payload_bytes = entries.len() * average_bytes.saturating_sub(FRAMING_BYTES);
+    let payload_bytes = entries.len() * average_bytes.saturating_sub(Message::FRAMING_BYTES);
     let mut builder = SliceBuilder::with_capacity(entries.len(), payload_bytes);
     for same_prefix in entries.chunk_by_mut(|left, right| left.key[0] == right.key[0]) {
         if same_prefix[1..]
@@ -151,9 +166,16 @@ fn build_slice(entries: &mut [SortEntry], bytes: &[u8], average_bytes: usize) ->
         {
             same_prefix.sort_by_key(get_destination);
         }
-        same_prefix
-            .iter()
-            .for_each(|entry| builder.push(get_message(bytes, entry.offset as usize)));
+    }
+    entries
+        .iter()
+        .take(PREFETCH_DISTANCE)
+        .for_each(prefetch_message);
+    for (index, entry) in entries.iter().enumerate() {
+        entries
+            .get(index + PREFETCH_DISTANCE)
+            .inspect(|upcoming| prefetch_message(upcoming));
+        builder.push(get_message(bytes, entry.offset as usize));
     }
     builder.finish()
 }

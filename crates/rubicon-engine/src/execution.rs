@@ -8,6 +8,7 @@ use crate::{
     DECLARATION_EXCEEDED, Executor, Outbox, SlotContext,
     executor::{BlockContext, derive_messages, get_message, iterate_messages},
     planner::{Schedule, Slot, Source, Step},
+    prefetch::{BATCH_LENGTH, prefetch, prefetch_start},
     workers::Workers,
 };
 
@@ -119,11 +120,19 @@ impl<E: Executor> Execution<'_, E> {
             ..TaskEffects::default()
         };
         let mut outcomes = task.outcomes.iter_mut();
+        let mut upcoming_steps = self
+            .schedule
+            .steps
+            .iter()
+            .skip(first.steps.start as usize + BATCH_LENGTH);
         for slot in task.slots {
             let address = &self.schedule.accounts[slot.account as usize];
             let account = &mut task.accounts[(slot.account - first.account) as usize];
             let mut context = SlotContext::new(address, account, &self.block);
             for (step, outcome) in self.schedule.get_steps(slot).iter().zip(&mut outcomes) {
+                upcoming_steps
+                    .next()
+                    .inspect(|step| self.prefetch_message(step));
                 let was_missing = context.account.is_none();
                 *outcome = self.run_step(step, &mut context, &mut effects.outbox);
                 effects.add_charge(step, mem::take(&mut context.charge));
@@ -136,6 +145,22 @@ impl<E: Executor> Execution<'_, E> {
             }
         }
         effects
+    }
+
+    #[inline]
+    fn prefetch_message(&self, step: &Step) {
+        match step.source {
+            Source::External(index) => prefetch(&self.externals[index as usize]),
+            Source::Internal {
+                segment,
+                slice,
+                index,
+            } => prefetch_start(
+                self.schedule
+                    .get_slice(segment, slice)
+                    .get_bytes_from(index as usize),
+            ),
+        }
     }
 
     /// Runs one message, undoes it if it exceeds its declaration, and returns its outcome.
@@ -184,10 +209,9 @@ impl<E: Executor> Execution<'_, E> {
     ) -> u8 {
         let start = outbox.bytes.len();
         let outcome = self.executor.execute_external(context, external, outbox);
-        let stored_end = outbox.bytes.len();
-        derive_messages(self.executor, external, outcome, outbox);
-        outbox.has_overflowed |= start < stored_end && stored_end < outbox.bytes.len();
-        outbox.truncate(stored_end);
+        let has_derived = outbox
+            .count_messages(|outbox| derive_messages(self.executor, external, outcome, outbox));
+        outbox.has_overflowed |= has_derived && outbox.bytes.len() > start;
         outcome
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use rubicon_types::{AccountState, Address, ByteReader, Charge, Hash, MAX_PAYLOAD_BYTES, Message};
+use rubicon_types::{AccountState, Address, Charge, Hash, MAX_PAYLOAD_BYTES, Message};
 
 /// The outcome of a message that exceeded its declared [`Cost`] or [`MAX_PAYLOAD_BYTES`]. Such a
 /// message has no effect: its account is restored, and its fee and emissions are dropped. An
@@ -184,8 +184,11 @@ pub struct Outbox {
     pub(crate) forwarded_offsets: Vec<usize>,
     /// Whether the running message has tried to emit more than it may.
     pub(crate) has_overflowed: bool,
+    /// Whether messages are only checked against the declaration, and not kept.
+    is_discarding: bool,
     last_lt: u64,
-    remaining_count: u8,
+    /// The messages that the running one may still emit.
+    pub(crate) remaining_count: u8,
 }
 
 impl Outbox {
@@ -197,6 +200,18 @@ impl Outbox {
         self.has_overflowed = false;
     }
 
+    /// Counts the messages that `emit` sends against the declaration, without keeping them. Returns
+    /// whether there were any.
+    #[inline]
+    pub(crate) fn count_messages(&mut self, emit: impl FnOnce(&mut Self)) -> bool {
+        let remaining_count = self.remaining_count;
+        self.is_discarding = true;
+        emit(self);
+        self.is_discarding = false;
+        self.truncate(self.bytes.len());
+        self.remaining_count < remaining_count
+    }
+
     /// Drops the messages from byte `offset` on.
     #[inline]
     pub(crate) fn truncate(&mut self, offset: usize) {
@@ -206,13 +221,16 @@ impl Outbox {
 
     /// Emits a message. If the running message exceeds its declared [`Cost::max_emitted`], or if
     /// `payload` exceeds [`MAX_PAYLOAD_BYTES`], it gets the outcome [`DECLARATION_EXCEEDED`].
-    #[inline]
+    #[inline(always)]
     pub fn send(&mut self, destination: Address, payload: &[u8]) {
         if self.remaining_count == 0 || payload.len() > MAX_PAYLOAD_BYTES {
             self.has_overflowed = true;
             return;
         }
         self.remaining_count -= 1;
+        if self.is_discarding {
+            return;
+        }
         self.last_lt = self.last_lt.wrapping_add(1);
         Message {
             destination,
@@ -244,21 +262,19 @@ pub(crate) fn derive_messages<E: Executor>(
 }
 
 /// The messages in `bytes`, a concatenation of encodings with valid framing, and their offsets.
+#[inline]
 pub(crate) fn iterate_messages(bytes: &[u8]) -> impl Iterator<Item = (usize, Message<'_>)> {
-    let mut reader = ByteReader::new(bytes);
+    let mut next_offset = 0;
     std::iter::from_fn(move || {
-        let offset = bytes.len() - reader.remaining().len();
-        (offset < bytes.len()).then(|| (offset, read_message(&mut reader)))
+        let offset = next_offset;
+        let message = (offset < bytes.len()).then(|| get_message(bytes, offset))?;
+        next_offset += Message::FRAMING_BYTES + message.payload.len();
+        Some((offset, message))
     })
 }
 
 /// The message at `offset` of `bytes`, a concatenation of encodings with valid framing.
 #[inline]
 pub(crate) fn get_message(bytes: &[u8], offset: usize) -> Message<'_> {
-    read_message(&mut ByteReader::new(&bytes[offset..]))
-}
-
-#[inline]
-fn read_message<'a>(reader: &mut ByteReader<'a>) -> Message<'a> {
-    Message::read_from(reader).expect("the framing was validated")
+    Message::from_validated(&bytes[offset..])
 }

@@ -2,17 +2,38 @@
 //! would otherwise be taken one at a time (`journal/block_build.md`).
 
 /// The items that a loop prefetches at once.
-pub(crate) const BATCH_LENGTH: usize = 32;
+pub(crate) const BATCH_LENGTH: usize = 16;
+const LINE_BYTES: usize = 64;
 
 /// Starts loading the cache lines of `value`, without waiting for them.
 #[inline]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {
-    const LINE_BYTES: usize = 64;
     let (start, length) = (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value));
     (0..length)
         .step_by(LINE_BYTES)
         .for_each(|offset| prefetch_line(start.wrapping_add(offset)));
-    prefetch_line(start.wrapping_add(length.saturating_sub(1)));
+    if align_of_val(value) < LINE_BYTES {
+        prefetch_line(start.wrapping_add(length.saturating_sub(1)));
+    }
+}
+
+/// Starts loading the two cache lines at the start of `bytes`, which hold most of a message.
+#[inline]
+pub(crate) fn prefetch_start(bytes: &[u8]) {
+    prefetch_line(bytes.as_ptr().cast());
+    prefetch_line(bytes.as_ptr().wrapping_add(LINE_BYTES).cast());
+}
+
+/// Starts loading the line that `Arc::make_mut` locks. The counts precede the value; if that
+/// layout changes, only speed suffers.
+#[inline]
+pub(crate) fn prefetch_reference_counts<T>(value: &std::sync::Arc<T>) {
+    let offset = align_of::<T>().max(size_of::<[usize; 2]>());
+    prefetch_line(
+        std::sync::Arc::as_ptr(value)
+            .cast::<i8>()
+            .wrapping_sub(offset),
+    );
 }
 
 #[cfg(target_arch = "x86_64")]

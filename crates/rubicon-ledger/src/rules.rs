@@ -41,9 +41,10 @@ pub enum RuleError {
 /// Whether `address` is any encoding of a point of small order, for which anyone can sign.
 #[inline]
 pub fn has_small_order(address: &Address) -> bool {
-    let mut coordinate = address.0;
-    coordinate[31] &= 0x7f;
-    SMALL_ORDER_COORDINATES.contains(&coordinate)
+    // Clearing the sign bit in a copy would stall the wide loads that follow.
+    SMALL_ORDER_COORDINATES.iter().any(|coordinate| {
+        address.0[..31] == coordinate[..31] && address.0[31] & 0x7f == coordinate[31]
+    })
 }
 
 /// Fails if the address must not receive money.

@@ -6,6 +6,7 @@
 pub mod absence;
 mod account_state;
 mod address;
+pub mod batch_hash;
 mod block_size;
 mod bounce;
 mod encoding;

@@ -3,65 +3,41 @@
 //! A parent is `BLAKE3(left || right)`. The last node of an odd level is paired with
 //! [`Hash::ZERO`]. The root of one leaf is that leaf, and the root of none is [`Hash::ZERO`].
 
-use blake3::{IncrementCounter, platform::Platform};
+use crate::{Hash, batch_hash::hash_blocks_into};
 
-use crate::Hash;
-
-const BLAKE3_IV: [u32; 8] = [
-    0x6A09_E667,
-    0xBB67_AE85,
-    0x3C6E_F372,
-    0xA54F_F53A,
-    0x510E_527F,
-    0x9B05_688C,
-    0x1F83_D9AB,
-    0x5BE0_CD19,
-];
-const CHUNK_START: u8 = 1;
-const CHUNK_END_AND_ROOT: u8 = 2 | 8;
+/// The blocks that one call hashes.
+const BATCH_LENGTH: usize = 32;
 
 /// Computes `BLAKE3(block)` for each block, many per SIMD call.
-///
-/// `hash_many` is outside the library's stable API, so a test compares it with `blake3::hash`.
 /// `N` must be a multiple of 64, at most 1,024.
 pub fn hash_blocks<const N: usize>(blocks: &[[u8; N]]) -> Vec<Hash> {
-    const { assert!(N > 0 && N.is_multiple_of(64) && N <= 1024) };
-    const LANE_COUNT: usize = 64;
-    let platform = Platform::detect();
     let mut hashes = Vec::with_capacity(blocks.len());
-    let mut output = [0; 32 * LANE_COUNT];
-    for chunk in blocks.chunks(LANE_COUNT) {
-        let inputs: [&[u8; N]; LANE_COUNT] =
-            std::array::from_fn(|index| &chunk[index.min(chunk.len() - 1)]);
-        let output = &mut output[..32 * chunk.len()];
-        platform.hash_many(
-            &inputs[..chunk.len()],
-            &BLAKE3_IV,
-            0,
-            IncrementCounter::No,
-            0,
-            CHUNK_START,
-            CHUNK_END_AND_ROOT,
-            output,
-        );
-        hashes.extend(output.as_chunks().0.iter().copied().map(Hash));
-    }
+    (blocks.chunks(BATCH_LENGTH)).for_each(|batch| append_hashes(batch, &mut hashes));
     hashes
 }
 
 /// Like [`hash_blocks`], for blocks that are encoded on demand. It buffers only a few at a time.
-pub(crate) fn hash_encodings<const N: usize>(
-    mut blocks: impl Iterator<Item = [u8; N]>,
-) -> Vec<Hash> {
-    const BUFFERED_BLOCKS: usize = 256;
+#[inline]
+pub(crate) fn hash_encodings<const N: usize>(blocks: impl Iterator<Item = [u8; N]>) -> Vec<Hash> {
     let mut hashes = Vec::with_capacity(blocks.size_hint().0);
-    loop {
-        let buffer: Vec<_> = blocks.by_ref().take(BUFFERED_BLOCKS).collect();
-        hashes.extend(hash_blocks(&buffer));
-        if buffer.len() < BUFFERED_BLOCKS {
-            return hashes;
+    let (mut batch, mut length) = ([[0; N]; BATCH_LENGTH], 0);
+    blocks.for_each(|block| {
+        batch[length] = block;
+        length = (length + 1) % BATCH_LENGTH;
+        if length == 0 {
+            append_hashes(&batch, &mut hashes);
         }
-    }
+    });
+    append_hashes(&batch[..length], &mut hashes);
+    hashes
+}
+
+fn append_hashes<const N: usize>(batch: &[[u8; N]], hashes: &mut Vec<Hash>) {
+    let inputs: [_; BATCH_LENGTH] =
+        std::array::from_fn(|index| batch.get(index).unwrap_or(&[0; N]));
+    let mut outputs = [[0; 32]; BATCH_LENGTH];
+    hash_blocks_into(&inputs[..batch.len()], &mut outputs);
+    hashes.extend(outputs[..batch.len()].iter().copied().map(Hash));
 }
 
 /// Concatenates two hashes into the input of their parent.

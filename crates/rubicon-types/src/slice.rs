@@ -5,7 +5,10 @@ use std::{ops::Range, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Address, ByteReader, DecodeError, Hash, Header, ShardId, ShardSet, merkle};
+use crate::{
+    Address, ByteReader, DecodeError, Hash, Header, ShardId, ShardSet, batch_hash::hash_inputs,
+    merkle,
+};
 
 /// The maximum size of an internal message's payload.
 pub const MAX_PAYLOAD_BYTES: usize = 255;
@@ -22,8 +25,22 @@ pub struct Message<'a> {
 }
 
 impl<'a> Message<'a> {
+    /// The size of the encoding without the payload.
+    pub const FRAMING_BYTES: usize = 41;
+
+    /// The message at the start of `bytes`, which [`read_from`](Self::read_from) must accept.
+    #[inline(always)]
+    pub fn from_validated(bytes: &'a [u8]) -> Self {
+        let (framing, rest) = bytes.split_at(Self::FRAMING_BYTES);
+        Self {
+            destination: Address(framing[..32].try_into().expect("the length is 32")),
+            lt: u64::from_le_bytes(framing[32..40].try_into().expect("the length is 8")),
+            payload: &rest[..framing[40].into()],
+        }
+    }
+
     /// Appends the encoding to `output`.
-    #[inline]
+    #[inline(always)]
     pub fn write_to(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(&self.destination.0);
         output.extend_from_slice(&self.lt.to_le_bytes());
@@ -34,14 +51,9 @@ impl<'a> Message<'a> {
     /// Reads one message.
     #[inline]
     pub fn read_from(reader: &mut ByteReader<'a>) -> Result<Self, DecodeError> {
-        let destination = Address(*reader.read_array()?);
-        let lt = reader.read_u64()?;
-        let payload_length = reader.read_u8()?;
-        Ok(Self {
-            destination,
-            lt,
-            payload: reader.read_bytes(payload_length.into())?,
-        })
+        let payload_length = reader.remaining().get(Self::FRAMING_BYTES - 1).copied();
+        let length = Self::FRAMING_BYTES + usize::from(payload_length.unwrap_or(0));
+        reader.read_bytes(length).map(Self::from_validated)
     }
 }
 
@@ -94,19 +106,22 @@ impl Slice {
         self.offsets.is_empty()
     }
 
+    /// The encoding from the message at `index` on, which must be below [`len`](Self::len).
+    #[inline]
+    pub fn get_bytes_from(&self, index: usize) -> &[u8] {
+        &self.bytes[self.offsets[index] as usize..]
+    }
+
     /// The message at `index`, which must be below [`len`](Self::len).
     #[inline]
     pub fn get_message(&self, index: usize) -> Message<'_> {
-        Message::read_from(&mut ByteReader::new(
-            &self.bytes[self.offsets[index] as usize..],
-        ))
-        .expect("the framing was validated")
+        Message::from_validated(self.get_bytes_from(index))
     }
 
     /// The destination of the message at `index`, which must be below [`len`](Self::len).
     #[inline]
     pub fn get_destination(&self, index: usize) -> &[u8; 32] {
-        self.bytes[self.offsets[index] as usize..]
+        self.get_bytes_from(index)
             .first_chunk()
             .expect("the framing was validated")
     }
@@ -140,7 +155,7 @@ impl SliceBuilder {
     /// Reserves space for `message_count` messages with `payload_bytes` of payload in total.
     pub fn with_capacity(message_count: usize, payload_bytes: usize) -> Self {
         Self {
-            bytes: Vec::with_capacity(message_count * 41 + payload_bytes),
+            bytes: Vec::with_capacity(message_count * Message::FRAMING_BYTES + payload_bytes),
             offsets: Vec::with_capacity(message_count),
         }
     }
@@ -180,7 +195,8 @@ impl QueueDiff {
             shards.is_sorted_by(|left, right| left < right),
             "slices are not in shard order"
         );
-        let tree = merkle::Tree::new(slices.iter().map(|slice| Hash::of(&slice.bytes)).collect());
+        let encodings = Vec::from_iter(slices.iter().map(|slice| &slice.bytes[..]));
+        let tree = merkle::Tree::new(hash_inputs(&encodings));
         Self {
             destinations: shards.into_iter().collect(),
             slices,

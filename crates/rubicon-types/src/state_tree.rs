@@ -24,18 +24,31 @@ pub const ARITY: usize = 4;
 const HASHED_TAG: u8 = 255;
 
 /// The leaf of the account `address` whose encoding is `account_bytes`.
-#[inline]
 pub fn encode_leaf(address: &Address, account_bytes: &[u8]) -> [u8; LEAF_BYTES] {
-    let mut leaf = [0; LEAF_BYTES];
-    leaf[..32].copy_from_slice(&address.0);
-    if let Some(inline) = leaf[33..].get_mut(..account_bytes.len()) {
-        inline.copy_from_slice(account_bytes);
-        leaf[32] = account_bytes.len() as u8;
+    let mut leaf = Vec::with_capacity(2 * LEAF_BYTES);
+    append_leaf(&mut leaf, address, |output| output.extend(account_bytes));
+    leaf.try_into().expect("a leaf has LEAF_BYTES bytes")
+}
+
+/// Appends the leaf of the account `address`, whose encoding `write_account` appends.
+#[inline]
+pub fn append_leaf(
+    output: &mut Vec<u8>,
+    address: &Address,
+    write_account: impl FnOnce(&mut Vec<u8>),
+) {
+    let (tag_offset, end) = (output.len() + 32, output.len() + LEAF_BYTES);
+    output.extend_from_slice(&address.0);
+    output.push(HASHED_TAG);
+    write_account(output);
+    if output.len() <= end {
+        output[tag_offset] = (output.len() - tag_offset - 1) as u8;
+        output.extend_from_slice(&[0; 32]);
     } else {
-        leaf[32] = HASHED_TAG;
-        leaf[33..].copy_from_slice(&Hash::of(account_bytes).0[..31]);
+        let hash = Hash::of(output.drain(tag_offset + 1..).as_slice());
+        output.extend_from_slice(&hash.0);
     }
-    leaf
+    output.truncate(end);
 }
 
 /// The number of levels above the bottom one in the tree of `account_count` accounts.

@@ -5,6 +5,17 @@ use crate::{ByteReader, DecodeError};
 /// Appends `value`, seven bits per byte, lowest first.
 #[inline]
 pub fn write(output: &mut Vec<u8>, mut value: u64) {
+    // Lengths up to four bytes vary too much for a loop's branch to be predicted.
+    if value < 1 << 28 {
+        let (value, length) = (value as u32, (value | 1).ilog2() / 7 + 1);
+        let groups = (0..4).fold(0, |groups, index| {
+            groups | (value << index) & (0x7f << (8 * index))
+        });
+        let continuation_bits = 0x0080_8080 >> (8 * (4 - length));
+        let end = output.len() + length as usize;
+        output.extend_from_slice(&u32::to_le_bytes(groups | continuation_bits));
+        return output.truncate(end);
+    }
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;

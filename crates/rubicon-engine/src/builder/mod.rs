@@ -15,6 +15,7 @@ use crate::{
     SlotPool,
     error::{check_limit, check_minimum},
     planner::{PlanInputs, plan_externals, plan_queue},
+    prefetch::{BATCH_LENGTH, prefetch_start},
     v1,
 };
 
@@ -176,7 +177,9 @@ impl<E: Executor> Engine<E> {
             remaining_external_work: self.limits.max_external_work,
             ..BuildStatus::default()
         };
-        state.replace_open_block(OpenBlock::new(header, status, self.shard_count));
+        let mut block = OpenBlock::new(header, status, self.shard_count);
+        block.reserve(parent.external_count as usize);
+        state.replace_open_block(block);
         Ok(())
     }
 
@@ -239,7 +242,10 @@ impl<E: Executor> Engine<E> {
         externals: &[E::External],
     ) -> Result<BuildStatus, BuildError> {
         let (limits, mut work) = (&self.limits, 0u64);
-        for external in externals {
+        for (index, external) in externals.iter().enumerate() {
+            externals
+                .get(index + BATCH_LENGTH)
+                .inspect(|upcoming| prefetch_start(upcoming.as_ref()));
             work = work.saturating_add(self.executor.declare_external(external).work);
             status.external_bytes += external.as_ref().len() as u64;
         }

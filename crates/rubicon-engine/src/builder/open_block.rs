@@ -63,6 +63,15 @@ impl<E: Executor> OpenBlock<E> {
         }
     }
 
+    /// Reserves space for about `external_count` externals, so that later pieces move no earlier one.
+    pub fn reserve(&mut self, external_count: usize) {
+        let capacity = external_count + external_count / 8;
+        self.externals.reserve(capacity);
+        self.results.external_lts.reserve(capacity);
+        self.results.charges.reserve(capacity);
+        self.diff.reserve(capacity);
+    }
+
     /// Runs `schedule`, whose steps index `externals`, and stores and hashes its results.
     pub fn add_piece(
         &mut self,

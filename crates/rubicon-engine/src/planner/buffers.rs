@@ -10,7 +10,7 @@ use hashbrown::{HashTable, hash_table::Entry};
 use rubicon_types::Address;
 
 use super::Source;
-use crate::{Cost, Executor};
+use crate::{Cost, Executor, hashing::to_table_key};
 
 /// The totals of one account's buffer.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,7 +67,7 @@ impl Buffers {
             ..
         } = self;
         table.reserve(count, |&buffer| {
-            hasher.hash_one(addresses[buffer as usize].0)
+            hasher.hash_one(to_table_key(&addresses[buffer as usize].0))
         });
         self.addresses.reserve(count);
         self.totals.reserve(count);
@@ -85,9 +85,9 @@ impl Buffers {
             ..
         } = self;
         let entry = table.entry(
-            hasher.hash_one(address),
+            hasher.hash_one(to_table_key(address)),
             |&buffer| addresses[buffer as usize].0 == *address,
-            |&buffer| hasher.hash_one(addresses[buffer as usize].0),
+            |&buffer| hasher.hash_one(to_table_key(&addresses[buffer as usize].0)),
         );
         match entry {
             Entry::Occupied(entry) => *entry.get(),

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use rubicon_types::{Address, Hash, Limits, Message, QueueKey};
+use rubicon_types::{Address, Hash, Limits, Message, QueueKey, Slice};
 
 use super::buffers::BufferedMessage;
 use crate::{Segment, hashing::StreamHasher};
@@ -211,11 +211,15 @@ impl Schedule {
     }
 
     #[inline]
-    pub fn get_message(&self, segment: u32, slice: u32, index: u32) -> Message<'_> {
+    pub fn get_slice(&self, segment: u32, slice: u32) -> &Slice {
         self.segments[segment as usize].1.slices[slice as usize]
             .get_slice()
             .expect("the planner has read the slice")
-            .get_message(index as usize)
+    }
+
+    #[inline]
+    pub fn get_message(&self, segment: u32, slice: u32, index: u32) -> Message<'_> {
+        self.get_slice(segment, slice).get_message(index as usize)
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use rubicon_types::{OpenRange, QueueKey, Slice};
 
 use super::{Planner, SEARCH_WORK, Source};
-use crate::{Executor, InboundSlice, PlanError};
+use crate::{Executor, InboundSlice, PlanError, prefetch::prefetch};
 
 /// The look-ahead stops at this multiple of the messages that the reader passed.
 const LOOK_AHEAD_BLOCKS: u64 = 4;
@@ -42,6 +42,7 @@ impl<E: Executor> Planner<'_, E> {
             };
             self.buffers.reserve(segment.count_messages());
             for (slice_index, inbound, start) in segment.iterate_from(reading.read_to) {
+                prefetch_slice(segment.slices.get(slice_index + 1));
                 let location = (master_height, segment_index, slice_index as u32);
                 let slice = inbound.require_slice(master_height)?;
                 let end = self.read_slice((inbound, slice), location, start, queue_work);
@@ -147,6 +148,17 @@ impl<E: Executor> Planner<'_, E> {
             key = QueueKey::start_of(key.master_height.saturating_add(1));
         }
         Ok(unread)
+    }
+}
+
+/// Starts loading the first messages of `inbound`. The processor predicts the rest of a long slice.
+fn prefetch_slice(inbound: Option<&InboundSlice>) {
+    const MAX_PREFETCHED_BYTES: usize = 8 << 10;
+    if let Some(bytes) = inbound
+        .and_then(InboundSlice::get_slice)
+        .map(Slice::as_bytes)
+    {
+        prefetch(&bytes[..bytes.len().min(MAX_PREFETCHED_BYTES)]);
     }
 }
 

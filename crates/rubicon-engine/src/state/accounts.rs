@@ -15,7 +15,9 @@ use crate::{
     prefetch::{BATCH_LENGTH, prefetch},
 };
 
+/// Aligned, so that an account of up to 32 bytes takes one cache miss.
 #[derive(Clone, Debug, Default)]
+#[repr(align(64))]
 pub(super) struct Entry<A> {
     pub address: Address,
     pub account: A,

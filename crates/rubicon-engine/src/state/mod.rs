@@ -5,6 +5,7 @@ mod buckets;
 mod changes;
 mod directory;
 mod index;
+mod nodes;
 mod open;
 mod pages;
 mod snapshot;

@@ -2,9 +2,10 @@
 
 use std::{ops::Index, sync::Arc};
 
-use crate::prefetch::{pair_batches, prefetch};
+use crate::prefetch::{pair_batches, prefetch, prefetch_reference_counts};
 
-const PAGE_LENGTH: usize = 512;
+/// A little below a power of two, so that a page and its reference counts fill an allocator size class.
+const PAGE_LENGTH: usize = 508;
 
 /// Items beyond the length are the default value.
 #[derive(Clone, Debug, Default)]
@@ -40,9 +41,10 @@ impl<T: Clone + Default> PagedArray<T> {
     ) {
         let mut values = values.into_iter();
         for (batch, upcoming) in pair_batches(indexes) {
-            upcoming
-                .iter()
-                .for_each(|&index| prefetch(&self[index as usize]));
+            for &index in upcoming {
+                prefetch(&self[index as usize]);
+                prefetch_reference_counts(&self.pages[index as usize / PAGE_LENGTH]);
+            }
             self.update(batch.iter().copied().zip(&mut values), |_, item, value| {
                 update(item, value)
             });
@@ -79,7 +81,7 @@ impl<T: Clone + Default> PagedArray<T> {
     }
 
     /// Sets the items at the given indexes, which must be below the length.
-    pub fn assign(&mut self, items: impl IntoIterator<Item = (u32, T)>) {
+    fn assign(&mut self, items: impl IntoIterator<Item = (u32, T)>) {
         self.update(items, |_, item, value| *item = value);
     }
 

@@ -73,7 +73,7 @@ impl<E: Executor> StateSnapshot<E> {
 }
 
 impl<E: Executor> ShardState<E> {
-    /// Captures the final state. It copies one pointer per 512 accounts, and the undo logs.
+    /// Captures the final state. It copies one pointer per page of accounts, and the undo logs.
     pub fn capture_snapshot(&self) -> StateSnapshot<E> {
         StateSnapshot {
             header: self.final_header.clone(),

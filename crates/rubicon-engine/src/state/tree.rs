@@ -2,18 +2,20 @@
 
 use rubicon_types::{
     Hash,
-    merkle::hash_blocks,
-    state_tree::{ARITY, LEAF_BYTES, LEAVES_PER_NODE, count_parent_levels, encode_leaf},
+    batch_hash::hash_blocks_into,
+    state_tree::{ARITY, LEAF_BYTES, LEAVES_PER_NODE, append_leaf, count_parent_levels},
 };
 
-use super::{accounts::Entry, find_by_index, pages::PagedArray};
+use super::{
+    accounts::Entry,
+    find_by_index,
+    nodes::{NODE_INPUT_BYTES, NodeArray},
+    pages::PagedArray,
+};
 use crate::{
     AccountState,
     prefetch::{BATCH_LENGTH, pair_batches, prefetch},
 };
-
-/// The size of every node's input.
-const NODE_BYTES: usize = 128;
 
 /// The nodes that a block overwrote, by level and ascending index.
 #[derive(Clone, Debug, Default)]
@@ -28,7 +30,7 @@ impl TreeUndo {
 #[derive(Clone, Debug, Default)]
 pub(super) struct StateTree {
     /// The nodes by level, from the bottom.
-    levels: Vec<PagedArray<Hash>>,
+    levels: Vec<NodeArray>,
     /// By level, nodes that are out of date, as are their ancestors. Empty between blocks.
     stale_indexes: Vec<Vec<u32>>,
 }
@@ -43,9 +45,7 @@ impl StateTree {
     pub fn get_node(&self, level: usize, index: u32) -> Hash {
         self.levels
             .get(level)
-            .and_then(|nodes| nodes.get(index as usize))
-            .copied()
-            .unwrap_or_default()
+            .map_or(Hash::ZERO, |nodes| nodes.get_node(index as usize))
     }
 
     /// Rehashes the paths of the accounts at `changed_indexes`, which must be ascending and
@@ -76,15 +76,11 @@ impl StateTree {
                 dirty.sort();
                 dirty.dedup();
             }
-            let hashes = match level.checked_sub(1) {
-                None => hash_bottom_nodes(entries, &dirty),
-                Some(below) => hash_parent_nodes(&self.levels[below], &dirty),
-            };
-            let mut overwritten: Vec<_> = dirty.iter().copied().zip(hashes).collect();
-            self.levels[level].update_scattered(&dirty, &mut overwritten, |node, (_, hash)| {
-                std::mem::swap(node, hash)
+            let (lower_levels, levels) = self.levels.split_at_mut(level);
+            undo.0.push(match lower_levels.last() {
+                None => rehash_bottom_nodes(&mut levels[0], entries, &dirty),
+                Some(children) => rehash_parent_nodes(&mut levels[0], children, &dirty),
             });
-            undo.0.push(overwritten);
             dirty.iter_mut().for_each(|index| *index /= ARITY as u32);
         }
         undo
@@ -93,17 +89,18 @@ impl StateTree {
     /// Reverts the last update, before which there were `account_count` accounts. The
     /// earlier updates of its block must be reverted next.
     pub fn revert(&mut self, undo: TreeUndo, account_count: usize) {
-        self.levels
-            .iter_mut()
-            .zip(undo.0)
-            .for_each(|(nodes, overwritten)| nodes.assign(overwritten));
+        for (nodes, overwritten) in self.levels.iter_mut().zip(undo.0) {
+            for (index, node) in overwritten {
+                nodes.replace_node(index as usize, node);
+            }
+        }
         self.stale_indexes.clear();
         self.resize(account_count);
     }
 
     fn resize(&mut self, account_count: usize) {
         let level_count = count_parent_levels(account_count as u64) + 1;
-        self.levels.resize_with(level_count, PagedArray::default);
+        self.levels.resize_with(level_count, NodeArray::default);
         self.stale_indexes.resize_with(level_count, Vec::new);
         let mut node_count = account_count.div_ceil(LEAVES_PER_NODE);
         for nodes in &mut self.levels {
@@ -113,55 +110,81 @@ impl StateTree {
     }
 }
 
-fn hash_bottom_nodes<A: AccountState>(
+fn rehash_bottom_nodes<A: AccountState>(
+    nodes: &mut NodeArray,
     entries: &PagedArray<Entry<A>>,
     indexes: &[u32],
-) -> Vec<Hash> {
-    let mut encoding = Vec::new();
-    let prefetch = |index| prefetch(entries.get_run::<LEAVES_PER_NODE>(index));
-    hash_nodes(indexes, prefetch, |index, input| {
-        for (leaf_index, leaf) in
-            (index * LEAVES_PER_NODE..).zip(input.as_chunks_mut::<LEAF_BYTES>().0)
-        {
-            *leaf = entries.get(leaf_index).map_or([0; LEAF_BYTES], |entry| {
-                encoding.clear();
-                entry.account.write_to(&mut encoding);
-                encode_leaf(&entry.address, &encoding)
-            });
+) -> Vec<(u32, Hash)> {
+    let mut leaves = Vec::with_capacity((BATCH_LENGTH + 1) * NODE_INPUT_BYTES);
+    let prefetch_input = |index| prefetch(entries.get_run::<LEAVES_PER_NODE>(index));
+    rehash_nodes(nodes, indexes, prefetch_input, |batch, hashes| {
+        leaves.clear();
+        for &index in batch {
+            let run = entries.get_run::<LEAVES_PER_NODE>(index as usize);
+            for (leaf_index, entry) in (index as usize * LEAVES_PER_NODE..).zip(run) {
+                match leaf_index < entries.len() {
+                    true => append_leaf(&mut leaves, &entry.address, |output| {
+                        entry.account.write_to(output)
+                    }),
+                    false => leaves.extend([0; LEAF_BYTES]),
+                }
+            }
         }
+        hash_inputs(
+            batch.len(),
+            |position| &leaves.as_chunks().0[position],
+            hashes,
+        );
     })
 }
 
-/// Nodes beyond a level's length are zeros.
-fn hash_parent_nodes(children: &PagedArray<Hash>, indexes: &[u32]) -> Vec<Hash> {
-    let prefetch = |index| prefetch(children.get_run::<ARITY>(index));
-    hash_nodes(indexes, prefetch, |index, input| {
-        let pairs = children
-            .get_run::<ARITY>(index)
-            .iter()
-            .zip(input.as_chunks_mut::<32>().0);
-        pairs.for_each(|(child, bytes)| *bytes = child.0);
-    })
-}
-
-/// Hashes the input that `write_input` gives for each of `indexes`. The next batch's memory, which
-/// `prefetch` requests, arrives while this one is hashed.
-#[inline]
-fn hash_nodes(
+fn rehash_parent_nodes(
+    nodes: &mut NodeArray,
+    children: &NodeArray,
     indexes: &[u32],
-    prefetch: impl Fn(usize),
-    mut write_input: impl FnMut(usize, &mut [u8; NODE_BYTES]),
-) -> Vec<Hash> {
-    let mut hashes = Vec::with_capacity(indexes.len());
-    let mut inputs = [[0; NODE_BYTES]; BATCH_LENGTH];
+) -> Vec<(u32, Hash)> {
+    let prefetch_input = |index| prefetch(children.get_children(index));
+    rehash_nodes(nodes, indexes, prefetch_input, |batch, hashes| {
+        hash_inputs(
+            batch.len(),
+            |position| children.get_children(batch[position] as usize),
+            hashes,
+        );
+    })
+}
+
+/// Hashes the `input_count` inputs of a batch, which is not empty.
+#[inline]
+fn hash_inputs<'a>(
+    input_count: usize,
+    get_input: impl Fn(usize) -> &'a [u8; NODE_INPUT_BYTES],
+    hashes: &mut [[u8; 32]],
+) {
+    let mut inputs = [get_input(0); BATCH_LENGTH];
+    (1..input_count).for_each(|position| inputs[position] = get_input(position));
+    hash_blocks_into(&inputs[..input_count], hashes);
+}
+
+/// Sets the nodes at `indexes` to what `hash_batch` computes, and returns their previous values.
+/// The next batch's inputs and nodes arrive in the cache while this one is hashed.
+#[inline]
+fn rehash_nodes(
+    nodes: &mut NodeArray,
+    indexes: &[u32],
+    prefetch_input: impl Fn(usize),
+    mut hash_batch: impl FnMut(&[u32], &mut [[u8; 32]]),
+) -> Vec<(u32, Hash)> {
+    let mut overwritten = Vec::with_capacity(indexes.len());
+    let mut hashes = [[0; 32]; BATCH_LENGTH];
     for (batch, upcoming) in pair_batches(indexes) {
-        for (position, (&index, input)) in batch.iter().zip(&mut inputs).enumerate() {
-            upcoming
-                .get(position)
-                .inspect(|&&index| prefetch(index as usize));
-            write_input(index as usize, input);
+        for &index in upcoming {
+            prefetch_input(index as usize);
+            prefetch(nodes.get_children(index as usize / ARITY));
         }
-        hashes.extend(hash_blocks(&inputs[..batch.len()]));
+        hash_batch(batch, &mut hashes);
+        let replace_node =
+            |(&index, &hash)| (index, nodes.replace_node(index as usize, Hash(hash)));
+        overwritten.extend(batch.iter().zip(&hashes).map(replace_node));
     }
-    hashes
+    overwritten
 }

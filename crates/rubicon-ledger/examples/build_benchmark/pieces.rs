@@ -8,7 +8,7 @@ use rubicon_types::Limits;
 
 use crate::{Shape, create_engine, create_inputs, get_median, traffic::Traffic};
 
-const TICK_COUNT: u64 = 10;
+const TICK_COUNT: u64 = 16;
 /// The accounts of all replicas together.
 const TOTAL_ACCOUNT_COUNT: usize = 4_000_000;
 
