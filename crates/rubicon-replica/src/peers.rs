@@ -23,6 +23,11 @@ const SUSPECT_DURATION_MS: u64 = 3_000;
 /// Far above [`REQUEST_TIMEOUT`], so that waiting for some silent peers does not outlast the suspicion of others.
 const SILENT_SUSPECT_DURATION_MS: u64 = 60_000;
 const MAX_HEDGED_REQUESTS: usize = 3;
+/// A provider that delivers slices this quickly is kept without trying others.
+const ACCEPTABLE_LATENCY_MS: u64 = 30;
+/// Otherwise the quickest of this many is chosen. Each one tried costs a connection.
+const MAX_COMPARED_PROVIDERS: usize = 4;
+const LATENCY_LIFETIME_MS: u64 = 60_000;
 
 /// The processes that hold one shard.
 pub(crate) struct ShardPeers {
@@ -81,6 +86,13 @@ pub(crate) struct Peers {
     shards: Vec<ShardPeers>,
     /// Peers that recently failed to deliver in time.
     suspects: Mutex<BTreeMap<NodeId, Suspicion>>,
+    slice_latencies: Mutex<BTreeMap<NodeId, Latency>>,
+}
+
+#[derive(Clone, Copy)]
+struct Latency {
+    average_ms: u64,
+    expires_at_ms: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -100,6 +112,7 @@ impl Peers {
                 .map(|shard| ShardPeers::new(config, shard))
                 .collect(),
             suspects: Mutex::default(),
+            slice_latencies: Mutex::default(),
         }
     }
 
@@ -126,14 +139,31 @@ impl Peers {
         ranked
     }
 
-    /// The provider that [`Self::rank_providers`] would put first.
+    /// Records that `peer` has just answered a request for slices that was sent at `sent_at_ms`.
+    pub fn record_slice_response(&self, peer: NodeId, sent_at_ms: u64) {
+        let now_ms = self.runtime.now_ms();
+        let sample_ms = now_ms.saturating_sub(sent_at_ms);
+        let latency = Latency {
+            average_ms: (3 * self.get_latency_ms(peer).unwrap_or(sample_ms) + sample_ms) / 4,
+            expires_at_ms: now_ms + LATENCY_LIFETIME_MS,
+        };
+        self.slice_latencies.lock().insert(peer, latency);
+    }
+
+    fn get_latency_ms(&self, peer: NodeId) -> Option<u64> {
+        let latency = *self.slice_latencies.lock().get(&peer)?;
+        (self.runtime.now_ms() < latency.expires_at_ms).then_some(latency.average_ms)
+    }
+
+    /// The provider to ask for slices: the first unsuspected one that is not known to be slow.
     pub fn choose_provider(
         &self,
         providers: impl Iterator<Item = NodeId> + Clone,
     ) -> Option<NodeId> {
-        let trusted = providers
-            .clone()
-            .find(|peer| self.get_suspicion(*peer) == (false, None));
+        let trusted = (providers.clone())
+            .filter(|peer| self.get_suspicion(*peer) == (false, None))
+            .take(MAX_COMPARED_PROVIDERS)
+            .min_by_key(|peer| self.get_latency_ms(*peer).max(Some(ACCEPTABLE_LATENCY_MS)));
         trusted.or_else(|| providers.min_by_key(|peer| self.get_suspicion(*peer)))
     }
 

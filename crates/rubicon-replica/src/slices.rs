@@ -240,15 +240,12 @@ impl<'a, A: Application> SegmentLoad<'a, A> {
             self.busy_peers.insert(peer);
             self.events.push(
                 async move {
-                    Event::Response(
-                        peer,
-                        indexes,
-                        process
-                            .peers
-                            .request_from(peer, &request)
-                            .await
-                            .unwrap_or_default(),
-                    )
+                    let sent_at_ms = process.runtime.now_ms();
+                    let response = process.peers.request_from(peer, &request).await;
+                    if response.is_some() {
+                        process.peers.record_slice_response(peer, sent_at_ms);
+                    }
+                    Event::Response(peer, indexes, response.unwrap_or_default())
                 }
                 .boxed(),
             );

@@ -312,3 +312,35 @@ fn kept_block_whose_inbound_slices_were_pruned_is_reported_as_pruned() {
         assert_eq!(errors, [ReadError::Pruned]);
     });
 }
+
+#[test]
+fn slice_provider_that_is_slow_but_within_the_hedge_delay_is_replaced() {
+    let parameters = ChainParameters {
+        shard_count: 4,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        let is_slice_request = |request: &Request| matches!(request, Request::Slices { .. });
+        warm_up(cluster, Traffic::default()).await;
+        let providers = record_requests(cluster, is_slice_request);
+        cluster.sleep_ms(1_200).await;
+        let slow_provider = providers.lock()[0];
+        let conditions = rubicon_network::simulated::LinkConditions {
+            latency: Duration::from_millis(90),
+            ..Default::default()
+        };
+        for node in cluster.chain.list_nodes() {
+            cluster
+                .fabric
+                .set_link_conditions(slow_provider, node, conditions);
+        }
+        cluster.sleep_ms(3_000).await;
+        let providers = record_requests(cluster, is_slice_request);
+        cluster.sleep_ms(3_000).await;
+        let providers = providers.lock();
+        assert!(
+            !providers.is_empty() && !providers.contains(&slow_provider),
+            "{providers:?}"
+        );
+    });
+}
