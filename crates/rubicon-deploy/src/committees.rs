@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use rubicon_master::compute_quorum;
-use rubicon_types::{Hash, ShardId, ShardSet};
+use rubicon_types::{Hash, ShardSet};
 
 use crate::ChainSpec;
 
@@ -27,32 +27,29 @@ pub(crate) fn draw_committees(spec: &ChainSpec) -> Vec<Vec<u16>> {
     (0..spec.shard_count).map(draw_committee).collect()
 }
 
-/// Gives each of `validator`'s shards, heaviest first, to its least loaded process. Process 0
-/// also runs consensus, so it loses ties.
+/// Gives each of `validator`'s shards, heaviest first, to the process that then has the least load
+/// for its entry of `capacities`. Process 0 also runs consensus, so it loses ties.
 pub(crate) fn split_shards(
     spec: &ChainSpec,
     committees: &[Vec<u16>],
     validator: u16,
+    capacities: &[f64],
 ) -> Vec<ShardSet> {
-    let get_weight = |shard: &ShardId| {
-        spec.shard_weights
-            .get(shard.index())
-            .map_or(1, |&weight| u128::from(weight))
-    };
     let mut shards: Vec<_> = ShardSet::all(spec.shard_count).iter().collect();
     shards.retain(|shard| committees[shard.index()].contains(&validator));
-    shards.sort_by_key(|shard| Reverse(get_weight(shard)));
-    let mut processes = vec![(0, ShardSet::default()); spec.verifiers_per_validator.into()];
+    shards.sort_by_key(|shard| Reverse(spec.get_shard_weight(*shard)));
+    let mut processes = vec![ShardSet::default(); capacities.len()];
     for shard in shards {
-        let least_loaded = processes.iter_mut().rev().min_by_key(|(load, _)| *load);
-        let (load, assigned) = least_loaded.expect("a validator has at least one process");
-        *load += get_weight(&shard);
-        assigned.insert(shard);
+        let compute_load = |index: &usize| {
+            (spec.sum_shard_weights(processes[*index]) + spec.get_shard_weight(shard) as f64)
+                / capacities[*index]
+        };
+        let indexes = (0..capacities.len()).rev();
+        let index =
+            indexes.min_by(|left, right| compute_load(left).total_cmp(&compute_load(right)));
+        processes[index.expect("a validator has at least one process")].insert(shard);
     }
     processes
-        .into_iter()
-        .map(|(_, assigned)| assigned)
-        .collect()
 }
 
 /// Upper bounds on the probability that at least one shard is affected by validators that are

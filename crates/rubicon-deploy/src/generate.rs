@@ -122,22 +122,29 @@ pub fn create_deployment(
 }
 
 /// Lists collators in index order, then each validator's verifiers, then gateways, indexers and archivers.
-fn list_roles(spec: &ChainSpec, committees: &[Vec<u16>]) -> Vec<(String, Role)> {
+/// `capacities` has the cores of each verifier process, in order.
+fn list_roles(
+    spec: &ChainSpec,
+    committees: &[Vec<u16>],
+    capacities: &[f64],
+) -> Vec<(String, Role)> {
     let collators = (0..spec.get_collator_count())
         .map(|index| (format!("collator-{index}"), Role::Collator { index }));
-    let verifiers = (0..spec.validator_count).flat_map(|validator| {
-        let processes = committees::split_shards(spec, committees, validator)
-            .into_iter()
-            .enumerate();
-        processes.map(move |(index, shards)| {
-            let role = Role::Verifier {
-                validator,
-                shards,
-                runs_consensus: index == 0,
-            };
-            (format!("verifier-{validator}-{index}"), role)
-        })
-    });
+    let verifiers = (0..)
+        .zip(capacities.chunks(spec.verifiers_per_validator.into()))
+        .flat_map(|(validator, capacities)| {
+            let processes = committees::split_shards(spec, committees, validator, capacities)
+                .into_iter()
+                .enumerate();
+            processes.map(move |(index, shards)| {
+                let role = Role::Verifier {
+                    validator,
+                    shards,
+                    runs_consensus: index == 0,
+                };
+                (format!("verifier-{validator}-{index}"), role)
+            })
+        });
     let gateways = (0..spec.gateway_count).map(|index| (format!("gateway-{index}"), Role::Gateway));
     let indexers = (0..spec.indexer_count).map(|index| {
         let shards = select_shards(spec, spec.indexer_group_count, index);
@@ -169,8 +176,16 @@ fn plan_nodes(
     options: &OutputOptions,
     committees: &[Vec<u16>],
 ) -> Result<Vec<PlannedNode>> {
-    let roles = list_roles(spec, committees);
-    let placement = hosts.place_nodes(&roles)?;
+    let verifier_count =
+        usize::from(spec.validator_count) * usize::from(spec.verifiers_per_validator);
+    let roles = list_roles(spec, committees, &vec![1.0; verifier_count]);
+    let placement = hosts.place_nodes(spec, &roles)?;
+    // Placement needs only each validator's total load, which dividing its shards again keeps.
+    let roles = list_roles(
+        spec,
+        committees,
+        &hosts.list_verifier_cores(&roles, &placement),
+    );
     let mut allocators: Vec<_> = hosts
         .hosts
         .iter()
@@ -429,7 +444,10 @@ fn write_node(
     }
     if role == RoleKind::Verifier && validator_node.is_none() {
         let path = deployment.get_node_directory(id).join(FIRST_START_FILE);
-        files::write_atomically(&path, |_| Ok(()))?;
+        files::write_atomically(&path, |file| match deployment.genesis.is_test_chain {
+            true => Ok(()),
+            false => rubicon_node::write_first_start_expiry(file),
+        })?;
     }
     files::write_toml(&deployment.get_config_path(id), &config)
 }

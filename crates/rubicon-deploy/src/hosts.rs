@@ -1,6 +1,7 @@
 //! The host list, and the placement of processes on it.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeSet,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     num::{NonZeroU64, NonZeroUsize},
@@ -12,7 +13,7 @@ use rubicon_archive::ArchiveConfig;
 use rubicon_types::Role;
 use serde::Deserialize;
 
-use crate::{RoleKind, files};
+use crate::{ChainSpec, RoleKind, files};
 
 /// The machines of a deployment: a TOML file of `[[host]]` tables.
 #[derive(Clone, Debug, Deserialize)]
@@ -69,6 +70,10 @@ impl Host {
         }
     }
 
+    fn get_core_count(&self) -> usize {
+        self.cores.map_or(1, usize::from)
+    }
+
     fn get_address(&self) -> &str {
         self.address.as_ref().unwrap_or(&self.name)
     }
@@ -88,7 +93,11 @@ impl HostList {
 
     /// Returns the host index of each of `nodes`. Unlisted processes go to the eligible host with
     /// the fewest processes of their role per core, and then the fewest of any role.
-    pub(crate) fn place_nodes(&self, nodes: &[(String, Role)]) -> Result<Vec<usize>> {
+    pub(crate) fn place_nodes(
+        &self,
+        spec: &ChainSpec,
+        nodes: &[(String, Role)],
+    ) -> Result<Vec<usize>> {
         self.check_hosts()?;
         let mut placement = vec![None; nodes.len()];
         let mut role_counts = vec![[0u64; 5]; self.hosts.len()];
@@ -120,15 +129,21 @@ impl HostList {
                 }
             )
         });
+        let reservations = self.reserve_hosts(spec, nodes, &placement);
         for node_index in unlisted {
             let (name, role) = (&nodes[node_index].0, RoleKind::from(nodes[node_index].1));
             let get_load = |&index: &usize| {
-                let core_count = self.hosts[index].cores.map_or(1, usize::from) as u64;
+                let core_count = self.hosts[index].get_core_count() as u64;
                 let counts = role_counts[index];
                 [counts[role as usize], counts.iter().sum()].map(|count| (count << 20) / core_count)
             };
             let eligible =
-                (0..self.hosts.len()).filter(|&index| self.hosts[index].accepts_role(role));
+                (0..self.hosts.len()).filter(|&index| match (&reservations, nodes[node_index].1) {
+                    (Some(reservations), Role::Verifier { validator, .. }) => {
+                        reservations[usize::from(validator)].contains(&index)
+                    }
+                    _ => self.hosts[index].accepts_role(role),
+                });
             let host_index = eligible
                 .min_by_key(get_load)
                 .with_context(|| format!("no host lists {name} or accepts the role {role}"))?;
@@ -139,6 +154,67 @@ impl HostList {
             placement[node_index] = Some(self.choose_archive_host(nodes, &placement));
         }
         Ok(placement.into_iter().flatten().collect())
+    }
+
+    /// Gives each validator hosts of its own, with cores in proportion to its load. Returns `None`
+    /// if there are too few hosts for that.
+    fn reserve_hosts(
+        &self,
+        spec: &ChainSpec,
+        nodes: &[(String, Role)],
+        placement: &[Option<usize>],
+    ) -> Option<Vec<BTreeSet<usize>>> {
+        let mut reservations = vec![BTreeSet::new(); spec.validator_count.into()];
+        let (mut loads, mut unlisted_counts) =
+            (vec![0.0; reservations.len()], vec![0; reservations.len()]);
+        for ((_, role), host_index) in nodes.iter().zip(placement) {
+            if let Role::Verifier {
+                validator, shards, ..
+            } = *role
+            {
+                let validator = usize::from(validator);
+                reservations[validator].extend(*host_index);
+                loads[validator] += spec.sum_shard_weights(shards);
+                unlisted_counts[validator] += usize::from(host_index.is_none());
+            }
+        }
+        let mut free_hosts: Vec<_> = (0..self.hosts.len())
+            .filter(|index| self.hosts[*index].accepts_role(RoleKind::Verifier))
+            .filter(|index| !reservations.iter().any(|hosts| hosts.contains(index)))
+            .collect();
+        free_hosts.sort_by_key(|&index| Reverse(self.hosts[index].get_core_count()));
+        for host_index in free_hosts {
+            let compute_supply = |validator: &usize| {
+                let cores = reservations[*validator]
+                    .iter()
+                    .map(|&index| self.hosts[index].get_core_count());
+                cores.sum::<usize>() as f64 / loads[*validator].max(f64::EPSILON)
+            };
+            let validators = (0..loads.len()).filter(|&validator| unlisted_counts[validator] > 0);
+            if let Some(validator) = validators
+                .min_by(|left, right| compute_supply(left).total_cmp(&compute_supply(right)))
+            {
+                reservations[validator].insert(host_index);
+                unlisted_counts[validator] -= 1;
+            }
+        }
+        (!reservations.iter().any(BTreeSet::is_empty)).then_some(reservations)
+    }
+
+    /// Each verifier's share of its host's cores, in the order of `nodes`.
+    pub(crate) fn list_verifier_cores(
+        &self,
+        nodes: &[(String, Role)],
+        placement: &[usize],
+    ) -> Vec<f64> {
+        let host_indexes = (nodes.iter().zip(placement)).filter_map(|((_, role), index)| {
+            matches!(role, Role::Verifier { .. }).then_some(*index)
+        });
+        let compute_share = |index: usize| {
+            let sibling_count = host_indexes.clone().filter(|other| *other == index).count();
+            self.hosts[index].get_core_count() as f64 / sibling_count as f64
+        };
+        host_indexes.clone().map(compute_share).collect()
     }
 
     fn can_spread_archivers(&self) -> bool {

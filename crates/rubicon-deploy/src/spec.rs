@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rubicon_types::{Address, EpochConfig, Limits, MAX_SHARDS, VoteScheme};
+use rubicon_types::{Address, EpochConfig, Limits, MAX_SHARDS, ShardId, ShardSet, VoteScheme};
 
 use crate::{ApplicationStates, KeySource, files};
 
@@ -111,6 +111,17 @@ impl ChainSpec {
     /// One collator per shard, and a second for a single shard's standby.
     pub(crate) fn get_collator_count(&self) -> u16 {
         u16::from(self.shard_count).max(2)
+    }
+
+    pub(crate) fn get_shard_weight(&self, shard: ShardId) -> u64 {
+        self.shard_weights.get(shard.index()).copied().unwrap_or(1)
+    }
+
+    pub(crate) fn sum_shard_weights(&self, shards: ShardSet) -> f64 {
+        shards
+            .iter()
+            .map(|shard| self.get_shard_weight(shard) as f64)
+            .sum()
     }
 
     pub(crate) fn get_vote_scheme(&self) -> VoteScheme {

@@ -247,6 +247,33 @@ fn committees_are_balanced_and_a_heavy_shard_gets_its_own_process() {
 }
 
 #[test]
+fn validators_get_hosts_of_their_own_with_shards_in_proportion_to_cores() {
+    let spec = ChainSpec {
+        verifiers_per_validator: 2,
+        ..ChainSpec::for_test_chain(1, 6, 4)
+    };
+    let mut hosts = create_hosts(8);
+    for (index, host) in hosts.hosts.iter_mut().enumerate() {
+        host.cores = std::num::NonZeroUsize::new(1 + index / 4);
+    }
+    let (_directory, deployment) = generate(&spec, &hosts, &OutputOptions::default()).unwrap();
+    for host in &hosts.hosts {
+        let nodes = deployment.list_host_nodes(&host.name).unwrap();
+        let count_shards = |node: &NodeId| match deployment.topology.nodes[node.index()].role {
+            Role::Verifier { shards, .. } => Some(shards.len()),
+            _ => None,
+        };
+        let shard_counts: Vec<_> = nodes.iter().filter_map(count_shards).collect();
+        assert_eq!(
+            shard_counts,
+            [2 * host.cores.unwrap().get()],
+            "{}",
+            host.name
+        );
+    }
+}
+
+#[test]
 fn committee_risk_is_the_hypergeometric_tail() {
     let spec = ChainSpec {
         committee_size: Some(4),

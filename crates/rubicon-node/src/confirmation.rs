@@ -1,6 +1,6 @@
 //! The operators' confirmation that a validator's data directory is its newest.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{fs, io, path::Path, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, Result};
 use rubicon_consensus::StoredHeights;
@@ -12,11 +12,32 @@ use crate::{NodeConfig, RoleKind};
 /// The file, beside a validator's configuration, that allows one start from an empty data directory.
 pub const FIRST_START_FILE: &str = "first_start";
 
+/// A backup of the deployment keeps the file, and must not start a second chain much later.
+const FIRST_START_LIFETIME_S: u64 = 24 * 3600;
+
+/// Writes the contents of a [`FIRST_START_FILE`] that expires. An empty one does not.
+pub fn write_first_start_expiry(file: &mut dyn io::Write) -> io::Result<()> {
+    writeln!(file, "{}", get_unix_time_s() + FIRST_START_LIFETIME_S)
+}
+
+fn get_unix_time_s() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs()
+}
+
 /// Deletes the file with which `rubicon genesis` allows one start from an empty data directory,
 /// and confirms that start.
 pub(crate) fn consume_first_start(config_path: &Path, data_directory: &Path) -> Result<()> {
     let path = config_path.with_file_name(FIRST_START_FILE);
+    let expires_at_s = fs::read_to_string(&path)
+        .ok()
+        .and_then(|text| text.trim().parse::<u64>().ok());
     match fs::remove_file(&path) {
+        Ok(()) if expires_at_s.is_some_and(|time_s| time_s < get_unix_time_s()) => {
+            tracing::warn!(path = %path.display(), "file ignored, as it has expired");
+        }
         Ok(()) if open_log(data_directory)?.is_none() => write_confirmation(data_directory)?,
         Err(error) if error.kind() != io::ErrorKind::NotFound && path.exists() => {
             // A file that stayed would confirm every later start from a wiped directory too.
@@ -54,4 +75,24 @@ pub fn read_stored_heights(config: &NodeConfig, chain_id: Hash) -> Result<Option
     let (_, records) = Store::open_read_only(Arc::new(disk), chain_id)
         .with_context(|| format!("cannot open {}", config.data_directory.display()))?;
     Ok(Some(StoredHeights::new(&records)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unexpired_first_start_confirms() {
+        let mut unexpired = Vec::new();
+        write_first_start_expiry(&mut unexpired).unwrap();
+        for (contents, is_confirmed) in [(&unexpired[..], true), (b"1000\n", false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let [file, config, data] =
+                [FIRST_START_FILE, "config.toml", "data"].map(|name| directory.path().join(name));
+            fs::write(&file, contents).unwrap();
+            consume_first_start(&config, &data).unwrap();
+            assert_eq!(data.join(CONFIRMATION_FILE).exists(), is_confirmed);
+            assert!(!file.exists());
+        }
+    }
 }

@@ -28,7 +28,9 @@ pub use chain_files::{
     OPENING_FILE, check_topology, get_snapshot_path, read_genesis, read_topology,
 };
 pub use config::{LogFormat, NodeConfig, NodeSetup, RoleKind, TlsFiles, resolve_listen_address};
-pub use confirmation::{FIRST_START_FILE, read_stored_heights, write_confirmation};
+pub use confirmation::{
+    FIRST_START_FILE, read_stored_heights, write_confirmation, write_first_start_expiry,
+};
 pub use lifecycle::Service;
 pub use node::{EpochEnded, Node, NodeParts};
 pub use replay::replay_block;

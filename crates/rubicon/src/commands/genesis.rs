@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
-use rubicon_bench::Workload;
+use rubicon_bench::{Workload, estimate_shard_weights};
 use rubicon_deploy::{
     ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, OutputOptions, create_deployment,
     read_limits_file,
@@ -58,7 +58,7 @@ pub struct Arguments {
     /// Split the shards into this many groups. Archiver I has group I modulo N.
     #[arg(long, value_name = "N", default_value_t = 1)]
     archiver_shard_groups: u8,
-    /// Each shard's relative load, for spreading shards over a validator's processes.
+    /// Each shard's relative load, for spreading shards over hosts [default: equal; with --workload, estimated].
     #[arg(long, value_name = "W,W,...", value_delimiter = ',')]
     shard_weights: Vec<u64>,
     /// The signatures of shard certificates [default: ed25519 for committees of up to 32, else bls].
@@ -170,9 +170,20 @@ fn describe_chain(arguments: &Arguments) -> Result<ChainSpec> {
     })
 }
 
+fn describe_workload_chain(workload: &Workload, arguments: &Arguments) -> Result<ChainSpec> {
+    let mut spec = workload.to_chain_spec();
+    // The estimate derives every account, so it is printed for the other hosts' runs.
+    if spec.verifiers_per_validator > 1 && arguments.shard_weights.is_empty() {
+        spec.shard_weights = estimate_shard_weights(workload)?;
+        let weights: Vec<_> = spec.shard_weights.iter().map(u64::to_string).collect();
+        println!("estimated --shard-weights {}", weights.join(","));
+    }
+    Ok(spec)
+}
+
 fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
     let chain = match &arguments.workload {
-        Some(path) => Workload::read_file(path)?.to_chain_spec(),
+        Some(path) => describe_workload_chain(&Workload::read_file(path)?, arguments)?,
         None => describe_chain(arguments)?,
     };
     let mut spec = ChainSpec {
@@ -183,13 +194,15 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
             .archivers
             .unwrap_or(arguments.workload.is_none().into()),
         archiver_group_count: arguments.archiver_shard_groups,
-        shard_weights: arguments.shard_weights.clone(),
         vote_scheme: arguments.vote_scheme,
         fee: arguments.fee,
         free_account_count: arguments.free_account_count,
         min_opening_amount: arguments.min_opening_amount,
         ..chain
     };
+    if !arguments.shard_weights.is_empty() {
+        spec.shard_weights = arguments.shard_weights.clone();
+    }
     if let Some(path) = &arguments.limits {
         spec.limits = read_limits_file(path)?;
     }
