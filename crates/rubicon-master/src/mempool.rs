@@ -8,7 +8,7 @@ use rubicon_types::{
 
 use crate::{
     BlockHashes, Certificate, CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState,
-    Readiness, ShardEntry, SignerSet, TickVote, state::check_extension,
+    Readiness, ReadinessEffect, ShardEntry, SignerSet, TickVote, state::check_extension,
     tick_vote_pool::TickVotePool,
 };
 
@@ -240,20 +240,11 @@ impl Mempool {
         for (shard, entry) in self.shards.iter().zip(&parent.shards) {
             let chain = shard.select_chain(entry, parent.height);
             headers.extend(chain.into_iter().map(|pending| pending.certified.clone()));
-            let has_effect = |statement: &&Readiness| {
-                let Readiness {
-                    collator,
-                    shard,
-                    term,
-                    height,
-                    complete_master_height,
-                    ..
-                } = **statement;
-                term == entry.term
-                    && complete_master_height <= parent.height
-                    && parent.accepts_readiness(collator, shard, height, complete_master_height)
-            };
-            readiness.extend(shard.readiness.values().find(has_effect).cloned());
+            readiness.extend(
+                shard
+                    .select_readiness(parent)
+                    .map(|(statement, _)| statement.clone()),
+            );
         }
         let supported_blocks = (headers.iter())
             .filter(|certified| !certified.certificate.is_standalone())
@@ -304,10 +295,18 @@ impl Mempool {
 
     /// The wall-clock time at which the first ownership timeout expires.
     fn find_failover_time_ms(&self, parent: &MasterState) -> u64 {
-        let deadline_ms = parent
+        let get_deadline =
+            |(shard, entry): (&PendingShard, &ShardEntry)| match shard.select_readiness(parent) {
+                Some((_, ReadinessEffect::SilentOwner)) => {
+                    entry.failover.compute_shortened_deadline_ms()
+                }
+                _ => entry.failover.deadline_ms(),
+            };
+        let deadline_ms = self
             .shards
             .iter()
-            .map(|entry| entry.failover.deadline_ms())
+            .zip(&parent.shards)
+            .map(get_deadline)
             .min();
         parent.time_ms
             + deadline_ms
@@ -350,6 +349,24 @@ fn compute_deadline_ms(
 }
 
 impl PendingShard {
+    /// The statement that the child of `parent` includes, with its effect.
+    fn select_readiness(&self, parent: &MasterState) -> Option<(&Readiness, ReadinessEffect)> {
+        self.readiness.values().find_map(|statement| {
+            let Readiness {
+                collator,
+                shard,
+                term,
+                height,
+                complete_master_height,
+                ..
+            } = *statement;
+            let effect =
+                parent.evaluate_readiness(collator, shard, height, complete_master_height)?;
+            (term == parent.shards[shard.index()].term && complete_master_height <= parent.height)
+                .then_some((statement, effect))
+        })
+    }
+
     fn update_support(&mut self, config: &EpochConfig, votes: &TickVotePool, now_ms: u64) {
         let mut previous = self.supported.take();
         self.supported = self.headers.values().find_map(|&(hash, ref header)| {

@@ -1,20 +1,27 @@
-//! Who owns a shard. All times here are live time. Ownership moves in three ways:
+//! Who owns a shard. All times here are live time.
 //!
-//! - **Timeout.** The shard finalizes nothing until its deadline, and passes to its next collator.
-//! - **Hand-back.** The preferred owner signs a [`Readiness`] after a hold-off.
-//! - **Stale `master_ref`.** A standby attests to inbound data that the owner has not read, and
-//!   the owner still has not read it two ticks later.
+//! The owner has one deadline. Each final block renews it, and when it expires the shard passes to
+//! another collator and the timeout backs off. A standby's [`Readiness`] can have three effects:
+//!
+//! - **Failback.** The preferred owner takes the shard back after a delay.
+//! - **Stale owner.** The standby has inbound data that the owner has not read. Only blocks that
+//!   read it renew the deadline.
+//! - **Silent owner.** The standby gets no answer from the owner. The deadline comes a tick sooner,
+//!   so an owner that is alive and on time keeps the shard.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::TICK_MS;
 
-use crate::{LiveClock, PROPOSAL_DEADLINE_MS, Readiness, ShardEntry};
+use crate::{LiveClock, Readiness, ShardEntry};
 
-/// The progress timeout at each back-off level. The first is two ticks and the time for a
-/// certificate. The last, plus a tick and a block, stays under the 5 s in which blocks must resume.
+/// How much later in its tick than its parent a block may become final without counting as missed.
+const FINALITY_JITTER_MS: u64 = 150;
+
+/// The progress timeout at each back-off level. The first allows one missed tick.
+/// The last, plus a tick and a block, stays under the 5 s in which blocks must resume.
 const TIMEOUTS_MS: [u64; 3] = [
-    2 * TICK_MS + PROPOSAL_DEADLINE_MS,
-    3 * TICK_MS + PROPOSAL_DEADLINE_MS,
+    2 * TICK_MS + FINALITY_JITTER_MS,
+    3 * TICK_MS + FINALITY_JITTER_MS,
     5 * TICK_MS,
 ];
 
@@ -30,11 +37,11 @@ const OUTAGE_TIMEOUT_MS: u64 = 4 * TICK_MS;
 /// Progress this long into a term resets the back-off.
 const STABLE_TERM_MS: u64 = 6 * TICK_MS;
 
-/// The time before a hand-back. It doubles each time the preferred owner loses a short term.
-const HOLD_OFF_MS: u64 = 8 * TICK_MS;
-const MAX_HOLD_OFF_DOUBLINGS: u8 = 6;
+/// The time before a failback. It doubles each time the preferred owner loses a short term.
+const FAILBACK_DELAY_MS: u64 = 8 * TICK_MS;
+const MAX_FAILBACK_DOUBLINGS: u8 = 6;
 
-/// A preferred owner's term of this length resets the hold-off.
+/// A preferred owner's term of this length resets the failback delay.
 const LONG_TERM_MS: u64 = 50 * TICK_MS;
 
 /// The age at which a `master_ref` is stale, so that a standby with newer data may claim the shard.
@@ -43,13 +50,20 @@ pub const STALE_MASTER_REF_MS: u64 = 3 * TICK_MS;
 /// How far a ready collator may be behind the shard's final tip, for the statement's transit.
 const MAX_READINESS_LAG_BLOCKS: u64 = 2;
 
+/// In protocol version 1 a claim has a deadline of its own, every block renews the owner's, and
+/// statements act on late shards but not on silent owners.
+mod v1 {
+    pub const EPOCH: u32 = 0;
+    pub const CLAIM_TIMEOUT_MS: u64 = 1_350;
+}
+
 /// One shard's ownership timers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Failover {
     deadline_ms: u64,
     term_started_ms: u64,
     backoff_level: u8,
-    hold_off_doublings: u8,
+    failback_doublings: u8,
     claim: Option<Claim>,
 }
 
@@ -58,7 +72,9 @@ pub struct Failover {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Claim {
     collator: u16,
+    /// The `master_ref` from which a block counts as progress.
     complete_master_height: u64,
+    /// The claim's own deadline in protocol version 1, and otherwise 0.
     due_ms: u64,
 }
 
@@ -68,7 +84,7 @@ impl Default for Failover {
             deadline_ms: FIRST_BLOCK_TIMEOUT_MS,
             term_started_ms: 0,
             backoff_level: 0,
-            hold_off_doublings: 0,
+            failback_doublings: 0,
             claim: None,
         }
     }
@@ -80,30 +96,53 @@ impl Failover {
         self.deadline_ms
     }
 
+    /// The deadline after a statement with [`ReadinessEffect::SilentOwner`].
+    pub fn compute_shortened_deadline_ms(&self) -> u64 {
+        self.deadline_ms.saturating_sub(TICK_MS)
+    }
+
     /// The live time from which the preferred owner may take the shard back.
-    pub fn compute_hand_back_time_ms(&self) -> u64 {
-        self.term_started_ms + (HOLD_OFF_MS << self.hold_off_doublings)
+    pub fn compute_failback_time_ms(&self) -> u64 {
+        self.term_started_ms + (FAILBACK_DELAY_MS << self.failback_doublings)
     }
 }
 
 /// The effect of a readiness statement.
-pub(crate) enum ReadinessEffect {
-    HandBack,
-    Claim,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadinessEffect {
+    /// The signer is the preferred owner, and takes the shard back.
+    Failback,
+    /// Blocks that lack the signer's inbound data stop renewing the deadline.
+    StaleOwner,
+    /// The deadline comes a tick sooner.
+    SilentOwner,
+}
+
+/// What the ownership rules read besides the shard's entry.
+pub(crate) struct OwnershipContext<'a> {
+    /// The shard's collators, the preferred owner first.
+    pub collators: &'a [u16],
+    pub clock: &'a LiveClock,
+    /// The time of the master block.
+    pub time_ms: u64,
+    pub epoch: u32,
 }
 
 impl ShardEntry {
-    /// Restarts the timeout after a block became final.
-    pub(crate) fn record_progress(&mut self, now_ms: u64) {
-        let failover = &mut self.failover;
-        if now_ms - failover.term_started_ms >= STABLE_TERM_MS {
-            failover.backoff_level = 0;
+    /// Renews the deadline after a block became final, unless the block ignores a claim's data.
+    pub(crate) fn record_progress(&mut self, context: &OwnershipContext) {
+        let (failover, now_ms, master_ref) = (
+            &mut self.failover,
+            context.clock.now_ms(),
+            self.header.master_ref,
+        );
+        (failover.claim).take_if(|claim| master_ref >= claim.complete_master_height);
+        if failover.claim.is_none() || context.epoch == v1::EPOCH {
+            if now_ms - failover.term_started_ms >= STABLE_TERM_MS {
+                failover.backoff_level = 0;
+            }
+            failover.deadline_ms = now_ms + TIMEOUTS_MS[usize::from(failover.backoff_level)];
         }
-        failover.deadline_ms = now_ms + TIMEOUTS_MS[usize::from(failover.backoff_level)];
-        let master_ref = self.header.master_ref;
-        failover
-            .claim
-            .take_if(|claim| master_ref >= claim.complete_master_height);
     }
 
     pub(crate) fn record_outage(&mut self, now_ms: u64) {
@@ -111,68 +150,65 @@ impl ShardEntry {
         self.failover.claim = None;
     }
 
-    /// What a statement with these values would do. `collators` is the shard's list.
+    /// What a statement with these values would do.
     pub(crate) fn evaluate_readiness(
         &self,
-        collators: &[u16],
-        clock: &LiveClock,
+        context: &OwnershipContext,
         collator: u16,
         height: u64,
         complete_master_height: u64,
     ) -> Option<ReadinessEffect> {
+        let OwnershipContext {
+            collators,
+            clock,
+            time_ms,
+            epoch,
+        } = *context;
         let is_stale = |master_height| clock.is_older_than(master_height, STALE_MASTER_REF_MS);
         let is_caught_up = self.header.height.saturating_sub(height) <= MAX_READINESS_LAG_BLOCKS;
+        // A late shard's `master_ref` is always old. Taking it over would bypass the back-off, and
+        // discard an attempt that only needs longer.
+        let is_late =
+            epoch != v1::EPOCH && time_ms.saturating_sub(self.header.chain_time_ms) >= 2 * TICK_MS;
         if collator == self.owner
             || !collators.contains(&collator)
             || !is_caught_up
             || is_stale(complete_master_height)
+            || is_late
         {
-            return None;
+            None
+        } else if collator == collators[0]
+            && clock.now_ms() >= self.failover.compute_failback_time_ms()
+        {
+            Some(ReadinessEffect::Failback)
+        } else if self.failover.claim.is_some() || self.header.height == 0 {
+            None
+        } else if is_stale(self.header.master_ref) {
+            Some(ReadinessEffect::StaleOwner)
+        } else {
+            (epoch != v1::EPOCH && height == self.header.height && self.failover.backoff_level == 0)
+                .then_some(ReadinessEffect::SilentOwner)
         }
-        if collator == collators[0] && clock.now_ms() >= self.failover.compute_hand_back_time_ms() {
-            return Some(ReadinessEffect::HandBack);
-        }
-        let can_claim = self.failover.claim.is_none() && self.header.height > 0;
-        (can_claim && is_stale(self.header.master_ref)).then_some(ReadinessEffect::Claim)
     }
 
-    /// Applies `readiness` if it has an effect, and then the timers that have expired.
+    /// Applies `readiness` if it has an effect, and then the deadline if it has expired.
     pub(crate) fn update_owner(
         &mut self,
-        collators: &[u16],
-        clock: &LiveClock,
+        context: &OwnershipContext,
         readiness: Option<&Readiness>,
     ) {
-        let now_ms = clock.now_ms();
+        let (collators, now_ms) = (context.collators, context.clock.now_ms());
         if let Some(readiness) = readiness.filter(|readiness| readiness.term == self.term) {
-            let Readiness {
-                collator,
-                height,
-                complete_master_height,
-                ..
-            } = *readiness;
-            match self.evaluate_readiness(
-                collators,
-                clock,
-                collator,
-                height,
-                complete_master_height,
-            ) {
-                Some(ReadinessEffect::HandBack) => self.start_term(collator, now_ms),
-                Some(ReadinessEffect::Claim) => {
-                    let due_ms = now_ms + TIMEOUTS_MS[0];
-                    self.failover.claim = Some(Claim {
-                        collator,
-                        complete_master_height,
-                        due_ms,
-                    });
-                }
-                None => {}
-            }
+            self.apply_readiness(context, readiness);
         }
-        if let Some(claim) = self.failover.claim.take_if(|claim| now_ms >= claim.due_ms) {
+        let is_expired = now_ms >= self.failover.deadline_ms;
+        let is_due = |claim: &mut Claim| match context.epoch {
+            v1::EPOCH => now_ms >= claim.due_ms,
+            _ => is_expired,
+        };
+        if let Some(claim) = self.failover.claim.take_if(is_due) {
             self.replace_failed_owner(collators, claim.collator, now_ms);
-        } else if now_ms >= self.failover.deadline_ms {
+        } else if is_expired {
             let index = collators
                 .iter()
                 .position(|&collator| collator == self.owner);
@@ -181,16 +217,46 @@ impl ShardEntry {
         }
     }
 
+    fn apply_readiness(&mut self, context: &OwnershipContext, readiness: &Readiness) {
+        let Readiness {
+            collator,
+            height,
+            complete_master_height,
+            ..
+        } = *readiness;
+        let now_ms = context.clock.now_ms();
+        let due_ms = match context.epoch {
+            v1::EPOCH => now_ms + v1::CLAIM_TIMEOUT_MS,
+            _ => 0,
+        };
+        let create_claim = |complete_master_height| Claim {
+            collator,
+            complete_master_height,
+            due_ms,
+        };
+        match self.evaluate_readiness(context, collator, height, complete_master_height) {
+            Some(ReadinessEffect::Failback) => self.start_term(collator, now_ms),
+            Some(ReadinessEffect::StaleOwner) => {
+                self.failover.claim = Some(create_claim(complete_master_height))
+            }
+            Some(ReadinessEffect::SilentOwner) => {
+                self.failover.claim = Some(create_claim(0));
+                self.failover.deadline_ms = self.failover.compute_shortened_deadline_ms();
+            }
+            None => {}
+        }
+    }
+
     fn replace_failed_owner(&mut self, collators: &[u16], successor: u16, now_ms: u64) {
         let failover = &mut self.failover;
         if self.owner == collators[0] {
             let term_ms = now_ms - failover.term_started_ms;
             if self.term == 0 || term_ms >= LONG_TERM_MS {
-                failover.hold_off_doublings = 0;
+                failover.failback_doublings = 0;
             } else if usize::from(failover.backoff_level) < TIMEOUTS_MS.len() - 1 {
                 // At the last level every collator is timing out, which says nothing about this one.
-                failover.hold_off_doublings =
-                    (failover.hold_off_doublings + 1).min(MAX_HOLD_OFF_DOUBLINGS);
+                failover.failback_doublings =
+                    (failover.failback_doublings + 1).min(MAX_FAILBACK_DOUBLINGS);
             }
         }
         failover.backoff_level = (failover.backoff_level + 1).min(TIMEOUTS_MS.len() as u8 - 1);

@@ -7,7 +7,8 @@ use rubicon_types::{Address, EpochConfig, Genesis, Hash, Header, ShardId, ShardS
 
 use crate::{
     CertifiedHeader, Failover, LiveClock, MasterBlock, Outages, Readiness, TickVoteBundle,
-    congestion, ownership::OUTAGE_GAP_MS,
+    congestion,
+    ownership::{OUTAGE_GAP_MS, OwnershipContext, ReadinessEffect},
 };
 
 /// The maximum number of one shard's headers in a master block.
@@ -204,26 +205,26 @@ impl MasterState {
         Ok((block, next))
     }
 
-    /// Whether a [`Readiness`] with these values, for the current term, would have an effect.
-    pub fn accepts_readiness(
+    /// What a [`Readiness`] with these values, for the current term, would do.
+    pub fn evaluate_readiness(
         &self,
         collator: u16,
         shard: ShardId,
         height: u64,
         complete_master_height: u64,
-    ) -> bool {
-        self.shards.get(shard.index()).is_some_and(|entry| {
-            let collators = &self.config.shards[shard.index()].collators;
-            entry
-                .evaluate_readiness(
-                    collators,
-                    &self.clock,
-                    collator,
-                    height,
-                    complete_master_height,
-                )
-                .is_some()
-        })
+    ) -> Option<ReadinessEffect> {
+        let context = OwnershipContext {
+            collators: &self.config.shards.get(shard.index())?.collators,
+            clock: &self.clock,
+            time_ms: self.time_ms,
+            epoch: self.config.epoch,
+        };
+        (self.shards.get(shard.index())?).evaluate_readiness(
+            &context,
+            collator,
+            height,
+            complete_master_height,
+        )
     }
 
     fn compute_transition(
@@ -248,6 +249,12 @@ impl MasterState {
             next.outages.record_resumption(block.height, block.time_ms);
         }
         for (shard, entry) in (0..).map(ShardId).zip(&mut next.shards) {
+            let context = OwnershipContext {
+                collators: &config.shards[shard.index()].collators,
+                clock: &next.clock,
+                time_ms: block.time_ms,
+                epoch: config.epoch,
+            };
             for CertifiedHeader { header, .. } in block.get_shard_headers(shard) {
                 check_extension(&entry.header, &entry.header_hash, header, self.height).map_err(
                     |reason| TransitionError::InvalidHeader {
@@ -259,7 +266,7 @@ impl MasterState {
                 entry.header = header.clone();
                 entry.header_hash = header.hash();
                 entry.finalized_at = block.height;
-                entry.record_progress(next.clock.now_ms());
+                entry.record_progress(&context);
             }
             if gap_ms >= OUTAGE_GAP_MS {
                 entry.record_outage(next.clock.now_ms());
@@ -267,11 +274,7 @@ impl MasterState {
             let readiness = block.readiness.iter().find(|readiness| {
                 readiness.shard == shard && readiness.complete_master_height <= self.height
             });
-            entry.update_owner(
-                &config.shards[shard.index()].collators,
-                &next.clock,
-                readiness,
-            );
+            entry.update_owner(&context, readiness);
         }
         next.congested_forwarders = congestion::find_congested_forwarders(&next);
         Ok(next)

@@ -24,7 +24,7 @@ use crate::{
     fetch,
     pool::Pool,
     process::Process,
-    protocol::{BATCH_CHANNEL, PROPOSAL_CHANNEL, VOTE_CHANNEL, VoteMessage},
+    protocol::{BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe, VOTE_CHANNEL, VoteMessage},
     recovery,
     signatures::CheckQueue,
     snapshot::{self, Snapshots},
@@ -34,6 +34,7 @@ const MAILBOX_CAPACITY: usize = 16;
 
 /// An input from another task.
 pub(crate) enum Message {
+    Probe(NodeId, Probe),
     Proposal {
         origin: NodeId,
         proposal: Proposal,
@@ -145,6 +146,7 @@ impl<A: Application> Driver<A> {
 
     fn handle_message(&mut self, message: Message) {
         match message {
+            Message::Probe(origin, probe) => self.handle_event(Event::ProbeReceived(origin, probe)),
             Message::Proposal {
                 origin,
                 proposal,
@@ -262,6 +264,11 @@ impl<A: Application> Driver<A> {
                 self.handle_event(Event::ExternalsTaken(self.pool.take_externals(term, space)))
             }
             Action::ReturnExternals { batches, .. } => self.pool.return_batches(term, &batches),
+            Action::SendProbe(collator, probe) => {
+                process
+                    .network
+                    .send(collator, PROBE_CHANNEL, encode(&probe).into())
+            }
             Action::MulticastBatch(proposal, batch) => {
                 let message = [&encode(&proposal)[..], &batch.bytes].concat();
                 (process.network).multicast(

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_master::Vote;
 use rubicon_network::{Channel, Lane};
-pub use rubicon_shard::{MAX_BLOCK_BATCHES, Proposal, QueueAnnouncement};
+pub use rubicon_shard::{MAX_BLOCK_BATCHES, Probe, Proposal, QueueAnnouncement};
 use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof};
 
 /// A [`Proposal`] followed by the encoding of its last batch, from an owner to the shard's other replicas.
@@ -35,6 +35,11 @@ pub const WORK_LIMIT_CHANNEL: Channel = Channel {
 /// Whether a verifier's disk is filling with unarchived blocks, as a `bool`, to the other replicas.
 pub const STORAGE_CHANNEL: Channel = Channel {
     id: 35,
+    lane: Lane::Control,
+};
+/// [`Probe`]s, between a standby and the owner.
+pub const PROBE_CHANNEL: Channel = Channel {
+    id: 27,
     lane: Lane::Control,
 };
 /// [`Request`]s and their responses.

@@ -13,7 +13,9 @@ use crate::{
     driver::Message,
     peers::ShardPeers,
     process::Process,
-    protocol::{BATCH_CHANNEL, PROPOSAL_CHANNEL, Proposal, VOTE_CHANNEL, VoteMessage},
+    protocol::{
+        BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe, Proposal, VOTE_CHANNEL, VoteMessage,
+    },
 };
 
 /// Above the size of a batch with its proposal.
@@ -32,6 +34,7 @@ pub(crate) fn start(process: &Arc<Process>, mailboxes: BTreeMap<ShardId, mpsc::S
         process: process.clone(),
         mailboxes,
     });
+    router.route_channel(PROBE_CHANNEL, Router::parse_probe);
     router.route_channel(BATCH_CHANNEL, Router::parse_proposal);
     router.route_channel(PROPOSAL_CHANNEL, Router::parse_proposal);
     router.route_channel(VOTE_CHANNEL, Router::parse_vote);
@@ -59,6 +62,12 @@ impl Router {
     /// The holders of `shard`, if this process is among them.
     fn find_holders(&self, shard: ShardId) -> Option<&ShardPeers> {
         (self.mailboxes.contains_key(&shard)).then(|| self.process.peers.get_holders(shard))
+    }
+
+    fn parse_probe(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {
+        let probe: Probe = decode(&bytes).ok()?;
+        (self.find_holders(probe.shard)?.is_collator(origin))
+            .then_some((probe.shard, Message::Probe(origin, probe)))
     }
 
     fn parse_proposal(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {

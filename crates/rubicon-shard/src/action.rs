@@ -8,6 +8,7 @@ use rubicon_types::{Hash, Header, NodeId};
 
 use crate::{
     event::FinalBlockId,
+    probe::Probe,
     proposal::{Proposal, ProposalId, QueueAnnouncement},
 };
 
@@ -72,6 +73,8 @@ pub enum Action<B> {
     SendProposal(Proposal, Vec<NodeId>),
     /// Submit a block to the master chain. It is durable here, and on a quorum.
     SubmitCertificate(Box<CertifiedHeader>),
+    /// Send a probe, or its reply, to this collator.
+    SendProbe(NodeId, Probe),
     /// Offer the master chain to take over the shard.
     SubmitReadiness {
         /// The current owner's term.

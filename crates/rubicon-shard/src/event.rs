@@ -8,7 +8,10 @@ use rubicon_master::{MasterState, Vote};
 use rubicon_types::{Hash, Header, NodeId, ShardId};
 use serde::Serialize;
 
-use crate::proposal::{Proposal, ProposalId};
+use crate::{
+    probe::Probe,
+    proposal::{Proposal, ProposalId},
+};
 
 /// An input from the network or the master chain, or the completion of an action.
 #[derive(Debug)]
@@ -26,6 +29,8 @@ pub enum Event<B> {
     InboundChanged(InboundView),
     /// A process has sent a proposal.
     ProposalReceived(NodeId, Proposal),
+    /// A collator has sent a probe, or a reply to one.
+    ProbeReceived(NodeId, Probe),
     /// The batch that came with the last proposal has been decoded.
     BatchReceived(Arc<B>),
     /// A member of the committee has voted.

@@ -22,6 +22,7 @@ mod event;
 mod machine;
 pub mod mempool;
 mod owner;
+mod probe;
 mod proposal;
 mod standby;
 mod sync;
@@ -35,4 +36,5 @@ pub use event::{
 };
 pub use machine::{MachineStatus, ShardMachine};
 pub use owner::FLUSH_OFFSETS_MS;
+pub use probe::Probe;
 pub use proposal::{MAX_BLOCK_BATCHES, Proposal, ProposalId, QueueAnnouncement};

@@ -16,6 +16,7 @@ use crate::{
     context::{Context, Now, ShardConfig},
     event::{BatchSummary, Event, FinalTip, Flush, InboundView},
     owner::Owner,
+    probe::Probe,
     proposal::{Proposal, ProposalId},
     standby::Standby,
     sync::{Synchronizer, compute_lag},
@@ -111,6 +112,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                 self.context.inbound_version += 1;
             }
             Event::ProposalReceived(origin, proposal) => self.handle_proposal(origin, proposal),
+            Event::ProbeReceived(origin, probe) => self.handle_probe(origin, probe),
             Event::BatchReceived(batch) => self.handle_batch(batch),
             Event::VoteReceived {
                 validator,
@@ -220,6 +222,22 @@ impl<B: BatchSummary> ShardMachine<B> {
             && context.config.find_collator_index(origin).is_some()
         {
             self.early_proposals.insert(origin, proposal);
+        }
+    }
+
+    fn handle_probe(&mut self, origin: NodeId, probe: Probe) {
+        match (&mut self.role, probe.is_reply) {
+            (Role::Owner(_), false) => self.context.push_action(Action::SendProbe(
+                origin,
+                Probe {
+                    is_reply: true,
+                    ..probe
+                },
+            )),
+            (Role::Standby(standby), true) if self.context.is_owner(origin) => {
+                standby.handle_reply(self.context.now.monotonic_ms, probe)
+            }
+            _ => {}
         }
     }
 

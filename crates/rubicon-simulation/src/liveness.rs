@@ -15,10 +15,10 @@ const CATCH_UP_TIMEOUT_MS: u64 = 60_000;
 const DRAIN_TIMEOUT_MS: u64 = 180_000;
 /// The longest time without an executed message while a queue is not empty (P4).
 const EXECUTION_TIMEOUT_MS: u64 = 5_000;
-/// The hold-off of an owner that keeps failing doubles up to this.
-const MAX_HOLD_OFF_MS: u64 = 512 * TICK_MS;
-/// The time from the end of a hold-off until the hand-back is final.
-const HAND_BACK_TIMEOUT_MS: u64 = 8 * TICK_MS;
+/// The failback delay of an owner that keeps failing doubles up to this.
+const MAX_FAILBACK_DELAY_MS: u64 = 512 * TICK_MS;
+/// The time from the end of a failback delay until the failback is final.
+const FAILBACK_TIMEOUT_MS: u64 = 8 * TICK_MS;
 const SETTLE_TIMEOUT_MS: u64 = 10_000;
 
 pub(crate) async fn check_recovery(cluster: &Cluster) {
@@ -46,7 +46,7 @@ pub(crate) async fn check_recovery(cluster: &Cluster) {
         })
         .await;
     wait_for_empty_queues(cluster).await;
-    wait_for_hand_back(cluster).await;
+    wait_for_failback(cluster).await;
 
     let probes = cluster.submit_probes();
     let is_settled = || {
@@ -118,18 +118,18 @@ async fn wait_for_catch_up(cluster: &Cluster) {
     }
 }
 
-/// Waits until each shard is with its preferred owner, which is due when its own hold-off ends.
-async fn wait_for_hand_back(cluster: &Cluster) {
+/// Waits until each shard is with its preferred owner, which is due when its own failback delay ends.
+async fn wait_for_failback(cluster: &Cluster) {
     let (master, start_ms) = (cluster.get_master_state(), cluster.get_elapsed_ms());
     let mut entries: Vec<_> = master.shards.iter().collect();
-    entries.sort_by_key(|entry| entry.failover.compute_hand_back_time_ms());
+    entries.sort_by_key(|entry| entry.failover.compute_failback_time_ms());
     for entry in entries {
         let shard = entry.header.shard;
-        let due_ms = entry.failover.compute_hand_back_time_ms();
-        let hold_off_ms = due_ms
+        let due_ms = entry.failover.compute_failback_time_ms();
+        let failback_delay_ms = due_ms
             .saturating_sub(master.clock.now_ms())
-            .min(MAX_HOLD_OFF_MS);
-        let deadline_ms = start_ms + hold_off_ms + HAND_BACK_TIMEOUT_MS;
+            .min(MAX_FAILBACK_DELAY_MS);
+        let deadline_ms = start_ms + failback_delay_ms + FAILBACK_TIMEOUT_MS;
         let timeout_ms = deadline_ms.saturating_sub(cluster.get_elapsed_ms());
         let description = format!("shard {shard} returns to its preferred owner");
         let is_handed_back = || cluster.get_owner(shard) == cluster.chain.list_collators(shard)[0];

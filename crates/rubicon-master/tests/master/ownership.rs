@@ -1,8 +1,8 @@
 use proptest::prelude::*;
 use rubicon_master::Readiness;
-use rubicon_types::TICK_MS;
+use rubicon_types::{Header, TICK_MS, VoteScheme};
 
-use crate::fixture::Chain;
+use crate::fixture::{Chain, create_genesis};
 
 /// Counts the ticks until shard 0 finalizes a block, while only collators in `alive` produce it.
 fn count_ticks_until_progress(chain: &mut Chain, alive: &[u16]) -> u64 {
@@ -16,7 +16,7 @@ fn count_ticks_until_progress(chain: &mut Chain, alive: &[u16]) -> u64 {
     progressed.expect("the shard resumes")
 }
 
-fn count_ticks_until_hand_back(chain: &mut Chain) -> u64 {
+fn count_ticks_until_failback(chain: &mut Chain) -> u64 {
     let returned = (1..1000).find(|_| {
         chain.submit_readiness(0);
         chain.run_ticks(1, |_, _| true);
@@ -78,20 +78,20 @@ fn slow_start_keeps_the_owner_and_a_missing_owner_is_replaced() {
 }
 
 #[test]
-fn hand_back_needs_readiness_and_waits_longer_after_each_short_term() {
+fn failback_needs_readiness_and_waits_longer_after_each_short_term() {
     let mut chain = Chain::start(1);
-    let hold_offs = [(); 3].map(|()| {
+    let failback_delays = [(); 3].map(|()| {
         count_ticks_until_progress(&mut chain, &[1]);
-        let tick_count = count_ticks_until_hand_back(&mut chain);
+        let tick_count = count_ticks_until_failback(&mut chain);
         chain.run_ticks(10, |_, _| true);
         tick_count
     });
-    assert_eq!(hold_offs, [9, 17, 33]);
+    assert_eq!(failback_delays, [9, 17, 33]);
     chain.run_ticks(50, |_, _| true);
     count_ticks_until_progress(&mut chain, &[1]);
     chain.run_ticks(9, |_, _| true);
     assert_eq!(chain.get_ownership().0, 1);
-    assert_eq!(count_ticks_until_hand_back(&mut chain), 1);
+    assert_eq!(count_ticks_until_failback(&mut chain), 1);
 }
 
 #[test]
@@ -188,6 +188,61 @@ fn standby_cannot_take_a_healthy_shard() {
         chain.run_ticks(1, |_, _| true);
     }
     assert_eq!(chain.get_ownership(), (0, 0));
+}
+
+#[test]
+fn silent_owner_loses_the_shard_in_the_first_tick_that_it_misses() {
+    for shard_count in [1, 3] {
+        let mut chain = Chain::start(shard_count);
+        let tick_ms = chain.now_ms;
+        chain.run_until(tick_ms + 275);
+        chain.submit_readiness(1);
+        chain.run_until(tick_ms + 300);
+        assert_eq!(chain.get_ownership(), (1, 1));
+    }
+}
+
+#[test]
+fn statements_cannot_shorten_a_term_that_has_backed_off() {
+    let list_terms = |submits_statements| {
+        let mut chain = Chain::start(1);
+        count_ticks_until_progress(&mut chain, &[1]);
+        let terms = (0..40).map(|_| {
+            if submits_statements {
+                chain.submit_readiness(1 - chain.get_ownership().0);
+            }
+            chain.run_ticks(1, |_, _| false);
+            chain.get_ownership().1
+        });
+        terms.collect::<Vec<_>>()
+    };
+    assert_eq!(list_terms(true), list_terms(false));
+}
+
+#[test]
+fn version_1_ignores_a_silent_owner_and_gives_a_claim_its_own_deadline() {
+    let mut genesis = create_genesis(1, 1, VoteScheme::Ed25519);
+    (genesis.config.epoch, genesis.config.protocol_version) = (0, 1);
+    let mut chain = Chain::from_genesis(genesis);
+    chain.run_ticks(10, |_, _| true);
+    chain.submit_readiness(1);
+    chain.run_ticks(1, |_, _| false);
+    assert_eq!(chain.get_ownership(), (0, 0));
+    let master_ref = chain.state.height;
+    let produce_stale = |_, header: &mut Header| {
+        header.master_ref = master_ref;
+        true
+    };
+    chain.run_ticks(10, produce_stale);
+    chain.submit_readiness(1);
+    chain.run_ticks(3, produce_stale);
+    let deadline_ms = chain.state.shards[0].failover.deadline_ms();
+    assert_eq!(
+        (chain.get_ownership().0, deadline_ms),
+        (0, chain.state.clock.now_ms() + 1_350)
+    );
+    chain.run_ticks(1, produce_stale);
+    assert_eq!(chain.get_ownership(), (1, 1));
 }
 
 proptest! {
