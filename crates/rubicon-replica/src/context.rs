@@ -97,23 +97,28 @@ impl ShardContext {
             .await;
     }
 
-    /// Whether the block at `height` is final here, or becomes so within `timeout`.
-    pub async fn wait_for_height(&self, height: u64, timeout: Duration) -> bool {
-        let wait = async {
-            loop {
-                let advanced = self.height_advanced.notified();
-                if self.final_height() >= height {
-                    return;
-                }
-                advanced.await;
+    /// Waits until the block at `height` is final here.
+    pub async fn wait_for_height(&self, height: u64) {
+        loop {
+            let advanced = self.height_advanced.notified();
+            if self.final_height() >= height {
+                return;
             }
-        };
-        self.final_height() >= height || self.process.runtime.timeout(timeout, wait).await.is_some()
+            advanced.await;
+        }
     }
 
     /// Whether the block at `height` is final here or becomes so soon. A replica that is catching up does not wait.
     pub async fn wait_if_next(&self, height: u64, timeout: Duration) -> bool {
-        height <= self.final_height().saturating_add(2)
-            && self.wait_for_height(height, timeout).await
+        match height.saturating_sub(self.final_height()) {
+            0 => true,
+            1 | 2 => (self
+                .process
+                .runtime
+                .timeout(timeout, self.wait_for_height(height))
+                .await)
+                .is_some(),
+            _ => false,
+        }
     }
 }

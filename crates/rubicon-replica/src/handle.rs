@@ -90,19 +90,13 @@ impl<A: Application> ShardHandle<A> {
     /// Returns the final block at `height` (from 1), waiting for it if necessary. It comes from
     /// memory, the log or a peer.
     pub async fn read_final_block(&self, height: u64) -> Result<Arc<FinalBlock<A>>, ReadError> {
-        self.chain
-            .blocks
-            .wait_for_status(|status| status.final_height >= height)
-            .await;
+        self.chain.blocks.wait_for_height(height).await;
         self.chain.blocks.read_final_block(height).await
     }
 
     /// Returns the final block at `height` with its encoded trace, derived without execution.
     pub async fn trace_block(&self, height: u64) -> Result<(Arc<FinalBlock<A>>, Bytes), ReadError> {
-        self.chain
-            .blocks
-            .wait_for_status(|status| status.final_height >= height)
-            .await;
+        self.chain.blocks.wait_for_height(height).await;
         replan_block(
             &self.chain.inbound,
             height,

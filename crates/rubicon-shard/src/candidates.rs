@@ -83,7 +83,12 @@ impl<B: BatchSummary> Candidate<B> {
         }
     }
 
-    pub fn list_missing_batches(&self) -> impl Iterator<Item = Hash> {
+    /// Whether every input is known, and every batch is here.
+    pub fn is_complete(&self) -> bool {
+        self.proposal.is_sealed && self.list_missing_batches().next().is_none()
+    }
+
+    fn list_missing_batches(&self) -> impl Iterator<Item = Hash> {
         (self.proposal.batch_hashes.iter().copied()).filter(|hash| !self.batches.contains_key(hash))
     }
 

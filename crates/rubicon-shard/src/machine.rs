@@ -245,7 +245,11 @@ impl<B: BatchSummary> ShardMachine<B> {
         if !self.candidates.insert_batch(&self.context, &batch) {
             return;
         }
+        // The batch that completes a block is checked at once.
+        let is_last = (self.candidates.iter_mut())
+            .any(|entry| entry.is_complete() && entry.batches.contains_key(&batch.hash()));
         if matches!(self.role, Role::Verifier)
+            && !is_last
             && compute_lag(&self.context, &self.builder) <= MAX_PRECHECK_LAG_BLOCKS
         {
             self.context
@@ -338,11 +342,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                 }
             }
             Role::Owner(owner) => owner.advance(context, builder.final_height()),
-            Role::Standby(standby) => {
-                if let Some(index) = context.config.find_collator_index(context.config.local_id) {
-                    standby.attest_readiness(context, index, builder.final_height());
-                }
-            }
+            Role::Standby(standby) => standby.advance(context, builder.final_height()),
             Role::Starting | Role::CheckingLastPlan => {}
         }
     }

@@ -12,7 +12,7 @@ const PROBE_INTERVAL_MS: u64 = 100;
 const PROBE_RETRY_INTERVAL_MS: u64 = 50;
 /// An owner is silent once probes have gone unanswered for this long, plus a few round trips. That
 /// exceeds a TCP retransmission.
-const SILENCE_TIMEOUT_MS: u64 = 250;
+const SILENCE_TIMEOUT_MS: u64 = 225;
 const SILENCE_ROUND_TRIPS: u64 = 3;
 
 #[derive(Default)]
@@ -47,11 +47,8 @@ impl Standby {
     }
 
     fn probe_owner<B>(&mut self, context: &mut Context<B>, height: u64) {
-        let is_silent = self.silence_ms
-            >= SILENCE_TIMEOUT_MS
-                + SILENCE_ROUND_TRIPS * self.round_trip_ms / PROBE_RETRY_INTERVAL_MS
-                    * PROBE_RETRY_INTERVAL_MS;
-        if is_silent && !self.has_reported_silence {
+        let timeout_ms = SILENCE_TIMEOUT_MS + SILENCE_ROUND_TRIPS * self.round_trip_ms;
+        if self.silence_ms >= timeout_ms && !self.has_reported_silence {
             self.has_reported_silence = submit_readiness(context, height, true);
         }
         let interval_ms = if self.silence_ms == 0 {

@@ -88,8 +88,9 @@ impl Synchronizer {
             return;
         }
         let candidate = candidates.find_by_height(block.height);
-        let is_building =
-            self.is_synced && candidate.is_some_and(|entry| entry.stage == Stage::Building);
+        let is_building = self.is_synced
+            && candidate
+                .is_some_and(|entry| entry.proposal.is_sealed && entry.stage == Stage::Building);
         let action = if builder.is_oldest_unfinalized(block.hash) {
             Action::FinalizeBlock(block)
         } else if is_building && !context.poll_deadline(self.listed_at_ms + build_timeout_ms) {

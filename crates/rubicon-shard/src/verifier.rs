@@ -16,10 +16,9 @@ pub(crate) fn request_signature_check<B: BatchSummary>(
     builder: &Builder,
     candidate: &mut Candidate<B>,
 ) {
-    if candidate.proposal.is_sealed
+    if candidate.is_complete()
         && candidate.signatures == SignatureCheck::NotStarted
         && candidate.stage != Stage::Refused
-        && candidate.list_missing_batches().next().is_none()
         && builder.find_depth(&candidate.proposal).is_some()
     {
         candidate.signatures = SignatureCheck::Running;

@@ -86,7 +86,7 @@ fn failback_needs_readiness_and_waits_longer_after_each_short_term() {
         chain.run_ticks(10, |_, _| true);
         tick_count
     });
-    assert_eq!(failback_delays, [9, 17, 33]);
+    assert_eq!(failback_delays, [8, 16, 32]);
     chain.run_ticks(50, |_, _| true);
     count_ticks_until_progress(&mut chain, &[1]);
     chain.run_ticks(9, |_, _| true);

@@ -1,6 +1,9 @@
 //! Recovery times, in simulated time.
 
+use std::time::Duration;
+
 use rubicon_client::proto::PaymentStatus;
+use rubicon_network::simulated::LinkConditions;
 use rubicon_replica::SliceFault;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{ShardId, ShardSet, TICK_MS};
@@ -132,9 +135,9 @@ fn withheld_slices_execute_within_two_seconds_of_arriving() {
     }
 }
 
-/// The final checks rebuild every block without speculation, and compare the bytes.
+/// The final checks rebuild every block in one piece, and compare the bytes.
 #[test]
-fn speculated_blocks_survive_a_failover() {
+fn costly_blocks_survive_a_failover() {
     let parameters = ChainParameters {
         execution_rounds: 25,
         ..ChainParameters::default()
@@ -145,5 +148,64 @@ fn speculated_blocks_survive_a_failover() {
         cluster.start_fault(&[owner], Fault::Kill, 5_000);
         cluster.wait_for_blocks(6, 15_000).await;
         assert_ne!(cluster.get_owner(DESTINATION), owner);
+    });
+}
+
+#[test]
+fn shard_misses_one_tick_when_its_owner_loses_power() {
+    for offset_ms in [100, 300, 500, 590] {
+        run_scenario(offset_ms, create_tiny_parameters(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
+            cluster.runtime.sleep_until_ms(tick_ms + offset_ms).await;
+            cluster.start_fault(&[cluster.get_owner(SOURCE)], Fault::PowerLoss, 3_000);
+            let get_chain_time = || get_header(cluster, SOURCE).chain_time_ms;
+            let has_resumed = || get_chain_time() >= tick_ms + 2 * TICK_MS;
+            cluster
+                .wait_until("the shard resumes", 3_000, has_resumed)
+                .await;
+            assert_eq!(get_chain_time(), tick_ms + 2 * TICK_MS);
+            let resumed_at_ms = cluster.get_master_state().time_ms;
+            assert!(
+                resumed_at_ms < get_chain_time() + 150,
+                "offset_ms {offset_ms}"
+            );
+        });
+    }
+}
+
+#[test]
+fn wide_area_links_with_loss_keep_the_owners_and_the_cadence() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.fabric.set_conditions(LinkConditions {
+            latency: Duration::from_millis(90),
+            jitter: Duration::from_millis(5),
+            loss_percent: 1,
+        });
+        warm_up(cluster, Traffic::default()).await;
+        let height = cluster.get_height(SOURCE);
+        cluster.sleep_ms(50 * TICK_MS).await;
+        assert!(cluster.get_height(SOURCE) >= height + 47);
+        assert!(
+            cluster
+                .get_master_state()
+                .shards
+                .iter()
+                .all(|entry| entry.term == 0)
+        );
+    });
+}
+
+#[test]
+fn standby_that_cannot_reach_a_working_owner_does_not_replace_it() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let collators = cluster.chain.list_collators(SOURCE);
+        let partition = Fault::create_partition(vec![collators[1]]);
+        cluster
+            .inject_fault(&collators[..1], partition, 10_000)
+            .await;
+
+        assert_eq!(cluster.get_master_state().shards[SOURCE.index()].term, 0);
     });
 }

@@ -1,0 +1,8 @@
+//! The state machine's decisions, with scripted events.
+
+mod builds;
+mod fixture;
+mod owner;
+mod standby;
+mod sync;
+mod votes;

@@ -1,0 +1,144 @@
+//! When an owner flushes, announces the queue, seals and abandons.
+
+use std::sync::Arc;
+
+use rubicon_shard::{Event, FLUSH_OFFSETS_MS, Flush};
+use rubicon_types::TICK_MS;
+
+use crate::fixture::{OWNER, Replica, START_MS, TestBatch, create_header, create_tip};
+
+fn supply_batches(replica: &mut Replica, names: &[u8]) -> String {
+    replica.handle_event(Event::ExternalsTaken(Flush {
+        batches: names
+            .iter()
+            .map(|name| Arc::new(TestBatch(*name)))
+            .collect(),
+        declared_work: 0,
+        inbound_work_budget: u64::MAX,
+        binding_limit: "none",
+    }))
+}
+
+/// Runs flush `index` of the first tick; the last is at the tick.
+fn run_flush(replica: &mut Replica, index: usize, names: &[u8]) -> String {
+    let at_ms = FLUSH_OFFSETS_MS.get(index).copied().unwrap_or(TICK_MS);
+    assert_eq!(replica.advance_to(at_ms - 1), "");
+    assert_eq!(replica.advance_to(at_ms), "TakeExternals");
+    supply_batches(replica, names)
+}
+
+/// The `master_ref` and `leading_batch_count` that the owner sent last.
+fn get_announcement(replica: &Replica) -> Option<(u64, u16)> {
+    let queue = replica.sent_proposal.as_ref()?.queue?;
+    Some((queue.master_ref, queue.leading_batch_count))
+}
+
+#[test]
+fn queue_is_announced_once_its_slices_are_here_and_leaves_space_for_externals() {
+    let mut replica = Replica::start(OWNER);
+    assert_eq!(
+        run_flush(&mut replica, 0, &[1]),
+        "MulticastBatch, Build(start@0 1)"
+    );
+    assert_eq!(get_announcement(&replica), None);
+    replica.end_job();
+    replica.receive_segment();
+    assert_eq!(
+        run_flush(&mut replica, 1, &[]),
+        "SendProposal, Build(queue)"
+    );
+    replica.end_job();
+    assert_eq!(run_flush(&mut replica, 2, &[]), "");
+    assert_eq!(
+        run_flush(&mut replica, 3, &[2]),
+        "MulticastBatch, Build(2 finish)"
+    );
+    assert_eq!(get_announcement(&replica), Some((1, 1)));
+    let (sealed, limits) = (
+        replica.sent_proposal.unwrap(),
+        &replica.master.config.limits,
+    );
+    assert!(sealed.is_sealed);
+    assert_eq!(
+        sealed.queue.unwrap().work_budget,
+        limits.max_block_work - limits.max_external_work
+    );
+}
+
+#[test]
+fn queue_waits_for_a_straggling_shard_until_the_tick() {
+    let mut replica = Replica::start(OWNER);
+    replica.master.shards[1].header.chain_time_ms -= TICK_MS;
+    replica.finalize_in_master(&[], 1);
+    replica.receive_segment();
+    (0..3).for_each(|index| assert_eq!(run_flush(&mut replica, index, &[]), ""));
+    assert_eq!(
+        run_flush(&mut replica, 3, &[]),
+        "SendProposal, Build(start@0 queue finish)"
+    );
+}
+
+#[test]
+fn credits_that_arrive_after_the_announcement_still_run_in_the_block() {
+    let mut replica = Replica::start(OWNER);
+    replica.receive_segment();
+    assert_eq!(
+        run_flush(&mut replica, 0, &[1]),
+        "MulticastBatch, Build(start@0 1 queue)"
+    );
+    replica.end_job();
+    (1..3).for_each(|index| assert_eq!(run_flush(&mut replica, index, &[]), ""));
+    replica.finalize_in_master(&[], 1);
+    replica.receive_segment();
+    assert_eq!(
+        run_flush(&mut replica, 3, &[2]),
+        "MulticastBatch, Build(start@0 1 2 queue finish)"
+    );
+    assert_eq!(get_announcement(&replica), Some((2, 2)));
+}
+
+#[test]
+fn block_without_a_quorum_returns_its_batches_before_those_of_the_draft() {
+    let mut replica = Replica::start(OWNER);
+    assert_eq!(replica.resume_at(TICK_MS), "TakeExternals");
+    supply_batches(&mut replica, &[1, 2]);
+    replica.finish_block(2);
+    assert_eq!(replica.handle_event(Event::ExternalsReady), "TakeExternals");
+    assert_eq!(
+        supply_batches(&mut replica, &[3]),
+        "MulticastBatch, Build(start@1 3)"
+    );
+    assert_eq!(
+        replica.sent_proposal.as_ref().unwrap().parent_hash,
+        create_header(2).hash()
+    );
+    assert_eq!(
+        replica.resume_at(2 * TICK_MS),
+        "SendProposal",
+        "a resend, and no seal"
+    );
+    assert!(
+        replica
+            .advance_to(4 * TICK_MS)
+            .ends_with("ReturnExternals[1, 2, 3], TakeExternals")
+    );
+    supply_batches(&mut replica, &[1]);
+    let retry = replica.sent_proposal.unwrap();
+    assert_eq!(
+        (retry.height, retry.chain_time_ms),
+        (2, START_MS + 4 * TICK_MS)
+    );
+}
+
+#[test]
+fn draft_returns_its_batches_when_an_earlier_owners_block_takes_its_height() {
+    let mut replica = Replica::start(OWNER);
+    run_flush(&mut replica, 0, &[1]);
+    replica.end_job();
+    replica.finalize_in_master(&[0], 2);
+    assert_eq!(replica.list_final_block(2), "ApplyBlock[1]");
+    assert_eq!(
+        replica.handle_event(Event::StateReplaced(Some(create_tip(2)))),
+        "ReturnExternals[1]"
+    );
+}

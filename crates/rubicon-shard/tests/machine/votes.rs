@@ -1,0 +1,86 @@
+//! A validator votes only for a block that it has executed, verified and stored durably.
+
+use rubicon_shard::{Event, Proposal};
+use rubicon_types::{Hash, TICK_MS};
+
+use crate::fixture::{Replica, STANDBY, START_MS, VERIFIER, create_sealed};
+
+fn build_block(is_tick_reached: bool) -> Replica {
+    let mut replica = Replica::start(VERIFIER);
+    replica.advance_to(if is_tick_reached { TICK_MS } else { 0 });
+    replica.receive_proposal(create_sealed(&[], 0));
+    assert_eq!(replica.finish_block(2), "SyncLog");
+    replica
+}
+
+#[test]
+fn vote_waits_for_the_sync_the_signatures_and_the_tick() {
+    let id = create_sealed(&[], 0).id();
+    for first_index in 0..3 {
+        let mut replica = build_block(false);
+        let actions = [0, 1, 2].map(|index| match (first_index + index) % 3 {
+            0 => replica.handle_event(Event::LogSynced(id)),
+            1 => replica.handle_event(Event::SignaturesChecked(id, true)),
+            _ => replica.advance_to(TICK_MS),
+        });
+        assert_eq!(actions, ["", "", "SendVote"]);
+        assert_eq!(replica.receive_proposal(create_sealed(&[], 0)), "SendVote");
+    }
+}
+
+#[test]
+fn invalid_signature_prevents_the_vote() {
+    let (mut replica, id) = (build_block(true), create_sealed(&[], 0).id());
+    replica.handle_event(Event::SignaturesChecked(id, false));
+    assert_eq!(replica.handle_event(Event::LogSynced(id)), "");
+    assert_eq!(replica.receive_proposal(create_sealed(&[], 0)), "");
+}
+
+#[test]
+fn second_seal_for_one_tick_is_refused() {
+    let mut replica = build_block(true);
+    assert_eq!(replica.receive_proposal(create_sealed(&[1], 0)), "");
+    assert_eq!(replica.receive_batch(1), "");
+}
+
+#[test]
+fn invalid_proposals_are_not_built() {
+    let alterations: [fn(&mut Proposal); 8] = [
+        |proposal| proposal.chain_time_ms = START_MS - 4 * TICK_MS,
+        |proposal| proposal.chain_time_ms = START_MS + 4 * TICK_MS,
+        |proposal| proposal.chain_time_ms += 1,
+        |proposal| proposal.queue = None,
+        |proposal| proposal.queue.as_mut().unwrap().leading_batch_count = 1,
+        |proposal| proposal.batch_hashes = vec![Hash::ZERO; 1025],
+        |proposal| proposal.height = u64::MAX,
+        |proposal| proposal.parent_hash = Hash::ZERO,
+    ];
+    for alter in alterations {
+        let mut proposal = create_sealed(&[], 0);
+        alter(&mut proposal);
+        assert_eq!(Replica::start(VERIFIER).receive_proposal(proposal), "");
+    }
+}
+
+#[test]
+fn collator_is_obeyed_only_once_its_term_has_started() {
+    let mut replica = Replica::start(VERIFIER);
+    for term in [0, 1] {
+        let proposal = Proposal {
+            term,
+            ..create_sealed(&[], 0)
+        };
+        assert_eq!(
+            replica.handle_event(Event::ProposalReceived(STANDBY, proposal)),
+            ""
+        );
+    }
+    (
+        replica.master.shards[0].owner,
+        replica.master.shards[0].term,
+    ) = (1, 1);
+    assert_eq!(
+        replica.finalize_in_master(&[], 1),
+        "Build(start@0 queue finish), CheckSignatures"
+    );
+}
