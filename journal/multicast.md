@@ -53,3 +53,21 @@ verifiers. Relays with an open connection come first, so a dead one costs no tim
 ## Limits
 
 A Byzantine relay can acknowledge and not forward. Its group then pulls the data; it is not detected.
+
+## Relays and slice providers by latency
+
+The old rule avoided a relay only after a timeout of 60 ms plus twice the lane's mean latency, and a slice provider only after 150 ms.
+A machine just inside those limits kept delaying its whole group. Now each has a moving average of its own.
+
+| Choice of relay | Verdict |
+|---|---|
+| Always the fastest | Not built: all 64 owners would load the same few validators with 12 copies of every batch |
+| **At random among those within 20 ms of the group's median** | Chosen. It also replaces the list of suspects, since a timeout is one more sample |
+
+In the simulation, with 49 of 150 recipients behind a 55 ms link, a random choice delays a third of the deliveries by construction. The new rule
+delayed under 20% over the first 30 messages, which include one trial of each slow relay. Silent relays cost the same as before.
+
+A slice provider is kept while it answers within 30 ms. Comparing more than four was rejected without a measurement: with small committees a process
+has a different provider for each of 64 sources, and each trial opens a connection.
+
+Peer sockets ask for BBR, because CUBIC restarts slow start after every idle tick. The test machines already default to BBR, so the gain is unmeasured.

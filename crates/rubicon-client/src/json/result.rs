@@ -84,7 +84,7 @@ fn describe_status(result: &PaymentResult) -> &'static str {
         }
         PaymentStatus::Settled => "the debit is final, and every recipient took its amount",
         PaymentStatus::Bounced => {
-            "a recipient's account is closed, and its amount returns to the sender"
+            "a recipient's account is closed, or the amount is too small to open it; that amount returns to the sender"
         }
         PaymentStatus::Failed => "executed without moving the amounts",
         PaymentStatus::Expired => "expires_at_ms passed before the payment was executed",
