@@ -3,23 +3,22 @@
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
-use rubicon_ledger::PaymentsApplication;
+use rubicon_engine::{Application, ExternalOf, ExternalSummary};
 use rubicon_master::MasterState;
 use rubicon_replica::{FinalBlock, ReadError, ShardStatus};
+use rubicon_shard::mempool::{Chunk, ConnectionId, FullFlag, SessionId, SubmissionId};
+use rubicon_types::{Hash, TICK_MS};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
-    answers::Answers,
-    capacity::Phase,
-    check::Refusal,
-    follower::{
-        BlockRead, list_leaves, list_outcomes, read_block, summarize_block, summarize_status,
-    },
-    handle::{Lookup, PaymentQuery, Shared},
-    intake::Intake,
-    queue::{Chunk, FullFlag},
-    session::{AdmissionError, ConnectionId, Outbox, SessionId, Ticket},
-    window::{BlockSummary, OutcomeWindow, Resolution},
+    context::AdmissionContext,
+    dispatcher::ResultDispatcher,
+    error::AdmissionError,
+    follower::{BlockRead, list_leaves, read_block, summarize_block, summarize_status},
+    outcome_window::{BlockSummary, OutcomeWindow, Resolution},
+    pipeline::AdmissionPipeline,
+    refusal::Refusal,
+    session::ResultQueue,
 };
 
 /// The hash buckets of all shards' windows together, and the least for one shard.
@@ -30,105 +29,119 @@ const MAX_LAG_BLOCKS: u64 = 64;
 /// The outcomes that are handled before other tasks get the thread.
 const OUTCOMES_PER_STEP: usize = 8192;
 
-pub(crate) enum Command {
+/// What a status query is about.
+pub(crate) enum LookupKey {
+    Id(Hash),
+    /// An external, with its sender's `next_sequence` after `state_block`.
+    External {
+        summary: ExternalSummary,
+        state_block: BlockSummary,
+        next_sequence: Option<u64>,
+    },
+}
+
+/// The reply to a status query.
+pub(crate) struct Lookup {
+    pub resolution: Resolution,
+    pub is_pending: bool,
+    pub last_block: BlockSummary,
+}
+
+pub(crate) enum Command<X> {
     Open {
         connection: ConnectionId,
-        outbox: Arc<Outbox>,
+        result_queue: Arc<ResultQueue>,
         reply: oneshot::Sender<Result<(SessionId, FullFlag), AdmissionError>>,
     },
     Submit {
         session: SessionId,
-        chunk: Chunk,
-        refused: Vec<(Ticket, Refusal)>,
+        chunk: Chunk<X>,
+        refused: Vec<(SubmissionId, Refusal)>,
     },
     LookUp {
-        query: PaymentQuery,
-        state_block: BlockSummary,
-        next_sequence: Option<u64>,
+        key: LookupKey,
         reply: oneshot::Sender<Result<Lookup, AdmissionError>>,
     },
 }
 
-pub(crate) struct Actor {
-    shared: Arc<Shared>,
+pub(crate) struct Actor<A: Application> {
+    context: Arc<AdmissionContext<A>>,
     status_updates: watch::Receiver<ShardStatus>,
     status: ShardStatus,
     master_updates: watch::Receiver<Arc<MasterState>>,
     window: OutcomeWindow,
     /// The read of the block above the window. `None` until the replica has synced.
-    next_block: Option<BlockRead>,
-    backfill_block: Option<BlockRead>,
-    answers: Answers,
+    next_block: Option<BlockRead<A>>,
+    backfill_block: Option<BlockRead<A>>,
+    dispatcher: ResultDispatcher,
     /// Present while this collator owns the shard.
-    intake: Option<Intake>,
-    /// The next point of the flush schedule, while this collator owns the shard.
-    next_phase: Option<(u64, Phase)>,
+    pipeline: Option<AdmissionPipeline<A>>,
 }
 
-impl Actor {
-    pub fn new(shared: Arc<Shared>) -> Self {
+impl<A: Application> Actor<A> {
+    pub fn new(context: Arc<AdmissionContext<A>>) -> Self {
         Self {
-            status_updates: shared.shard.watch_status(),
+            status_updates: context.shard.watch_status(),
             status: ShardStatus::default(),
-            master_updates: shared.master.watch_state(),
+            master_updates: context.master.watch_state(),
             window: OutcomeWindow::new(0, 1, BlockSummary::default()),
             next_block: None,
             backfill_block: None,
-            answers: Answers::new(shared.shard.shard()),
-            intake: None,
-            next_phase: None,
-            shared,
+            dispatcher: ResultDispatcher::new(context.shard.shard()),
+            pipeline: None,
+
+            context,
         }
     }
 
-    pub async fn run(mut self, mut mailbox: mpsc::Receiver<Command>) {
-        let mut timer = None;
+    pub async fn run(mut self, mut mailbox: mpsc::Receiver<Command<ExternalOf<A>>>) {
+        let (mut timer, mut armed_timeout_ms) = (None, None);
         self.apply_status();
         loop {
-            if timer.is_none() {
-                timer = self
-                    .next_phase
-                    .map(|(at_ms, _)| self.shared.runtime.sleep_until_ms(at_ms));
+            let timeout_ms = (self.pipeline.as_mut())
+                .map(|pipeline| pipeline.poll_mempool(&mut self.dispatcher));
+            self.dispatcher.sessions.publish_results();
+            if std::mem::replace(&mut armed_timeout_ms, timeout_ms) != timeout_ms {
+                timer = timeout_ms.map(|at_ms| self.context.runtime.sleep_until_ms(at_ms));
             }
-            let checked = OptionFuture::from(self.intake.as_mut().map(Intake::receive_checked));
+            let checked = OptionFuture::from(
+                self.pipeline
+                    .as_mut()
+                    .map(AdmissionPipeline::receive_checked),
+            );
             tokio::select! {
                 biased;
                 Ok(()) = self.master_updates.changed() => self.apply_master_state(),
                 Ok(()) = self.status_updates.changed() => self.apply_status(),
-                Some(()) = OptionFuture::from(timer.as_mut()) => {
-                    timer = None;
-                    self.start_phase();
-                }
+                Some(()) = OptionFuture::from(timer.as_mut()) => self.handle_timeout(armed_timeout_ms.take()),
                 Some(block) = OptionFuture::from(self.next_block.as_mut()) => self.apply_next_block(block).await,
                 Some(Some(batch)) = checked => {
-                    if let Some(intake) = &mut self.intake {
-                        intake.commit_batch(batch, &self.window, &mut self.answers);
+                    if let Some(pipeline) = &mut self.pipeline {
+                        pipeline.commit_batch(batch, &self.window, &mut self.dispatcher);
                     }
                 }
                 Some(block) = OptionFuture::from(self.backfill_block.as_mut()) => self.apply_backfill_block(block),
                 Some(command) = mailbox.recv() => self.handle_command(command),
                 else => return,
             }
-            if let Some(intake) = &mut self.intake {
-                intake.dispatch_checks(&self.status);
-            }
-            self.answers.sessions.publish_results();
         }
     }
 
-    fn handle_command(&mut self, command: Command) {
+    fn handle_command(&mut self, command: Command<ExternalOf<A>>) {
         match command {
             Command::Open {
                 connection,
-                outbox,
+                result_queue,
                 reply,
             } => {
-                let _ = reply.send(match &mut self.intake {
-                    Some(intake) => Ok((
-                        self.answers.sessions.add_session(connection, outbox),
-                        intake.queue.get_full_flag(connection),
+                let _ = reply.send(match &mut self.pipeline {
+                    Some(pipeline) => Ok((
+                        self.dispatcher
+                            .sessions
+                            .add_session(connection, result_queue),
+                        pipeline.mempool.lock().0.get_full_flag(connection),
                     )),
-                    None => Err(AdmissionError::NotOwner(self.shared.shard.shard())),
+                    None => Err(AdmissionError::NotOwner(self.context.shard.shard())),
                 });
             }
             Command::Submit {
@@ -136,47 +149,47 @@ impl Actor {
                 chunk,
                 refused,
             } => {
-                if let Some(intake) = &mut self.intake
-                    && let Some(connection) = self.answers.sessions.get_connection(session)
+                if let Some(pipeline) = &mut self.pipeline
+                    && let Some(connection) = self.dispatcher.sessions.get_connection(session)
                 {
-                    intake.queue_chunk(connection, chunk, &mut self.answers);
-                    refused
-                        .into_iter()
-                        .for_each(|(ticket, refusal)| self.answers.refuse_payment(ticket, refusal));
+                    let (mut mempool, now) = pipeline.mempool.lock();
+                    mempool.push_chunk(now, connection, chunk);
+                    drop(mempool);
+                    refused.into_iter().for_each(|(submission, refusal)| {
+                        self.dispatcher.refuse_submission(submission, refusal)
+                    });
                 }
             }
-            Command::LookUp {
-                query,
-                state_block,
-                next_sequence,
-                reply,
-            } => {
-                let _ = reply.send(self.look_up_payment(&query, &state_block, next_sequence));
+            Command::LookUp { key, reply } => {
+                let _ = reply.send(self.look_up_payment(&key));
             }
         }
     }
 
-    fn look_up_payment(
-        &self,
-        query: &PaymentQuery,
-        state_block: &BlockSummary,
-        next_sequence: Option<u64>,
-    ) -> Result<Lookup, AdmissionError> {
+    fn look_up_payment(&self, key: &LookupKey) -> Result<Lookup, AdmissionError> {
         if !self.status.is_synced {
-            return Err(AdmissionError::NotSynced(self.shared.shard.shard()));
+            return Err(AdmissionError::NotSynced(self.context.shard.shard()));
         }
+        let (LookupKey::Id(id)
+        | LookupKey::External {
+            summary: ExternalSummary { id, .. },
+            ..
+        }) = key;
         let is_pending = self
-            .intake
+            .pipeline
             .as_ref()
-            .is_some_and(|intake| intake.pool.contains_payment(query.id()));
+            .is_some_and(|pipeline| pipeline.mempool.lock().0.contains_external(id));
         let is_loading = self.backfill_block.is_some()
             || self.window.last_block().height < self.status.final_height;
-        let resolution = match query {
-            PaymentQuery::Payment(payment) => {
-                self.window
-                    .resolve_payment(payment, state_block, next_sequence)
-            }
-            PaymentQuery::Id(id) => match self.window.find_execution(id) {
+        let resolution = match key {
+            LookupKey::External {
+                summary,
+                state_block,
+                next_sequence,
+            } => self
+                .window
+                .resolve_external(summary, state_block, *next_sequence),
+            LookupKey::Id(id) => match self.window.find_execution(id) {
                 Some(execution) => Resolution::Executed(execution),
                 None if is_loading && !is_pending => Resolution::Undecided,
                 None => Resolution::Open {
@@ -193,8 +206,8 @@ impl Actor {
 
     fn apply_master_state(&mut self) {
         let state = self.master_updates.borrow_and_update().clone();
-        if let Some(intake) = &mut self.intake {
-            intake.apply_master_state(&state);
+        if let Some(pipeline) = &mut self.pipeline {
+            pipeline.screen.apply_master_state(&state);
         }
     }
 
@@ -205,36 +218,48 @@ impl Actor {
         if self.status.is_synced && (self.next_block.is_none() || is_lagging) {
             self.restart_window();
         }
-        let term = self.status.owner_term.filter(|_| self.next_block.is_some());
-        if term != self.intake.as_ref().map(|intake| intake.term) {
+        let mempool = self
+            .context
+            .shard
+            .get_mempool()
+            .filter(|_| self.next_block.is_some());
+        if mempool.as_ref().map(Arc::as_ptr)
+            != self
+                .pipeline
+                .as_ref()
+                .map(|pipeline| Arc::as_ptr(&pipeline.mempool))
+        {
             self.end_term();
-            if let Some(term) = term {
-                let mut intake = Intake::new(self.shared.clone(), term);
-                intake.apply_master_state(&self.master_updates.borrow());
-                self.next_phase = Some(intake.schedule.find_next(self.shared.runtime.now_ms()));
-                self.intake = Some(intake);
-            }
+            self.pipeline =
+                mempool.map(|mempool| AdmissionPipeline::new(self.context.clone(), mempool));
+            self.apply_master_state();
+        }
+        if let Some(pipeline) = &mut self.pipeline {
+            pipeline.screen.is_storage_full = self.status.is_storage_full;
         }
     }
 
     /// Closes every session, so that no later payment can overtake one that the replica dropped.
     fn end_term(&mut self) {
-        self.intake = None;
-        self.next_phase = None;
-        self.answers
+        if let Some(pipeline) = self.pipeline.take() {
+            let (mut mempool, now) = pipeline.mempool.lock();
+            mempool.forget_submissions(now);
+        }
+
+        self.dispatcher
             .sessions
-            .close_all(AdmissionError::NotOwner(self.shared.shard.shard()));
+            .close_all(AdmissionError::NotOwner(self.context.shard.shard()));
     }
 
     /// Starts an empty window at the replica's final block. Pooled payments may be in the skipped
     /// blocks, so their clients have to resend.
     fn restart_window(&mut self) {
-        let Shared {
+        let AdmissionContext {
             runtime,
             shard,
             genesis,
             ..
-        } = &*self.shared;
+        } = &*self.context;
         let bucket_count = (TOTAL_WINDOW_BUCKETS / genesis.shards.len()).max(MIN_WINDOW_BUCKETS);
         self.window = OutcomeWindow::new(
             runtime.random_u64(),
@@ -249,85 +274,78 @@ impl Actor {
     fn continue_backfill(&mut self) {
         let height = self.window.get_backfill_height();
         self.backfill_block =
-            height.map(|height| read_block(&self.shared.runtime, &self.shared.shard, height));
+            height.map(|height| read_block(&self.context.runtime, &self.context.shard, height));
     }
 
-    fn apply_backfill_block(
-        &mut self,
-        block: Result<Arc<FinalBlock<PaymentsApplication>>, ReadError>,
-    ) {
+    fn apply_backfill_block(&mut self, block: Result<Arc<FinalBlock<A>>, ReadError>) {
         match block {
             Ok(block) => self
                 .window
-                .insert_block(summarize_block(&block), list_leaves(&block)),
+                .insert_block::<A>(summarize_block(&block), list_leaves(&block)),
             // Stopping here would answer the block's payments as pruned.
             Err(ReadError::Unavailable) => {}
             Err(error) => {
                 let height = self.window.get_backfill_height();
-                tracing::info!(shard = %self.shared.shard.shard(), height, %error, "the outcome window starts above an unreadable block");
+                tracing::info!(shard = %self.context.shard.shard(), height, %error, "the outcome window starts above an unreadable block");
                 self.window.stop_backfill();
             }
         }
         self.continue_backfill();
     }
 
-    async fn apply_next_block(
-        &mut self,
-        block: Result<Arc<FinalBlock<PaymentsApplication>>, ReadError>,
-    ) {
+    async fn apply_next_block(&mut self, block: Result<Arc<FinalBlock<A>>, ReadError>) {
         let height = self.window.last_block().height + 1;
         let block = match block {
             Ok(block) => block,
             Err(error) => {
-                tracing::warn!(shard = %self.shared.shard.shard(), height, %error, "restarting the outcome window above an unreadable block");
+                tracing::warn!(shard = %self.context.shard.shard(), height, %error, "restarting the outcome window above an unreadable block");
                 self.next_block = None;
                 return self.apply_status();
             }
         };
         self.next_block = Some(read_block(
-            &self.shared.runtime,
-            &self.shared.shard,
+            &self.context.runtime,
+            &self.context.shard,
             height + 1,
         ));
         self.window
-            .insert_block(summarize_block(&block), list_leaves(&block));
-        let Some(intake) = &mut self.intake else {
+            .insert_block::<A>(summarize_block(&block), list_leaves(&block));
+        let Some(pipeline) = &mut self.pipeline else {
             return;
         };
-        for (index, (payment, outcome)) in list_outcomes(&block).enumerate() {
-            intake.apply_outcome(index, payment, outcome, &self.window, &mut self.answers);
-            if (index + 1).is_multiple_of(OUTCOMES_PER_STEP) {
+        let mut outcomes =
+            std::iter::zip(&block.block.externals, &block.block.outcomes).enumerate();
+        while outcomes.len() > 0 {
+            let step = outcomes.by_ref().take(OUTCOMES_PER_STEP);
+            for external in pipeline.apply_outcomes(step, &self.window, &mut self.dispatcher) {
+                pipeline.update_balance(external).await;
+            }
+            if outcomes.len() > 0 {
                 tokio::task::yield_now().await;
             }
         }
-        intake.dispatch_rechecks();
+        pipeline.dispatch_rechecks();
     }
 
-    fn start_phase(&mut self) {
-        let (Some(intake), Some((scheduled_ms, phase))) = (&mut self.intake, self.next_phase)
-        else {
-            return;
-        };
-        self.answers.sessions.remove_closed();
-        intake.start_phase(scheduled_ms, phase, &self.status, &mut self.answers);
-        // A late timer skips flushes, but not the end of the interval.
-        let now_ms = self.shared.runtime.now_ms();
-        let after_ms = match phase {
-            Phase::Tick => now_ms,
-            _ => now_ms.min(scheduled_ms.next_multiple_of(rubicon_types::TICK_MS) - 1),
-        };
-        self.next_phase = Some(intake.schedule.find_next(after_ms));
-        if phase == Phase::Tick {
+    fn handle_timeout(&mut self, timeout_ms: Option<u64>) {
+        self.dispatcher.sessions.remove_closed();
+        self.pipeline
+            .iter_mut()
+            .for_each(AdmissionPipeline::dispatch_rechecks);
+        if timeout_ms.is_some_and(|at_ms| at_ms.is_multiple_of(TICK_MS)) {
             self.report_metrics();
         }
     }
 
     fn report_metrics(&mut self) {
-        let labels = [("shard", self.shared.shard.shard().to_string())];
+        self.pipeline
+            .iter()
+            .for_each(AdmissionPipeline::report_metrics);
+        let labels = [("shard", self.context.shard.shard().to_string())];
         metrics::gauge!("rubicon_admission_sessions", &labels)
-            .set(self.answers.sessions.session_count() as f64);
+            .set(self.dispatcher.sessions.session_count() as f64);
         metrics::gauge!("rubicon_admission_window_payments", &labels)
             .set(self.window.payment_count() as f64);
-        self.answers.report_metrics();
+        self.dispatcher.report_metrics();
     }
 }

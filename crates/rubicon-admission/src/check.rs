@@ -1,130 +1,65 @@
 //! The checks of a batch that run outside the actor: the senders' final state, then signatures.
 
-use rubicon_api::proto::Reason;
-use rubicon_ledger::{PaymentsApplication, PaymentsState, SignedPayment, verify_payments};
+use std::sync::Arc;
+
+use rubicon_engine::{Application, Debit, ExternalOf, SenderStatus, ShardState};
 use rubicon_replica::ShardHandle;
-use rubicon_runtime::{Priority, Runtime};
-use rubicon_types::TICK_MS;
+use rubicon_shard::{
+    mempool::{Batching, Candidate},
+    window::SIGNATURE_WORK,
+};
 
 use crate::{
-    session::{ConnectionId, Ticket},
-    window::BlockSummary,
+    context::AdmissionContext,
+    outcome_window::BlockSummary,
+    refusal::{BAD_SIGNATURE, Refusal, UNFUNDED},
 };
 
 /// The size of the batches into which a failed batch is split, before single checks.
-const SMALL_BATCH_PAYMENTS: usize = 16;
+const SMALL_BATCH_COUNT: usize = 16;
 
-pub(crate) const OVERLOADED: Refusal = Refusal::new(Reason::Overloaded, 2 * TICK_MS);
-pub(crate) const UNFUNDED: Refusal = Refusal::new(Reason::InsufficientFunds, 2 * TICK_MS);
-
-/// A non-final refusal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Refusal {
-    pub reason: Reason,
-    pub retry_after_ms: u32,
-}
-
-impl Refusal {
-    pub const fn new(reason: Reason, retry_after_ms: u64) -> Self {
-        Self {
-            reason,
-            retry_after_ms: retry_after_ms as u32,
-        }
-    }
-}
-
-/// How a connection's signatures are checked. A batch gives one verdict, so forged signatures are
-/// kept out of other connections' batches.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Batching {
-    Shared,
-    Small,
-    Single,
-}
-
-impl Batching {
-    /// The cheapest choice for a connection with this share of bad signatures.
-    pub fn select(bad_share: f32) -> Self {
-        match bad_share {
-            ..0.0004 => Self::Shared,
-            ..0.025 => Self::Small,
-            _ => Self::Single,
-        }
-    }
-
-    /// The approximate CPU time per payment, in units of one signature in a shared batch.
-    pub fn get_cost(self) -> usize {
-        match self {
-            Self::Shared => 1,
-            Self::Small => 3,
-            Self::Single => 4,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SignatureState {
-    Unchecked(Batching),
-    Valid,
-    Invalid,
-}
-
-/// A well-formed payment of this shard on its way to the pool.
-pub(crate) struct Candidate {
-    pub payment: SignedPayment,
-    pub ticket: Ticket,
-    /// The connection whose share it uses. Before it is queued, 0 means that of its session.
-    pub connection: ConnectionId,
-    pub work: u64,
-    /// When the actor received it, on the monotonic clock.
-    pub arrived_us: u64,
-    /// The answer, unless final blocks decide the payment.
+/// A candidate, and what is known about it so far.
+pub(crate) struct Check<X> {
+    pub candidate: Candidate<X>,
+    pub debit: Debit,
+    /// The answer, unless final blocks decide the external.
     pub refusal: Option<Refusal>,
-    /// The sender's next sequence number in the final state; `None` if it does not exist.
-    pub next_sequence: Option<u64>,
-    /// The sender's balance in that state.
-    pub balance: u64,
-    /// The payment skips no sequence number below this one, even if it allows gaps.
-    pub min_next_sequence: u64,
-    pub signature: SignatureState,
+    /// The sender in the final state; `None` if it does not exist.
+    pub sender: Option<SenderStatus>,
+    /// `None` until the signature has been checked.
+    pub is_signature_valid: Option<bool>,
 }
 
-impl Candidate {
-    pub fn new(payment: SignedPayment, ticket: Ticket, work: u64) -> Self {
+impl<X> Check<X> {
+    pub fn new(candidate: Candidate<X>, refusal: Option<Refusal>) -> Self {
         Self {
-            payment,
-            ticket,
-            work,
-            connection: 0,
-            arrived_us: 0,
-            refusal: None,
-            next_sequence: None,
-            balance: 0,
-            min_next_sequence: 0,
-            signature: SignatureState::Unchecked(Batching::Shared),
+            candidate,
+            debit: Debit::default(),
+            refusal,
+            sender: None,
+            is_signature_valid: None,
         }
     }
 
-    /// Whether it may enter the pool or get an earlier copy's result, which a forged copy must not.
+    /// Whether it may be accepted or get an earlier copy's result, which a forged copy must not.
     fn needs_signature(&self) -> bool {
-        matches!(self.signature, SignatureState::Unchecked(_))
-            && self
-                .next_sequence
-                .is_some_and(|next| self.refusal.is_none() || self.payment.sequence() < next)
+        self.is_signature_valid.is_none()
+            && self.sender.is_some_and(|sender| {
+                self.refusal.is_none() || self.candidate.summary.sequence < sender.next_sequence
+            })
     }
 }
 
-/// Candidates with `next_sequence`, `balance` and `signature` filled in.
-pub(crate) struct CheckedBatch {
+pub(crate) struct CheckedBatch<X> {
     /// The final block whose state was read. `None` if the replica has no state.
     pub state_block: Option<BlockSummary>,
-    pub candidates: Vec<Candidate>,
+    pub checks: Vec<Check<X>>,
 }
 
 /// Passes the locked state to `read_accounts`, and returns the height and time of its final block.
-pub(crate) async fn read_final_state(
-    shard: &ShardHandle<PaymentsApplication>,
-    read_accounts: impl FnOnce(&PaymentsState),
+pub(crate) async fn read_final_state<A: Application>(
+    shard: &ShardHandle<A>,
+    read_accounts: impl FnOnce(&ShardState<A::Executor>),
 ) -> Option<BlockSummary> {
     let state = shard.lock_state().await?;
     read_accounts(&state);
@@ -136,102 +71,108 @@ pub(crate) async fn read_final_state(
     })
 }
 
-/// A sender with less than `min_fee` is refused here, which spares the signature check.
-pub(crate) async fn check_batch(
-    runtime: Runtime,
-    shard: ShardHandle<PaymentsApplication>,
-    min_fee: u64,
-    mut candidates: Vec<Candidate>,
-) -> CheckedBatch {
-    let read_senders = |state: &PaymentsState| {
-        for candidate in &mut candidates {
-            let account = state.get_final_account(&candidate.payment.sender());
-            candidate.next_sequence = account.map(|account| account.next_sequence);
-            candidate.balance = account.map_or(0, |account| account.balance);
-            if account.is_some() && candidate.balance < min_fee {
-                candidate.refusal.get_or_insert(UNFUNDED);
-            }
+/// A sender that cannot pay the fee is refused here, which spares the signature check.
+pub(crate) async fn check_batch<A: Application>(
+    context: Arc<AdmissionContext<A>>,
+    mut checks: Vec<Check<ExternalOf<A>>>,
+) -> CheckedBatch<ExternalOf<A>> {
+    let read_senders = |state: &ShardState<A::Executor>| {
+        for Check {
+            candidate, sender, ..
+        } in &mut checks
+        {
+            let account = state.get_final_account(&candidate.summary.sender);
+            *sender = account.map(|account| A::read_sender(account, &candidate.external));
         }
     };
-    let state_block = read_final_state(&shard, read_senders).await;
-    if candidates.iter().any(Candidate::needs_signature) {
-        let work = move || {
-            check_signatures(&mut candidates);
-            candidates
+    let state_block = read_final_state(&context.shard, read_senders).await;
+    for check in &mut checks {
+        check.debit = A::compute_debit(context.shard.executor(), &check.candidate.external);
+        check.refusal = check.refusal.or(match check.sender {
+            Some(sender) if !sender.is_authorized => Some(BAD_SIGNATURE),
+            Some(sender) if sender.balance < check.debit.fee => Some(UNFUNDED),
+            _ => None,
+        });
+    }
+    let signature_count = checks
+        .iter()
+        .filter(|check| check.needs_signature())
+        .count();
+    if signature_count > 0 {
+        let job = move || {
+            check_signatures::<A>(&mut checks);
+            (checks, signature_count as u64 * SIGNATURE_WORK)
         };
-        candidates = runtime.compute(Priority::Background, work).await;
+        checks = context.shard.compute_in_background(job).await;
     }
     CheckedBatch {
         state_block,
-        candidates,
+        checks,
     }
 }
 
 /// A signature is in at most three checks: a shared batch, a small batch, and alone.
-fn check_signatures(candidates: &mut [Candidate]) {
+fn check_signatures<A: Application>(checks: &mut [Check<ExternalOf<A>>]) {
     let steps = [
-        (
-            Batching::Shared,
-            usize::MAX,
-            SignatureState::Unchecked(Batching::Small),
-        ),
-        (
-            Batching::Small,
-            SMALL_BATCH_PAYMENTS,
-            SignatureState::Unchecked(Batching::Single),
-        ),
-        (Batching::Single, 1, SignatureState::Invalid),
+        (Batching::Shared, usize::MAX, Batching::Small),
+        (Batching::Small, SMALL_BATCH_COUNT, Batching::Single),
+        (Batching::Single, 1, Batching::Single),
     ];
-    for (batching, batch_size, on_failure) in steps {
-        let mut selected: Vec<&mut Candidate> = candidates
-            .iter_mut()
-            .filter(|candidate| {
-                candidate.signature == SignatureState::Unchecked(batching)
-                    && candidate.needs_signature()
-            })
+    for (batching, batch_size, next_batching) in steps {
+        let mut selected: Vec<_> = (checks.iter_mut())
+            .filter(|check| check.candidate.batching == batching && check.needs_signature())
             .collect();
         for batch in selected.chunks_mut(batch_size) {
-            let state = match verify_payments(batch.iter().map(|candidate| &candidate.payment)) {
-                true => SignatureState::Valid,
-                false if batch.len() == 1 => SignatureState::Invalid,
-                false => on_failure,
-            };
-            batch
-                .iter_mut()
-                .for_each(|candidate| candidate.signature = state);
+            let is_valid = A::verify_signatures_at_admission(
+                batch.iter().map(|check| &check.candidate.external),
+            );
+            let verdict = (is_valid || batch.len() == 1).then_some(is_valid);
+            for check in batch {
+                (check.is_signature_valid, check.candidate.batching) = (verdict, next_batching);
+            }
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rubicon_ledger::PaymentsApplication;
+    use rubicon_shard::{mempool::SubmissionId, window::Size};
+
     use super::*;
-    use crate::test_payments::{create_candidate, create_payment, sign_content};
+    use crate::test_payments::{create_payment, sign_content, summarize_payment};
 
     #[test]
     fn isolates_exactly_the_forged_signatures() {
         let is_forged = |index: u64| index % 67 == 5 || (128..160).contains(&index);
         for batching in [Batching::Shared, Batching::Small, Batching::Single] {
-            let create = |index| {
+            let create_check = |index| {
                 let signer = if is_forged(index) { 2 } else { 1 };
                 let payment = sign_content(signer, &create_payment(1, index).to_content());
-                let signature = SignatureState::Unchecked(batching);
-                Candidate {
-                    next_sequence: Some(0),
-                    signature,
-                    ..create_candidate(payment, 0, index)
+                let (summary, submission) = (
+                    summarize_payment(&payment),
+                    SubmissionId { session: 0, index },
+                );
+                let candidate = Candidate {
+                    batching,
+                    ..Candidate::new(payment, summary, Size::default(), submission)
+                };
+                let sender = Some(SenderStatus {
+                    next_sequence: 0,
+                    balance: 0,
+                    is_authorized: true,
+                });
+                Check {
+                    sender,
+                    ..Check::new(candidate, None)
                 }
             };
-            let mut candidates: Vec<Candidate> = (0..200).map(create).collect();
-            check_signatures(&mut candidates);
-            for (index, candidate) in (0..).zip(&candidates) {
-                let expected = if is_forged(index) {
-                    SignatureState::Invalid
-                } else {
-                    SignatureState::Valid
-                };
+            let mut checks: Vec<_> = (0..200).map(create_check).collect();
+            check_signatures::<PaymentsApplication>(&mut checks);
+            for (index, check) in (0..).zip(&checks) {
                 assert_eq!(
-                    candidate.signature, expected,
+                    check.is_signature_valid,
+                    Some(!is_forged(index)),
                     "payment {index} under {batching:?}"
                 );
             }

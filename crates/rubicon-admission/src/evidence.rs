@@ -10,20 +10,23 @@ use futures::{FutureExt, future::join_all};
 use rubicon_api::evidence::{
     AccountEntry, AccountEvidence, Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence,
 };
-use rubicon_ledger::{PaymentsApplication, PaymentsState, SignedPayment};
+use rubicon_api::proto::PaymentResult;
+use rubicon_engine::{Application, Executor, ExternalOf, ExternalSummary, ShardState};
 use rubicon_master::MasterState;
 use rubicon_replica::{FinalBlock, ReadError};
 use rubicon_runtime::Priority;
 use rubicon_types::{
-    Address, BounceList, CreditSet, Header, ProcessingPosition, SearchStep, SettlementSearch,
-    ShardId,
+    AccountState, Address, BounceList, CreditSet, Header, ProcessingPosition, SearchStep,
+    SettlementSearch, encode,
 };
 
 use crate::{
-    Admission, AdmissionError,
+    error::{AdmissionError, EvidenceError},
+    evidence_request::{EvidenceRequest, LeafSelection},
     follower::spawn_with_result,
-    outcome_cache::{LeafSelection, ProvableBlock},
-    window::{Resolution, WINDOW_BLOCKS},
+    handle::{Admission, PaymentQuery},
+    outcome_cache::ProvableBlock,
+    outcome_window::{Resolution, WINDOW_BLOCKS},
 };
 
 /// The limit on waiting for a master block, for the master chain's height, and for the replica.
@@ -36,48 +39,6 @@ const MAX_RECENT_AGE: u64 = 8;
 const MAX_EVIDENCE_BYTES: usize = 3 << 20;
 /// The accounts that one response proves while it holds the state's lock.
 const MAX_PROVED_ACCOUNTS: usize = 1024;
-
-/// Evidence cannot be served.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum EvidenceError {
-    /// The credits have not all been executed.
-    #[error("shard {0} has not executed all of these credits")]
-    Incomplete(ShardId),
-    /// The blocks are too old for a collator.
-    #[error("this collator no longer serves these blocks of shard {0}; ask an indexer")]
-    Pruned(ShardId),
-    /// Another server, or a later request, may succeed.
-    #[error("{0}")]
-    Unavailable(String),
-}
-
-/// What proves some results.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct EvidenceRequest {
-    /// By height.
-    leaves: BTreeMap<u64, LeafSelection>,
-    accounts: BTreeSet<Address>,
-}
-
-impl EvidenceRequest {
-    /// Adds what proves that `payment` has `resolution`.
-    pub(crate) fn add_resolution(&mut self, payment: &SignedPayment, resolution: Resolution) {
-        match resolution {
-            Resolution::Executed(execution) => {
-                let selection = self.leaves.entry(execution.block.height).or_default();
-                selection.indexes.push(execution.index as u32);
-            }
-            Resolution::Displaced(block, _) => {
-                let selection = self.leaves.entry(block.height).or_default();
-                selection
-                    .sequences
-                    .push((payment.sender(), payment.sequence()));
-            }
-            Resolution::Expired => drop(self.accounts.insert(payment.sender())),
-            Resolution::Open { .. } | Resolution::Pruned | Resolution::Undecided => {}
-        }
-    }
-}
 
 /// What is left of [`MAX_EVIDENCE_BYTES`].
 struct ByteBudget(usize);
@@ -92,7 +53,34 @@ impl ByteBudget {
     }
 }
 
-impl Admission {
+impl<A: Application> Admission<A> {
+    /// Like [`get_status`](Self::get_status), with the evidence of a final status.
+    pub async fn prove_status(
+        &self,
+        query: &PaymentQuery<ExternalOf<A>>,
+    ) -> Result<PaymentResult, EvidenceError> {
+        let lookup = self.look_up_payment(query).await?;
+        let result = self.describe_lookup(query, &lookup);
+        let evidence = match (query, lookup.resolution) {
+            (_, Resolution::Open { .. } | Resolution::Pruned) => return Ok(result),
+            (PaymentQuery::Payment(payment), resolution) => {
+                self.prove_resolution(payment, resolution).await?
+            }
+            (PaymentQuery::Id(_), Resolution::Executed(execution)) => {
+                let source = self.read_block(execution.block.height).await?;
+                let payment = &source.block.externals[execution.index];
+                let mut evidence = self.prove_resolution(payment, lookup.resolution).await?;
+                evidence.payment = payment.as_ref().to_vec();
+                evidence
+            }
+            (PaymentQuery::Id(_), _) => return Ok(result),
+        };
+        Ok(PaymentResult {
+            evidence: encode(&evidence).into(),
+            ..result
+        })
+    }
+
     /// Builds the evidence for a stream's results. It leaves out what is unavailable, too large or
     /// slow to read; the client gets that through [`prove_status`](Self::prove_status).
     pub async fn prove_results(&self, request: EvidenceRequest) -> Evidence {
@@ -102,7 +90,7 @@ impl Admission {
             let proof = self.prove_outcomes(height, selection);
             match height + MAX_RECENT_AGE >= newest_height {
                 true => recent.push(proof),
-                false => older.push(self.0.runtime.timeout(OLD_BLOCK_TIMEOUT, proof)),
+                false => older.push(self.context.runtime.timeout(OLD_BLOCK_TIMEOUT, proof)),
             }
         }
         let (recent, older) = futures::join!(join_all(recent), join_all(older));
@@ -126,13 +114,13 @@ impl Admission {
     }
 
     /// Builds the evidence that `payment` has `resolution`.
-    pub(crate) async fn prove_resolution(
+    async fn prove_resolution(
         &self,
-        payment: &SignedPayment,
+        payment: &ExternalOf<A>,
         resolution: Resolution,
     ) -> Result<Evidence, EvidenceError> {
         let (mut request, mut evidence) = (EvidenceRequest::default(), Evidence::default());
-        request.add_resolution(payment, resolution);
+        request.add_resolution(&ExternalSummary::new::<A>(payment), resolution);
         for (height, selection) in request.leaves {
             // No leaf of protocol version 1 names a sequence number.
             let proof = self.prove_outcomes(height, selection).await?;
@@ -156,7 +144,8 @@ impl Admission {
         &self,
         address: Address,
     ) -> Result<AccountEvidence, EvidenceError> {
-        self.wait_for_replica(self.0.master.refresh_state()).await?;
+        self.wait_for_replica(self.context.master.refresh_state())
+            .await?;
         self.prove_accounts([address].into(), ByteBudget(usize::MAX))
             .await
     }
@@ -166,9 +155,9 @@ impl Admission {
         &self,
         credits: CreditSet,
     ) -> Result<SettlementEvidence, EvidenceError> {
-        self.wait_for_replica(async { self.0.master.get_state() })
+        self.wait_for_replica(async { self.context.master.get_state() })
             .await?;
-        let (shard, newest_height) = (self.0.shard.shard(), self.get_final_height());
+        let (shard, newest_height) = (self.context.shard.shard(), self.get_final_height());
         // A credit runs after its debit, so this covers the windows of the senders' shards.
         let lowest_height = newest_height.saturating_sub(2 * WINDOW_BLOCKS);
         let mut search = SettlementSearch::new(credits.clone(), lowest_height, newest_height);
@@ -176,7 +165,7 @@ impl Admission {
         let proof = loop {
             let step = match search.next_height() {
                 0 => search.add_block(
-                    &self.0.genesis.get_header(shard),
+                    &self.context.genesis.get_header(shard),
                     &ProcessingPosition::default(),
                     &BounceList::default(),
                 ),
@@ -212,7 +201,10 @@ impl Admission {
         &self,
         read_master: impl Future<Output = Arc<MasterState>>,
     ) -> Result<(), EvidenceError> {
-        let (shard, mut statuses) = (self.0.shard.shard(), self.0.shard.watch_status());
+        let (shard, mut statuses) = (
+            self.context.shard.shard(),
+            self.context.shard.watch_status(),
+        );
         let catch_up = async {
             let height = read_master.await.shards[shard.index()].header.height;
             statuses
@@ -221,7 +213,7 @@ impl Admission {
                 .ok()
                 .map(drop)
         };
-        self.0
+        self.context
             .runtime
             .timeout(READ_TIMEOUT, catch_up)
             .await
@@ -234,19 +226,18 @@ impl Admission {
         &self,
         height: u64,
         selection: LeafSelection,
-    ) -> impl Future<Output = Result<OutcomeEvidence, EvidenceError>> + use<> {
+    ) -> impl Future<Output = Result<OutcomeEvidence, EvidenceError>> + use<A> {
         let start_load = || {
             spawn_with_result(
-                &self.0.runtime,
+                &self.context.runtime,
                 "admission_prove",
                 self.clone().load_block(height),
             )
         };
-        let load =
-            self.0
-                .outcome_cache
-                .lock()
-                .get_block(height, self.get_final_height(), start_load);
+        let load = self
+            .outcome_cache
+            .lock()
+            .get_block(height, self.get_final_height(), start_load);
         load.map(|block| Ok(block?.prove_leaves(selection)))
     }
 
@@ -256,7 +247,11 @@ impl Admission {
             .prove_header(&source.block.header, source.finality.master_height)
             .await?;
         let build_tree = move || Arc::new(ProvableBlock::new(evidence, &source.block));
-        Ok(self.0.runtime.compute(Priority::Critical, build_tree).await)
+        Ok(self
+            .context
+            .runtime
+            .compute(Priority::Critical, build_tree)
+            .await)
     }
 
     /// Proves the first of `addresses` that fit `budget`, in the newest final state.
@@ -265,7 +260,7 @@ impl Admission {
         addresses: BTreeSet<Address>,
         mut budget: ByteBudget,
     ) -> Result<AccountEvidence, EvidenceError> {
-        let read_accounts = |state: &PaymentsState, master_height| {
+        let read_accounts = |state: &ShardState<A::Executor>, master_height| {
             let entries = addresses
                 .into_iter()
                 .take(MAX_PROVED_ACCOUNTS)
@@ -276,7 +271,7 @@ impl Admission {
             (accounts, state.final_header().clone(), master_height)
         };
         let (accounts, header, master_height) = self
-            .0
+            .context
             .shard
             .read_state(read_accounts)
             .await
@@ -293,7 +288,11 @@ impl Admission {
         header: &Header,
         master_height: u64,
     ) -> Result<HeaderEvidence, EvidenceError> {
-        let master = self.0.master.fetch_block(master_height, READ_TIMEOUT).await;
+        let master = self
+            .context
+            .master
+            .fetch_block(master_height, READ_TIMEOUT)
+            .await;
         master
             .and_then(|master| HeaderEvidence::prove(&master, header))
             .ok_or_else(|| {
@@ -303,12 +302,9 @@ impl Admission {
             })
     }
 
-    pub(crate) async fn read_block(
-        &self,
-        height: u64,
-    ) -> Result<Arc<FinalBlock<PaymentsApplication>>, EvidenceError> {
-        let shard = self.0.shard.shard();
-        self.0
+    async fn read_block(&self, height: u64) -> Result<Arc<FinalBlock<A>>, EvidenceError> {
+        let shard = self.context.shard.shard();
+        self.context
             .shard
             .read_final_block(height)
             .await
@@ -321,26 +317,24 @@ impl Admission {
     }
 
     fn get_final_height(&self) -> u64 {
-        self.0.shard.watch_status().borrow().final_height
+        self.context.shard.watch_status().borrow().final_height
     }
 
     fn describe_lag(&self) -> EvidenceError {
-        AdmissionError::NotSynced(self.0.shard.shard()).into()
+        AdmissionError::NotSynced(self.context.shard.shard()).into()
     }
 }
 
-impl From<AdmissionError> for EvidenceError {
-    fn from(error: AdmissionError) -> Self {
-        Self::Unavailable(error.to_string())
-    }
-}
-
-fn prove_entry(state: &PaymentsState, address: &Address) -> AccountEntry {
+fn prove_entry<E: Executor>(state: &ShardState<E>, address: &Address) -> AccountEntry {
     match state
         .get_final_account(address)
         .zip(state.prove_final_account(address))
     {
-        Some((account, proof)) => AccountEntry::Present(account.to_bytes(), proof),
+        Some((account, proof)) => {
+            let mut bytes = Vec::new();
+            account.write_to(&mut bytes);
+            AccountEntry::Present(bytes, proof)
+        }
         None => AccountEntry::Absent(state.prove_final_absence(address)),
     }
 }

@@ -3,19 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use rubicon_ledger::{Outcome, PaymentsApplication, SignedPayment};
+use rubicon_engine::{Application, ExternalOf};
 use rubicon_replica::{FinalBlock, ReadError, ShardHandle, ShardStatus};
 use rubicon_runtime::Runtime;
 use rubicon_types::OutcomeLeaf;
 use tokio::sync::oneshot;
 
-use crate::window::BlockSummary;
+use crate::outcome_window::BlockSummary;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const ATTEMPT_COUNT: usize = 3;
 
-pub(crate) type BlockRead =
-    BoxFuture<'static, Result<Arc<FinalBlock<PaymentsApplication>>, ReadError>>;
+pub(crate) type BlockRead<A> = BoxFuture<'static, Result<Arc<FinalBlock<A>>, ReadError>>;
 
 /// Runs `future` in its own task, so that no lock that it takes waits for the actor to poll it.
 pub(crate) fn spawn_with_result<T: Send + 'static>(
@@ -36,11 +35,11 @@ pub(crate) fn spawn_with_result<T: Send + 'static>(
 }
 
 /// Reads the block at `height` once it is final, with a few retries.
-pub(crate) fn read_block(
+pub(crate) fn read_block<A: Application>(
     runtime: &Runtime,
-    shard: &ShardHandle<PaymentsApplication>,
+    shard: &ShardHandle<A>,
     height: u64,
-) -> BlockRead {
+) -> BlockRead<A> {
     let (timer, shard) = (runtime.clone(), shard.clone());
     spawn_with_result(runtime, "admission_read", async move {
         for _ in 1..ATTEMPT_COUNT {
@@ -53,7 +52,7 @@ pub(crate) fn read_block(
     })
 }
 
-pub(crate) fn summarize_block(source: &FinalBlock<PaymentsApplication>) -> BlockSummary {
+pub(crate) fn summarize_block<A: Application>(source: &FinalBlock<A>) -> BlockSummary {
     let header = &source.block.header;
     BlockSummary {
         height: header.height,
@@ -70,18 +69,9 @@ pub(crate) fn summarize_status(status: &ShardStatus) -> BlockSummary {
     }
 }
 
-pub(crate) fn list_leaves(
-    source: &FinalBlock<PaymentsApplication>,
-) -> impl ExactSizeIterator<Item = (&SignedPayment, OutcomeLeaf)> {
+pub(crate) fn list_leaves<A: Application>(
+    source: &FinalBlock<A>,
+) -> impl ExactSizeIterator<Item = (&ExternalOf<A>, OutcomeLeaf)> {
     let externals = source.block.externals.iter().enumerate();
     externals.map(|(index, payment)| (payment, source.block.get_outcome_leaf(index)))
-}
-
-pub(crate) fn list_outcomes(
-    source: &FinalBlock<PaymentsApplication>,
-) -> impl ExactSizeIterator<Item = (&SignedPayment, Outcome)> {
-    let outcomes = source.block.outcomes.iter().map(|code| {
-        Outcome::try_from(*code).expect("a final block has only the executor's outcomes")
-    });
-    source.block.externals.iter().zip(outcomes)
 }

@@ -5,38 +5,41 @@
 //!
 //! | Module | Step |
 //! |---|---|
-//! | `session` | Decodes a client's payments, and buffers its results |
-//! | `queue` | Shares capacity between clients and senders, and sheds what has waited too long |
-//! | `capacity` | Decides how much work a tick may admit, and when to flush |
+//! | `submitter` | Decodes a client's externals, for the queue of [`rubicon_shard::mempool`] |
+//! | `pipeline` | Runs the checks that the mempool asks for, and passes it final outcomes |
+//! | `screen` | Refuses by rules, expiry and back-pressure, before any signature is checked |
 //! | `check` | Reads the senders' final state, and verifies signatures in batches |
-//! | `funds` | Reserves each pooled payment's cost from its sender's balance |
-//! | `pool` | Orders each sender's payments, and remembers who waits for them |
-//! | `window` | Knows the outcomes of recent final blocks, fed by `follower` |
+//! | `outcome_window` | Knows the outcomes of recent final blocks, fed by `follower` |
+//! | `dispatcher`, `session` | Create results, and buffer them for each client |
 //! | `evidence` | Proves outcomes, accounts and settlement, with the trees in `outcome_cache` |
 //!
 //! `docs/overload.md` describes the behaviour under load.
 
 mod actor;
-mod answers;
-mod capacity;
 mod check;
+mod context;
+mod dispatcher;
+mod error;
 mod evidence;
+mod evidence_request;
+mod fifo_multimap;
 mod follower;
-mod funds;
 mod handle;
-mod hash_chain;
-mod intake;
 mod outcome_cache;
-mod pool;
-mod queue;
+mod outcome_window;
+mod pipeline;
+mod refusal;
+mod screen;
 mod service;
 mod session;
+mod submitter;
 #[cfg(test)]
 mod test_payments;
-mod window;
 
-pub use evidence::{EvidenceError, EvidenceRequest};
+pub use error::{AdmissionError, EvidenceError};
+pub use evidence_request::EvidenceRequest;
 pub use handle::{Admission, PaymentQuery};
+pub use outcome_window::OUTCOME_WINDOW_MS;
 pub use service::{CollatorService, describe_chain};
-pub use session::{AdmissionError, ResultBatch, SessionReceiver, SessionSender};
-pub use window::OUTCOME_WINDOW_MS;
+pub use session::{ResultBatch, SessionReceiver};
+pub use submitter::SessionSender;

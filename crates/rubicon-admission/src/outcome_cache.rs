@@ -7,24 +7,15 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use rubicon_api::evidence::{HeaderEvidence, OutcomeEvidence};
-use rubicon_ledger::PaymentsBlock;
-use rubicon_types::{Address, OutcomeLeaf, build_outcome_tree, merkle::Tree};
+use rubicon_engine::{Block, Executor};
+use rubicon_types::{OutcomeLeaf, build_outcome_tree, merkle::Tree};
 
-use crate::{evidence::EvidenceError, window::WINDOW_BLOCKS};
+use crate::{error::EvidenceError, evidence_request::LeafSelection, outcome_window::WINDOW_BLOCKS};
 
 /// Beyond the newest block, the cache holds at most this many leaves, of 168 bytes each.
 const MAX_CACHED_LEAVES: usize = 512 << 10;
 /// Blocks up to this age stay even if no request was for an older block.
 const MIN_RETAINED_AGE: u64 = 2;
-
-/// The leaves of one block that a client needs.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct LeafSelection {
-    /// Input indexes.
-    pub indexes: Vec<u32>,
-    /// Senders and sequence numbers. Each selects the leaf that used that number.
-    pub sequences: Vec<(Address, u64)>,
-}
 
 /// Everything that proofs of one final block's outcomes need.
 pub(crate) struct ProvableBlock {
@@ -34,7 +25,7 @@ pub(crate) struct ProvableBlock {
 }
 
 impl ProvableBlock {
-    pub fn new(evidence: HeaderEvidence, block: &PaymentsBlock) -> Self {
+    pub fn new<E: Executor>(evidence: HeaderEvidence, block: &Block<E>) -> Self {
         let leaves: Vec<_> = (0..block.externals.len())
             .map(|index| block.get_outcome_leaf(index))
             .collect();

@@ -1,9 +1,10 @@
 //! Payments and blocks for unit tests.
 
-use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_engine::ExternalSummary;
+use rubicon_ledger::{Action, PaymentContent, PaymentsApplication, Recipient, SignedPayment};
 use rubicon_types::{Address, Hash, TICK_MS, derive_account_key};
 
-use crate::{check::Candidate, session::Ticket, window::BlockSummary};
+use crate::outcome_window::BlockSummary;
 
 pub(crate) fn sign_content(signer: u64, content: &PaymentContent) -> SignedPayment {
     content
@@ -27,8 +28,8 @@ pub(crate) fn create_payment(sender: u64, sequence: u64) -> SignedPayment {
     sign_content(sender, &content)
 }
 
-pub(crate) fn create_candidate(payment: SignedPayment, session: u64, index: u64) -> Candidate {
-    Candidate::new(payment, Ticket { session, index }, 1)
+pub(crate) fn summarize_payment(payment: &SignedPayment) -> ExternalSummary {
+    ExternalSummary::new::<PaymentsApplication>(payment)
 }
 
 pub(crate) fn summarize_block(height: u64) -> BlockSummary {

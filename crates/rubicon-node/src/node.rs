@@ -54,7 +54,7 @@ pub struct Node {
     /// The shard replicas.
     pub replicas: Replicas<PaymentsApplication>,
     /// On a collator, the admission of each replica, in the same order.
-    pub admissions: Vec<Admission>,
+    pub admissions: Vec<Admission<PaymentsApplication>>,
     disk: Arc<dyn Disk>,
 }
 

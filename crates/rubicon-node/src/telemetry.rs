@@ -84,7 +84,6 @@ pub(crate) fn update_shard_gauges(node: &Node, now_ms: u64) {
                 f64::from(u8::from(status.owner_term.is_some())),
             ),
             ("rubicon_shard_voted_height", status.voted_height as f64),
-            ("rubicon_shard_pool_work", status.pool_work as f64),
             ("rubicon_queue_depth", progress.backlog_count as f64),
             (
                 "rubicon_queue_age_seconds",

@@ -99,18 +99,21 @@ impl<A: Application> Batch<A> {
 }
 
 /// Gives a verdict to each of `batches` that has none and that no other thread is verifying. They
-/// are checked as one, and separately only if that fails.
-pub(crate) fn verify_batches<A: Application>(batches: &[Arc<Batch<A>>]) {
+/// are checked as one, and separately only if that fails. Returns the number of their externals.
+pub(crate) fn verify_batches<A: Application>(batches: &[Arc<Batch<A>>]) -> u64 {
     let claimed: Vec<_> = (batches.iter())
         .filter_map(|batch| Some((batch, batch.check_lock.try_lock()?)))
         .filter(|(batch, _)| batch.get_verdict().is_none())
         .collect();
     let externals = claimed.iter().flat_map(|(batch, _)| &batch.externals);
     let are_all_valid = claimed.len() > 1 && A::verify_signatures(externals);
+    let mut external_count = 0;
     for (batch, _guard) in claimed {
+        external_count += batch.externals.len() as u64;
         (batch.has_valid_signatures)
             .get_or_init(|| are_all_valid || A::verify_signatures(batch.externals.iter()));
     }
+    external_count
 }
 
 #[cfg(test)]

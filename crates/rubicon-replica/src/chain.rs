@@ -3,8 +3,11 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use rubicon_engine::{Application, BuildError, QueueInputs, ShardState};
-use rubicon_shard::{BuildJob, BuildStep, FinalTip, Finality, record_block_phase};
+use rubicon_engine::{Application, BuildError, ExternalOf, QueueInputs, ShardState};
+use rubicon_shard::{
+    BuildJob, BuildStep, FinalTip, Finality, record_block_phase,
+    window::{InboundUsage, Size},
+};
 use rubicon_types::Header;
 use tokio::sync::{RwLock, watch};
 
@@ -63,6 +66,8 @@ pub(crate) struct SharedChain<A: Application> {
     pub is_recovered: watch::Sender<bool>,
     /// Messages made final since the last snapshot, with a charge for each block.
     pub replay_cost: Mutex<u64>,
+    /// What the newest block's inbound messages took, until the window has read it.
+    pub inbound_usage: Mutex<Option<InboundUsage>>,
 }
 
 impl<A: Application> SharedChain<A> {
@@ -73,6 +78,7 @@ impl<A: Application> SharedChain<A> {
             lock: Arc::default(),
             is_recovered: watch::Sender::new(false),
             replay_cost: Mutex::new(0),
+            inbound_usage: Mutex::default(),
         }
     }
 
@@ -93,7 +99,16 @@ impl<A: Application> SharedChain<A> {
         self: &Arc<Self>,
         job: BuildJob<Batch<A>>,
     ) -> Result<Option<Arc<Header>>, BuildError> {
-        self.update_chain(|shared, chain| shared.execute_job(get_loaded(chain), job))
+        let (shared, mut guard) = (self.clone(), self.lock.clone().write_owned().await);
+        let build = move || {
+            let mut work = 0;
+            (
+                shared.execute_job(get_loaded(&mut guard), job, &mut work),
+                work,
+            )
+        };
+        (self.blocks.process.capacity)
+            .compute(self.blocks.get_priority(), build)
             .await
     }
 
@@ -101,6 +116,7 @@ impl<A: Application> SharedChain<A> {
         &self,
         chain: &mut Chain<A>,
         job: BuildJob<Batch<A>>,
+        work: &mut u64,
     ) -> Result<Option<Arc<Header>>, BuildError> {
         let (engine, process) = (&self.blocks.engine, &self.blocks.process);
         let (pool, started_at_us) = (process.slot_pool.as_deref(), process.runtime.monotonic_us());
@@ -108,6 +124,7 @@ impl<A: Application> SharedChain<A> {
             chain.truncate(start.depth);
             engine.start_block(&mut chain.state, start.chain_time_ms)?;
         }
+        let initial_work = get_executed_work(chain);
         for step in job.steps {
             match step {
                 BuildStep::Externals(batch) => {
@@ -120,8 +137,10 @@ impl<A: Application> SharedChain<A> {
                         work_budget: announcement.work_budget,
                     };
                     engine.add_queue(&mut chain.state, inputs, &queue, pool)?;
+                    self.record_inbound_usage(chain, inputs.work_budget);
                 }
             }
+            *work = get_executed_work(chain) - initial_work;
         }
         let block = (job.is_last).then(|| engine.finish_block(&mut chain.state, pool));
         chain.build_time_us += process.runtime.monotonic_us() - started_at_us;
@@ -134,6 +153,24 @@ impl<A: Application> SharedChain<A> {
         self.blocks.archive.store_block(&prepared);
         chain.pending.push_back(prepared);
         Ok(Some(header))
+    }
+
+    fn record_inbound_usage(&self, chain: &Chain<A>, work_budget: u64) {
+        let status = chain.state.get_build_status().expect("a block is open");
+        (self.blocks.process.capacity).record_inbound_work(self.blocks.id, status.inbound_work);
+        *self.inbound_usage.lock() = Some(InboundUsage {
+            chain_time_ms: status.chain_time_ms,
+            work: status.inbound_work,
+            is_saturated: status.inbound_work >= work_budget,
+        });
+    }
+
+    pub fn measure_external(&self, external: &ExternalOf<A>) -> Size {
+        Size::measure_external::<A>(
+            self.blocks.engine.executor(),
+            self.blocks.engine.limits(),
+            external,
+        )
     }
 
     /// Makes the oldest unfinalized block final. That executes nothing, so it needs no compute thread.
@@ -216,6 +253,11 @@ impl<A: Application> SharedChain<A> {
             has_stored_child: self.blocks.archive.has_block_at(header.height + 1),
         }
     }
+}
+
+/// The work of the open block so far.
+fn get_executed_work<A: Application>(chain: &Chain<A>) -> u64 {
+    (chain.state.get_build_status()).map_or(0, |status| status.external_work + status.inbound_work)
 }
 
 fn get_loaded<A: Application>(chain: &mut Option<Chain<A>>) -> &mut Chain<A> {

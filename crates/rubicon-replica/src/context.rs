@@ -28,14 +28,6 @@ pub struct ShardStatus {
     pub final_master_height: u64,
     /// That block's chain time.
     pub final_chain_time_ms: u64,
-    /// The declared work of the batches that wait for a block.
-    pub pool_work: u64,
-    /// The declared work that the next block can take, while execution capacity limits it.
-    pub max_pool_work: Option<u64>,
-    /// The time from tick to certificate of the owner's last block, or so far if it has none yet.
-    pub certification_ms: u64,
-    /// Until this time no payments should be submitted, because the verifiers are behind with signatures.
-    pub paused_until_ms: u64,
     /// Whether no payments may be submitted, because too many verifiers' disks are filling with unarchived blocks.
     pub is_storage_full: bool,
     /// The height of the last block that this verifier voted for since it started.

@@ -11,7 +11,7 @@ use futures::{
 use rubicon_engine::Application;
 use rubicon_master::{Committees, MasterState, Readiness};
 use rubicon_shard::{
-    Action, Event, InboundView, MachineStatus, Now, Proposal, ShardConfig, ShardMachine,
+    Action, Event, InboundView, MachineStatus, Proposal, ShardConfig, ShardMachine, window::Size,
 };
 use rubicon_types::{Header, NodeId, encode};
 use tokio::sync::{mpsc, watch};
@@ -22,7 +22,7 @@ use crate::{
     chain::SharedChain,
     config::ReplicaRole,
     fetch,
-    pool::Pool,
+    mempool::SharedMempool,
     process::Process,
     protocol::{BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe, VOTE_CHANNEL, VoteMessage},
     recovery,
@@ -49,7 +49,8 @@ pub(crate) struct Driver<A: Application> {
     process: Arc<Process>,
     snapshots: Arc<Snapshots<A>>,
     checks: Arc<CheckQueue<A>>,
-    pub pool: Arc<Pool<A>>,
+    /// Present while this process owns the shard.
+    pub mempool: watch::Sender<Option<Arc<SharedMempool<A>>>>,
     mailbox: mpsc::Receiver<Message>,
     master_state: watch::Receiver<Arc<MasterState>>,
     inbound_view: watch::Receiver<InboundView>,
@@ -82,7 +83,7 @@ impl<A: Application> Driver<A> {
             machine: ShardMachine::new(config, process.master.get_state()),
             master_state: process.master.watch_state(),
             inbound_view: snapshots.chain.inbound.watch_view(),
-            pool: Arc::new(Pool::new(shard)),
+            mempool: watch::Sender::default(),
             jobs: FuturesUnordered::new(),
             timer: None,
             last_vote: None,
@@ -98,10 +99,17 @@ impl<A: Application> Driver<A> {
         self.master_state.mark_changed();
         let mut status = MachineStatus::default();
         loop {
+            self.follow_term();
             while let Some(action) = self.machine.poll_action() {
                 self.start_action(action);
             }
-            if std::mem::replace(&mut status, self.machine.get_status()) != status {
+            let previous = std::mem::replace(&mut status, self.machine.get_status());
+            if previous.certified_tick_ms != status.certified_tick_ms
+                && let Some(mempool) = self.get_mempool()
+            {
+                mempool.record_certificate(status.certified_tick_ms);
+            }
+            if previous != status {
                 self.publish_status(status);
             }
             self.arm_timer();
@@ -114,7 +122,27 @@ impl<A: Application> Driver<A> {
         }
     }
 
+    fn get_mempool(&self) -> Option<Arc<SharedMempool<A>>> {
+        self.mempool.borrow().clone()
+    }
+
+    /// Gives each ownership term a new mempool.
+    fn follow_term(&self) {
+        let term = self.machine.get_status().owner_term;
+        if term != self.get_mempool().map(|mempool| mempool.term) {
+            let create_mempool =
+                |term| Arc::new(SharedMempool::new(self.snapshots.chain.clone(), term));
+            self.mempool.send_replace(term.map(create_mempool));
+        }
+    }
+
     async fn handle_next_event(&mut self) {
+        let mempool = self.get_mempool();
+        let flush_request = OptionFuture::from(
+            mempool
+                .as_ref()
+                .map(|mempool| mempool.flush_requested.notified()),
+        );
         let timer = OptionFuture::from(self.timer.as_mut().map(|(_, sleep)| sleep));
         tokio::select! {
             biased;
@@ -126,6 +154,7 @@ impl<A: Application> Driver<A> {
             Some(event) = self.jobs.next() => self.handle_event(event),
             Some(message) = self.mailbox.recv() => self.handle_message(message),
             Ok(()) = self.inbound_view.changed(), if self.machine.is_waiting_for_inbound() => self.inbound_view.mark_changed(),
+            Some(()) = flush_request => self.handle_event(Event::ExternalsReady),
             Some(()) = timer => {
                 self.timer = None;
                 self.handle_event(Event::Timeout);
@@ -136,12 +165,7 @@ impl<A: Application> Driver<A> {
     }
 
     fn handle_event(&mut self, event: Event<Batch<A>>) {
-        let runtime = &self.process.runtime;
-        let now = Now {
-            chain_ms: runtime.now_ms(),
-            monotonic_ms: runtime.monotonic_us() / 1000,
-        };
-        self.machine.handle_event(now, event);
+        self.machine.handle_event(self.process.read_clocks(), event);
     }
 
     fn handle_message(&mut self, message: Message) {
@@ -152,12 +176,24 @@ impl<A: Application> Driver<A> {
                 proposal,
                 batch,
             } => {
+                let (shard, chain_time_ms, mut size) =
+                    (proposal.shard, proposal.chain_time_ms, Size::default());
                 self.handle_event(Event::ProposalReceived(origin, proposal));
+                if !self.machine.accepts_batches_from(origin) {
+                    return;
+                }
                 if !batch.is_empty()
-                    && self.machine.accepts_batches_from(origin)
                     && let Ok(batch) = Batch::decode(&self.process.chain_id, batch)
                 {
+                    size = (batch.externals.iter())
+                        .map(|external| self.snapshots.chain.measure_external(external))
+                        .sum();
                     self.handle_event(Event::BatchReceived(batch));
+                }
+                if matches!(self.process.role, ReplicaRole::Verifier { .. }) {
+                    self.process
+                        .capacity
+                        .record_externals(shard, chain_time_ms, size);
                 }
             }
             Message::Vote(
@@ -190,8 +226,7 @@ impl<A: Application> Driver<A> {
     fn publish_status(&self, new: MachineStatus) {
         self.snapshots.chain.blocks.status.send_modify(|status| {
             (status.is_synced, status.owner_term) = (new.is_synced, new.owner_term);
-            (status.certification_ms, status.voted_height) =
-                (new.certification_ms, new.voted_height);
+            status.voted_height = new.voted_height;
         });
     }
 
@@ -204,7 +239,7 @@ impl<A: Application> Driver<A> {
 
     fn start_action(&mut self, action: Action<Batch<A>>) {
         let (process, shard) = (&self.process, &self.snapshots.chain.blocks);
-        let term = self.machine.get_status().owner_term.unwrap_or_default();
+
         match action {
             Action::LoadState => self.start_job(async |chain| {
                 let tip = recovery::recover_state(&chain).await;
@@ -261,9 +296,18 @@ impl<A: Application> Driver<A> {
             Action::StoreBatch(_) if process.store.pending_bytes() >= MAX_UNWRITTEN_BYTES => {}
             Action::StoreBatch(batch) => shard.archive.store_batch(&batch),
             Action::TakeExternals(space) => {
-                self.handle_event(Event::ExternalsTaken(self.pool.take_externals(term, space)))
+                if let Some(mempool) = self.get_mempool() {
+                    self.handle_event(Event::ExternalsTaken(mempool.take_externals(space)))
+                }
             }
-            Action::ReturnExternals { batches, .. } => self.pool.return_batches(term, &batches),
+            Action::ReturnExternals {
+                batches,
+                is_timeout,
+            } => {
+                if let Some(mempool) = self.get_mempool() {
+                    mempool.restore_batches(&batches, is_timeout)
+                }
+            }
             Action::SendProbe(collator, probe) => {
                 process
                     .network
@@ -318,6 +362,7 @@ impl<A: Application> Driver<A> {
                 shard: header.shard,
                 block_hash: header.hash(),
                 vote: signer.sign(&header),
+                grant: self.process.capacity.get_grant().to_bits(),
             };
             (header, encode(&message).into())
         });

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use bytes::Bytes;
-use rubicon_engine::{Application, Engine, ExternalOf, ShardState};
+use rubicon_engine::{Application, Engine, ShardState};
 use rubicon_runtime::Priority;
 use rubicon_shard::MissingSlice;
 use rubicon_types::ShardId;
@@ -13,7 +13,7 @@ use crate::{
     blocks::{FinalBlock, ReadError},
     chain::{Chain, SharedChain},
     context::ShardStatus,
-    pool::Pool,
+    mempool::SharedMempool,
     replan::replan_block,
 };
 
@@ -24,14 +24,14 @@ pub type StateGuard<A> =
 /// One shard's replica in this process.
 pub struct ShardHandle<A: Application> {
     pub(crate) chain: Arc<SharedChain<A>>,
-    pub(crate) pool: Arc<Pool<A>>,
+    pub(crate) mempool: watch::Receiver<Option<Arc<SharedMempool<A>>>>,
 }
 
 impl<A: Application> Clone for ShardHandle<A> {
     fn clone(&self) -> Self {
         Self {
             chain: self.chain.clone(),
-            pool: self.pool.clone(),
+            mempool: self.mempool.clone(),
         }
     }
 }
@@ -79,12 +79,24 @@ impl<A: Application> ShardHandle<A> {
             .map(|chain| read(&chain.state, chain.final_master_height))
     }
 
-    /// Streams `payments`, whose signatures the caller has verified, to the verifiers and pools them.
-    ///
-    /// Payments enter blocks in the order of submission. Those of an abandoned block return to the
-    /// head of the pool. The pool is dropped when `term` ends. The caller bounds it by `pool_work`.
-    pub fn submit_batch(&self, term: u64, payments: Vec<ExternalOf<A>>) {
-        self.pool.push_externals(term, payments);
+    /// The executor of the current epoch.
+    pub fn executor(&self) -> &A::Executor {
+        self.chain.blocks.engine.executor()
+    }
+
+    /// The mempool of the current term, while this process owns the shard. It changes before the status does.
+    pub fn get_mempool(&self) -> Option<Arc<SharedMempool<A>>> {
+        self.mempool.borrow().clone()
+    }
+
+    /// Runs `job`, which returns its output and its work, and counts it in the process's capacity.
+    pub async fn compute_in_background<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> (T, u64) + Send + 'static,
+    ) -> T {
+        (self.chain.blocks.process.capacity)
+            .compute(Priority::Background, job)
+            .await
     }
 
     /// Returns the final block at `height` (from 1), waiting for it if necessary. It comes from

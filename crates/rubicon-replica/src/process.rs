@@ -1,11 +1,12 @@
 //! What the replicas of one process share.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, atomic::AtomicBool};
 
+use rubicon_shard::Now;
 use rubicon_types::Hash;
 use tokio::sync::{Semaphore, watch};
 
-use crate::{config::ReplicaConfig, faults::SliceFaults, peers::Peers};
+use crate::{capacity::Capacity, config::ReplicaConfig, faults::SliceFaults, peers::Peers};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 
@@ -13,6 +14,7 @@ pub(crate) struct Process {
     pub config: ReplicaConfig,
     pub chain_id: Hash,
     pub peers: Peers,
+    pub capacity: Arc<Capacity>,
     /// Limits the snapshots that are downloaded at once.
     pub download_permits: Semaphore,
     pub slice_faults: SliceFaults,
@@ -23,14 +25,23 @@ pub(crate) struct Process {
 
 impl Process {
     pub fn new(config: ReplicaConfig) -> Self {
+        let peers = Peers::new(&config);
         Self {
+            capacity: Capacity::start(&config, &peers),
             chain_id: config.genesis.compute_chain_id(),
-            peers: Peers::new(&config),
+            peers,
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             slice_faults: SliceFaults::default(),
             ignores_back_pressure: AtomicBool::new(false),
             failure: watch::Sender::new(None),
             config,
+        }
+    }
+
+    pub fn read_clocks(&self) -> Now {
+        Now {
+            chain_ms: self.runtime.now_ms(),
+            monotonic_ms: self.runtime.monotonic_us() / 1000,
         }
     }
 }

@@ -22,13 +22,8 @@ pub const VOTE_CHANNEL: Channel = Channel {
     id: 18,
     lane: Lane::Control,
 };
-/// Requests to pause and resume streaming, from a verifier to the owner.
-pub const FLOW_CHANNEL: Channel = Channel {
-    id: 20,
-    lane: Lane::Control,
-};
-/// Limits on the next block's work, from a verifier to the owner.
-pub const WORK_LIMIT_CHANNEL: Channel = Channel {
+/// A verifier's changed [`Grant`](rubicon_shard::window::Grant), as a `u64`, to its shards' collators.
+pub const GRANT_CHANNEL: Channel = Channel {
     id: 21,
     lane: Lane::Control,
 };
@@ -60,6 +55,8 @@ pub struct VoteMessage {
     pub block_hash: Hash,
     /// The signature.
     pub vote: Vote,
+    /// The verifier's [`Grant`](rubicon_shard::window::Grant).
+    pub grant: u64,
 }
 
 /// A request for data. The response is an `Option` of the type that each variant names.

@@ -56,14 +56,14 @@ impl<A: Application> Replicas<A> {
         server::start(&process, &snapshots);
         archival::start(&process, &stores, &snapshots);
         let (runtime, committees) = (&process.runtime, Committees::new(&process.epoch));
-        let checks = Arc::new(CheckQueue::new(runtime.clone()));
+        let checks = Arc::new(CheckQueue::new(process.capacity.clone()));
         let start_replica = |id| {
             let snapshots = &snapshots[&id];
             let (driver, mailbox) =
                 Driver::new(snapshots.clone(), checks.clone(), committees.clone());
             let handle = ShardHandle {
                 chain: snapshots.chain.clone(),
-                pool: driver.pool.clone(),
+                mempool: driver.mempool.subscribe(),
             };
             runtime.spawn("replica", driver.run());
             runtime.spawn("inbound", snapshots.chain.inbound.clone().run());

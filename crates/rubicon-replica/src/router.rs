@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use rubicon_network::Channel;
+use rubicon_shard::window::Grant;
 use rubicon_types::{NodeId, ShardId, decode};
 use tokio::sync::mpsc;
 
@@ -87,6 +88,7 @@ impl Router {
     fn parse_vote(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {
         let message: VoteMessage = decode(&bytes).ok()?;
         let validator = *self.find_holders(message.shard)?.verifiers.get(&origin)?;
+        (self.process.capacity).record_grant(origin, Grant::from_bits(message.grant));
         Some((message.shard, Message::Vote(validator, message)))
     }
 }

@@ -11,16 +11,20 @@ use std::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_engine::Application;
-use rubicon_runtime::{Priority, Runtime};
+use rubicon_runtime::Priority;
+use rubicon_shard::window::SIGNATURE_WORK;
 
-use crate::batch::{Batch, verify_batches};
+use crate::{
+    batch::{Batch, verify_batches},
+    capacity::Capacity,
+};
 
 /// A job takes batches until it has this many externals.
 const JOB_EXTERNALS: usize = 1024;
 
 /// A verifier process's unfinished checks. The shards' limits on accepted batches bound them.
 pub(crate) struct CheckQueue<A: Application> {
-    runtime: Runtime,
+    capacity: Arc<Capacity>,
     state: Mutex<QueueState<A>>,
 }
 
@@ -59,14 +63,14 @@ impl<A: Application> QueueState<A> {
 }
 
 impl<A: Application> CheckQueue<A> {
-    pub fn new(runtime: Runtime) -> Self {
+    pub fn new(capacity: Arc<Capacity>) -> Self {
         let state = QueueState {
             waiting: VecDeque::new(),
             job_count: 0,
             unassigned_count: 0,
         };
         Self {
-            runtime,
+            capacity,
             state: Mutex::new(state),
         }
     }
@@ -88,8 +92,10 @@ impl<A: Application> CheckQueue<A> {
             .into_iter()
             .filter(|batch| batch.get_verdict() != Some(true));
         let checks = join_all(unchecked.map(|batch| {
-            self.runtime
-                .compute(Priority::Critical, move || batch.verify_signatures())
+            self.capacity.compute(Priority::Critical, move || {
+                let work = verify_batches(std::slice::from_ref(&batch)) * SIGNATURE_WORK;
+                (batch.verify_signatures(), work)
+            })
         }));
         async { !checks.await.contains(&false) }
     }
@@ -102,15 +108,17 @@ impl<A: Application> CheckQueue<A> {
             drop(state);
             let queue = self.clone();
             drop(
-                self.runtime
-                    .compute(Priority::Background, move || queue.run_job()),
+                self.capacity
+                    .compute(Priority::Background, move || ((), queue.run_job())),
             );
         }
     }
 
-    fn run_job(self: &Arc<Self>) {
+    /// Returns the work that it did.
+    fn run_job(self: &Arc<Self>) -> u64 {
         let batches = self.state.lock().take_batches();
-        verify_batches(&batches);
+        let signature_count = verify_batches(&batches);
         self.update_queue(|state| state.job_count -= 1);
+        signature_count * SIGNATURE_WORK
     }
 }

@@ -35,6 +35,5 @@ pub use event::{
     BatchSummary, Event, FinalBlockId, FinalTip, Finality, Flush, InboundView, MissingSlice,
 };
 pub use machine::{MachineStatus, ShardMachine};
-pub use owner::FLUSH_OFFSETS_MS;
 pub use probe::Probe;
 pub use proposal::{MAX_BLOCK_BATCHES, Proposal, ProposalId, QueueAnnouncement};

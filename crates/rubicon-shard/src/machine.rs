@@ -65,8 +65,8 @@ pub struct MachineStatus {
     pub is_synced: bool,
     /// The ownership term, while this process owns the shard.
     pub owner_term: Option<u64>,
-    /// The time from tick to certificate of the owner's last block, or so far if that is longer.
-    pub certification_ms: u64,
+    /// The chain time of the owner's last block that has a certificate.
+    pub certified_tick_ms: u64,
     /// The height of the last block that this verifier voted for since it started.
     pub voted_height: u64,
 }
@@ -190,14 +190,14 @@ impl<B: BatchSummary> ShardMachine<B> {
 
     /// The status after the last action.
     pub fn get_status(&self) -> MachineStatus {
-        let (owner_term, certification_ms) = match &self.role {
-            Role::Owner(owner) => (Some(owner.term), owner.certification_ms),
+        let (owner_term, certified_tick_ms) = match &self.role {
+            Role::Owner(owner) => (Some(owner.term), owner.certified_tick_ms),
             _ => (None, 0),
         };
         MachineStatus {
             is_synced: self.synchronizer.is_synced,
             owner_term,
-            certification_ms,
+            certified_tick_ms,
             voted_height: self.voted_height,
         }
     }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rubicon_ledger::{Account, PaymentsState};
 use rubicon_master::derive_validator_keys;
 use rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES;
+use rubicon_runtime::SimulatedCpu;
 use rubicon_types::{
     Address, EpochConfig, Genesis, GenesisShard, Hash, Limits, NodeEntry, NodeId, Role, SecretKey,
     ShardAssignment, ShardId, ShardSet, Topology, VoteScheme,
@@ -33,6 +34,8 @@ pub struct ChainParameters {
     pub execution_rounds: u32,
     /// The block limits.
     pub limits: Limits,
+    /// The processor of each node.
+    pub cpu: SimulatedCpu,
     /// The log budgets, assigned to the nodes in rotation.
     pub disk_budgets_bytes: Vec<u64>,
     /// The sizes of the inbound slice caches, assigned to the nodes in rotation.
@@ -52,6 +55,7 @@ impl Default for ChainParameters {
             vote_scheme: VoteScheme::Ed25519,
             execution_rounds: 0,
             limits: Limits::default(),
+            cpu: SimulatedCpu::default(),
             disk_budgets_bytes: vec![1 << 30],
             inbound_caches_bytes: vec![DEFAULT_INBOUND_CACHE_BYTES],
             history_roles: Vec::new(),

@@ -13,7 +13,7 @@ use rubicon_audit::{AnswerStatus, ClientAnswer};
 use rubicon_client::evidence::{CreditTracker, Evidence, Facts};
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
 use rubicon_client::{Predecessors, SendQueue, Submission, Verifier};
-use rubicon_ledger::SignedPayment;
+use rubicon_ledger::{PaymentsApplication, SignedPayment};
 use rubicon_types::{Address, ShardId, TICK_MS, decode};
 
 use crate::{Cluster, TestChain, Traffic};
@@ -269,7 +269,10 @@ impl Cluster {
     }
 
     /// Returns the admission of a random collator of `shard`, if that collator is running.
-    pub(crate) fn choose_admission(&self, shard: ShardId) -> Option<Admission> {
+    pub(crate) fn choose_admission(
+        &self,
+        shard: ShardId,
+    ) -> Option<Admission<PaymentsApplication>> {
         let node = self.get_node(self.choose_item(&self.chain.list_collators(shard)))?;
         node.admissions
             .into_iter()

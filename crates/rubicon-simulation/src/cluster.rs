@@ -153,6 +153,7 @@ impl Cluster {
         let runtime = process.runtime();
         let mut machine = self.lock_machine(id);
         process.set_clock_offset_ms(machine.clock_offset_ms);
+        process.set_cpu(self.chain.parameters.cpu);
         process.set_boot_id(machine.boot_id);
         machine.process = Some(process);
         (runtime.clone(), self.fabric.start_node(&runtime, id))

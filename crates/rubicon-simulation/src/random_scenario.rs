@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rubicon_network::simulated::LinkConditions;
 use rubicon_replica::{DEFAULT_INBOUND_CACHE_BYTES, SliceFault};
+use rubicon_runtime::SimulatedCpu;
 use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, VoteScheme};
 use tokio::sync::oneshot;
 
@@ -85,6 +86,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         vec![small_budget, 4 * small_budget, 1 << 30],
     ];
     let mut parameters = ChainParameters {
+        cpu: SimulatedCpu::default(),
         history_roles: Vec::new(),
         shard_count,
         validator_count,

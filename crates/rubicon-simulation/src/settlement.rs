@@ -2,6 +2,7 @@
 
 use rubicon_admission::{Admission, EvidenceError, OUTCOME_WINDOW_MS};
 use rubicon_client::evidence::CreditQuery;
+use rubicon_ledger::PaymentsApplication;
 use rubicon_types::{SearchStep, SettlementProof, SettlementSearch, TICK_MS};
 
 use crate::{
@@ -105,7 +106,10 @@ impl Cluster {
 
 /// Whether `admission` can read every block from the start of `proof` to its newest. A collator does
 /// not search below a gap.
-async fn can_serve_proof(admission: &Admission, proof: &SettlementProof) -> bool {
+async fn can_serve_proof(
+    admission: &Admission<PaymentsApplication>,
+    proof: &SettlementProof,
+) -> bool {
     let (shard, first_height) = (admission.shard(), proof.blocks[0].header.height);
     let final_height = shard.watch_status().borrow().final_height;
     if first_height + 2 * OUTCOME_WINDOW_MS / TICK_MS < final_height {

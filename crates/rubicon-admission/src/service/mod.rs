@@ -11,7 +11,7 @@ use rubicon_api::{
     proto::{self, payment_locator::Hint, rubicon_server::Rubicon},
 };
 use rubicon_consensus::MasterChain;
-use rubicon_ledger::SignedPayment;
+use rubicon_engine::{Application, Executor};
 use rubicon_listener::Limit;
 use rubicon_replica::ReadError;
 use rubicon_types::{Address, Genesis, Hash, Role, ShardId, Topology};
@@ -27,12 +27,12 @@ const MAX_EXPORTS: usize = 64;
 const MAX_READS: usize = 1024;
 
 /// Serves the client API for the shards that a collator owns or stands by for.
-pub struct CollatorService {
+pub struct CollatorService<A: Application> {
     chain_id: Hash,
     shard_count: u8,
     chain_info: proto::ChainInfo,
     master: MasterChain,
-    shards: BTreeMap<ShardId, Admission>,
+    shards: BTreeMap<ShardId, Admission<A>>,
     watchers: Limit,
     exports: Limit,
     reads: Limit,
@@ -76,7 +76,7 @@ pub fn describe_chain(genesis: &Genesis, topology: &Topology) -> proto::ChainInf
     }
 }
 
-impl CollatorService {
+impl<A: Application> CollatorService<A> {
     /// Publishes a test chain's funded accounts in its `ChainInfo`.
     pub fn with_test_accounts(mut self, json: String) -> Self {
         self.chain_info.test_accounts_json = json;
@@ -88,7 +88,7 @@ impl CollatorService {
         genesis: &Genesis,
         topology: &Topology,
         master: MasterChain,
-        shards: impl IntoIterator<Item = Admission>,
+        shards: impl IntoIterator<Item = Admission<A>>,
     ) -> Self {
         Self {
             chain_id: genesis.compute_chain_id(),
@@ -105,7 +105,7 @@ impl CollatorService {
         }
     }
 
-    fn find_shard(&self, shard: u32) -> Result<&Admission, Status> {
+    fn find_shard(&self, shard: u32) -> Result<&Admission<A>, Status> {
         if shard >= self.shard_count.into() {
             return Err(Status::invalid_argument(format!(
                 "shard is {shard}; the chain has {} shards",
@@ -118,7 +118,7 @@ impl CollatorService {
         })
     }
 
-    fn find_synced_shard(&self, shard: u32) -> Result<&Admission, Status> {
+    fn find_synced_shard(&self, shard: u32) -> Result<&Admission<A>, Status> {
         let admission = self.find_shard(shard)?;
         let is_synced = admission.shard().watch_status().borrow().is_synced;
         match is_synced {
@@ -147,9 +147,9 @@ impl CollatorService {
                 Some(self.get_shard_number(&Address(parse_hash_field("sender", &sender)?))),
             ),
             Some(Hint::Payment(bytes)) => {
-                let payment = SignedPayment::decode(&self.chain_id, bytes)
+                let payment = A::decode_external(&self.chain_id, bytes)
                     .map_err(|error| Status::invalid_argument(error.to_string()))?;
-                let shard = self.get_shard_number(&payment.sender());
+                let shard = self.get_shard_number(&A::Executor::get_sender(&payment));
                 (PaymentQuery::Payment(payment), Some(shard))
             }
         };
@@ -202,7 +202,7 @@ fn describe_read_error(shard: ShardId, height: u64, error: &ReadError) -> Status
 type Reply<T> = Result<Response<T>, Status>;
 
 #[tonic::async_trait]
-impl Rubicon for CollatorService {
+impl<A: Application> Rubicon for CollatorService<A> {
     async fn submit(
         &self,
         request: Request<Streaming<proto::SubmitRequest>>,

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use rubicon_api::{evidence::AccountEntry, proto};
-use rubicon_ledger::Account;
+use rubicon_engine::{AccountOf, Application};
 use rubicon_master::FinalMasterBlock;
-use rubicon_types::{Address, encode};
+use rubicon_types::{AccountState, Address, ByteReader, encode};
 use tonic::Status;
 
 use super::{CollatorService, parse_hash_field};
@@ -21,7 +21,7 @@ impl From<EvidenceError> for Status {
     }
 }
 
-impl CollatorService {
+impl<A: Application> CollatorService<A> {
     pub(super) async fn fetch_master_block(
         &self,
         height: u64,
@@ -61,11 +61,13 @@ impl CollatorService {
         let proof = match evidence.accounts.remove(0).1 {
             AccountEntry::Absent(proof) => encode(&proof),
             AccountEntry::Present(bytes, proof) => {
-                let account = Account::from_bytes(&bytes).expect("the state encoded the account");
+                let account = AccountOf::<A>::read_from(&mut ByteReader::new(&bytes));
+                let account =
+                    A::summarize_account(&account.expect("the state encoded the account"));
                 response.exists = true;
                 response.balance = account.balance;
                 response.next_sequence = account.next_sequence;
-                response.is_closed = account.is_closed();
+                response.is_closed = account.is_closed;
                 response.account = bytes.into();
                 encode(&proof)
             }

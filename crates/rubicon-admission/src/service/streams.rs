@@ -4,14 +4,14 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rubicon_api::proto;
 use rubicon_consensus::MasterChain;
-use rubicon_ledger::PaymentsApplication;
+use rubicon_engine::Application;
 use rubicon_replica::{ReadError, ShardHandle};
 use rubicon_types::encode;
 use tonic::{Status, codegen::BoxStream};
 
 use super::{CollatorService, describe_read_error};
 
-impl CollatorService {
+impl<A: Application> CollatorService<A> {
     pub(super) fn open_routing_stream(
         &self,
         request: proto::WatchRoutingRequest,
@@ -85,8 +85,8 @@ fn create_proof_message(master: &MasterChain) -> proto::MasterSummary {
     proto::MasterSummary::from_proof(state.height, proof.as_ref())
 }
 
-async fn export_block(
-    shard: &ShardHandle<PaymentsApplication>,
+async fn export_block<A: Application>(
+    shard: &ShardHandle<A>,
     height: u64,
     is_header_only: bool,
 ) -> Result<proto::ExportedBlock, ReadError> {

@@ -3,16 +3,16 @@
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rubicon_api::proto::{self, Reason};
-use rubicon_ledger::SignedPayment;
+use rubicon_engine::{Application, Executor};
 use rubicon_listener::{Caller, UnansweredPayments};
 use rubicon_types::encode;
 use tokio::sync::oneshot;
 use tonic::{Request, Status, Streaming, codegen::BoxStream};
 
 use super::CollatorService;
-use crate::{Admission, AdmissionError, ResultBatch, SessionSender, check::Refusal};
+use crate::{Admission, AdmissionError, ResultBatch, SessionSender, refusal::Refusal};
 
-impl CollatorService {
+impl<A: Application> CollatorService<A> {
     pub(super) async fn open_submit_stream(
         &self,
         request: Request<Streaming<proto::SubmitRequest>>,
@@ -60,7 +60,7 @@ impl CollatorService {
     }
 
     fn select_shard(&self, first: &proto::SubmitRequest) -> Result<u32, Status> {
-        let decode = |bytes: &Bytes| SignedPayment::decode(&self.chain_id, bytes.clone()).ok();
+        let decode = |bytes: &Bytes| A::decode_external(&self.chain_id, bytes.clone()).ok();
         first
             .shard
             .or_else(|| {
@@ -68,7 +68,7 @@ impl CollatorService {
                     .payments
                     .iter()
                     .find_map(decode)
-                    .map(|payment| self.get_shard_number(&payment.sender()))
+                    .map(|payment| self.get_shard_number(&A::Executor::get_sender(&payment)))
             })
             .ok_or_else(|| {
                 Status::invalid_argument(
@@ -86,10 +86,11 @@ impl CollatorService {
         if !request.chain_id.is_empty() && request.chain_id != self.chain_info.chain_id {
             return Ok(proto::PaymentResult::from_refusal(Reason::WrongChain));
         }
-        let Ok(payment) = SignedPayment::decode(&self.chain_id, request.payment.clone()) else {
+        let Ok(payment) = A::decode_external(&self.chain_id, request.payment.clone()) else {
             return Ok(proto::PaymentResult::from_refusal(Reason::Malformed));
         };
-        let admission = self.find_shard(self.get_shard_number(&payment.sender()))?;
+        let admission =
+            self.find_shard(self.get_shard_number(&A::Executor::get_sender(&payment)))?;
         let (mut sender, mut receiver) = admission.open_session(connection).await?;
         sender.submit_payments(vec![request.payment]).await?;
         let result = receiver
@@ -98,14 +99,17 @@ impl CollatorService {
             .and_then(|mut batch| batch.results.pop());
         let result = result.ok_or(AdmissionError::Closed)?;
         Ok(proto::PaymentResult {
-            id: Bytes::copy_from_slice(&payment.id().0),
+            id: Bytes::copy_from_slice(&A::Executor::get_id(&payment).0),
             ..result
         })
     }
 }
 
 /// The response with the results of `batch`, and their evidence if there is a `prover`.
-async fn create_response(batch: ResultBatch, prover: Option<Admission>) -> proto::SubmitResponse {
+async fn create_response<A: Application>(
+    batch: ResultBatch,
+    prover: Option<Admission<A>>,
+) -> proto::SubmitResponse {
     let evidence = match prover {
         Some(prover) => encode(&prover.prove_results(batch.evidence_request).await).into(),
         None => Bytes::new(),
@@ -117,10 +121,10 @@ async fn create_response(batch: ResultBatch, prover: Option<Admission>) -> proto
 }
 
 /// Submits `request` and those after it. The receiver reports why a session ended, so that is no error here.
-async fn forward_requests(
+async fn forward_requests<A: Application>(
     mut request: proto::SubmitRequest,
     mut requests: Streaming<proto::SubmitRequest>,
-    sender: &mut SessionSender,
+    sender: &mut SessionSender<A>,
     chain_id: Bytes,
     unanswered: UnansweredPayments,
     is_forwarded: bool,

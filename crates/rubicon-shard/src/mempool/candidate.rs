@@ -85,7 +85,9 @@ pub struct Candidate<X> {
     /// It skips no sequence number below this one, even if it allows gaps.
     pub min_next_sequence: u64,
     /// When it was queued, on the monotonic clock.
-    pub arrived_us: u64,
+    pub arrived_ms: u64,
+    /// The number of externals that were queued before it.
+    pub arrival_index: u64,
     /// How its signature is to be checked. It is set when the candidate leaves the queue.
     pub batching: Batching,
 }
@@ -106,7 +108,8 @@ impl<X> Candidate<X> {
             submission,
             connection: 0,
             min_next_sequence: 0,
-            arrived_us: 0,
+            arrived_ms: 0,
+            arrival_index: 0,
             batching: Batching::Shared,
         }
     }

@@ -83,13 +83,12 @@ impl FlushSchedule {
     }
 
     /// The current wait for a gap to be filled. It is zero from the last step, so it adds no latency.
-    pub fn get_gap_wait_us(&self, now_ms: u64) -> u64 {
-        let remaining_us =
-            ((TICK_MS - now_ms % TICK_MS) * 1000).saturating_sub(self.lead_us + 1_000);
+    pub fn get_gap_wait_ms(&self, now_ms: u64) -> u64 {
+        let remaining_ms = (TICK_MS - now_ms % TICK_MS).saturating_sub(self.lead_us / 1000);
         if self.is_last_step() {
             0
         } else {
-            (MAX_GAP_WAIT_MS * 1000).min(remaining_us / 2)
+            MAX_GAP_WAIT_MS.min(remaining_ms / 2)
         }
     }
 

@@ -22,5 +22,5 @@ mod tests;
 
 pub use candidate::{Batching, Candidate, Chunk, ConnectionId, Rejection, SessionId, SubmissionId};
 pub use funds::{Coverage, Funding};
-pub use pool::{ClockReading, Mempool};
+pub use pool::Mempool;
 pub use queue::FullFlag;

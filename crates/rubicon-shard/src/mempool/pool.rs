@@ -12,26 +12,20 @@ use super::{
     queue::{Allowance, FullFlag, Queue},
     senders::Senders,
 };
-use crate::window::{BindingLimit, Size, Window};
+use crate::{
+    context::Now,
+    window::{BindingLimit, Size, Window},
+};
 
 /// A batch is checked and sent without waiting for a flush once it has this many externals, or
 /// this part of `max_block_work`.
 const FULL_BATCH_COUNT: u64 = 1024;
 const FULL_BATCH_WORK_DIVISOR: u64 = 50;
 /// How long gaps wait at the start of a term, while all clients reconnect and replay.
-const RECONNECT_WAIT_US: u64 = 250_000;
+const RECONNECT_WAIT_MS: u64 = 250;
 /// Externals that arrive this early in a term count as replayed. Their successors wait for them,
 /// because a copy on a shorter queue would otherwise supersede them (`journal/admission.md`).
-const REPLAY_WINDOW_US: u64 = 1_000_000;
-
-/// The two clocks at one moment.
-#[derive(Clone, Copy, Debug)]
-pub struct ClockReading {
-    /// The chain clock.
-    pub chain_ms: u64,
-    /// The monotonic clock.
-    pub monotonic_us: u64,
-}
+const REPLAY_WINDOW_MS: u64 = 1_000;
 
 struct ReadyExternal<X> {
     external: X,
@@ -59,9 +53,9 @@ pub struct Mempool<X> {
     ready: VecDeque<ReadyExternal<X>>,
     schedule: FlushSchedule,
     full_batch: Size,
-    started_us: u64,
+    started_ms: u64,
     /// Externals that arrived up to this monotonic time are due, even in a small batch.
-    due_us: u64,
+    due_ms: u64,
     checking_size: Size,
     ready_size: Size,
     /// The externals of the unfinished block, and its chain time.
@@ -75,12 +69,7 @@ pub struct Mempool<X> {
 
 impl<X> Mempool<X> {
     /// Creates the mempool of a term that starts while `stalled_shard_count` shards have missed blocks.
-    pub fn new(
-        now: ClockReading,
-        limits: &Limits,
-        shard_count: u8,
-        stalled_shard_count: usize,
-    ) -> Self {
+    pub fn new(now: Now, limits: &Limits, shard_count: u8, stalled_shard_count: usize) -> Self {
         Self {
             window: Window::new(limits, shard_count, stalled_shard_count),
             queue: Queue::new(shard_count),
@@ -92,8 +81,8 @@ impl<X> Mempool<X> {
                 total_work: limits.max_block_work.div_ceil(FULL_BATCH_WORK_DIVISOR),
                 ..Size::MAX
             },
-            started_us: now.monotonic_us,
-            due_us: 0,
+            started_ms: now.monotonic_ms,
+            due_ms: 0,
             checking_size: Size::default(),
             ready_size: Size::default(),
             block_size: Size::default(),
@@ -103,9 +92,21 @@ impl<X> Mempool<X> {
         }
     }
 
+    /// Forgets every submission and outstanding check, after their sessions were closed. Ready externals stay.
+    pub fn forget_submissions(&mut self, now: Now) {
+        self.queue.clear();
+        self.senders.clear();
+        (self.checking_size, self.started_ms) = (Size::default(), now.monotonic_ms);
+    }
+
     /// The number of queued externals.
     pub fn queued_count(&self) -> u64 {
         self.queue.size().count
+    }
+
+    /// The externals that wait for a block.
+    pub fn ready_size(&self) -> Size {
+        self.ready_size
     }
 
     /// The number of accepted externals that are not yet in a final block.
@@ -118,9 +119,10 @@ impl<X> Mempool<X> {
         self.senders.contains_external(id)
     }
 
-    /// What `sender` can pay of one more external.
-    pub fn get_coverage(&self, sender: &Address, funding: &Funding) -> Coverage {
-        self.senders.get_coverage(sender, funding)
+    /// What the sender of an external can pay of it. `None` if it is a copy of an accepted one.
+    pub fn get_coverage(&self, summary: &ExternalSummary, funding: &Funding) -> Option<Coverage> {
+        (!self.contains_external(&summary.id))
+            .then(|| self.senders.get_coverage(&summary.sender, funding))
     }
 
     /// The flag that tells the sessions of `connection` to refuse externals.
@@ -139,12 +141,12 @@ impl<X> Mempool<X> {
     }
 
     /// Queues `chunk`, which arrived on `connection`.
-    pub fn push_chunk(&mut self, now: ClockReading, connection: ConnectionId, chunk: Chunk<X>) {
-        if now.monotonic_us < self.started_us + REPLAY_WINDOW_US {
+    pub fn push_chunk(&mut self, now: Now, connection: ConnectionId, chunk: Chunk<X>) {
+        if now.monotonic_ms < self.started_ms + REPLAY_WINDOW_MS {
             (chunk.candidates.iter())
                 .for_each(|candidate| self.senders.expect_external(&candidate.summary));
         }
-        let shed = self.queue.push_chunk(connection, chunk, now.monotonic_us);
+        let shed = self.queue.push_chunk(connection, chunk, now.monotonic_ms);
         self.reject_shed(shed);
     }
 
@@ -159,18 +161,14 @@ impl<X> Mempool<X> {
     }
 
     /// Does what is due at `now`. If `has_free_thread`, returns the next candidates to check.
-    pub fn poll_check(
-        &mut self,
-        now: ClockReading,
-        has_free_thread: bool,
-    ) -> Option<Vec<Candidate<X>>> {
+    pub fn poll_check(&mut self, now: Now, has_free_thread: bool) -> Option<Vec<Candidate<X>>> {
         while let Some(step) = self.schedule.poll_step(now.chain_ms) {
             self.start_step(now, step);
         }
-        if now.monotonic_us >= self.started_us + RECONNECT_WAIT_US {
-            let wait_us = self.schedule.get_gap_wait_us(now.chain_ms);
+        if now.monotonic_ms >= self.started_ms + RECONNECT_WAIT_MS {
+            let wait_ms = self.schedule.get_gap_wait_ms(now.chain_ms);
             self.senders
-                .release_gaps((now.monotonic_us + 1).saturating_sub(wait_us));
+                .release_gaps((now.monotonic_ms + 1).saturating_sub(wait_ms));
         }
         // Deferred externals come first, but leave half of the window to the queue.
         let deferred_limit = self
@@ -194,12 +192,12 @@ impl<X> Mempool<X> {
         None
     }
 
-    fn start_step(&mut self, now: ClockReading, step: Step) {
-        let shed = self.queue.shed_overdue(now.monotonic_us);
+    fn start_step(&mut self, now: Now, step: Step) {
+        let shed = self.queue.shed_overdue(now.monotonic_ms);
         self.reject_shed(shed);
         self.unusable_space = None;
         match step {
-            Step::Flush => self.due_us = now.monotonic_us,
+            Step::Flush => self.due_ms = now.monotonic_ms,
             Step::Tick => {
                 self.queue.start_tick();
                 self.senders.start_tick();
@@ -208,7 +206,7 @@ impl<X> Mempool<X> {
     }
 
     /// Makes the released externals ready, with deferred ones up to `deferred_space` and the window.
-    fn release_externals(&mut self, now: ClockReading, deferred_space: Size) {
+    fn release_externals(&mut self, now: Now, deferred_space: Size) {
         self.collect_released(now);
         let free_space = self.get_allowance(now, Size::default()).paced_space;
         self.senders
@@ -216,7 +214,7 @@ impl<X> Mempool<X> {
         self.collect_released(now);
     }
 
-    fn collect_released(&mut self, now: ClockReading) {
+    fn collect_released(&mut self, now: Now) {
         for (external, size) in self.senders.totals.released.drain(..) {
             self.ready_size += size;
             self.ready.push_back(ReadyExternal {
@@ -228,7 +226,7 @@ impl<X> Mempool<X> {
     }
 
     /// What is left for the next tick's block, besides `reserved_size`.
-    fn get_allowance(&self, now: ClockReading, reserved_size: Size) -> Allowance {
+    fn get_allowance(&self, now: Now, reserved_size: Size) -> Allowance {
         let mut used = reserved_size + self.checking_size + self.ready_size;
         if self.block_time_ms > now.chain_ms {
             used += self.block_size;
@@ -246,7 +244,7 @@ impl<X> Mempool<X> {
     }
 
     fn has_due_externals(&self) -> bool {
-        (self.queue.get_oldest_arrival_us()).is_some_and(|arrived_us| arrived_us <= self.due_us)
+        (self.queue.get_oldest_arrival_ms()).is_some_and(|arrived_ms| arrived_ms <= self.due_ms)
     }
 
     fn can_use_allowance(&self, allowance: &Allowance) -> bool {
@@ -254,7 +252,7 @@ impl<X> Mempool<X> {
             && !(self.unusable_space).is_some_and(|space| allowance.max_space.fits_in(space))
     }
 
-    fn dequeue_candidates(&mut self, now: ClockReading) -> Option<Vec<Candidate<X>>> {
+    fn dequeue_candidates(&mut self, now: Now) -> Option<Vec<Candidate<X>>> {
         let mut allowance = self.get_allowance(now, self.senders.totals.reserved_size);
         let is_due =
             (self.full_batch - self.queue.size()).is_exhausted() || self.has_due_externals();
@@ -266,13 +264,13 @@ impl<X> Mempool<X> {
             .set_block_count(self.window.get_limit().count_fitting(self.queue.size()));
         let candidates = self
             .queue
-            .take_batch(FULL_BATCH_COUNT, allowance, now.monotonic_us);
+            .take_batch(FULL_BATCH_COUNT, allowance, now.monotonic_ms);
         self.unusable_space = candidates.is_empty().then_some(allowance.max_space);
         self.checking_size += candidates.iter().map(|candidate| candidate.size).sum();
         (!candidates.is_empty()).then_some(candidates)
     }
 
-    fn find_admission_limit(&self, now: ClockReading) -> BindingLimit {
+    fn find_admission_limit(&self, now: Now) -> BindingLimit {
         let allowance = self.get_allowance(now, self.senders.totals.reserved_size);
         if !self.has_due_externals() && !self.senders.has_deferred() {
             BindingLimit::None
@@ -324,9 +322,14 @@ impl<X> Mempool<X> {
         self.senders.forget_expected(&summary);
     }
 
+    /// Returns the block space of `candidate`, which will not be accepted, before its check ends.
+    pub fn free_space(&mut self, candidate: &mut Candidate<X>) {
+        self.checking_size -= std::mem::take(&mut candidate.size);
+    }
+
     /// Ends the check of `candidate`, which the caller answers.
-    pub fn drop_candidate(&mut self, candidate: &Candidate<X>) {
-        self.checking_size -= candidate.size;
+    pub fn drop_candidate(&mut self, candidate: &mut Candidate<X>) {
+        self.free_space(candidate);
         self.senders.forget_expected(&candidate.summary);
     }
 

@@ -4,7 +4,10 @@ use rubicon_engine::Debit;
 use rubicon_types::{Limits, TICK_MS};
 
 use super::{candidate::create_candidate, *};
-use crate::window::{BindingLimit, Grant, Size};
+use crate::{
+    context::Now,
+    window::{BindingLimit, Grant, Size},
+};
 
 const BLOCK_COUNT: u64 = 100;
 /// The ordinary client's sequence numbers start here, so that they differ from those of a flood.
@@ -16,10 +19,10 @@ struct Owner {
     now_ms: u64,
 }
 
-fn read_clocks(now_ms: u64) -> ClockReading {
-    ClockReading {
+fn read_clocks(now_ms: u64) -> Now {
+    Now {
         chain_ms: now_ms,
-        monotonic_us: now_ms * 1000,
+        monotonic_ms: now_ms,
     }
 }
 

@@ -9,11 +9,9 @@ use crate::{
     context::Context,
     event::{BatchSummary, Flush},
     proposal::{MAX_BLOCK_BATCHES, Proposal, QueueAnnouncement},
+    window::FLUSH_OFFSETS_MS,
 };
 
-/// How long after a tick an owner flushes, besides at the next tick. The intervals shrink, so that
-/// little work remains for after the tick (`journal/incremental-builds.md`).
-pub const FLUSH_OFFSETS_MS: [u64; 3] = [220, 400, 545];
 /// A shard that has missed this many ticks is not expected in the next master block.
 const MAX_STRAGGLER_TICKS: u64 = 3;
 

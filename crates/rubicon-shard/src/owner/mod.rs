@@ -12,7 +12,6 @@ use rubicon_engine::{BuildError, PlanError};
 use rubicon_master::Vote;
 use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
-pub use self::draft::FLUSH_OFFSETS_MS;
 use self::{
     attempt::{Attempt, count_attempt},
     draft::Draft,
@@ -30,8 +29,8 @@ const TIMEOUT_REASON: &str = "no_certificate";
 
 pub(crate) struct Owner<B> {
     pub term: u64,
-    /// The time from tick to certificate of the last block, or so far if that is longer.
-    pub certification_ms: u64,
+    /// The chain time of the last block that has a certificate.
+    pub certified_tick_ms: u64,
     /// Oldest first. Only the last one can lack a certificate.
     attempts: VecDeque<Attempt<B>>,
     /// The child of the last attempt, or of the final block if there is none.
@@ -46,7 +45,7 @@ impl<B: BatchSummary> Owner<B> {
     pub fn new(term: u64) -> Self {
         Self {
             term,
-            certification_ms: 0,
+            certified_tick_ms: 0,
             attempts: VecDeque::new(),
             draft: None,
             sealed_tick_ms: 0,
@@ -60,13 +59,9 @@ impl<B: BatchSummary> Owner<B> {
             .iter_mut()
             .for_each(|attempt| attempt.advance(context));
         if let Some(last) = self.attempts.back() {
-            let ended_at_ms = last.certified_at_ms.unwrap_or(context.now.chain_ms);
-            let elapsed_ms = ended_at_ms.saturating_sub(last.proposal.chain_time_ms);
-            if last.is_certified() || elapsed_ms > self.certification_ms {
-                self.certification_ms = elapsed_ms;
-            }
-            if !last.is_certified()
-                && context.poll_chain_time(last.proposal.chain_time_ms + CERTIFICATE_TIMEOUT_MS)
+            if last.is_certified() {
+                self.certified_tick_ms = last.proposal.chain_time_ms;
+            } else if context.poll_chain_time(last.proposal.chain_time_ms + CERTIFICATE_TIMEOUT_MS)
             {
                 self.abandon_from(context, self.attempts.len() - 1, TIMEOUT_REASON);
             }

@@ -50,6 +50,27 @@ impl BindingLimit {
     }
 }
 
+/// What the inbound messages of one block took.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct InboundUsage {
+    /// The block's tick.
+    pub chain_time_ms: u64,
+    /// Their work.
+    pub work: u64,
+    /// Whether they used up their budget.
+    pub is_saturated: bool,
+}
+
+impl InboundUsage {
+    fn get_work_at(self, chain_time_ms: u64) -> u64 {
+        if self.chain_time_ms == chain_time_ms {
+            self.work
+        } else {
+            0
+        }
+    }
+}
+
 /// A finished block that has no certificate yet.
 struct PendingBlock {
     chain_time_ms: u64,
@@ -70,10 +91,9 @@ pub struct Window {
     shard_count: u64,
     /// The number of shards that may start to spend a backlog at the same time as this one.
     contender_count: u64,
-    /// The external and the inbound work of the last block, each if it left a backlog.
+    /// The external work of the last block, if it left a backlog.
     saturated_external_work: Option<u64>,
-    saturated_inbound_work: Option<u64>,
-    inbound_work: u64,
+    inbound_usage: InboundUsage,
     decayed_work: u64,
     pending: VecDeque<PendingBlock>,
     last_certified_at_ms: u64,
@@ -90,14 +110,13 @@ impl Window {
                 ..Size::MAX
             },
             min_work: limits.max_block_work.div_ceil(MIN_WINDOW_DIVISOR),
-            min_inbound_work: limits.max_block_work / 200,
+            min_inbound_work: limits.get_min_inbound_work(),
             owner_grant: Grant::MAX,
             quorum_grant: Grant::MAX,
             shard_count: shard_count.into(),
             contender_count: stalled_shard_count.max(1) as u64,
             saturated_external_work: Some(0),
-            saturated_inbound_work: None,
-            inbound_work: 0,
+            inbound_usage: InboundUsage::default(),
             decayed_work: u64::MAX,
             pending: VecDeque::new(),
             last_certified_at_ms: 0,
@@ -164,16 +183,21 @@ impl Window {
                 .inbound_work
                 .min(self.owner_grant.inbound_work),
         );
-        grow_work(self.saturated_inbound_work, INBOUND_GROWTH_FACTOR)
+        let InboundUsage {
+            work, is_saturated, ..
+        } = self.inbound_usage;
+        grow_work(is_saturated.then_some(work), INBOUND_GROWTH_FACTOR)
             .min(granted_work)
             .min(self.decayed_work)
             .max(self.min_inbound_work)
     }
 
-    /// Records that the inbound messages of the open block took `work` of `budget`.
-    pub fn record_inbound_work(&mut self, work: u64, budget: u64) {
-        self.inbound_work = work;
-        self.saturated_inbound_work = (work >= budget).then_some(work);
+    /// Records what the inbound messages of the newest block took, before or after it was finished.
+    pub fn record_inbound_usage(&mut self, usage: InboundUsage) {
+        self.inbound_usage = usage;
+        if let Some(block) = self.pending.back_mut() {
+            block.work = block.work.max(usage.get_work_at(block.chain_time_ms));
+        }
     }
 
     /// Records that the block at `chain_time_ms` has externals of `size`, and was bound by `limit`.
@@ -183,7 +207,9 @@ impl Window {
         if self.pending.len() > MAX_UNFINALIZED_BLOCKS {
             self.pending.pop_front();
         }
-        let work = size.total_work.max(self.inbound_work);
+        let work = size
+            .total_work
+            .max(self.inbound_usage.get_work_at(chain_time_ms));
         self.pending.push_back(PendingBlock {
             chain_time_ms,
             work,
@@ -211,10 +237,8 @@ impl Window {
             self.decayed_work =
                 (block.work.saturating_mul(corrected_ms) / interval_ms).max(block.work / 2);
         } else if latency_ms <= TICK_MS
-            && self
-                .saturated_external_work
-                .or(self.saturated_inbound_work)
-                .is_none()
+            && self.saturated_external_work.is_none()
+            && !self.inbound_usage.is_saturated
         {
             self.decayed_work = u64::MAX;
         }
@@ -337,9 +361,13 @@ mod tests {
         for (is_master_live, expected) in [(true, GRANTED_WORK / 4), (false, GRANTED_WORK)] {
             let mut owner = Owner::new(1);
             for _ in 0..2 {
-                let budget = owner.0.get_inbound_budget();
-                owner.0.record_inbound_work(budget, budget);
+                let work = owner.0.get_inbound_budget();
                 owner.build_block(0);
+                owner.0.record_inbound_usage(InboundUsage {
+                    chain_time_ms: owner.1,
+                    work,
+                    is_saturated: true,
+                });
                 owner.0.abandon_blocks(is_master_live);
             }
             assert_eq!(owner.0.get_inbound_budget(), expected);

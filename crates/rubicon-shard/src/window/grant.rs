@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use rubicon_master::compute_quorum;
+use rubicon_types::NodeId;
 
 /// A process that has been silent for this long no longer counts: neither its grant nor its demand.
 pub(super) const SILENCE_TIMEOUT_MS: u64 = 5_000;
+/// A change of less than this part of a grant is not worth a message.
+const TOLERANCE_DIVISOR: u32 = 8;
 
 /// The work that one process accepts in each block of each of its shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,28 +31,37 @@ impl Grant {
         }
     }
 
+    /// Whether both limits are within an eighth of those of `other`.
+    pub fn is_close_to(self, other: Self) -> bool {
+        let is_close = |work: u32, other_work: u32| {
+            work.abs_diff(other_work) <= other_work / TOLERANCE_DIVISOR
+        };
+        is_close(self.external_work, other.external_work)
+            && is_close(self.inbound_work, other.inbound_work)
+    }
+
     /// The form in messages: `external_work` in the upper half, `inbound_work` in the lower.
     pub fn to_bits(self) -> u64 {
         u64::from(self.external_work) << 32 | u64::from(self.inbound_work)
     }
 }
 
-/// The last grant of each validator, with the monotonic time of its arrival.
+/// The last grant of each verifier, with the monotonic time of its arrival.
 #[derive(Default)]
-pub struct GrantTable(BTreeMap<u16, (Grant, u64)>);
+pub struct GrantTable(BTreeMap<NodeId, (Grant, u64)>);
 
 impl GrantTable {
-    /// Replaces the grant of `validator`.
-    pub fn record_grant(&mut self, now_ms: u64, validator: u16, grant: Grant) {
-        self.0.insert(validator, (grant, now_ms));
+    /// Replaces the grant of `verifier`.
+    pub fn record_grant(&mut self, now_ms: u64, verifier: NodeId, grant: Grant) {
+        self.0.insert(verifier, (grant, now_ms));
     }
 
     /// The highest grant that a quorum of `members` allows. Silent members do not count toward it,
     /// so if too few are left, all of those must allow it.
-    pub fn get_quorum_grant(&self, now_ms: u64, members: &[u16]) -> Grant {
+    pub fn get_quorum_grant(&self, now_ms: u64, members: &[NodeId]) -> Grant {
         let select_work = |get_work: fn(&Grant) -> u32| {
             let mut works: Vec<u32> = (members.iter())
-                .filter_map(|validator| self.0.get(validator))
+                .filter_map(|verifier| self.0.get(verifier))
                 .filter(|(_, received_at_ms)| now_ms < received_at_ms + SILENCE_TIMEOUT_MS)
                 .map(|(grant, _)| get_work(grant))
                 .collect();
@@ -69,16 +81,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_low_grant_binds_only_when_the_quorum_needs_its_validator() {
+    fn one_low_grant_binds_only_when_the_quorum_needs_its_verifier() {
         let mut table = GrantTable::default();
-        assert_eq!(table.get_quorum_grant(0, &[0, 1, 2, 3]), Grant::MAX);
-        for (validator, work, at_ms) in
+        assert_eq!(
+            table.get_quorum_grant(0, &[0, 1, 2, 3].map(NodeId)),
+            Grant::MAX
+        );
+        for (verifier, work, at_ms) in
             [(0, 10, 1), (1, 200, 1), (2, 300, 1), (3, 400, 0), (9, 0, 1)]
         {
-            table.record_grant(at_ms, validator, Grant::from_bits(work << 32));
+            table.record_grant(at_ms, NodeId(verifier), Grant::from_bits(work << 32));
         }
-        let works = [1, SILENCE_TIMEOUT_MS]
-            .map(|now_ms| table.get_quorum_grant(now_ms, &[0, 1, 2, 3]).external_work);
+        let works = [1, SILENCE_TIMEOUT_MS].map(|now_ms| {
+            table
+                .get_quorum_grant(now_ms, &[0, 1, 2, 3].map(NodeId))
+                .external_work
+        });
         assert_eq!(works, [200, 10]);
     }
 

@@ -53,11 +53,6 @@ impl Meter {
         (work_per_us * (TICK_MS * 1000) as f64 * TARGET_UTILIZATION) as u64
     }
 
-    /// Whether a job is outstanding.
-    pub fn has_jobs(&self) -> bool {
-        self.job_count > 0
-    }
-
     /// Sets whether the capacity limits any block.
     pub fn set_limiting(&mut self, is_limiting: bool) {
         self.is_limiting = is_limiting;

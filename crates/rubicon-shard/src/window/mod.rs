@@ -18,7 +18,7 @@ mod meter;
 mod size;
 
 pub use allocator::Allocator;
-pub use controller::{BindingLimit, Window};
+pub use controller::{BindingLimit, InboundUsage, Window};
 pub use grant::{Grant, GrantTable};
 pub use meter::Meter;
 pub use size::{FLUSH_OFFSETS_MS, SIGNATURE_WORK, Size, compute_paced_fraction};

@@ -8,8 +8,9 @@ use std::{
 use rubicon_engine::{Application, Executor, ExternalOf};
 use rubicon_types::{Limits, TICK_MS};
 
-/// When in a tick an owner sends the externals that are ready, besides at the tick itself.
-pub const FLUSH_OFFSETS_MS: [u64; 3] = [200, 380, 520];
+/// How long after a tick an owner flushes, besides at the next tick. The intervals shrink, so that
+/// little work remains for after the tick (`journal/incremental-builds.md`).
+pub const FLUSH_OFFSETS_MS: [u64; 3] = [220, 400, 545];
 /// The work of checking one external's signature in a large batch.
 pub const SIGNATURE_WORK: u64 = 25;
 /// The part of its window that an owner may spend at the start of a tick.

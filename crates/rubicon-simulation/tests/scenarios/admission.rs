@@ -6,10 +6,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_admission::{Admission, PaymentQuery, SessionSender};
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
-use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
-use rubicon_replica::protocol::FLOW_CHANNEL;
+use rubicon_ledger::{Action, PaymentContent, PaymentsApplication, Recipient, SignedPayment};
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
-use rubicon_types::{Address, Limits, TICK_MS};
+use rubicon_types::{Address, Limits, ShardId, TICK_MS};
 
 use crate::{DESTINATION, SOURCE, get_header, wait_for_answer};
 
@@ -27,14 +26,18 @@ fn create_small_parameters() -> ChainParameters {
     }
 }
 
-pub fn get_admission(cluster: &Cluster) -> Admission {
+pub fn get_admission(cluster: &Cluster) -> Admission<PaymentsApplication> {
+    get_shard_admission(cluster, SOURCE)
+}
+
+pub fn get_shard_admission(cluster: &Cluster, shard: ShardId) -> Admission<PaymentsApplication> {
     let mut admissions = cluster
-        .get_node(cluster.get_owner(SOURCE))
+        .get_node(cluster.get_owner(shard))
         .unwrap()
         .admissions
         .into_iter();
     admissions
-        .find(|admission| admission.shard().shard() == SOURCE)
+        .find(|admission| admission.shard().shard() == shard)
         .unwrap()
 }
 
@@ -56,7 +59,7 @@ fn sign_content(cluster: &Cluster, signer: usize, content: &PaymentContent) -> S
 
 /// A session with the owner of [`SOURCE`], and its results by index.
 struct Session {
-    sender: SessionSender,
+    sender: SessionSender<PaymentsApplication>,
     submitted_count: usize,
     results: Arc<Mutex<BTreeMap<u64, PaymentResult>>>,
 }
@@ -430,29 +433,5 @@ fn five_second_stall_with_a_status_flood_refuses_nothing() {
                 .iter()
                 .all(|result| result.status() == PaymentStatus::Debited)
         );
-    });
-}
-
-#[test]
-#[ignore = "the window is not connected yet"]
-fn admission_pauses_only_for_enough_verifiers_to_block_a_certificate() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.wait_for_blocks(2, 10_000).await;
-        let owner = cluster.get_owner(SOURCE);
-        let statuses = cluster.get_replica(owner, SOURCE).unwrap().watch_status();
-        let verifiers = &cluster.chain.list_verifiers(SOURCE)[..2];
-        let mocks: Vec<_> = verifiers
-            .iter()
-            .map(|id| cluster.start_process(*id).1)
-            .collect();
-        for (mock, is_paused, expected) in [(0, true, false), (1, true, true), (0, false, false)] {
-            mocks[mock].send(owner, FLOW_CHANNEL, vec![SOURCE.0, is_paused.into()].into());
-            cluster.sleep_ms(100).await;
-            assert_eq!(
-                statuses.borrow().paused_until_ms > cluster.runtime.now_ms(),
-                expected
-            );
-        }
-        verifiers.iter().for_each(|id| cluster.start_node(*id));
     });
 }

@@ -1,83 +1,229 @@
-//! Blocks stay within what the verifiers can execute in a tick.
+//! Blocks stay within what the verifiers' cores can check and execute in a tick.
 
-use rubicon_client::proto::PaymentStatus;
-use rubicon_replica::protocol::WORK_LIMIT_CHANNEL;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rubicon_client::proto::{PaymentStatus, Reason};
+use rubicon_ledger::{Action, PaymentContent, Recipient};
+use rubicon_runtime::SimulatedCpu;
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
-use rubicon_types::{ShardId, TICK_MS, encode};
+use rubicon_types::{Limits, ShardId, TICK_MS};
 
-use crate::{DESTINATION, SOURCE, wait_for_answer};
+const SHARD_COUNT: u8 = 8;
+/// The work of a payment's signature, debit and credit.
+const PAYMENT_WORK: u64 = 74;
+/// A process does a two-hundredth of a real core's work, so that few payments overload it.
+const WORK_PER_MS: u64 = 50;
+const CAPACITY_PER_S: u64 = WORK_PER_MS * 1000 / PAYMENT_WORK;
+const SUBMIT_INTERVAL_MS: u64 = 23;
 
-/// The payouts of [`measure_largest_block`] that a simulated process's one thread takes per tick.
-const CAPACITY_PAYOUTS: u32 = 12;
-
-/// Submits three ticks of payouts to each of `shards` at once, and returns the most in one block.
-/// Their credits count as work. They are unaffordable, so that the test need not execute those.
-fn measure_largest_block(shards: &[ShardId]) -> u32 {
-    let parameters = ChainParameters {
-        execution_rounds: 1_000,
+/// The processes assume that they have `nominal_percent` of their real speed.
+fn create_parameters(nominal_percent: u64) -> ChainParameters {
+    ChainParameters {
+        shard_count: SHARD_COUNT,
+        limits: Limits {
+            max_block_work: 50_000,
+            max_external_work: 25_000,
+            reserved_range_work: 12_500,
+            ..Limits::default()
+        },
+        cpu: SimulatedCpu {
+            core_count: 1,
+            work_per_ms: WORK_PER_MS,
+            nominal_work_per_ms: WORK_PER_MS * nominal_percent / 100,
+        },
         ..ChainParameters::default()
-    };
-    let mut largest_count = 0;
-    run_scenario(1, parameters, async |cluster| {
-        cluster.wait_for_blocks(4, 10_000).await;
-        let addresses = [cluster.chain.get_address(DESTINATION, 1); 250];
-        let payouts: Vec<_> = (0..3 * CAPACITY_PAYOUTS)
-            .flat_map(|_| shards)
-            .map(|shard| cluster.submit_payment(*shard, &addresses, 1 << 40))
-            .collect();
-        for payout in payouts {
-            wait_for_answer(cluster, payout, PaymentStatus::Failed, 10_000).await;
-        }
-        let blocks = (shards.iter()).flat_map(|shard| cluster.history.list_blocks(*shard));
-        let counts = blocks.map(|block| block.block.header.external_count);
-        largest_count = counts.max().unwrap();
-    });
-    largest_count
+    }
 }
 
-#[test]
-#[ignore = "the window is not connected yet"]
-fn one_busy_shard_gets_the_whole_capacity() {
-    assert_eq!(measure_largest_block(&[SOURCE]), CAPACITY_PAYOUTS);
+/// Payments from every shard at a fixed rate, whatever the answers.
+#[derive(Clone, Copy)]
+struct Load {
+    /// The rate to all shards but shard 0, in percent of the capacity.
+    ordinary_percent: u64,
+    /// The rate to shard 0. These payments share their sessions with the ordinary ones.
+    flood_percent: u64,
+    duration_ms: u64,
 }
 
-#[test]
-#[ignore = "the window is not connected yet"]
-fn busy_shards_share_the_capacity_of_their_verifiers() {
-    assert_eq!(
-        measure_largest_block(&[SOURCE, DESTINATION]),
-        CAPACITY_PAYOUTS / 2
-    );
+/// The answers to the ordinary payments.
+#[derive(Default)]
+struct Answers {
+    unanswered_count: u64,
+    /// From submission to the final debit. The credit takes one more tick.
+    latencies_ms: Vec<u64>,
+    refusals: Vec<Reason>,
 }
 
-fn is_limited(cluster: &Cluster) -> bool {
-    let replica = cluster.get_replica(cluster.get_owner(SOURCE), SOURCE);
-    let statuses = replica.unwrap().watch_status();
-    statuses.borrow().max_pool_work.is_some()
+impl Answers {
+    fn compute_p99_ms(&mut self) -> u64 {
+        self.latencies_ms.sort_unstable();
+        self.latencies_ms[self.latencies_ms.len() * 99 / 100]
+    }
 }
 
-#[test]
-#[ignore = "the window is not connected yet"]
-fn limit_needs_a_blocking_minority_and_ends_by_itself() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.wait_for_blocks(2, 10_000).await;
-        let (owner, verifiers) = (
-            cluster.get_owner(SOURCE),
-            &cluster.chain.list_verifiers(SOURCE)[..2],
-        );
-        let mocks: Vec<_> = (verifiers.iter())
-            .map(|id| cluster.start_process(*id).1)
-            .collect();
-        for (mock_count, expected) in [(1, false), (2, true), (0, false)] {
-            for mock in &mocks[..mock_count] {
-                let message = encode(&(SOURCE, Some(1u64)));
-                mock.send(owner, WORK_LIMIT_CHANNEL, message.into());
+async fn run_load(cluster: &Cluster, load: Load) -> Answers {
+    let answers = Arc::new(Mutex::new(Answers::default()));
+    let shards = (0..SHARD_COUNT).map(|shard| submit_load(cluster, ShardId(shard), load, &answers));
+    futures::future::join_all(shards).await;
+    let is_complete = || answers.lock().unanswered_count == 0;
+    (cluster.wait_until("every payment is answered", 20_000, is_complete)).await;
+    std::mem::take(&mut answers.lock())
+}
+
+async fn submit_load(cluster: &Cluster, shard: ShardId, load: Load, answers: &Arc<Mutex<Answers>>) {
+    let admission = crate::admission::get_shard_admission(cluster, shard);
+    let (mut sender, mut receiver) = admission.open_session(100).await.unwrap();
+    // The submission time of each ordinary payment, by index.
+    let submitted = Arc::new(Mutex::new(Vec::<Option<u64>>::new()));
+    let (times_ms, collected, runtime) =
+        (submitted.clone(), answers.clone(), cluster.runtime.clone());
+    cluster.runtime.spawn("collect_results", async move {
+        while let Ok(Some(batch)) = receiver.receive_results().await {
+            let mut answers = collected.lock();
+            answers.unanswered_count -= batch.results.len() as u64;
+            for result in batch.results {
+                match (times_ms.lock()[result.index as usize], result.status()) {
+                    (Some(at_ms), PaymentStatus::Debited) => {
+                        answers.latencies_ms.push(runtime.now_ms() - at_ms)
+                    }
+                    (Some(_), _) => answers.refusals.push(result.reason()),
+                    (None, _) => {}
+                }
             }
-            cluster
-                .sleep_ms(if mock_count > 0 { TICK_MS } else { 2 * TICK_MS })
-                .await;
-            assert_eq!(is_limited(cluster), expected, "{mock_count} mocks");
         }
-        verifiers.iter().for_each(|id| cluster.start_node(*id));
+    });
+    let total_percent = load.ordinary_percent + load.flood_percent;
+    for elapsed_ms in (0..load.duration_ms).step_by(SUBMIT_INTERVAL_MS as usize) {
+        let due_count =
+            elapsed_ms * CAPACITY_PER_S * total_percent / (100_000 * u64::from(SHARD_COUNT));
+        let sequences = submitted.lock().len() as u64..due_count;
+        let create_payment = |sequence| {
+            let draw_below = |bound| cluster.runtime.random_u64() % bound;
+            let is_ordinary = draw_below(total_percent) < load.ordinary_percent;
+            submitted
+                .lock()
+                .push(is_ordinary.then(|| cluster.runtime.now_ms()));
+            answers.lock().unanswered_count += 1;
+            let destination =
+                u8::from(is_ordinary) * (1 + draw_below(u64::from(SHARD_COUNT) - 1) as u8);
+            let address =
+                (cluster.chain).get_address(ShardId(destination), 1 + draw_below(15) as usize);
+            let key = &cluster.chain.accounts[shard.index()][1 + draw_below(15) as usize];
+            let content = PaymentContent {
+                sender: key.address(),
+                sequence,
+                allow_gaps: true,
+                expires_at_ms: cluster.runtime.now_ms() + 60_000,
+                reference: Vec::new(),
+                action: Action::Transfers(vec![Recipient { address, amount: 1 }]),
+            };
+            cluster.sign_content(&content, key).as_bytes().clone()
+        };
+        sender
+            .submit_payments(sequences.map(create_payment).collect())
+            .await
+            .unwrap();
+        cluster.sleep_ms(SUBMIT_INTERVAL_MS).await;
+    }
+}
+
+/// The longest interval between two blocks of a shard, and the payments per second, in the blocks of
+/// the `duration_ms` after `start_ms`.
+fn measure_blocks(cluster: &Cluster, start_ms: u64, duration_ms: u64) -> (u64, u64) {
+    let (mut max_interval_ms, mut payment_count) = (0, 0);
+    for shard in (0..SHARD_COUNT).map(ShardId) {
+        let blocks = cluster.history.list_blocks(shard);
+        for pair in blocks.windows(2) {
+            let (parent, header) = (&pair[0].block.header, &pair[1].block.header);
+            if (start_ms..start_ms + duration_ms).contains(&parent.chain_time_ms) {
+                max_interval_ms = max_interval_ms.max(header.chain_time_ms - parent.chain_time_ms);
+                payment_count += u64::from(header.external_count);
+            }
+        }
+    }
+    (max_interval_ms, payment_count * 1000 / duration_ms)
+}
+
+#[test]
+fn step_from_idle_to_three_quarters_of_the_capacity_is_not_throttled() {
+    run_scenario(1, create_parameters(100), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let load = Load {
+            ordinary_percent: 75,
+            flood_percent: 0,
+            duration_ms: 8 * TICK_MS,
+        };
+        let mut answers = run_load(cluster, load).await;
+        assert_eq!(answers.refusals, []);
+        let p99_ms = answers.compute_p99_ms();
+        assert!(p99_ms < 900, "p99 of the debits is {p99_ms} ms");
+    });
+}
+
+#[test]
+fn overload_keeps_the_cadence_and_the_throughput_whatever_the_nominal_speed() {
+    for (nominal_percent, ordinary_percent) in [(100, 200), (50, 200), (400, 600)] {
+        run_scenario(1, create_parameters(nominal_percent), async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let (start_ms, duration_ms) = (cluster.runtime.now_ms(), 12 * TICK_MS);
+            let load = Load {
+                ordinary_percent,
+                flood_percent: 0,
+                duration_ms: duration_ms * 110 / ordinary_percent,
+            };
+            let answers = run_load(cluster, load).await;
+            let (max_interval_ms, rate) = measure_blocks(cluster, start_ms, duration_ms);
+            assert!(!answers.refusals.contains(&Reason::DestinationCongested));
+            assert_eq!(max_interval_ms, TICK_MS);
+            assert!(
+                rate * 100 >= CAPACITY_PER_S * 85,
+                "{rate} payments/s at {nominal_percent}% nominal speed"
+            );
+        });
+    }
+}
+
+#[test]
+fn flood_into_one_shard_is_shed_and_spares_other_payments() {
+    run_scenario(1, create_parameters(100), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let (start_ms, duration_ms) = (cluster.runtime.now_ms(), 30 * TICK_MS);
+        let mut answers = run_load(
+            cluster,
+            Load {
+                ordinary_percent: 30,
+                flood_percent: 150,
+                duration_ms,
+            },
+        )
+        .await;
+        assert_eq!(measure_blocks(cluster, start_ms, duration_ms).0, TICK_MS);
+        assert_eq!(answers.refusals, []);
+        let p99_ms = answers.compute_p99_ms();
+        assert!(
+            p99_ms + TICK_MS <= 2_000,
+            "p99 of the debits is {p99_ms} ms"
+        );
+    });
+}
+
+#[test]
+fn backlog_after_a_stall_is_not_refused() {
+    run_scenario(1, create_parameters(100), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let stall_network = async {
+            cluster.sleep_ms(3 * TICK_MS).await;
+            cluster.set_filter(|_| None);
+            cluster.sleep_ms(4_000).await;
+            cluster.clear_filter();
+        };
+        let load = Load {
+            ordinary_percent: 40,
+            flood_percent: 0,
+            duration_ms: 20 * TICK_MS,
+        };
+        let (answers, ()) = futures::join!(run_load(cluster, load), stall_network);
+        assert_eq!(answers.refusals, []);
     });
 }

@@ -5,13 +5,16 @@ use rubicon_client::{
     evidence::{AccountEntry, Evidence},
     proto::PaymentStatus,
 };
-use rubicon_ledger::{Account, Action, PaymentContent, Verdict};
+use rubicon_ledger::{Account, Action, PaymentContent, PaymentsApplication, Verdict};
 use rubicon_simulation::{ChainParameters, Fault, run_scenario};
 use rubicon_types::{Address, SecretKey, decode, verify_outcomes};
 
 use crate::{DESTINATION, SOURCE, admission::get_admission, wait_for_answer};
 
-async fn read_balance(admission: &Admission, address: Address) -> Result<u64, EvidenceError> {
+async fn read_balance(
+    admission: &Admission<PaymentsApplication>,
+    address: Address,
+) -> Result<u64, EvidenceError> {
     match &admission.prove_current_account(address).await?.accounts[0].1 {
         AccountEntry::Present(bytes, _) => Ok(Account::from_bytes(bytes).unwrap().balance),
         AccountEntry::Absent(_) => Ok(0),

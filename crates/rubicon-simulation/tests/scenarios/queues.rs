@@ -240,7 +240,8 @@ fn flood_at_twenty_times_capacity_keeps_the_cadence() {
                 let owner = cluster
                     .get_replica(cluster.get_owner(SOURCE), SOURCE)
                     .unwrap();
-                assert!(owner.watch_status().borrow().pool_work <= 2 * limits.max_external_work);
+                let ready_size = owner.get_mempool().unwrap().lock().0.ready_size();
+                assert!(ready_size.declared_work <= 2 * limits.max_external_work);
             }
             assert_event(cluster, "result Refused Overloaded");
             cluster.stop_traffic();

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rubicon_ledger::{Action, DEBIT_WORK, MAX_TRANSFERS, Recipient};
+use rubicon_ledger::{Action, DEBIT_WORK, MAX_TRANSFERS, PaymentsApplication, Recipient};
 use rubicon_replica::protocol::Request;
+use rubicon_shard::window::Size;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{Address, Hash, Limits, NodeId, TICK_MS};
 
@@ -174,8 +175,8 @@ fn snapshot_taken_mid_range_passes_through_a_second_node() {
     });
 }
 
-/// Adds payments of the maximum size, each to new accounts of `DESTINATION`, to the pool of
-/// `SOURCE`'s owner, which bypasses admission's budget. Returns once they are all credited.
+/// Adds payments of the maximum size, each to new accounts of `DESTINATION`, to the mempool of
+/// `SOURCE`'s owner, which bypasses the window. Returns once they are all credited.
 pub(crate) async fn execute_largest_payments(cluster: &Cluster, payment_count: usize) {
     let shard_count = cluster.chain.parameters.shard_count;
     let addresses = (0u64..).map(|index| Address(Hash::of(&index.to_le_bytes()).0));
@@ -190,10 +191,29 @@ pub(crate) async fn execute_largest_payments(cluster: &Cluster, payment_count: u
     let owner = cluster
         .get_replica(cluster.get_owner(SOURCE), SOURCE)
         .unwrap();
-    let term = cluster.get_master_state().shards[SOURCE.index()].term;
     let expected_count =
         get_header(cluster, DESTINATION).account_count + (payment_count * MAX_TRANSFERS) as u64;
-    owner.submit_batch(term, (0..payment_count).map(create_payment).collect());
+    let payments = (0..payment_count).map(create_payment).map(|payment| {
+        let size = Size::measure_external::<PaymentsApplication>(
+            owner.executor(),
+            &Limits::default(),
+            &payment,
+        );
+        (
+            payment,
+            Size {
+                total_work: 0,
+                ..size
+            },
+        )
+    });
+    let payments = Vec::from_iter(payments).into_iter();
+    owner
+        .get_mempool()
+        .unwrap()
+        .lock()
+        .0
+        .restore_externals(payments);
     let is_credited = || get_header(cluster, DESTINATION).account_count == expected_count;
     cluster
         .wait_until("every credit is final", 10_000, is_credited)

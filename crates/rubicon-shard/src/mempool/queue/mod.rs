@@ -23,15 +23,15 @@ use super::candidate::{Batching, Candidate, Chunk, ConnectionId, SessionId, Subm
 use crate::window::Size;
 
 /// How long a burst may wait, such as the replay after a failover or a stall.
-const BURST_TIMEOUT_US: u64 = 7_000_000;
-/// How long the externals of a connection may wait once it has exceeded [`BURST_TIMEOUT_US`].
-const OVERLOAD_TIMEOUT_US: u64 = 1_000_000;
-/// A queue that is longer than this many ticks of its best drain would exceed [`BURST_TIMEOUT_US`].
+const BURST_TIMEOUT_MS: u64 = 7_000;
+/// How long the externals of a connection may wait once it has exceeded [`BURST_TIMEOUT_MS`].
+const OVERLOAD_TIMEOUT_MS: u64 = 1_000;
+/// A queue that is longer than this many ticks of its best drain would exceed [`BURST_TIMEOUT_MS`].
 const MAX_BURST_TICKS: usize = 12;
 /// The externals that an overloading connection may always queue.
 const MIN_OVERLOAD_EXTERNALS: usize = 1024;
 /// A connection counts as overloading until nothing has been shed from it for this long.
-const OVERLOAD_MEMORY_US: u64 = 3_000_000;
+const OVERLOAD_MEMORY_MS: u64 = 3_000;
 /// The encoded size of the externals that all of a chain's shards queue together, and the least for one.
 const TOTAL_QUEUED_BYTES: usize = 192 << 20;
 const MIN_QUEUED_BYTES: usize = 32 << 20;
@@ -74,8 +74,8 @@ struct Connection<X> {
     sessions: VecDeque<(SessionId, VecDeque<Chunk<X>>)>,
     byte_count: usize,
     bad_share: f32,
-    overloading_until_us: u64,
-    last_arrival_us: u64,
+    overloading_until_ms: u64,
+    last_arrival_ms: u64,
     external_count: usize,
     is_full: FullFlag,
     /// The externals taken in this tick, and the slowly decaying maximum over earlier ticks.
@@ -88,15 +88,15 @@ struct Connection<X> {
 }
 
 impl<X> Connection<X> {
-    fn update_full_flag(&mut self, now_us: u64) {
+    fn update_full_flag(&mut self, now_ms: u64) {
         let limit = self.peak_taken_count.max(MIN_OVERLOAD_EXTERNALS);
-        let is_overloading = now_us < self.overloading_until_us;
+        let is_overloading = now_ms < self.overloading_until_ms;
         let is_full = match is_overloading {
             true => self.external_count > limit,
             false => self.saturated_ticks > 2 && self.external_count > MAX_BURST_TICKS * limit,
         };
         if is_full {
-            self.overloading_until_us = now_us + OVERLOAD_MEMORY_US;
+            self.overloading_until_ms = now_ms + OVERLOAD_MEMORY_MS;
         }
         self.is_full.store(is_full, Ordering::Relaxed);
     }
@@ -127,7 +127,7 @@ impl<X> Connection<X> {
                 };
                 if let Some(chunk) = chunks.pop_front_if(|chunk| chunk.candidates.is_empty()) {
                     self.byte_count -= chunk.byte_count;
-                    totals.remove_chunk(&chunk, candidate.arrived_us);
+                    totals.remove_chunk(&chunk, candidate.arrived_ms);
                 }
                 totals.size -= candidate.size;
                 meter.charge_external(sender, batch.push_candidate(candidate, batching));
@@ -142,7 +142,7 @@ impl<X> Connection<X> {
     }
 }
 
-/// The arrival time of each id's first queued submission, by the id's prefix. A collision only delays.
+/// The arrival index of each id's first queued submission, by the id's prefix. A collision only delays.
 #[derive(Default)]
 struct FirstCopies(HashMap<u64, u64>);
 
@@ -161,17 +161,17 @@ impl FirstCopies {
     fn insert_candidate<X>(&mut self, candidate: &Candidate<X>) {
         self.0
             .entry(Self::get_key(candidate))
-            .or_insert(candidate.arrived_us);
+            .or_insert(candidate.arrival_index);
     }
 
     /// Forgets `candidate`, unless an earlier copy is queued: then returns false.
     fn remove_candidate<X>(&mut self, candidate: &Candidate<X>) -> bool {
         match self.0.entry(Self::get_key(candidate)) {
-            Entry::Occupied(first) if *first.get() == candidate.arrived_us => {
+            Entry::Occupied(first) if *first.get() == candidate.arrival_index => {
                 first.remove();
                 true
             }
-            Entry::Occupied(first) => *first.get() > candidate.arrived_us,
+            Entry::Occupied(first) => *first.get() > candidate.arrival_index,
             Entry::Vacant(_) => true,
         }
     }
@@ -181,6 +181,7 @@ impl FirstCopies {
 #[derive(Default)]
 struct Totals {
     first_copies: FirstCopies,
+    arrival_count: u64,
     size: Size,
     byte_count: usize,
     /// The number of chunks by arrival time.
@@ -189,15 +190,15 @@ struct Totals {
 
 impl Totals {
     /// Subtracts `chunk` with the candidates that are left in it.
-    fn remove_chunk<X>(&mut self, chunk: &Chunk<X>, arrived_us: u64) {
+    fn remove_chunk<X>(&mut self, chunk: &Chunk<X>, arrived_ms: u64) {
         self.byte_count -= chunk.byte_count;
         self.size -= chunk
             .candidates
             .iter()
             .map(|candidate| candidate.size)
             .sum();
-        if let Some(count @ 2..) = self.arrivals.remove(&arrived_us) {
-            self.arrivals.insert(arrived_us, count - 1);
+        if let Some(count @ 2..) = self.arrivals.remove(&arrived_ms) {
+            self.arrivals.insert(arrived_ms, count - 1);
         }
     }
 }
@@ -233,6 +234,7 @@ impl<X> Batch<X> {
     }
 }
 
+#[derive_where(Default)]
 pub(super) struct Queue<X> {
     connections: BTreeMap<ConnectionId, Connection<X>>,
     schedule: Schedule,
@@ -243,11 +245,16 @@ pub(super) struct Queue<X> {
 impl<X> Queue<X> {
     pub fn new(shard_count: u8) -> Self {
         Self {
-            connections: BTreeMap::new(),
-            schedule: Schedule::default(),
-            totals: Totals::default(),
             max_bytes: (TOTAL_QUEUED_BYTES / usize::from(shard_count)).max(MIN_QUEUED_BYTES),
+            ..Self::default()
         }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self {
+            max_bytes: self.max_bytes,
+            ..Self::default()
+        };
     }
 
     pub fn size(&self) -> Size {
@@ -282,7 +289,7 @@ impl<X> Queue<X> {
     }
 
     /// The arrival time of the oldest external.
-    pub fn get_oldest_arrival_us(&self) -> Option<u64> {
+    pub fn get_oldest_arrival_ms(&self) -> Option<u64> {
         self.totals.arrivals.keys().next().copied()
     }
 
@@ -292,46 +299,48 @@ impl<X> Queue<X> {
         &mut self,
         id: ConnectionId,
         mut chunk: Chunk<X>,
-        now_us: u64,
+        now_ms: u64,
     ) -> Vec<SubmissionId> {
         let mut shed = Vec::new();
         while let Some(run) = chunk.split_first_run() {
             match run.candidates[0].connection {
-                0 => self.push_run(id, run, now_us),
+                0 => self.push_run(id, run, now_ms),
                 id if self.get_full_flag(id).load(Ordering::Relaxed) => {
                     shed.extend(run.candidates.iter().map(|candidate| candidate.submission));
                 }
-                id => self.push_run(id, run, now_us),
+                id => self.push_run(id, run, now_ms),
             }
         }
         while self.totals.byte_count > self.max_bytes
             && let Some(largest) = self.find_largest_connection()
         {
             let mut is_first = true;
-            self.shed_chunks(largest, now_us, &mut shed, |_| {
+            self.shed_chunks(largest, now_ms, &mut shed, |_| {
                 std::mem::take(&mut is_first)
             });
         }
         shed
     }
 
-    fn push_run(&mut self, id: ConnectionId, mut chunk: Chunk<X>, now_us: u64) {
+    fn push_run(&mut self, id: ConnectionId, mut chunk: Chunk<X>, now_ms: u64) {
         let session = chunk.candidates[0].submission.session;
         for candidate in &mut chunk.candidates {
-            (candidate.connection, candidate.arrived_us) = (id, now_us);
+            (candidate.connection, candidate.arrived_ms) = (id, now_ms);
+            candidate.arrival_index = self.totals.arrival_count;
+            self.totals.arrival_count += 1;
             self.totals.first_copies.insert_candidate(candidate);
             self.totals.size += candidate.size;
         }
         self.totals.byte_count += chunk.byte_count;
-        *self.totals.arrivals.entry(now_us).or_default() += 1;
+        *self.totals.arrivals.entry(now_ms).or_default() += 1;
         let connection = self.connections.entry(id).or_default();
         if !std::mem::replace(&mut connection.is_scheduled, true) {
             self.schedule.push_turn(Turn::new(id));
         }
-        connection.last_arrival_us = now_us;
+        connection.last_arrival_ms = now_ms;
         connection.byte_count += chunk.byte_count;
         connection.external_count += chunk.candidates.len();
-        connection.update_full_flag(now_us);
+        connection.update_full_flag(now_ms);
         match connection
             .sessions
             .iter_mut()
@@ -355,25 +364,25 @@ impl<X> Queue<X> {
     }
 
     /// Removes and returns the externals that have waited too long.
-    pub fn shed_overdue(&mut self, now_us: u64) -> Vec<SubmissionId> {
+    pub fn shed_overdue(&mut self, now_ms: u64) -> Vec<SubmissionId> {
         let mut shed = Vec::new();
         let queued = self
             .connections
             .iter()
             .filter(|(_, connection)| connection.external_count > 0);
         for id in Vec::from_iter(queued.map(|(id, _)| *id)) {
-            let timeout_us = match now_us < self.connections[&id].overloading_until_us {
-                true => OVERLOAD_TIMEOUT_US,
-                false => BURST_TIMEOUT_US,
+            let timeout_ms = match now_ms < self.connections[&id].overloading_until_ms {
+                true => OVERLOAD_TIMEOUT_MS,
+                false => BURST_TIMEOUT_MS,
             };
-            self.shed_chunks(id, now_us, &mut shed, |first| {
-                first.arrived_us + timeout_us < now_us
+            self.shed_chunks(id, now_ms, &mut shed, |first| {
+                first.arrived_ms + timeout_ms < now_ms
             });
         }
         self.connections.retain(|_, connection| {
             Arc::strong_count(&connection.is_full) > 1
                 || connection.is_scheduled
-                || now_us < connection.last_arrival_us + BURST_TIMEOUT_US
+                || now_ms < connection.last_arrival_ms + BURST_TIMEOUT_MS
         });
         shed
     }
@@ -382,7 +391,7 @@ impl<X> Queue<X> {
     fn shed_chunks(
         &mut self,
         id: ConnectionId,
-        now_us: u64,
+        now_ms: u64,
         shed: &mut Vec<SubmissionId>,
         mut is_shed: impl FnMut(&Candidate<X>) -> bool,
     ) {
@@ -392,10 +401,10 @@ impl<X> Queue<X> {
             .expect("a connection in turn exists");
         connection.sessions.retain_mut(|(_, chunks)| {
             while let Some(chunk) = chunks.pop_front_if(|chunk| is_shed(&chunk.candidates[0])) {
-                connection.overloading_until_us = now_us + OVERLOAD_MEMORY_US;
+                connection.overloading_until_ms = now_ms + OVERLOAD_MEMORY_MS;
                 connection.byte_count -= chunk.byte_count;
                 self.totals
-                    .remove_chunk(&chunk, chunk.candidates[0].arrived_us);
+                    .remove_chunk(&chunk, chunk.candidates[0].arrived_ms);
                 connection.external_count -= chunk.candidates.len();
                 for candidate in chunk.candidates {
                     self.totals.first_copies.remove_candidate(&candidate);
@@ -404,7 +413,7 @@ impl<X> Queue<X> {
             }
             !chunks.is_empty()
         });
-        connection.update_full_flag(now_us);
+        connection.update_full_flag(now_ms);
     }
 
     /// Takes externals in turns, within `allowance`, until their cost reaches `max_cost`.
@@ -412,7 +421,7 @@ impl<X> Queue<X> {
         &mut self,
         max_cost: u64,
         allowance: Allowance,
-        now_us: u64,
+        now_ms: u64,
     ) -> Vec<Candidate<X>> {
         let mut batch = Batch {
             candidates: Vec::new(),
@@ -433,7 +442,7 @@ impl<X> Queue<X> {
                 if connection.sessions.is_empty() {
                     (connection.is_scheduled, connection.saturated_ticks) = (false, 0);
                 }
-                connection.update_full_flag(now_us);
+                connection.update_full_flag(now_ms);
             });
             match turn {
                 Some(turn) if !self.connections[&turn.connection].is_scheduled => {}

@@ -97,25 +97,18 @@ fn forging_connection_pays_for_its_single_checks() {
 fn burst_waits_and_sustained_overload_is_shed() {
     let mut queue = create_queue();
     for second in 0..8 {
-        queue.push_chunk(
-            1,
-            create_chunk(1, second..second + 1, 1),
-            second * 1_000_000,
-        );
-        assert!(queue.shed_overdue(second * 1_000_000).is_empty());
+        queue.push_chunk(1, create_chunk(1, second..second + 1, 1), second * 1_000);
+        assert!(queue.shed_overdue(second * 1_000).is_empty());
     }
-    queue.push_chunk(2, create_chunk(2, 0..1, 1), 5_000_000);
+    queue.push_chunk(2, create_chunk(2, 0..1, 1), 5_000);
+    assert_eq!(list_submission_indexes(queue.shed_overdue(7_100), 1), [0]);
     assert_eq!(
-        list_submission_indexes(queue.shed_overdue(7_100_000), 1),
-        [0]
-    );
-    assert_eq!(
-        list_submission_indexes(queue.shed_overdue(7_200_000), 1),
+        list_submission_indexes(queue.shed_overdue(7_200), 1),
         [1, 2, 3, 4, 5, 6]
     );
-    assert_eq!(queue.take_batch(10, allow_work(10), 7_200_000).len(), 2);
-    queue.push_chunk(1, create_chunk(1, 8..9, 1), 11_000_000);
-    assert!(queue.shed_overdue(16_000_000).is_empty());
+    assert_eq!(queue.take_batch(10, allow_work(10), 7_200).len(), 2);
+    queue.push_chunk(1, create_chunk(1, 8..9, 1), 11_000);
+    assert!(queue.shed_overdue(16_000).is_empty());
 }
 
 #[test]
@@ -125,10 +118,10 @@ fn queue_that_cannot_drain_in_time_is_flagged_until_the_load_falls() {
     let mut run_tick = |tick: u64, offered_count| {
         let was_full = is_full.load(Ordering::Relaxed);
         if !was_full {
-            queue.push_chunk(1, create_chunk(1, 0..offered_count, 1), tick * 600_000);
+            queue.push_chunk(1, create_chunk(1, 0..offered_count, 1), tick * 600);
         }
-        queue.take_batch(2048, allow_work(u64::MAX), tick * 600_000);
-        queue.shed_overdue(tick * 600_000);
+        queue.take_batch(2048, allow_work(u64::MAX), tick * 600);
+        queue.shed_overdue(tick * 600);
         queue.start_tick();
         was_full
     };

@@ -95,7 +95,7 @@ pub(super) struct Senders<X> {
     /// The senders of externals that were held for a gap, by arrival time.
     gaps: BTreeMap<u64, Vec<Address>>,
     /// Externals that arrived before this time no longer wait for a gap to be filled.
-    barrier_us: u64,
+    barrier_ms: u64,
     /// The senders and sequence numbers of replayed externals that have yet to be added or refused.
     expected: BTreeSet<(Address, u64)>,
     /// The senders with [`Wait::NextTick`], and those with [`Wait::BlockSpace`].
@@ -110,6 +110,10 @@ impl<X> Senders<X> {
             max_sender_work,
             ..Self::default()
         }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.max_sender_work);
     }
 
     pub fn pending_count(&self) -> usize {
@@ -183,7 +187,7 @@ impl<X> Senders<X> {
                 .push(sender.release_external(candidate, is_unsecured));
             return Ok(());
         }
-        let arrived_us = candidate.arrived_us;
+        let arrived_ms = candidate.arrived_ms;
         let reserved_tick = (sender.wait != Some(Wait::NextTick)).then_some(totals.tick);
         sender.insert_held(
             held_index,
@@ -196,17 +200,17 @@ impl<X> Senders<X> {
             totals,
         );
         match has_gap {
-            true => self.gaps.entry(arrived_us).or_default().push(address),
+            true => self.gaps.entry(arrived_ms).or_default().push(address),
             false => self.release_held(address, false),
         }
         Ok(())
     }
 
-    /// Stops waiting for the predecessors of externals that arrived before `barrier_us`.
-    pub fn release_gaps(&mut self, barrier_us: u64) {
-        self.barrier_us = self.barrier_us.max(barrier_us);
+    /// Stops waiting for the predecessors of externals that arrived before `barrier_ms`.
+    pub fn release_gaps(&mut self, barrier_ms: u64) {
+        self.barrier_ms = self.barrier_ms.max(barrier_ms);
         while let Some(entry) = self.gaps.first_entry()
-            && *entry.key() < self.barrier_us
+            && *entry.key() < self.barrier_ms
         {
             for address in entry.remove() {
                 self.release_held(address, false);
@@ -276,7 +280,7 @@ impl<X> Senders<X> {
         {
             if candidate.summary.sequence > sender.next_sequence {
                 let gap = (address, sender.next_sequence)..(address, candidate.summary.sequence);
-                if candidate.arrived_us >= self.barrier_us
+                if candidate.arrived_ms >= self.barrier_ms
                     || self.expected.range(gap).next().is_some()
                 {
                     break;

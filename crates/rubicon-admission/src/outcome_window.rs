@@ -6,10 +6,10 @@ use std::{
 };
 
 use foldhash::{HashMap, HashMapExt, quality::FixedState};
-use rubicon_ledger::{Outcome, SignedPayment, Verdict, decide_displaced, is_expired_unused};
+use rubicon_engine::{Application, ExternalOf, ExternalSummary, OutcomeClass};
 use rubicon_types::{Address, Hash, OutcomeLeaf, TICK_MS};
 
-use crate::hash_chain::HashChain;
+use crate::fifo_multimap::FifoMultimap;
 
 /// The least chain time for which a collator knows outcomes by id.
 pub const OUTCOME_WINDOW_MS: u64 = 90_000;
@@ -45,8 +45,11 @@ pub(crate) enum Resolution {
     Executed(Execution),
     /// Final chain time has passed the expiry, and the sequence number is unused.
     Expired,
-    /// Another payment used the sequence number in this block.
-    Displaced(BlockSummary, Verdict),
+    /// Another payment used the sequence number in `block`, before or after this one expired.
+    Displaced {
+        block: BlockSummary,
+        is_expired: bool,
+    },
     /// The sequence number was consumed before the window.
     Pruned,
     /// The window is still loading the blocks that decide it.
@@ -78,8 +81,8 @@ pub(crate) struct OutcomeWindow {
     /// In insertion order, which differs from height order after a backfill.
     segments: VecDeque<Segment>,
     /// Twice the external's index, plus one if it failed.
-    ids: HashChain<u32>,
-    senders: HashChain<SequenceRange>,
+    ids: FifoMultimap<u32>,
+    senders: FifoMultimap<SequenceRange>,
     /// The window covers the heights above this one.
     floor_height: u64,
     last_block: BlockSummary,
@@ -93,8 +96,8 @@ impl OutcomeWindow {
             hasher: FixedState::with_seed(seed),
             blocks: BTreeMap::new(),
             segments: VecDeque::new(),
-            ids: HashChain::new(bucket_count),
-            senders: HashChain::new(bucket_count),
+            ids: FifoMultimap::new(bucket_count),
+            senders: FifoMultimap::new(bucket_count),
             floor_height: last_block.height,
             last_block,
             is_backfilling: last_block.height > 0,
@@ -119,10 +122,10 @@ impl OutcomeWindow {
     }
 
     /// Adds the block above the last one, or the one at [`Self::get_backfill_height`].
-    pub fn insert_block<'a>(
+    pub fn insert_block<'a, A: Application>(
         &mut self,
         block: BlockSummary,
-        externals: impl ExactSizeIterator<Item = (&'a SignedPayment, OutcomeLeaf)>,
+        externals: impl ExactSizeIterator<Item = (&'a ExternalOf<A>, OutcomeLeaf)>,
     ) {
         if block.height == self.last_block.height + 1 {
             self.last_block = block;
@@ -133,14 +136,16 @@ impl OutcomeWindow {
             return;
         }
         let mut sequences = HashMap::with_capacity(externals.len());
-        for (index, (payment, leaf)) in externals.enumerate() {
-            if let Ok(outcome) = Outcome::try_from(leaf.outcome)
-                && outcome.consumes_sequence()
-            {
-                let value = (index as u32) << 1 | u32::from(outcome != Outcome::Executed);
-                self.ids.insert(self.hasher.hash_one(payment.id()), value);
-                let sequence = payment.sequence();
-                let sender = self.hasher.hash_one(payment.sender());
+        for (index, (external, leaf)) in externals.enumerate() {
+            let (summary, class) = (
+                ExternalSummary::new::<A>(external),
+                A::classify_outcome(leaf.outcome),
+            );
+            if class != OutcomeClass::Skipped {
+                let value = (index as u32) << 1 | u32::from(class == OutcomeClass::Failed);
+                self.ids.insert(self.hasher.hash_one(summary.id), value);
+                let sequence = summary.sequence;
+                let sender = self.hasher.hash_one(summary.sender);
                 // A leaf of protocol version 1 has no sequence numbers.
                 let first = sequence + 1 - leaf.to_charge().sequence_count.max(1);
                 sequences.entry(sender).or_insert((first, sequence)).1 = sequence;
@@ -201,13 +206,13 @@ impl OutcomeWindow {
             .filter(|(height, _)| *height > self.floor_height)
     }
 
-    /// Decides `payment`, given its sender's `next_sequence` in the final state after `state_block`.
+    /// Decides the external with `summary`, given its sender's `next_sequence` in the final state after `state_block`.
     ///
     /// A payment that can never run is expired or superseded by whichever happened first on the
     /// chain, so the answer does not depend on when it is asked.
-    pub fn resolve_payment(
+    pub fn resolve_external(
         &self,
-        payment: &SignedPayment,
+        summary: &ExternalSummary,
         state_block: &BlockSummary,
         mut next_sequence: Option<u64>,
     ) -> Resolution {
@@ -215,23 +220,24 @@ impl OutcomeWindow {
             return Resolution::Undecided;
         }
         if state_block.height < self.last_block.height {
-            let ranges = self.list_ranges(payment.sender());
+            let ranges = self.list_ranges(summary.sender);
             next_sequence = next_sequence.max(ranges.map(|(_, range)| range.last + 1).max());
         }
-        if next_sequence.is_none_or(|next| payment.sequence() >= next) {
+        if next_sequence.is_none_or(|next| summary.sequence >= next) {
             let chain_time_ms = state_block.chain_time_ms.max(self.last_block.chain_time_ms);
-            return match is_expired_unused(payment, chain_time_ms, next_sequence.unwrap_or(0)) {
+            return match summary.expires_at_ms < chain_time_ms {
                 true => Resolution::Expired,
                 false => Resolution::Open { next_sequence },
             };
         }
-        if let Some(execution) = self.find_execution(payment.id()) {
+        if let Some(execution) = self.find_execution(&summary.id) {
             return Resolution::Executed(execution);
         }
-        match self.find_consuming_block(payment) {
-            Some(&block) => {
-                Resolution::Displaced(block, decide_displaced(payment, block.chain_time_ms))
-            }
+        match self.find_consuming_block(summary) {
+            Some(&block) => Resolution::Displaced {
+                block,
+                is_expired: summary.expires_at_ms < block.chain_time_ms,
+            },
             None if self.is_backfilling || state_block.height > self.last_block.height => {
                 Resolution::Undecided
             }
@@ -240,18 +246,20 @@ impl OutcomeWindow {
     }
 
     /// The block that took or skipped the payment's sequence number, if it is in the window.
-    fn find_consuming_block(&self, payment: &SignedPayment) -> Option<&BlockSummary> {
-        let mut ranges = self.list_ranges(payment.sender());
+    fn find_consuming_block(&self, summary: &ExternalSummary) -> Option<&BlockSummary> {
+        let mut ranges = self.list_ranges(summary.sender);
         let (height, _) =
-            ranges.find(|(_, range)| (range.first..=range.last).contains(&payment.sequence()))?;
+            ranges.find(|(_, range)| (range.first..=range.last).contains(&summary.sequence))?;
         self.blocks.get(&height)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rubicon_ledger::{Outcome, PaymentsApplication, SignedPayment};
+
     use super::*;
-    use crate::test_payments::{create_payment, sign_content, summarize_block};
+    use crate::test_payments::{create_payment, sign_content, summarize_block, summarize_payment};
 
     /// Each payment that uses its sequence number skips those after its sender's previous one.
     fn insert(window: &mut OutcomeWindow, height: u64, payments: &[(&SignedPayment, Outcome)]) {
@@ -276,7 +284,7 @@ mod tests {
             .iter()
             .map(|&(payment, outcome)| (payment, create_leaf(payment, outcome)))
             .collect();
-        window.insert_block(summarize_block(height), leaves.into_iter());
+        window.insert_block::<PaymentsApplication>(summarize_block(height), leaves.into_iter());
     }
 
     fn create_expiring(sequence: u64, expires_at_ms: u64) -> SignedPayment {
@@ -304,7 +312,7 @@ mod tests {
             has_failed: true,
         };
         assert_eq!(
-            window.resolve_payment(&second, &summarize_block(2), Some(2)),
+            window.resolve_external(&summarize_payment(&second), &summarize_block(2), Some(2)),
             Resolution::Executed(expected)
         );
     }
@@ -326,15 +334,25 @@ mod tests {
                 &[(&create_payment(1, 5 + height), Outcome::Executed)],
             );
             let resolve = |payment| {
-                window.resolve_payment(payment, &summarize_block(height), Some(6 + height))
+                window.resolve_external(
+                    &summarize_payment(payment),
+                    &summarize_block(height),
+                    Some(6 + height),
+                )
             };
             assert_eq!(
                 resolve(&expired),
-                Resolution::Displaced(summarize_block(2), Verdict::Expired)
+                Resolution::Displaced {
+                    block: summarize_block(2),
+                    is_expired: true
+                }
             );
             assert_eq!(
                 resolve(&superseded),
-                Resolution::Displaced(summarize_block(2), Verdict::Superseded)
+                Resolution::Displaced {
+                    block: summarize_block(2),
+                    is_expired: false
+                }
             );
         }
     }
@@ -351,12 +369,21 @@ mod tests {
                 &[(&create_payment(1, 2 * height), Outcome::Executed)],
             );
         }
-        let resolve = |payment| window.resolve_payment(&payment, &summarize_block(200), Some(401));
+        let resolve = |payment| {
+            window.resolve_external(
+                &summarize_payment(&payment),
+                &summarize_block(200),
+                Some(401),
+            )
+        };
         assert_eq!(resolve(old), Resolution::Pruned);
         assert_eq!(resolve(create_payment(1, 98)), Resolution::Pruned);
         assert_eq!(
             resolve(create_payment(1, 99)),
-            Resolution::Displaced(summarize_block(50), Verdict::Superseded)
+            Resolution::Displaced {
+                block: summarize_block(50),
+                is_expired: false
+            }
         );
         assert_eq!(window.payment_count(), 151);
     }
@@ -370,14 +397,14 @@ mod tests {
             chain_time_ms: 10 * OUTCOME_WINDOW_MS,
             ..summarize_block(2)
         };
-        window.insert_block(resumed, std::iter::empty());
+        window.insert_block::<PaymentsApplication>(resumed, std::iter::empty());
         let expected = Execution {
             block: summarize_block(1),
             index: 0,
             has_failed: false,
         };
         assert_eq!(
-            window.resolve_payment(&payment, &resumed, Some(1)),
+            window.resolve_external(&summarize_payment(&payment), &resumed, Some(1)),
             Resolution::Executed(expected)
         );
     }
@@ -387,7 +414,7 @@ mod tests {
         let mut window = OutcomeWindow::new(7, 16, summarize_block(10));
         let payment = create_payment(1, 3);
         let resolve = |window: &OutcomeWindow| {
-            window.resolve_payment(&payment, &summarize_block(11), Some(5))
+            window.resolve_external(&summarize_payment(&payment), &summarize_block(11), Some(5))
         };
         insert(
             &mut window,
@@ -408,12 +435,13 @@ mod tests {
         let mut window = OutcomeWindow::new(7, 16, summarize_block(0));
         let payment = create_expiring(0, 700);
         assert_eq!(
-            window.resolve_payment(&payment, &summarize_block(2), Some(1)),
+            window.resolve_external(&summarize_payment(&payment), &summarize_block(2), Some(1)),
             Resolution::Undecided
         );
         insert(&mut window, 1, &[(&payment, Outcome::Executed)]);
         insert(&mut window, 2, &[]);
-        let resolution = window.resolve_payment(&payment, &summarize_block(0), Some(0));
+        let resolution =
+            window.resolve_external(&summarize_payment(&payment), &summarize_block(0), Some(0));
         assert!(
             matches!(resolution, Resolution::Executed(_)),
             "{resolution:?}"

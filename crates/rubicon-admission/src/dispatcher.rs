@@ -4,13 +4,14 @@
 //! derive settlement from those shards' headers.
 
 use rubicon_api::proto::{PaymentResult, PaymentStatus, Reason};
-use rubicon_ledger::{SignedPayment, Verdict};
+use rubicon_engine::ExternalSummary;
+use rubicon_shard::mempool::SubmissionId;
 use rubicon_types::ShardId;
 
 use crate::{
-    check::Refusal,
-    session::{Sessions, Ticket},
-    window::{BlockSummary, Resolution},
+    outcome_window::{BlockSummary, Resolution},
+    refusal::Refusal,
+    session::Sessions,
 };
 
 /// The result for `resolution`, as known at `last_block`.
@@ -24,8 +25,11 @@ pub(crate) fn describe_resolution(
             (PaymentStatus::Failed, execution.block)
         }
         Resolution::Executed(execution) => (PaymentStatus::Debited, execution.block),
-        Resolution::Displaced(block, Verdict::Superseded) => (PaymentStatus::Superseded, block),
-        Resolution::Displaced(block, _) => (PaymentStatus::Expired, block),
+        Resolution::Displaced {
+            block,
+            is_expired: false,
+        } => (PaymentStatus::Superseded, block),
+        Resolution::Displaced { block, .. } => (PaymentStatus::Expired, block),
         Resolution::Expired => (PaymentStatus::Expired, *last_block),
         Resolution::Pruned => (PaymentStatus::Pruned, *last_block),
         Resolution::Open { .. } | Resolution::Undecided => (PaymentStatus::Unknown, *last_block),
@@ -45,14 +49,14 @@ pub(crate) fn describe_resolution(
 }
 
 /// The sessions, and counts of their refusals.
-pub(crate) struct Answers {
+pub(crate) struct ResultDispatcher {
     shard: ShardId,
     pub sessions: Sessions,
     /// Refusals by reason since the last report.
     refusal_counts: Vec<(Reason, u64)>,
 }
 
-impl Answers {
+impl ResultDispatcher {
     pub fn new(shard: ShardId) -> Self {
         Self {
             shard,
@@ -61,7 +65,7 @@ impl Answers {
         }
     }
 
-    pub fn refuse_payment(&mut self, ticket: Ticket, refusal: Refusal) {
+    pub fn refuse_submission(&mut self, submission: SubmissionId, refusal: Refusal) {
         match self
             .refusal_counts
             .iter_mut()
@@ -75,20 +79,21 @@ impl Answers {
             shard: self.shard.0.into(),
             ..PaymentResult::from_refusal(refusal.reason)
         };
-        self.sessions.stage_result(ticket, result);
+        self.sessions.stage_result(submission, result);
     }
 
     /// Answers with a resolution that is neither open nor undecided.
-    pub fn answer_payment(
+    pub fn answer_submission(
         &mut self,
-        ticket: Ticket,
-        payment: &SignedPayment,
+        submission: SubmissionId,
+        summary: &ExternalSummary,
         resolution: Resolution,
         last_block: &BlockSummary,
     ) {
-        self.sessions.request_evidence(ticket, payment, resolution);
+        self.sessions
+            .request_evidence(submission, summary, resolution);
         self.sessions.stage_result(
-            ticket,
+            submission,
             describe_resolution(self.shard, resolution, last_block),
         );
     }

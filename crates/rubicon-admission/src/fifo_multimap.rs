@@ -16,7 +16,7 @@ struct Entry<V> {
 }
 
 /// Maps uniformly distributed keys to values. It must hold fewer than 2^32 entries.
-pub(crate) struct HashChain<V> {
+pub(crate) struct FifoMultimap<V> {
     buckets: Vec<u32>,
     chunks: VecDeque<Vec<Entry<V>>>,
     /// The position of the first entry of the first chunk.
@@ -25,7 +25,7 @@ pub(crate) struct HashChain<V> {
     end: u64,
 }
 
-impl<V: Copy> HashChain<V> {
+impl<V: Copy> FifoMultimap<V> {
     pub fn new(bucket_count: usize) -> Self {
         Self::starting_at(bucket_count, 1)
     }
@@ -111,7 +111,7 @@ mod tests {
     #[test]
     fn finds_exactly_the_retained_entries_across_position_overflow() {
         let first = u64::from(u32::MAX) - 3_000;
-        let mut chain = HashChain::starting_at(64, first);
+        let mut chain = FifoMultimap::starting_at(64, first);
         for value in 0..10_000u64 {
             chain.insert(value % 100, value);
             chain.evict_to((first + value).saturating_sub(2_499));

@@ -1,0 +1,43 @@
+//! Which leaves and accounts prove a session's results.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rubicon_engine::ExternalSummary;
+use rubicon_types::Address;
+
+use crate::outcome_window::Resolution;
+
+/// The leaves of one block that a client needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LeafSelection {
+    /// Input indexes.
+    pub indexes: Vec<u32>,
+    /// Senders and sequence numbers. Each selects the leaf that used that number.
+    pub sequences: Vec<(Address, u64)>,
+}
+
+/// What proves some results.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EvidenceRequest {
+    /// By height.
+    pub(crate) leaves: BTreeMap<u64, LeafSelection>,
+    pub(crate) accounts: BTreeSet<Address>,
+}
+
+impl EvidenceRequest {
+    /// Adds what proves that the external with `summary` has `resolution`.
+    pub(crate) fn add_resolution(&mut self, summary: &ExternalSummary, resolution: Resolution) {
+        match resolution {
+            Resolution::Executed(execution) => {
+                let selection = self.leaves.entry(execution.block.height).or_default();
+                selection.indexes.push(execution.index as u32);
+            }
+            Resolution::Displaced { block, .. } => {
+                let selection = self.leaves.entry(block.height).or_default();
+                selection.sequences.push((summary.sender, summary.sequence));
+            }
+            Resolution::Expired => drop(self.accounts.insert(summary.sender)),
+            Resolution::Open { .. } | Resolution::Pruned | Resolution::Undecided => {}
+        }
+    }
+}

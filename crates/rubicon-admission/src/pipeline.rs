@@ -1,0 +1,280 @@
+//! Runs the checks that one term's mempool asks for, and answers for its externals.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use futures::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use rubicon_api::proto::Reason;
+use rubicon_engine::{Application, ExternalOf, ExternalSummary, OutcomeClass};
+use rubicon_replica::SharedMempool;
+use rubicon_shard::{
+    mempool::{Candidate, Funding, Mempool},
+    window::Size,
+};
+use rubicon_types::TICK_MS;
+
+use crate::{
+    check::{Check, CheckedBatch, check_batch, read_final_state},
+    context::AdmissionContext,
+    dispatcher::ResultDispatcher,
+    follower::spawn_with_result,
+    outcome_window::{Execution, OutcomeWindow, Resolution},
+    refusal::{BAD_SIGNATURE, OVERLOADED, Refusal},
+    screen::Screen,
+};
+
+/// The submissions that wait for the outcome window to decide them, in all and in one batch.
+const MAX_RECHECKS: usize = 1 << 18;
+const RECHECK_BATCH_COUNT: usize = 8192;
+
+pub(crate) struct AdmissionPipeline<A: Application> {
+    context: Arc<AdmissionContext<A>>,
+    pub mempool: Arc<SharedMempool<A>>,
+    pub screen: Screen<A>,
+    /// Results arrive in the order of dispatch, which keeps each session's order.
+    batches: FuturesOrdered<BoxFuture<'static, CheckedBatch<ExternalOf<A>>>>,
+    /// Submissions to resolve again against newer state. None of them can be accepted.
+    rechecks: VecDeque<Check<ExternalOf<A>>>,
+}
+
+impl<A: Application> AdmissionPipeline<A> {
+    pub fn new(context: Arc<AdmissionContext<A>>, mempool: Arc<SharedMempool<A>>) -> Self {
+        Self {
+            screen: Screen::new(context.clone()),
+            context,
+            mempool,
+            batches: FuturesOrdered::new(),
+            rechecks: VecDeque::new(),
+        }
+    }
+
+    /// Starts the checks that are due, and answers what the mempool has dropped. Returns the chain
+    /// time at which to call it again.
+    pub fn poll_mempool(&mut self, dispatcher: &mut ResultDispatcher) -> u64 {
+        let shared = self.mempool.clone();
+        let (mut mempool, now) = shared.lock();
+        let max_batch_count = self.context.runtime.thread_count() + 1;
+        while let Some(candidates) = mempool.poll_check(now, self.batches.len() < max_batch_count) {
+            let mut checks = self.screen.screen_candidates(now, &mempool, candidates);
+            for check in checks.iter_mut().filter(|check| check.refusal.is_some()) {
+                mempool.free_space(&mut check.candidate);
+            }
+            self.spawn_checks(checks);
+        }
+        if mempool.has_full_batch() {
+            shared.request_flush();
+        }
+        let (rejections, timeout_ms) = (mempool.take_rejections(), mempool.get_timeout_ms());
+        drop(mempool);
+        for (submission, rejection) in rejections {
+            dispatcher.refuse_submission(submission, rejection.into());
+        }
+        timeout_ms
+    }
+
+    pub fn dispatch_rechecks(&mut self) {
+        while self.batches.len() <= 2 * self.context.runtime.thread_count()
+            && !self.rechecks.is_empty()
+        {
+            let checks = (self.rechecks)
+                .drain(..self.rechecks.len().min(RECHECK_BATCH_COUNT))
+                .collect();
+            self.spawn_checks(checks);
+        }
+    }
+
+    fn spawn_checks(&mut self, checks: Vec<Check<ExternalOf<A>>>) {
+        let batch = check_batch(self.context.clone(), checks);
+        (self.batches).push_back(spawn_with_result(
+            &self.context.runtime,
+            "admission_check",
+            batch,
+        ));
+    }
+
+    /// Returns the oldest outstanding batch, or `None` at once if there is none.
+    pub async fn receive_checked(&mut self) -> Option<CheckedBatch<ExternalOf<A>>> {
+        self.batches.next().await
+    }
+
+    /// Answers or accepts the externals of `batch`.
+    pub fn commit_batch(
+        &mut self,
+        batch: CheckedBatch<ExternalOf<A>>,
+        outcomes: &OutcomeWindow,
+        dispatcher: &mut ResultDispatcher,
+    ) {
+        let shared = self.mempool.clone();
+        let (mut mempool, now) = shared.lock();
+        charge_signatures(&mut mempool, &batch.checks);
+        let is_current =
+            (batch.state_block).is_some_and(|block| block.height == outcomes.last_block().height);
+        for mut check in batch.checks {
+            let resolution = batch.state_block.map_or(Resolution::Undecided, |block| {
+                let next_sequence = check.sender.map(|sender| sender.next_sequence);
+                outcomes.resolve_external(&check.candidate.summary, &block, next_sequence)
+            });
+            if let Resolution::Open {
+                next_sequence: Some(next_sequence),
+            } = resolution
+                && let (None, Some(true), Some(sender)) =
+                    (check.refusal, check.is_signature_valid, check.sender)
+            {
+                let funding = Funding {
+                    debit: check.debit,
+                    balance: sender.balance,
+                    is_current,
+                };
+                let get_coverage = || mempool.get_coverage(&check.candidate.summary, &funding);
+                check.refusal = (self.screen)
+                    .charge_destinations(now.chain_ms, &check.candidate.external, get_coverage)
+                    .err();
+                if check.refusal.is_none() {
+                    mempool.accept_candidate(check.candidate, next_sequence, &funding);
+                    continue;
+                }
+            }
+            mempool.drop_candidate(&mut check.candidate);
+            self.answer_check(check, resolution, outcomes, dispatcher);
+        }
+    }
+
+    fn answer_check(
+        &mut self,
+        check: Check<ExternalOf<A>>,
+        resolution: Resolution,
+        outcomes: &OutcomeWindow,
+        dispatcher: &mut ResultDispatcher,
+    ) {
+        let Candidate {
+            submission,
+            summary,
+            ..
+        } = check.candidate;
+        match (resolution, check.is_signature_valid) {
+            (_, Some(false)) => dispatcher.refuse_submission(submission, BAD_SIGNATURE),
+            (Resolution::Open { .. }, _) => {
+                let unknown_sender = Refusal::new(Reason::UnknownSender, 2 * TICK_MS);
+                dispatcher.refuse_submission(submission, check.refusal.unwrap_or(unknown_sender));
+            }
+            (Resolution::Undecided, _) | (Resolution::Executed(_), None) => self.queue_recheck(
+                Check {
+                    refusal: Some(OVERLOADED),
+                    ..check
+                },
+                dispatcher,
+            ),
+            _ => dispatcher.answer_submission(
+                submission,
+                &summary,
+                resolution,
+                &outcomes.last_block(),
+            ),
+        }
+    }
+
+    /// Resolves `check` again later. It gets its refusal if final blocks leave it open.
+    fn queue_recheck(&mut self, check: Check<ExternalOf<A>>, dispatcher: &mut ResultDispatcher) {
+        match self.rechecks.len() < MAX_RECHECKS {
+            true => self.rechecks.push_back(check),
+            false => dispatcher.refuse_submission(check.candidate.submission, OVERLOADED),
+        }
+    }
+
+    /// Answers whoever waits for `externals`, each with its index and outcome in the last block of
+    /// `outcomes`. Returns those to pass to [`Self::update_balance`].
+    pub fn apply_outcomes<'a>(
+        &mut self,
+        externals: impl Iterator<Item = (usize, (&'a ExternalOf<A>, &'a u8))>,
+        outcomes: &OutcomeWindow,
+        dispatcher: &mut ResultDispatcher,
+    ) -> Vec<&'a ExternalOf<A>> {
+        let (shared, block, mut unsecured) =
+            (self.mempool.clone(), outcomes.last_block(), Vec::new());
+        let (mut mempool, _) = shared.lock();
+        for (index, (external, outcome)) in externals {
+            let (summary, class) = (
+                ExternalSummary::new::<A>(external),
+                A::classify_outcome(*outcome),
+            );
+            let Some((submissions, needs_balance)) = mempool.remove_external(&summary, class)
+            else {
+                continue;
+            };
+            unsecured.extend(needs_balance.then_some(external));
+            for submission in submissions {
+                if class == OutcomeClass::Skipped {
+                    let candidate =
+                        Candidate::new(external.clone(), summary, Size::default(), submission);
+                    self.recheck_skipped(candidate, block.chain_time_ms, dispatcher);
+                } else {
+                    let execution = Execution {
+                        block,
+                        index,
+                        has_failed: class == OutcomeClass::Failed,
+                    };
+                    dispatcher.answer_submission(
+                        submission,
+                        &summary,
+                        Resolution::Executed(execution),
+                        &block,
+                    );
+                }
+            }
+        }
+        unsecured
+    }
+
+    /// Handles a verified external that the block at `chain_time_ms` contains but did not run.
+    fn recheck_skipped(
+        &mut self,
+        candidate: Candidate<ExternalOf<A>>,
+        chain_time_ms: u64,
+        dispatcher: &mut ResultDispatcher,
+    ) {
+        let verdict = (self.screen).check_lifetime(candidate.summary.expires_at_ms, chain_time_ms);
+        let refusal = verdict
+            .err()
+            .or(Some(Refusal::new(Reason::SequenceGap, TICK_MS)));
+        self.queue_recheck(
+            Check {
+                is_signature_valid: Some(true),
+                ..Check::new(candidate, refusal)
+            },
+            dispatcher,
+        );
+    }
+
+    /// Gives the mempool the final balance of the sender of `external`.
+    pub async fn update_balance(&mut self, external: &ExternalOf<A>) {
+        let (sender, mut balance) = (ExternalSummary::new::<A>(external).sender, 0);
+        read_final_state(&self.context.shard, |state| {
+            balance = (state.get_final_account(&sender))
+                .map_or(0, |account| A::read_sender(account, external).balance);
+        })
+        .await;
+        self.mempool.lock().0.update_balance(sender, balance);
+    }
+
+    pub fn report_metrics(&self) {
+        let labels = [("shard", self.context.shard.shard().to_string())];
+        let (mempool, _) = self.mempool.lock();
+        let limit = mempool.window.get_limit();
+        metrics::gauge!("rubicon_admission_queued_payments", &labels)
+            .set(mempool.queued_count() as f64);
+        metrics::gauge!("rubicon_admission_pending_payments", &labels)
+            .set(mempool.pending_count() as f64);
+        metrics::gauge!("rubicon_shard_pool_work", &labels)
+            .set(mempool.ready_size().declared_work as f64);
+        metrics::gauge!("rubicon_admission_work_budget", &labels).set(limit.total_work as f64);
+    }
+}
+
+fn charge_signatures<X>(mempool: &mut Mempool<X>, checks: &[Check<X>]) {
+    for run in
+        checks.chunk_by(|left, right| left.candidate.connection == right.candidate.connection)
+    {
+        let verdicts = run.iter().filter_map(|check| check.is_signature_valid);
+        let bad_count = verdicts.clone().filter(|is_valid| !is_valid).count();
+        mempool.record_signatures(run[0].candidate.connection, verdicts.count(), bad_count);
+    }
+}

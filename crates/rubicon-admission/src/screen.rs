@@ -1,0 +1,133 @@
+//! The refusals that need no account state: rules, expiry, full storage and back-pressure.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rubicon_api::proto::Reason;
+use rubicon_engine::{Application, ExternalOf};
+use rubicon_master::{Congestion, MasterState, Throttle};
+use rubicon_shard::{
+    Now,
+    mempool::{Candidate, Coverage, Mempool},
+};
+use rubicon_types::TICK_MS;
+
+use crate::{
+    check::Check,
+    context::AdmissionContext,
+    refusal::{OVERLOADED, Refusal},
+};
+
+pub(crate) struct Screen<A: Application> {
+    context: Arc<AdmissionContext<A>>,
+    /// `None` while no destination is congested.
+    congestion: Option<Congestion>,
+    throttle: Throttle,
+    /// Whether the committee's disks have no room for more blocks that are not archived.
+    pub is_storage_full: bool,
+}
+
+impl<A: Application> Screen<A> {
+    pub fn new(context: Arc<AdmissionContext<A>>) -> Self {
+        Self {
+            context,
+            congestion: None,
+            throttle: Throttle::default(),
+            is_storage_full: false,
+        }
+    }
+
+    pub fn apply_master_state(&mut self, state: &MasterState) {
+        let congestion = Congestion::new(state);
+        let is_enforced = !congestion.is_empty() && !self.context.shard.ignores_back_pressure();
+        self.congestion = is_enforced.then_some(congestion);
+    }
+
+    /// Marks the candidates that would be refused, which spares their signature checks.
+    ///
+    /// A connection's earlier candidates count against a congested destination's allowance for that
+    /// connection only, so unverified ones cannot use up the allowance of others.
+    pub fn screen_candidates(
+        &self,
+        now: Now,
+        mempool: &Mempool<ExternalOf<A>>,
+        candidates: Vec<Candidate<ExternalOf<A>>>,
+    ) -> Vec<Check<ExternalOf<A>>> {
+        let mut throttles = BTreeMap::new();
+        let screen_candidate = |candidate: Candidate<ExternalOf<A>>| {
+            // A copy of an accepted external adds no load, and waits for that external's result.
+            let is_copy = || mempool.contains_external(&candidate.summary.id);
+            let verdict = match (self.check_candidate(now, &candidate), &self.congestion) {
+                (Ok(()), None) => Ok(()),
+                _ if is_copy() => Ok(()),
+                (Err(refusal), _) => Err(refusal),
+                (Ok(()), Some(congestion)) => (throttles.entry(candidate.connection))
+                    .or_insert_with(|| self.throttle.clone())
+                    .admit_payment(
+                        congestion,
+                        A::list_destinations(&candidate.external),
+                        now.chain_ms,
+                    )
+                    .map_err(Refusal::from),
+            };
+            Check::new(candidate, verdict.err())
+        };
+        candidates.into_iter().map(screen_candidate).collect()
+    }
+
+    fn check_candidate(
+        &self,
+        now: Now,
+        candidate: &Candidate<ExternalOf<A>>,
+    ) -> Result<(), Refusal> {
+        A::check_rules(&candidate.external)?;
+        let expires_at_ms = candidate.summary.expires_at_ms;
+        self.check_lifetime(expires_at_ms, now.chain_ms)?;
+        // Behind a backlog, an external must not take capacity in the next block only to expire there.
+        let min_expiry_ms = match candidate.arrived_ms + TICK_MS <= now.monotonic_ms {
+            true => (now.chain_ms + 1).next_multiple_of(TICK_MS),
+            false => now.chain_ms,
+        };
+        if expires_at_ms < min_expiry_ms {
+            return Err(Refusal::new(Reason::Expiring, 2 * TICK_MS));
+        }
+        if self.is_storage_full {
+            Err(OVERLOADED)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Fails if `expires_at_ms` is further from `chain_time_ms` than the epoch allows.
+    pub fn check_lifetime(&self, expires_at_ms: u64, chain_time_ms: u64) -> Result<(), Refusal> {
+        let lifetime_ms = expires_at_ms.saturating_sub(chain_time_ms);
+        match lifetime_ms.saturating_sub(self.context.config.max_payment_lifetime_ms) {
+            0 => Ok(()),
+            excess_ms => Err(Refusal::new(
+                Reason::LifetimeTooLong,
+                excess_ms.clamp(TICK_MS, u32::MAX.into()),
+            )),
+        }
+    }
+
+    /// Takes the allowance of congested destinations for a verified external that its sender can afford.
+    /// One that would fail gets none, and may not pass without any, because a credit could make it succeed.
+    pub fn charge_destinations(
+        &mut self,
+        now_ms: u64,
+        external: &ExternalOf<A>,
+        get_coverage: impl FnOnce() -> Option<Coverage>,
+    ) -> Result<(), Refusal> {
+        let Some(congestion) = &self.congestion else {
+            return Ok(());
+        };
+        let mut destinations = A::list_destinations(external);
+        let verdict = match get_coverage() {
+            None | Some(Coverage::None) => Ok(()),
+            Some(Coverage::Full) => self
+                .throttle
+                .admit_payment(congestion, destinations, now_ms),
+            Some(_) => destinations.try_for_each(|address| congestion.check_destination(&address)),
+        };
+        Ok(verdict?)
+    }
+}

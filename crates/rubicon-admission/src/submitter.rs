@@ -1,0 +1,146 @@
+//! The submitting end of a session, which decodes externals outside the actor.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering},
+};
+
+use bytes::Bytes;
+use rubicon_api::proto::{Reason, SubmitRequest};
+use rubicon_engine::{Application, Executor, ExternalOf, ExternalSummary};
+use rubicon_shard::{
+    mempool::{Candidate, Chunk, FullFlag, SessionId, SubmissionId},
+    window::Size,
+};
+use tokio::sync::mpsc;
+
+use crate::{
+    actor::Command,
+    context::AdmissionContext,
+    error::AdmissionError,
+    refusal::{MALFORMED, OVERLOADED, Refusal},
+    session::ResultQueue,
+};
+
+/// The payments that are decoded and handed to the actor at once.
+const CHUNK_PAYMENTS: usize = 1024;
+
+/// The submitting end of a session. Dropping it ends the session once every payment has its result.
+pub struct SessionSender<A: Application> {
+    pub(crate) context: Arc<AdmissionContext<A>>,
+    pub(crate) commands: mpsc::Sender<Command<ExternalOf<A>>>,
+    pub(crate) session: SessionId,
+    pub(crate) result_queue: Arc<ResultQueue>,
+    pub(crate) is_full: FullFlag,
+    pub(crate) next_index: u64,
+}
+
+impl<A: Application> SessionSender<A> {
+    /// Submits encoded payments, which get the session's next indexes, from 0. Waits while too
+    /// many results are outstanding. If the future is dropped, the session must be dropped too.
+    pub async fn submit_payments(&mut self, payments: Vec<Bytes>) -> Result<(), AdmissionError> {
+        let request = SubmitRequest {
+            payments,
+            ..SubmitRequest::default()
+        };
+        self.submit_request(request).await
+    }
+
+    /// Like [`Self::submit_payments`], with the `min_next_sequences` and `clients` of `request`.
+    pub async fn submit_request(&mut self, request: SubmitRequest) -> Result<(), AdmissionError> {
+        self.submit_or_refuse(request, None).await
+    }
+
+    /// Like [`Self::submit_payments`], but answers every payment with `refusal`, if given. The caller
+    /// must have authenticated the origin of `request.clients`.
+    pub(crate) async fn submit_or_refuse(
+        &mut self,
+        request: SubmitRequest,
+        refusal: Option<Refusal>,
+    ) -> Result<(), AdmissionError> {
+        let request_index = self.next_index;
+        for payments in request.payments.chunks(CHUNK_PAYMENTS) {
+            self.result_queue
+                .reserve_submissions(payments.len())
+                .await?;
+            let (session, first_index) = (self.session, self.next_index);
+            self.next_index += payments.len() as u64;
+            let submissions =
+                (first_index..self.next_index).map(|index| SubmissionId { session, index });
+            let refusal = refusal.or(self.is_full.load(Ordering::Relaxed).then_some(OVERLOADED));
+            let (mut chunk, refused) = match refusal {
+                Some(refusal) => (
+                    Chunk::default(),
+                    submissions
+                        .map(|submission| (submission, refusal))
+                        .collect(),
+                ),
+                None => self.decode_chunk(payments, submissions),
+            };
+            for candidate in &mut chunk.candidates {
+                let offset = (candidate.submission.index - request_index) as usize;
+                let get_value = |values: &[u64]| values.get(offset).copied().unwrap_or(0);
+                candidate.min_next_sequence = get_value(&request.min_next_sequences);
+                candidate.connection = get_value(&request.clients);
+            }
+            let command = Command::Submit {
+                session,
+                chunk,
+                refused,
+            };
+            (self.commands.send(command).await).map_err(|_| AdmissionError::Closed)?;
+        }
+        Ok(())
+    }
+
+    /// Decodes a copy of `payments`. A queued view of the request would keep the transport's
+    /// buffers alive, which are several times larger (`journal/overload.md`).
+    fn decode_chunk(
+        &self,
+        payments: &[Bytes],
+        submissions: impl Iterator<Item = SubmissionId>,
+    ) -> (Chunk<ExternalOf<A>>, Vec<(SubmissionId, Refusal)>) {
+        let mut buffer = Bytes::from(payments.concat());
+        let mut chunk = Chunk {
+            candidates: VecDeque::with_capacity(payments.len()),
+            byte_count: buffer.len(),
+        };
+        let mut refused = Vec::new();
+        for (bytes, submission) in payments.iter().zip(submissions) {
+            match self.decode_candidate(buffer.split_to(bytes.len()), submission) {
+                Ok(candidate) => chunk.candidates.push_back(candidate),
+                Err(refusal) => refused.push((submission, refusal)),
+            }
+        }
+        (chunk, refused)
+    }
+
+    fn decode_candidate(
+        &self,
+        bytes: Bytes,
+        submission: SubmissionId,
+    ) -> Result<Candidate<ExternalOf<A>>, Refusal> {
+        let AdmissionContext {
+            config,
+            shard,
+            chain_id,
+            ..
+        } = &*self.context;
+        let external = A::decode_external(chain_id, bytes).map_err(|_| MALFORMED)?;
+        let summary = ExternalSummary::new::<A>(&external);
+        if summary.sender.shard(config.shard_count()) != shard.shard() {
+            return Err(Refusal::new(Reason::WrongShard, 0));
+        }
+        let size = Size::measure_external::<A>(shard.executor(), &config.limits, &external);
+        Ok(Candidate {
+            emitted_count: shard.executor().declare_external(&external).max_emitted,
+            ..Candidate::new(external, summary, size, submission)
+        })
+    }
+}
+
+impl<A: Application> Drop for SessionSender<A> {
+    fn drop(&mut self) {
+        self.result_queue.close_input();
+    }
+}

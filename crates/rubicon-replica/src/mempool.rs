@@ -1,0 +1,134 @@
+//! One term's [`Mempool`], shared by admission and the owner's driver.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rubicon_engine::{Application, ExternalOf};
+use rubicon_shard::{
+    BlockSpace, Flush, Now,
+    mempool::Mempool,
+    window::{BindingLimit, Size},
+};
+use rubicon_types::{NodeId, TICK_MS};
+use tokio::sync::Notify;
+
+use crate::{
+    batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS},
+    chain::SharedChain,
+};
+
+/// The mempool of one ownership term.
+pub struct SharedMempool<A: Application> {
+    pub(crate) term: u64,
+    chain: Arc<SharedChain<A>>,
+    verifiers: Vec<NodeId>,
+    mempool: Mutex<Mempool<ExternalOf<A>>>,
+    pub(crate) flush_requested: Notify,
+}
+
+impl<A: Application> SharedMempool<A> {
+    pub(crate) fn new(chain: Arc<SharedChain<A>>, term: u64) -> Self {
+        let process = &chain.blocks.process;
+        let (config, master, now) = (
+            &process.epoch.config,
+            process.master.get_state(),
+            process.read_clocks(),
+        );
+        let stalled_shard_count = (master.shards.iter())
+            .filter(|entry| is_stalled(now, entry.header.chain_time_ms))
+            .count();
+        Self {
+            term,
+            verifiers: chain
+                .blocks
+                .get_holders()
+                .verifiers
+                .keys()
+                .copied()
+                .collect(),
+            mempool: Mutex::new(Mempool::new(
+                now,
+                &config.limits,
+                config.shard_count(),
+                stalled_shard_count,
+            )),
+            flush_requested: Notify::new(),
+            chain,
+        }
+    }
+
+    /// Locks the mempool, brings its window up to date, and returns it with the time. The lock delays
+    /// the owner's flushes, so hold it briefly.
+    pub fn lock(&self) -> (MutexGuard<'_, Mempool<ExternalOf<A>>>, Now) {
+        let process = &self.chain.blocks.process;
+        let quorum_grant = process.capacity.get_quorum_grant(&self.verifiers);
+        let mut mempool = self.mempool.lock();
+        mempool
+            .window
+            .set_grants(process.capacity.get_grant(), quorum_grant);
+        if let Some(usage) = self.chain.inbound_usage.lock().take() {
+            mempool.window.record_inbound_usage(usage);
+        }
+        (mempool, process.read_clocks())
+    }
+
+    /// Makes the owner take the ready externals now, without waiting for its schedule.
+    pub fn request_flush(&self) {
+        self.flush_requested.notify_one();
+    }
+
+    pub(crate) fn take_externals(&self, space: BlockSpace) -> Flush<Batch<A>> {
+        let max_size = Size {
+            count: MAX_BATCH_PAYMENTS as u64,
+            bytes: MAX_BATCH_BYTES as u64,
+            ..Size::MAX
+        };
+        let (shard, (mut mempool, _)) = (&self.chain.blocks, self.lock());
+        let batches: Vec<_> =
+            std::iter::from_fn(|| mempool.take_batch(space.chain_time_ms, max_size))
+                .take(space.batch_count)
+                .collect();
+        let mut limit = BindingLimit::None;
+        if space.is_last_flush {
+            limit = mempool.finish_block(space.chain_time_ms);
+            metrics::counter!("rubicon_block_limits_total", "limit" => limit.as_str()).increment(1);
+        }
+        let inbound_work_budget = mempool.window.get_inbound_budget();
+        drop(mempool);
+        let size: Size = batches.iter().map(|(_, size)| *size).sum();
+        (shard.process.capacity).record_externals(shard.id, space.chain_time_ms, size);
+        Flush {
+            batches: batches
+                .iter()
+                .map(|(externals, _)| Batch::encode(externals))
+                .collect(),
+            declared_work: size.declared_work,
+            inbound_work_budget,
+            binding_limit: limit.as_str(),
+        }
+    }
+
+    /// Takes back the `batches` of abandoned blocks. `is_timeout` is set if the votes were missing.
+    pub(crate) fn restore_batches(&self, batches: &[Arc<Batch<A>>], is_timeout: bool) {
+        let (shard, (mut mempool, now)) = (&self.chain.blocks, self.lock());
+        let externals = batches.iter().flat_map(|batch| &batch.externals);
+        mempool.restore_externals(
+            externals.map(|external| (external.clone(), self.chain.measure_external(external))),
+        );
+        let is_master_live = !is_stalled(now, shard.process.master.get_state().time_ms);
+        mempool.window.abandon_blocks(is_timeout && is_master_live);
+    }
+
+    /// Records that a quorum has voted for the block at `chain_time_ms`.
+    pub(crate) fn record_certificate(&self, chain_time_ms: u64) {
+        let (mut mempool, now) = self.lock();
+        mempool
+            .window
+            .record_certificate(now.chain_ms, chain_time_ms);
+    }
+}
+
+/// Whether a chain whose last final block has `chain_time_ms` has missed a block.
+fn is_stalled(now: Now, chain_time_ms: u64) -> bool {
+    chain_time_ms + 2 * TICK_MS < now.chain_ms
+}
