@@ -189,29 +189,41 @@ impl<B: BatchSummary> Candidates<B> {
             return proposal.log_refusal(&refusal);
         }
         let now_ms = context.now.monotonic_ms;
-        let mut draft = self.entries.pop_back_if(|entry| !entry.proposal.is_sealed);
-        if proposal.is_sealed {
-            // The next tick's draft can overtake this proposal.
-            let replaced = draft.take_if(|draft| draft.proposal.id() <= proposal.id());
-            let batches = replaced.map(|draft| draft.batches).unwrap_or_default();
-            self.last_sealed = Some(proposal.clone());
-            self.push_candidate(Candidate::new(proposal, owner, batches, now_ms));
-        } else if let Some(draft) = draft
-            .as_mut()
-            .filter(|draft| draft.proposal.id() >= proposal.id())
-        {
-            if draft.proposal.id() == proposal.id()
-                && draft.proposal.get_revision() < proposal.get_revision()
-            {
-                draft.proposal = proposal;
-                draft.postpone_fetch(now_ms);
+        let draft_index = (self.entries.iter())
+            .position(|entry| !entry.proposal.is_sealed && entry.proposal.id() >= proposal.id());
+        // The next tick's drafts can overtake this proposal.
+        let mut drafts = self
+            .entries
+            .split_off(draft_index.unwrap_or(self.entries.len()));
+        let candidate = match drafts.pop_front_if(|draft| draft.proposal.id() == proposal.id()) {
+            Some(mut draft) if !proposal.is_sealed => {
+                if draft.proposal.get_revision() < proposal.get_revision() {
+                    draft.proposal = proposal;
+                    draft.postpone_fetch(now_ms);
+                }
+                draft
             }
-        } else {
-            draft = Some(Candidate::new(proposal, owner, BTreeMap::new(), now_ms));
-        }
-        if let Some(draft) = draft {
-            self.push_candidate(draft);
-        }
+            draft => {
+                if proposal.is_sealed {
+                    self.last_sealed = Some(proposal.clone());
+                }
+                // A draft that has missed its tick keeps its batches.
+                let is_moved = |entry: &mut Candidate<B>| {
+                    !entry.proposal.is_sealed && entry.proposal.height == proposal.height
+                };
+                let draft = draft.or_else(|| self.entries.pop_back_if(is_moved));
+                Candidate::new(
+                    proposal,
+                    owner,
+                    draft.map(|draft| draft.batches).unwrap_or_default(),
+                    now_ms,
+                )
+            }
+        };
+        drafts.push_front(candidate);
+        drafts
+            .into_iter()
+            .for_each(|entry| self.push_candidate(entry));
     }
 
     /// Replaces the candidates at the same height and above, which their owner has abandoned.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rubicon_shard::{Event, FLUSH_OFFSETS_MS, Flush};
+use rubicon_shard::{Event, Flush, window::FLUSH_OFFSETS_MS};
 use rubicon_types::TICK_MS;
 
 use crate::fixture::{OWNER, Replica, START_MS, TestBatch, create_header, create_tip};
