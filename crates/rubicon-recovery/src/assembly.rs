@@ -7,7 +7,7 @@ use anyhow::Result;
 use rubicon_ledger::PaymentsApplication;
 use rubicon_ledger::PaymentsState;
 use rubicon_master::{CertifiedHeader, MasterState, ShardEntry};
-use rubicon_replica::ShardStore;
+use rubicon_replica::{BatchCodec, ShardStore};
 use rubicon_store::Store;
 use rubicon_types::{Header, ShardId, ShardSet};
 
@@ -99,20 +99,21 @@ impl<'a> Assembly<'a> {
     }
 
     async fn run(&self) -> Result<()> {
-        self.copy_blocks().await?;
+        let codecs =
+            Vec::from_iter((self.state.shards.iter()).map(|_| self.branch.sources.create_codec()));
         for shard in self.shards.iter() {
             let entry = &self.state.shards[shard.index()];
-            let accounts = self.restore_shard(entry).await?;
+            let accounts = self.restore_shard(&codecs[shard.index()], entry).await?;
             if let Some(output) = self.shard_outputs.get(shard.index()) {
                 output.write_snapshot(&accounts, entry.finalized_at).await?;
             }
         }
-        Ok(())
+        self.copy_blocks(&codecs).await
     }
 
     /// Copies the master blocks that a shard may still read, which are required. It also copies
     /// whatever survives of the recent history, and of the history that the archive lacks.
-    async fn copy_blocks(&self) -> Result<()> {
+    async fn copy_blocks(&self, codecs: &[BatchCodec]) -> Result<()> {
         let last_height = self.state.height;
         let required_height = self.state.retain_from_master_height().min(last_height);
         let mut first_height = required_height;
@@ -130,7 +131,8 @@ impl<'a> Assembly<'a> {
             };
             for certified in &block.block.headers {
                 if self.shards.contains(certified.header.shard) {
-                    self.copy_shard_block(height, certified).await?;
+                    let codec = &codecs[certified.header.shard.index()];
+                    self.copy_shard_block(codec, height, certified).await?;
                 }
             }
             if let Some(store) = self.output {
@@ -149,12 +151,13 @@ impl<'a> Assembly<'a> {
     /// Copies the block or, failing that, the slices of it that their destinations may still read.
     async fn copy_shard_block(
         &self,
+        codec: &BatchCodec,
         master_height: u64,
         certified: &CertifiedHeader,
     ) -> Result<()> {
         let (sources, header) = (self.branch.sources, &certified.header);
         let output = self.shard_outputs.get(header.shard.index());
-        if let Some(block) = sources.read_shard_block(header).await? {
+        if let Some(block) = sources.read_shard_block(codec, header).await? {
             if let Some(output) = output {
                 output.append_final_block(block, master_height, certified);
             }
@@ -176,8 +179,8 @@ impl<'a> Assembly<'a> {
         Ok(())
     }
 
-    /// Applies the blocks up to `entry` to the newest snapshot that they descend from.
-    async fn restore_shard(&self, entry: &ShardEntry) -> Result<PaymentsState> {
+    /// Applies the blocks up to `entry` to the newest snapshot that they descend from. `codec` learns the accounts.
+    async fn restore_shard(&self, codec: &BatchCodec, entry: &ShardEntry) -> Result<PaymentsState> {
         let shard = entry.header.shard;
         // The shard's headers in the master blocks above `master_height`, newest first.
         let (mut headers, mut master_height) = (Vec::new(), entry.finalized_at);
@@ -200,7 +203,7 @@ impl<'a> Assembly<'a> {
             if let Some(state) = self.read_snapshot(shard, height, source).await?
                 && state.final_header().hash() == expected_hash
             {
-                return self.apply_blocks(state, headers).await;
+                return self.apply_blocks(codec, state, headers).await;
             }
         }
         Err(MissingData {
@@ -212,17 +215,20 @@ impl<'a> Assembly<'a> {
 
     async fn apply_blocks(
         &self,
+        codec: &BatchCodec,
         mut state: PaymentsState,
         headers: &[(u64, Header)],
     ) -> Result<PaymentsState> {
         let sources = self.branch.sources;
         let engine = sources.create_engine(state.final_header().shard);
+        codec.add_accounts(&state);
         for (master_height, header) in headers.iter().rev() {
-            let block = sources.read_shard_block(header).await?;
+            let block = sources.read_shard_block(codec, header).await?;
             let block =
                 block.ok_or_else(|| MissingData::for_shard_block(*master_height, header))?;
             engine.apply_block(&mut state, &block)?;
             state.finalize_oldest();
+            codec.add_accounts(&state);
         }
         Ok(state)
     }
@@ -264,10 +270,7 @@ impl<'a> Assembly<'a> {
                     .await
             }
             SnapshotSource::OpeningState => {
-                let bytes = sources
-                    .configs
-                    .iter()
-                    .find_map(|config| config.read_genesis_state(shard));
+                let bytes = sources.read_genesis_state(shard);
                 Ok(bytes.and_then(|bytes| PaymentsState::from_snapshot(&bytes).ok()))
             }
         }

@@ -178,7 +178,7 @@ async fn write_dropped_payments(candidate: &Candidate<'_>, path: &Path) -> Resul
             .filter(|header| header.external_count > 0)
         {
             let location = json!({"master_height": dropped.height, "shard": header.shard, "height": header.height});
-            let Some(block) = candidate.branch.sources.read_shard_block(header).await? else {
+            let Some(block) = candidate.branch.sources.read_dropped_block(header).await? else {
                 writeln!(
                     writer,
                     "{}",

@@ -13,7 +13,7 @@ use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
 use rubicon_engine::Block;
 use rubicon_ledger::{Payments, PaymentsApplication, PaymentsEngine};
 use rubicon_master::{FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
-use rubicon_replica::{ShardStore, protocol::ProvenSlice};
+use rubicon_replica::{BatchCodec, ShardStore, protocol::ProvenSlice};
 use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
 use rubicon_types::{Genesis, Hash, Header, NodeId, ShardId, ShardSet};
 
@@ -266,14 +266,43 @@ impl Sources {
         PaymentsEngine::new(Payments::new(config), shard, config)
     }
 
-    pub(crate) async fn read_shard_block(
+    /// A codec that knows no account yet.
+    pub(crate) fn create_codec(&self) -> BatchCodec {
+        BatchCodec::new(self.chain_id, Default::default())
+    }
+
+    /// Reads a block of any branch, with the accounts of whichever data directory can decode it.
+    pub(crate) async fn read_dropped_block(
         &self,
         header: &Header,
     ) -> Result<Option<Arc<Block<Payments>>>> {
         let engine = self.create_engine(header.shard);
         for directory in &self.directories {
+            let codec =
+                directory.shards[header.shard.index()].load_codec(&engine, self.chain_id, || {
+                    self.read_genesis_state(header.shard).map(Into::into)
+                });
+            if let Some(block) = self.read_shard_block(codec.await, header).await? {
+                return Ok(Some(block));
+            }
+        }
+        self.read_shard_block(&self.create_codec(), header).await
+    }
+
+    pub(crate) fn read_genesis_state(&self, shard: ShardId) -> Option<Vec<u8>> {
+        (self.configs.iter()).find_map(|config| config.read_genesis_state(shard))
+    }
+
+    /// Reads a block whose parent's accounts `codec` knows.
+    pub(crate) async fn read_shard_block(
+        &self,
+        codec: &BatchCodec,
+        header: &Header,
+    ) -> Result<Option<Arc<Block<Payments>>>> {
+        let engine = self.create_engine(header.shard);
+        for directory in &self.directories {
             let shard = &directory.shards[header.shard.index()];
-            if let Some(block) = shard.read_block(&engine, &self.chain_id, header).await {
+            if let Some(block) = shard.read_block(&engine, codec, header).await {
                 return Ok(Some(block));
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! | Kind | Key | Payload |
 //! |---|---|---|
-//! | 16, batch | batch hash | Concatenated payments |
+//! | 16, batch | batch hash | The application's compact form |
 //! | 17, block | height, header hash | [`BlockBody`] |
 //! | 18, finality | height, header hash | [`Finality`] |
 //! | 19, slice | height, destination in the hash's first byte | [`ProvenSlice`] |
@@ -11,7 +11,7 @@
 //! finality record makes a block visible, so an abandoned block needs no clean-up. A record that
 //! fails its checksum leaves the index, and is then fetched from peers like any missing one.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -115,16 +115,38 @@ impl Archive {
         self.append_once((BLOCK_KIND, height, hash), || {
             encode(&prepared.to_body()).into()
         });
+        self.track_block(
+            height,
+            hash,
+            prepared.batches.iter().map(|batch| batch.hash),
+        );
+    }
+
+    /// Appends again whichever of the block's records the next pruning drops. It decodes no batch,
+    /// so it also works for a block above the state.
+    pub async fn copy_block(&self, height: u64, hash: Hash) -> Option<()> {
+        let (body, batches) = self.read_block(height, hash).await?;
+        let finality_key = (FINALITY_KIND, height, hash);
+        let finality = self.read_payload(finality_key).await;
+        for (hash, bytes) in body.batch_hashes.iter().zip(batches) {
+            self.append_once((BATCH_KIND, 0, *hash), || bytes);
+        }
+        self.append_once((BLOCK_KIND, height, hash), || encode(&body).into());
+        if let Some(finality) = finality {
+            self.append_once(finality_key, || finality);
+        }
+        self.track_block(height, hash, body.batch_hashes.into_iter());
+        Some(())
+    }
+
+    fn track_block(&self, height: u64, hash: Hash, batch_hashes: impl Iterator<Item = Hash>) {
         let Index {
             locations,
             unarchived,
             ..
         } = &mut *self.index.lock();
         if let Some(unarchived) = unarchived {
-            let batch_keys = prepared
-                .batches
-                .iter()
-                .map(|batch| (BATCH_KIND, 0, batch.hash));
+            let batch_keys = batch_hashes.map(|hash| (BATCH_KIND, 0, hash));
             let keys = batch_keys.chain([(BLOCK_KIND, height, hash)]);
             let segments = keys.filter_map(|key| Some(locations.get(&key)?.segment));
             unarchived.insert((height, hash), segments.min().unwrap_or(0));
@@ -154,19 +176,14 @@ impl Archive {
         self.read_payload((BATCH_KIND, 0, *hash)).await
     }
 
-    /// The commit record and the batches of a block, for [`PreparedBlock::decode`].
-    pub async fn read_block<A: Application>(
-        &self,
-        chain_id: &Hash,
-        height: u64,
-        hash: Hash,
-    ) -> Option<(Vec<u8>, Vec<Arc<Batch<A>>>)> {
+    /// The body and the encoded batches of a block.
+    pub async fn read_block(&self, height: u64, hash: Hash) -> Option<(BlockBody, Vec<Bytes>)> {
         let body = self.read_body(height, hash).await?;
         let mut batches = Vec::new();
         for hash in &body.batch_hashes {
-            batches.push(Batch::decode(chain_id, self.read_encoded_batch(hash).await?).ok()?);
+            batches.push(self.read_encoded_batch(hash).await?);
         }
-        Some((body.record, batches))
+        Some((body, batches))
     }
 
     pub async fn read_body(&self, height: u64, hash: Hash) -> Option<BlockBody> {
@@ -297,6 +314,8 @@ fn create_slice_key(height: u64, destination: ShardId) -> Key {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use rubicon_runtime::{SimulatedProcess, simulate};
     use rubicon_store::{MemoryDisk, StoreConfig};
 

@@ -3,19 +3,22 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use rubicon_engine::{Application, ExternalOf};
+use parking_lot::{Mutex, RwLock};
+use rubicon_engine::{AccountDirectory, Application, Executor, ExternalOf, ShardState};
 use rubicon_shard::BatchSummary;
 use rubicon_types::{DecodeError, Hash};
 
 /// The maximum number of payments in a batch.
 pub const MAX_BATCH_PAYMENTS: usize = 2048;
-/// The maximum encoded size of a batch.
+/// The maximum size of a batch's concatenated externals.
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
 
 pub(crate) struct Batch<A: Application> {
     pub hash: Hash,
+    /// The compact form, which is sent, logged and hashed.
     pub bytes: Bytes,
+    /// The size of the concatenated externals.
+    expanded_bytes: usize,
     pub externals: Vec<ExternalOf<A>>,
     has_valid_signatures: OnceLock<bool>,
     /// Held while the signatures are verified, so that no other thread repeats the work.
@@ -28,47 +31,93 @@ impl<A: Application> BatchSummary for Batch<A> {
     }
 
     fn byte_count(&self) -> u64 {
-        self.bytes.len() as u64
+        self.expanded_bytes as u64
     }
 }
 
-impl<A: Application> Batch<A> {
-    fn new(bytes: Bytes, externals: Vec<ExternalOf<A>>) -> Arc<Self> {
-        Arc::new(Self {
-            hash: Hash::of(&bytes),
-            bytes,
-            externals,
-            has_valid_signatures: OnceLock::new(),
-            check_lock: Mutex::new(()),
-        })
+/// Encodes and decodes one shard's batches, which name final accounts by index. The default encodes
+/// batches that name none.
+#[derive(Default)]
+pub struct BatchCodec {
+    chain_id: Hash,
+    directory: RwLock<AccountDirectory>,
+}
+
+impl BatchCodec {
+    /// Creates a codec that knows the accounts of `directory`.
+    pub fn new(chain_id: Hash, directory: AccountDirectory) -> Self {
+        Self {
+            chain_id,
+            directory: RwLock::new(directory),
+        }
     }
 
-    pub fn decode(chain_id: &Hash, bytes: Bytes) -> Result<Arc<Self>, DecodeError> {
-        if bytes.len() > MAX_BATCH_BYTES {
-            return Err(DecodeError(format!(
-                "batch has {} bytes; the limit is {MAX_BATCH_BYTES}",
-                bytes.len()
-            )));
-        }
-        Ok(Self::new(
-            bytes.clone(),
-            A::decode_externals(chain_id, bytes)?,
+    /// Learns the final accounts of `state`. They suffice to decode every block up to its final block's child.
+    pub fn add_accounts(&self, state: &ShardState<impl Executor>) {
+        self.directory.write().add_accounts(state);
+    }
+
+    /// Restores the concatenated externals of the untrusted `batch`.
+    pub(crate) fn expand_batch<A: Application>(&self, batch: &Bytes) -> Result<Bytes, DecodeError> {
+        let check_size = |byte_count: usize, limit: usize| match byte_count <= limit {
+            true => Ok(()),
+            false => Err(DecodeError(format!(
+                "batch has {byte_count} bytes; the limit is {limit}"
+            ))),
+        };
+        check_size(batch.len(), MAX_BATCH_BYTES)?;
+        let indexes = A::list_batch_accounts(batch)?;
+        let addresses = (self.directory.read().get_addresses(&indexes))
+            .ok_or_else(|| DecodeError("batch names an account that is not final here".into()))?;
+        let expanded = A::expand_batch(batch, &addresses, MAX_BATCH_BYTES)?;
+        check_size(expanded.len(), MAX_BATCH_BYTES)?;
+        // With this, `max_external_bytes` also limits what is sent and logged.
+        check_size(batch.len(), expanded.len())?;
+        Ok(expanded)
+    }
+
+    pub(crate) fn decode_batch<A: Application>(
+        &self,
+        bytes: Bytes,
+    ) -> Result<Arc<Batch<A>>, DecodeError> {
+        let expanded = self.expand_batch::<A>(&bytes)?;
+        Ok(Batch::new(
+            bytes,
+            A::decode_externals(&self.chain_id, expanded)?,
         ))
     }
 
-    pub fn encode(externals: &[ExternalOf<A>]) -> Arc<Self> {
+    pub(crate) fn decode_batches<A: Application>(
+        &self,
+        batches: Vec<Bytes>,
+    ) -> Option<Vec<Arc<Batch<A>>>> {
+        (batches
+            .into_iter()
+            .map(|bytes| self.decode_batch(bytes).ok()))
+        .collect()
+    }
+
+    pub(crate) fn encode_batch<A: Application>(
+        &self,
+        externals: &[ExternalOf<A>],
+    ) -> Arc<Batch<A>> {
         let encodings: Vec<&[u8]> = externals.iter().map(AsRef::as_ref).collect();
-        let bytes = Bytes::from(encodings.concat());
-        let mut rest = bytes.clone();
+        let mut rest = Bytes::from(encodings.concat());
         // Each external was a view of a client's request, which can be far larger.
         let move_external = |external: &ExternalOf<A>| {
             A::move_external(external, rest.split_to(external.as_ref().len()))
         };
-        Self::new(bytes, externals.iter().map(move_external).collect())
+        let externals: Vec<_> = externals.iter().map(move_external).collect();
+        let senders: Vec<_> = externals.iter().map(A::Executor::get_sender).collect();
+        let sender_indexes = self.directory.read().find_indexes(&senders);
+        Batch::new(A::compress_batch(&externals, &sender_indexes), externals)
     }
 
     /// Encodes `externals` as the fewest batches within the limits.
-    pub fn encode_all(mut externals: &[ExternalOf<A>]) -> Vec<Arc<Self>> {
+    pub(crate) fn encode_batches<A: Application>(
+        &self,
+        mut externals: &[ExternalOf<A>],
+    ) -> Vec<Arc<Batch<A>>> {
         let mut batches = Vec::new();
         while !externals.is_empty() {
             let mut total_bytes = 0;
@@ -79,10 +128,26 @@ impl<A: Application> Batch<A> {
             let count = (externals.iter().take(MAX_BATCH_PAYMENTS))
                 .take_while(is_within_limit)
                 .count();
-            batches.push(Self::encode(&externals[..count]));
+            batches.push(self.encode_batch(&externals[..count]));
             externals = &externals[count..];
         }
         batches
+    }
+}
+
+impl<A: Application> Batch<A> {
+    fn new(bytes: Bytes, externals: Vec<ExternalOf<A>>) -> Arc<Self> {
+        Arc::new(Self {
+            hash: Hash::of(&bytes),
+            bytes,
+            expanded_bytes: externals
+                .iter()
+                .map(|external| external.as_ref().len())
+                .sum(),
+            externals,
+            has_valid_signatures: OnceLock::new(),
+            check_lock: Mutex::new(()),
+        })
     }
 
     /// Verifies the signatures once, however often it is called.
@@ -140,7 +205,22 @@ mod tests {
             .zip([0, 0, 0, 0, 0, last_signer])
             .map(sign_payment)
             .collect();
-        Batch::encode(&payments)
+        BatchCodec::default().encode_batch(&payments)
+    }
+
+    #[test]
+    fn padded_oversized_and_unresolvable_batches_are_refused() {
+        let payments = create_batch(0).bytes.clone();
+        let get_error = |bytes: Vec<u8>| {
+            let result = BatchCodec::default().decode_batch::<PaymentsApplication>(bytes.into());
+            result.err().expect("the batch is invalid").0
+        };
+        assert_eq!(
+            get_error(vec![0x82, 0, 0x80, 0]),
+            "batch has 4 bytes; the limit is 0"
+        );
+        assert!(get_error(payments.repeat(2000)).ends_with("the limit is 1048576"));
+        assert!(get_error([&[0x82, 1, 0], &payments[..]].concat()).ends_with("not final here"));
     }
 
     #[test]

@@ -10,16 +10,16 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_engine::{Application, Block, Engine, EngineOf};
+use rubicon_engine::{AccountDirectory, Application, Block, Engine, EngineOf};
 use rubicon_master::{CertifiedHeader, compute_quorum};
 use rubicon_runtime::Priority;
-use rubicon_shard::{Finality, MAX_BLOCK_BATCHES};
+use rubicon_shard::{BatchSummary, Finality, MAX_BLOCK_BATCHES};
 use rubicon_store::{Location, RecordKey};
 use rubicon_types::{Hash, NodeId, ShardId};
 
 use crate::{
     archive::Archive,
-    batch::Batch,
+    batch::{Batch, BatchCodec},
     context::ShardContext,
     prepared_block::PreparedBlock,
     process::Process,
@@ -83,6 +83,7 @@ pub(crate) struct BlockStore<A: Application> {
     context: ShardContext,
     pub engine: EngineOf<A>,
     pub archive: Archive,
+    pub codec: BatchCodec,
     recent: Mutex<VecDeque<Arc<FinalBlock<A>>>>,
     /// The last blocks read from the log. The lock makes the readers of one block's slices decode it once.
     decoded: tokio::sync::Mutex<VecDeque<Arc<FinalBlock<A>>>>,
@@ -126,9 +127,14 @@ impl<A: Application> BlockStore<A> {
         records: &[(RecordKey, Location)],
     ) -> Self {
         let config = &process.epoch.config;
+        let directory = match process.is_verifier() {
+            true => AccountDirectory::default(),
+            false => AccountDirectory::with_index(),
+        };
         Self {
             engine: Engine::new(application.create_executor(config), id, config),
             archive: Archive::new(process.store.clone(), id, records),
+            codec: BatchCodec::new(process.chain_id, directory),
             recent: Mutex::default(),
             decoded: Default::default(),
             context: ShardContext::new(process, id),
@@ -178,11 +184,15 @@ impl<A: Application> BlockStore<A> {
         height: u64,
         hash: Hash,
     ) -> Option<PreparedBlock<A>> {
-        let (record, batches) = self
-            .archive
-            .read_block(&self.process.chain_id, height, hash)
+        let (body, batches) = self.archive.read_block(height, hash).await?;
+        let shard = self.clone();
+        let decode_batches = move || shard.codec.decode_batches(batches);
+        let batches = self
+            .process
+            .runtime
+            .compute(priority, decode_batches)
             .await?;
-        self.decode_block(priority, hash, record, batches, None)
+        self.decode_block(priority, hash, body.record, batches, None)
             .await
     }
 
@@ -316,7 +326,7 @@ impl<A: Application> BlockStore<A> {
         if hashes.len() > MAX_BLOCK_BATCHES {
             return None;
         }
-        let decode_batch = |bytes| Batch::decode(&self.process.chain_id, bytes).ok();
+        let decode_batch = |bytes| self.codec.decode_batch(bytes).ok();
         let mut remaining_bytes = self.process.epoch.config.limits.max_external_bytes;
         let (mut batches, mut missing) = (Vec::new(), Vec::new());
         for hash in hashes {
@@ -329,9 +339,7 @@ impl<A: Application> BlockStore<A> {
                     .and_then(decode_batch),
             };
             match &batch {
-                Some(batch) => {
-                    remaining_bytes = remaining_bytes.checked_sub(batch.bytes.len() as u64)?
-                }
+                Some(batch) => remaining_bytes = remaining_bytes.checked_sub(batch.byte_count())?,
                 None => missing.push(*hash),
             }
             batches.push(batch);
@@ -348,7 +356,9 @@ impl<A: Application> BlockStore<A> {
         let mut fetched = fetched.into_iter();
         let fill_gap = |(batch, hash): (Option<_>, &Hash)| {
             batch.or_else(|| {
-                decode_batch(fetched.next()?.into()).filter(|batch| batch.hash == *hash)
+                let batch = decode_batch(fetched.next()?.into())?;
+                remaining_bytes = remaining_bytes.checked_sub(batch.byte_count())?;
+                (batch.hash == *hash).then_some(batch)
             })
         };
         batches.into_iter().zip(hashes).map(fill_gap).collect()

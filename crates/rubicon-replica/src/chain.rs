@@ -237,6 +237,7 @@ impl<A: Application> SharedChain<A> {
 
     fn publish_final_state(&self, chain: &Chain<A>) -> FinalTip {
         let header = chain.state.final_header();
+        self.blocks.codec.add_accounts(&chain.state);
         self.inbound
             .set_position(header, chain.state.final_position());
         self.blocks.status.send_modify(|status| {

@@ -178,12 +178,15 @@ impl<A: Application> Driver<A> {
             } => {
                 let (shard, chain_time_ms, mut size) =
                     (proposal.shard, proposal.chain_time_ms, Size::default());
+                // The network authenticates only the proposal.
+                let listed_hash = proposal.batch_hashes.last().copied();
                 self.handle_event(Event::ProposalReceived(origin, proposal));
                 if !self.machine.accepts_batches_from(origin) {
                     return;
                 }
                 if !batch.is_empty()
-                    && let Ok(batch) = Batch::decode(&self.process.chain_id, batch)
+                    && let Ok(batch) = self.snapshots.chain.blocks.codec.decode_batch(batch)
+                    && Some(batch.hash) == listed_hash
                 {
                     size = (batch.externals.iter())
                         .map(|external| self.snapshots.chain.measure_external(external))
@@ -314,11 +317,11 @@ impl<A: Application> Driver<A> {
                     .send(collator, PROBE_CHANNEL, encode(&probe).into())
             }
             Action::MulticastBatch(proposal, batch) => {
-                let message = [&encode(&proposal)[..], &batch.bytes].concat();
-                (process.network).multicast(
+                (process.network).multicast_with_attachment(
                     &shard.get_holders().providers,
                     BATCH_CHANNEL,
-                    message.into(),
+                    &encode(&proposal),
+                    &batch.bytes,
                 );
             }
             Action::SendProposal(proposal, recipients) => {

@@ -46,7 +46,7 @@ mod signatures;
 mod slices;
 mod snapshot;
 
-pub use batch::{MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
+pub use batch::{BatchCodec, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
 pub use blocks::{FinalBlock, ReadError};
 pub use config::{GenesisStateLoader, ReplicaConfig, ReplicaRole};
 pub use context::ShardStatus;

@@ -100,7 +100,7 @@ impl<A: Application> SharedMempool<A> {
         Flush {
             batches: batches
                 .iter()
-                .map(|(externals, _)| Batch::encode(externals))
+                .map(|(externals, _)| shard.codec.encode_batch(externals))
                 .collect(),
             declared_work: size.declared_work,
             inbound_work_budget,

@@ -2,14 +2,16 @@
 
 use std::{marker::PhantomData, sync::Arc};
 
-use rubicon_engine::{Application, Block, EngineOf, ShardState};
+use bytes::Bytes;
+use rubicon_engine::{AccountDirectory, Application, Block, EngineOf, ShardState};
 use rubicon_master::CertifiedHeader;
 use rubicon_store::{Location, RecordKey, Store, StoreError};
 use rubicon_types::{Hash, Header, ShardId};
+use tokio::sync::OnceCell;
 
 use crate::{
     archive::Archive,
-    batch::Batch,
+    batch::BatchCodec,
     blocks::create_finality,
     prepared_block::PreparedBlock,
     protocol::ProvenSlice,
@@ -20,7 +22,8 @@ use crate::{
 pub struct ShardStore<A> {
     store: Store,
     shard: ShardId,
-    archive: Archive,
+    pub(crate) archive: Archive,
+    codec: OnceCell<BatchCodec>,
     application: PhantomData<A>,
 }
 
@@ -31,23 +34,67 @@ impl<A: Application> ShardStore<A> {
             store: store.clone(),
             shard,
             archive: Archive::new(store.clone(), shard, records),
+            codec: OnceCell::new(),
             application: PhantomData,
         }
+    }
+
+    /// The codec with the accounts that the process would have after a restart. Loaded on first use.
+    pub async fn load_codec(
+        &self,
+        engine: &EngineOf<A>,
+        chain_id: Hash,
+        read_genesis_state: impl FnOnce() -> Option<Bytes>,
+    ) -> &BatchCodec {
+        let load = async || {
+            let codec = BatchCodec::new(chain_id, AccountDirectory::default());
+            if let Some(state) = self.restore_state(engine, read_genesis_state).await {
+                codec.add_accounts(&state);
+            }
+            codec
+        };
+        self.codec.get_or_init(load).await
+    }
+
+    /// Applies the logged final blocks to the newest intact snapshot.
+    async fn restore_state(
+        &self,
+        engine: &EngineOf<A>,
+        read_genesis_state: impl FnOnce() -> Option<Bytes>,
+    ) -> Option<ShardState<A::Executor>> {
+        let (mut heights, mut state) = (self.store.list_snapshots(self.shard.0), None);
+        while state.is_none()
+            && let Some(height) = heights.pop()
+        {
+            state = self.read_snapshot(height).await;
+        }
+        let mut state = state.or_else(|| ShardState::from_snapshot(&read_genesis_state()?).ok())?;
+        while let Some(record) = self
+            .read_final_record(state.final_header().height + 1)
+            .await
+            && engine.apply_record(&mut state, &record.into()).is_ok()
+        {
+            state.finalize_oldest();
+        }
+        Some(state)
+    }
+
+    async fn read_final_record(&self, height: u64) -> Option<Vec<u8>> {
+        let hash = self.archive.get_final_hash(height)?;
+        Some(self.archive.read_body(height, hash).await?.record)
     }
 
     /// The block with `header`, verified against it, whether or not the process saw it become final.
     pub async fn read_block(
         &self,
         engine: &EngineOf<A>,
-        chain_id: &Hash,
+        codec: &BatchCodec,
         header: &Header,
     ) -> Option<Arc<Block<A::Executor>>> {
         let hash = header.hash();
-        let (record, batches) = self
-            .archive
-            .read_block(chain_id, header.height, hash)
-            .await?;
-        let prepared = PreparedBlock::<A>::decode(engine, hash, record, batches).ok()?;
+        let (body, batches) = self.archive.read_block(header.height, hash).await?;
+        let batches = codec.decode_batches(batches)?;
+        let prepared = PreparedBlock::<A>::decode(engine, hash, body.record, batches).ok()?;
         Some(prepared.block)
     }
 
@@ -60,7 +107,7 @@ impl<A: Application> ShardStore<A> {
     ) {
         let prepared = PreparedBlock {
             hash: block.header.hash(),
-            batches: Batch::<A>::encode_all(&block.externals),
+            batches: BatchCodec::default().encode_batches::<A>(&block.externals),
             block,
         };
         (self.archive).store_final_block(&prepared, &create_finality(master_height, certified, 0));

@@ -14,7 +14,7 @@ use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{EpochConfig, Genesis, Hash, Header, ShardId, ShardSet, Slice};
 
 use crate::{
-    archive::Archive, config::GenesisStateLoader, prepared_block::PreparedBlock,
+    config::GenesisStateLoader, offline::ShardStore, prepared_block::PreparedBlock,
     recovery::decode_genesis_state, segments::list_sources, snapshot::decode_snapshot,
 };
 
@@ -172,8 +172,7 @@ struct Reader<'a, A: Application> {
 struct StoredShard<A: Application> {
     /// Decodes the blocks of any epoch.
     engine: EngineOf<A>,
-    /// One per store.
-    archives: Vec<Archive>,
+    stores: Vec<ShardStore<A>>,
 }
 
 impl<'a, A: Application> Reader<'a, A> {
@@ -191,8 +190,8 @@ impl<'a, A: Application> Reader<'a, A> {
             engine: self
                 .chain
                 .create_engine(&self.chain.finality.latest_epoch().config, shard),
-            archives: (self.chain.stores.iter())
-                .map(|(store, records)| Archive::new(store.clone(), shard, records))
+            stores: (self.chain.stores.iter())
+                .map(|(store, records)| ShardStore::new(store, records, shard))
                 .collect(),
         })
     }
@@ -202,14 +201,20 @@ impl<'a, A: Application> Reader<'a, A> {
         shard: ShardId,
         height: u64,
     ) -> Result<PreparedBlock<A>, ReplayError> {
-        let StoredShard { engine, archives } = self.get_shard(shard);
-        for archive in archives {
+        let StoredShard { engine, stores } = self.get_shard(shard);
+        let read_genesis_state = || (self.chain.load_genesis_state)(shard);
+        for archive in stores.iter().map(|store| &store.archive) {
             if let Some(hash) = archive.get_final_hash(height)
-                && let Some((record, batches)) =
-                    archive.read_block(&self.chain_id, height, hash).await
+                && let Some((body, batches)) = archive.read_block(height, hash).await
             {
-                return PreparedBlock::decode(engine, hash, record, batches)
-                    .map_err(ReplayError::Invalid);
+                // The accounts that the batches name may be in another store.
+                for store in stores {
+                    let codec = store.load_codec(engine, self.chain_id, read_genesis_state);
+                    if let Some(batches) = codec.await.decode_batches(batches.clone()) {
+                        return PreparedBlock::decode(engine, hash, body.record, batches)
+                            .map_err(ReplayError::Invalid);
+                    }
+                }
             }
         }
         Err(ReplayError::MissingBlock { shard, height })
@@ -236,8 +241,8 @@ impl<'a, A: Application> Reader<'a, A> {
         destination: ShardId,
     ) -> Result<Slice, ReplayError> {
         let (shard, height) = (header.shard, header.height);
-        for archive in &self.get_shard(shard).archives {
-            if let Some(slice) = archive.read_slice(height, destination).await {
+        for store in &self.get_shard(shard).stores {
+            if let Some(slice) = store.archive.read_slice(height, destination).await {
                 return Slice::decode(slice.bytes.into())
                     .map_err(|error| ReplayError::Invalid(error.to_string()));
             }

@@ -129,16 +129,8 @@ async fn prepare_pruning(
             .await
             .filter(|(final_hash, _)| *final_hash == hash);
         let is_abandoned = is_final_height && finality.is_none();
-        if !is_abandoned
-            && !shard.archive.is_block_retained(height, hash).await
-            && let Some(prepared) = shard
-                .read_stored_block(Priority::Background, height, hash)
-                .await
-        {
-            match finality {
-                Some((_, finality)) => shard.archive.store_final_block(&prepared, &finality),
-                None => shard.archive.store_block(&prepared),
-            }
+        if !is_abandoned && !shard.archive.is_block_retained(height, hash).await {
+            shard.archive.copy_block(height, hash).await;
         }
     }
     keep_outgoing_slices(snapshots, MissingSlicePolicy::Defer).await;
@@ -227,6 +219,8 @@ async fn keep_slice(
                     if header.height <= shard.final_height() {
                         snapshots.outbox_repair.notify_one();
                     }
+                    // The block may be intact, and name accounts that the state does not have yet.
+                    shard.archive.copy_block(header.height, header.hash()).await;
                     return;
                 }
             },

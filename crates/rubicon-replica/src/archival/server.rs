@@ -129,9 +129,9 @@ async fn read_master_blocks(process: &Process, first_height: u64) -> Option<Answ
     })
 }
 
-/// Reads the block without decoding it: the requester verifies it.
-async fn read_block(
-    shards: &ShardMap<Snapshots<impl Application>>,
+/// Reads the block and expands its batches, because the requester has no accounts. The requester verifies it.
+async fn read_block<A: Application>(
+    shards: &ShardMap<Snapshots<A>>,
     shard: ShardId,
     height: u64,
     hash: Hash,
@@ -144,7 +144,8 @@ async fn read_block(
         let body = shard.archive.read_body(height, hash).await?;
         let mut parts = vec![Bytes::from(encode(&body.record))];
         for hash in &body.batch_hashes {
-            parts.push(shard.archive.read_encoded_batch(hash).await?);
+            let batch = shard.archive.read_encoded_batch(hash).await?;
+            parts.push(shard.codec.expand_batch::<A>(&batch).ok()?);
         }
         Some(Answer::Found(parts.concat()))
     };

@@ -2,6 +2,7 @@
 
 mod admission;
 mod archive;
+mod batches;
 mod byzantine;
 mod capacity;
 mod clocks;

@@ -1,0 +1,94 @@
+//! Batches that name their senders by account index.
+
+use std::sync::Arc;
+
+use rubicon_client::proto::PaymentStatus;
+use rubicon_ledger::{Action, PaymentsApplication, Recipient};
+use rubicon_replica::{StoredChain, protocol::BATCH_CHANNEL};
+use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
+use rubicon_store::Store;
+use rubicon_types::{NodeId, SecretKey};
+
+use crate::sync::wait_until_ready;
+use crate::{DESTINATION, SOURCE, wait_for_answer};
+
+async fn open_stored_chain(cluster: &Cluster, id: NodeId) -> StoredChain<PaymentsApplication> {
+    let disk = Arc::new(cluster.get_disk(id));
+    let (store, records) = Store::open_read_only(disk, cluster.chain.chain_id).unwrap();
+    let genesis = cluster.chain.genesis.clone();
+    let epochs = rubicon_consensus::read_epoch_starts(&store, &records, &genesis).await;
+    let snapshots = cluster.chain.opening_snapshots.clone();
+    StoredChain {
+        application: PaymentsApplication,
+        genesis,
+        finality: epochs.finality,
+        master_blocks: rubicon_consensus::read_stored_blocks(&store, &records).await,
+        stores: vec![(store, records)],
+        load_genesis_state: Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
+    }
+}
+
+#[test]
+fn index_of_a_new_account_resolves_in_catch_up_and_offline_replay() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let verifier = cluster.chain.list_verifiers(SOURCE)[3];
+        cluster.kill_node(verifier);
+        let key = ((0..=u8::MAX).map(|seed| SecretKey::from_seed(&[seed; 32])))
+            .find(|key| key.address().shard(cluster.chain.genesis.shard_count()) == SOURCE)
+            .unwrap();
+        let address = key.address();
+        let funding = cluster.submit_payment(SOURCE, &[address], 1_000);
+        wait_for_answer(cluster, funding, PaymentStatus::Settled, 10_000).await;
+        cluster.wait_for_blocks(5, 10_000).await;
+
+        cluster.set_filter(move |delivery| {
+            let has_address = delivery.payload.windows(32).any(|part| part == address.0);
+            assert!(delivery.channel != BATCH_CHANNEL || !has_address);
+            Some(delivery.payload)
+        });
+        let first_height = cluster.get_height(SOURCE);
+        let action = Action::Transfers(vec![Recipient {
+            address: cluster.chain.get_address(SOURCE, 1),
+            amount: 5,
+        }]);
+        let payment = cluster.submit_content(&cluster.create_content(&key, action), &key);
+        wait_for_answer(cluster, payment, PaymentStatus::Settled, 10_000).await;
+        let last_height = cluster.get_height(SOURCE) + 1;
+        cluster.start_node(verifier);
+        wait_until_ready(cluster, verifier, 10_000).await;
+        cluster.wait_for_blocks(4, 10_000).await;
+
+        let chain = open_stored_chain(cluster, verifier).await;
+        let mut message_count = 0;
+        for height in first_height..=last_height {
+            let header = chain
+                .replay_block(SOURCE, height, None)
+                .await
+                .unwrap()
+                .header;
+            message_count += header.external_count + header.internal_count;
+        }
+        assert_eq!(message_count, 2);
+    });
+}
+
+#[test]
+fn batches_that_a_relay_alters_are_fetched_again() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let recipient = cluster.chain.get_address(DESTINATION, 1);
+        cluster.set_filter(move |delivery| {
+            let mut payload = delivery.payload.to_vec();
+            if delivery.channel == BATCH_CHANNEL
+                && let Some(offset) = payload.windows(32).position(|part| part == recipient.0)
+            {
+                payload[offset] ^= 1;
+            }
+            Some(payload.into())
+        });
+        let payment = cluster.submit_payment(SOURCE, &[recipient], 1);
+        wait_for_answer(cluster, payment, PaymentStatus::Settled, 3_000).await;
+        assert_eq!(cluster.get_event_count("refused a proposal"), 0);
+    });
+}
