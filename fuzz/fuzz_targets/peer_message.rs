@@ -6,7 +6,7 @@ use rubicon_archive::protocol::{
     ArchiveProgress, HistoryRequest, HistoryResponse, MasterBlocks, SnapshotChunk,
 };
 use rubicon_fuzz::decode_canonical;
-use rubicon_replica::protocol::{BlockResponse, Proposal, ProvenSlice, Request, VoteMessage};
+use rubicon_replica::protocol::{BlockResponse, CompactSlice, Proposal, Request, VoteMessage};
 
 fn check_input(bytes: &[u8]) {
     assert!(rubicon_consensus::fuzzing::reencode_messages(bytes).all(|encoding| encoding == bytes));
@@ -14,7 +14,7 @@ fn check_input(bytes: &[u8]) {
     decode_canonical::<VoteMessage>(bytes);
     decode_canonical::<Request>(bytes);
     decode_canonical::<Option<BlockResponse>>(bytes);
-    decode_canonical::<Option<Vec<Option<ProvenSlice>>>>(bytes);
+    decode_canonical::<Option<Vec<Option<CompactSlice>>>>(bytes);
     decode_canonical::<Option<SnapshotChunk>>(bytes);
     decode_canonical::<HistoryRequest>(bytes);
     decode_canonical::<HistoryResponse<MasterBlocks>>(bytes);

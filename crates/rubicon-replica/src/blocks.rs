@@ -23,7 +23,7 @@ use crate::{
     context::ShardContext,
     prepared_block::PreparedBlock,
     process::Process,
-    protocol::{BlockResponse, ProvenSlice, Request},
+    protocol::{BlockResponse, CompactSlice, ProvenSlice, Request},
 };
 
 /// How long to look for an old master block or an old block's slices.
@@ -313,6 +313,18 @@ impl<A: Application> BlockStore<A> {
             &self.read_local_block(height).await?.block.diff,
             destination,
         )
+    }
+
+    /// Like [`read_outgoing_slice`](Self::read_outgoing_slice), for a peer.
+    pub async fn read_compact_slice(
+        self: &Arc<Self>,
+        height: u64,
+        destination: ShardId,
+    ) -> Option<CompactSlice> {
+        if let Some(slice) = self.archive.read_slice(height, destination).await {
+            return Some(slice.into());
+        }
+        CompactSlice::from_block::<A>(&self.read_local_block(height).await?.block, destination)
     }
 
     /// Returns the batches `hashes` in order, from `known`, the log or `peer`. Returns `None` if one is

@@ -1,7 +1,9 @@
 //! The messages that replicas exchange. All are Borsh-encoded.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 pub use rubicon_archive::protocol::SnapshotChunk;
+use rubicon_engine::{Application, Block};
 use rubicon_master::Vote;
 use rubicon_network::{Channel, Lane};
 pub use rubicon_shard::{MAX_BLOCK_BATCHES, Probe, Proposal, QueueAnnouncement};
@@ -45,6 +47,8 @@ pub const REQUEST_CHANNEL: Channel = Channel {
 
 /// The maximum number of slices in one request.
 pub const MAX_REQUESTED_SLICES: usize = 1024;
+/// Above the largest slice that any valid limits allow.
+const MAX_EXPANDED_SLICE_BYTES: usize = 64 << 20;
 
 /// A verifier's vote for the block that it built and stored.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -76,7 +80,7 @@ pub enum Request {
         /// The height.
         height: u64,
     },
-    /// Slices of final blocks, in order: `Vec<Option<ProvenSlice>>`.
+    /// Slices of final blocks, in order: `Vec<Option<CompactSlice>>`.
     Slices {
         /// The shard that the slices are addressed to.
         destination: ShardId,
@@ -112,7 +116,7 @@ pub struct BlockResponse {
     pub body: BlockBody,
 }
 
-/// A slice with its path to the source header, as sent to peers and stored when it outlives its block.
+/// A slice with its path to the source header, as stored when it outlives its block.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ProvenSlice {
     /// The path to the header's `diff_root`.
@@ -129,15 +133,60 @@ impl ProvenSlice {
             bytes: diff.get_slice(destination)?.as_bytes().to_vec(),
         })
     }
+}
+
+/// A slice with its path to the source header, as sent to peers.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CompactSlice {
+    /// The path to the header's `diff_root`.
+    pub proof: SliceProof,
+    /// The length of the slice's encoding.
+    pub expanded_length: u32,
+    /// The application's compact form if that is shorter, else the encoding.
+    pub bytes: Vec<u8>,
+}
+
+impl From<ProvenSlice> for CompactSlice {
+    fn from(ProvenSlice { proof, bytes }: ProvenSlice) -> Self {
+        Self {
+            proof,
+            expanded_length: bytes.len() as u32,
+            bytes,
+        }
+    }
+}
+
+impl CompactSlice {
+    /// Returns the slice of `block` for `destination`, if it is not empty.
+    pub(crate) fn from_block<A: Application>(
+        block: &Block<A::Executor>,
+        destination: ShardId,
+    ) -> Option<Self> {
+        let slice = block.diff.get_slice(destination)?;
+        let encoding = slice.as_bytes();
+        let compact = A::compress_slice(block, slice).filter(|bytes| bytes.len() < encoding.len());
+        Some(Self {
+            proof: block.diff.prove_slice(destination)?,
+            expanded_length: encoding.len() as u32,
+            bytes: compact.unwrap_or_else(|| encoding.clone()).into(),
+        })
+    }
 
     /// Returns the slice if it is the one for `destination` of the block with `header`.
-    pub(crate) fn verify(
+    pub(crate) fn verify<A: Application>(
         self,
+        chain_id: &Hash,
         header: &Header,
         destination: ShardId,
         peer: NodeId,
     ) -> Option<Slice> {
-        if !self.proof.verify(header, destination, &self.bytes) {
+        let (bytes, length) = (Bytes::from(self.bytes), self.expanded_length as usize);
+        let encoding = match bytes.len() < length {
+            true => A::expand_slice(chain_id, &bytes, length.min(MAX_EXPANDED_SLICE_BYTES)).ok(),
+            false => Some(bytes),
+        };
+        let encoding = encoding.filter(|bytes| self.proof.verify(header, destination, bytes));
+        if encoding.is_none() {
             tracing::warn!(
                 shard = destination.0,
                 source_shard = header.shard.0,
@@ -145,8 +194,7 @@ impl ProvenSlice {
                 peer = peer.0,
                 "refused a slice that does not match its header"
             );
-            return None;
         }
-        Slice::decode(self.bytes.into()).ok()
+        Slice::decode(encoding?).ok()
     }
 }

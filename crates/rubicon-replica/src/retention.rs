@@ -213,7 +213,7 @@ async fn keep_slice(
             {
                 Some(stored) => ProvenSlice::from_diff(&stored.block.diff, destination),
                 None if policy == MissingSlicePolicy::Fetch => {
-                    fetch_slice(process, header, destination).await
+                    fetch_slice(shard, header, destination).await
                 }
                 None => {
                     if header.height <= shard.final_height() {

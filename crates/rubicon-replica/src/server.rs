@@ -10,7 +10,7 @@ use crate::{
     context::ShardMap,
     process::Process,
     protocol::{
-        BlockResponse, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, ProvenSlice, REQUEST_CHANNEL,
+        BlockResponse, CompactSlice, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, REQUEST_CHANNEL,
         Request,
     },
     snapshot::{self, Snapshots},
@@ -139,18 +139,20 @@ async fn read_slices(
     destination: ShardId,
     sources: &[(ShardId, u64)],
     slice_bytes: &Semaphore,
-) -> Vec<Option<ProvenSlice>> {
+) -> Vec<Option<CompactSlice>> {
     let deadline_ms = process.runtime.now_ms() + FINALITY_TIMEOUT_MS;
     let (mut slices, mut permits, mut total_bytes) = (Vec::new(), Vec::new(), 0);
     for &(source, height) in sources.iter().take(MAX_REQUESTED_SLICES) {
         let timeout = Duration::from_millis(deadline_ms.saturating_sub(process.runtime.now_ms()));
         let slice = match shards.get(&source).map(|snapshots| &snapshots.chain.blocks) {
             Some(source) if source.wait_if_next(height, timeout).await => {
-                source.read_outgoing_slice(height, destination).await
+                source.read_compact_slice(height, destination).await
             }
             _ => None,
         };
-        let byte_count = slice.as_ref().map_or(0, |slice| slice.bytes.len());
+        let byte_count = slice
+            .as_ref()
+            .map_or(0, |slice| slice.expanded_length as usize);
         // The response ends at a slice of this size, so no larger one is held during a wait.
         match slice_bytes.try_acquire_many(byte_count.min(SLICE_RESPONSE_BYTES) as u32) {
             Ok(permit) => permits.push(permit),

@@ -15,8 +15,7 @@ use crate::{
     blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT},
     context::ShardMap,
     peers::{HEDGE_DELAY, RETRY_DELAY},
-    process::Process,
-    protocol::{MAX_REQUESTED_SLICES, ProvenSlice, Request},
+    protocol::{CompactSlice, MAX_REQUESTED_SLICES, ProvenSlice, Request},
     segments::{Selection, list_sources},
 };
 
@@ -136,17 +135,18 @@ pub(crate) async fn check_segment<A: Application>(
         {
             continue;
         }
-        fetch_slice(process, header, shard.id).await?;
+        fetch_slice(shard, header, shard.id).await?;
     }
     Some(())
 }
 
 /// Asks each other holder of the block with `header` once for its slice for `destination`.
-pub(crate) async fn fetch_slice(
-    process: &Process,
+pub(crate) async fn fetch_slice<A: Application>(
+    shard: &BlockStore<A>,
     header: &Header,
     destination: ShardId,
 ) -> Option<ProvenSlice> {
+    let process = &shard.process;
     let request = Request::Slices {
         destination,
         sources: vec![(header.shard, header.height)],
@@ -154,13 +154,13 @@ pub(crate) async fn fetch_slice(
     let fetch = async |peer| {
         let slice = process
             .peers
-            .request_from::<Vec<Option<ProvenSlice>>>(peer, &request)
+            .request_from::<Vec<Option<CompactSlice>>>(peer, &request)
             .await?
             .pop()??;
-        slice
-            .clone()
-            .verify(header, destination, peer)
-            .map(|_| slice)
+        let proof = slice.proof.clone();
+        let slice = slice.verify::<A>(&process.chain_id, header, destination, peer)?;
+        let bytes = slice.as_bytes().to_vec();
+        Some(ProvenSlice { proof, bytes })
     };
     let providers = process
         .peers
@@ -173,7 +173,7 @@ pub(crate) async fn fetch_slice(
 
 enum Event {
     /// A provider's answer for the slices at these indexes.
-    Response(NodeId, Vec<usize>, Vec<Option<ProvenSlice>>),
+    Response(NodeId, Vec<usize>, Vec<Option<CompactSlice>>),
     /// The verified slice at this index, or `None` if the attempt failed.
     Delivery(usize, Option<Slice>),
 }
@@ -272,16 +272,19 @@ impl<'a, A: Application> SegmentLoad<'a, A> {
         &mut self,
         peer: NodeId,
         indexes: Vec<usize>,
-        response: Vec<Option<ProvenSlice>>,
+        response: Vec<Option<CompactSlice>>,
     ) {
         self.busy_peers.remove(&peer);
         let mut response = response.into_iter();
         for index in indexes {
-            match response
-                .next()
-                .flatten()
-                .and_then(|slice| slice.verify(self.headers[index], self.shard.id, peer))
-            {
+            let (chain_id, header) = (&self.shard.process.chain_id, self.headers[index]);
+            let verified = (response.next().flatten())
+                .map(|slice| slice.verify::<A>(chain_id, header, self.shard.id, peer));
+            // A false slice can be costly to expand, so the rest of its response is dropped.
+            if verified == Some(None) {
+                response = Default::default();
+            }
+            match verified.flatten() {
                 Some(slice) => self.deliver_slice(index, std::future::ready(Some(slice))),
                 None => self.shard.process.peers.suspect_peer(peer),
             }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rubicon_network::simulated::{Delivery, DeliveryKind};
-use rubicon_replica::protocol::{Proposal, ProvenSlice, REQUEST_CHANNEL, Request, SnapshotChunk};
+use rubicon_replica::protocol::{CompactSlice, Proposal, REQUEST_CHANNEL, Request, SnapshotChunk};
 use rubicon_simulation::{Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{Header, NodeId, SecretKey, TICK_MS, decode, encode};
 
@@ -191,7 +191,7 @@ fn well_formed_wrong_slice_is_refused_and_fetched_elsewhere() {
     run_scenario(1, create_tiny_parameters(), async |cluster| {
         let mut stale_slice = None;
         alter_responses(cluster, move |payload| {
-            let mut slices = decode::<Option<Vec<Option<ProvenSlice>>>>(payload).ok()??;
+            let mut slices = decode::<Option<Vec<Option<CompactSlice>>>>(payload).ok()??;
             for slice in slices.iter_mut().flatten() {
                 *slice = stale_slice.get_or_insert_with(|| slice.clone()).clone();
             }

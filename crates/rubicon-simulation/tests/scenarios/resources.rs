@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rubicon_network::simulated::Delivery;
 use rubicon_replica::protocol::{
-    BATCH_CHANNEL, PROPOSAL_CHANNEL, ProvenSlice, REQUEST_CHANNEL, Request,
+    BATCH_CHANNEL, CompactSlice, PROPOSAL_CHANNEL, REQUEST_CHANNEL, Request,
 };
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::{RecordKey, Store};
@@ -62,10 +62,10 @@ fn waiting_slice_requests_of_one_peer_hold_at_most_32_mib() {
         let responses = join_all((0..200).map(send_request)).await;
         let held_bytes: usize = responses
             .into_iter()
-            .flat_map(|bytes| decode::<Option<Vec<Option<ProvenSlice>>>>(&bytes.unwrap()).unwrap())
+            .flat_map(|bytes| decode::<Option<Vec<Option<CompactSlice>>>>(&bytes.unwrap()).unwrap())
             .flatten()
             .flatten()
-            .map(|slice| slice.bytes.len())
+            .map(|slice| slice.expanded_length as usize)
             .sum();
         assert!(
             (31 << 20..=32 << 20).contains(&held_bytes),
