@@ -256,6 +256,11 @@ fn download_over_a_slow_link_outlasts_snapshot_rotation() {
             cluster.set_traffic(Traffic {
                 payments_per_s: 50,
                 max_transfer_count: 100,
+                // A batch writes a repeated recipient only once, so few recipients would not fill the logs.
+                hot_accounts: (0..20_000u64)
+                    .map(|index| Address(Hash::of(&index.to_le_bytes()).0))
+                    .collect(),
+                hot_percent: 100,
                 ..Traffic::default()
             });
             let joiner = cluster.chain.list_verifiers(DESTINATION)[0];
