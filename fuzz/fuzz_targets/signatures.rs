@@ -60,7 +60,7 @@ fn check_input(mut input: &[u8]) {
     let checks: Vec<_> = std::iter::from_fn(|| read_record(&mut input))
         .take(MAX_RECORDS)
         .collect();
-    let (valid, invalid): (Vec<_>, Vec<_>) =
+    let (valid, invalid): (Vec<&SignatureCheck<'_>>, _) =
         (checks.iter()).partition(|check| verify_signatures_with_library(b"", [**check]));
     let valid: Vec<_> = valid.into_iter().map(BatchItem::from).collect();
     let messages: Vec<_> = checks.iter().map(|check| check.message).collect();
