@@ -136,6 +136,7 @@ impl OutcomeWindow {
             return;
         }
         let mut sequences = HashMap::with_capacity(externals.len());
+        let mut ids = Vec::with_capacity(externals.len());
         for (index, (external, leaf)) in externals.enumerate() {
             let (summary, class) = (
                 ExternalSummary::new::<A>(external),
@@ -143,13 +144,17 @@ impl OutcomeWindow {
             );
             if class != OutcomeClass::Skipped {
                 let value = (index as u32) << 1 | u32::from(class == OutcomeClass::Failed);
-                self.ids.insert(self.hasher.hash_one(summary.id), value);
+                ids.push((self.hasher.hash_one(summary.id), value));
                 let sequence = summary.sequence;
                 let sender = self.hasher.hash_one(summary.sender);
                 // A leaf of protocol version 1 has no sequence numbers.
                 let first = sequence + 1 - leaf.to_charge().sequence_count.max(1);
                 sequences.entry(sender).or_insert((first, sequence)).1 = sequence;
             }
+        }
+        // In a loop this short, the cache misses overlap.
+        for (id, value) in ids {
+            self.ids.insert(id, value);
         }
         // No lookup depends on the order of one block's senders.
         for (sender, (first, last)) in sequences {

@@ -106,8 +106,11 @@ impl<A: Application> SessionSender<A> {
             byte_count: buffer.len(),
         };
         let mut refused = Vec::new();
-        for (bytes, submission) in payments.iter().zip(submissions) {
-            match self.decode_candidate(buffer.split_to(bytes.len()), submission) {
+        let encodings = payments.iter().map(|bytes| buffer.split_to(bytes.len()));
+        let externals = A::decode_many(&self.context.chain_id, encodings.collect());
+        for (external, submission) in externals.into_iter().zip(submissions) {
+            let external = external.map_err(|_| MALFORMED);
+            match external.and_then(|external| self.create_candidate(external, submission)) {
                 Ok(candidate) => chunk.candidates.push_back(candidate),
                 Err(refusal) => refused.push((submission, refusal)),
             }
@@ -115,18 +118,12 @@ impl<A: Application> SessionSender<A> {
         (chunk, refused)
     }
 
-    fn decode_candidate(
+    fn create_candidate(
         &self,
-        bytes: Bytes,
+        external: ExternalOf<A>,
         submission: SubmissionId,
     ) -> Result<Candidate<ExternalOf<A>>, Refusal> {
-        let AdmissionContext {
-            config,
-            shard,
-            chain_id,
-            ..
-        } = &*self.context;
-        let external = A::decode_external(chain_id, bytes).map_err(|_| MALFORMED)?;
+        let AdmissionContext { config, shard, .. } = &*self.context;
         let summary = ExternalSummary::new::<A>(&external);
         if summary.sender.shard(config.shard_count()) != shard.shard() {
             return Err(Refusal::new(Reason::WrongShard, 0));

@@ -37,6 +37,15 @@ pub trait Application: Clone + Send + Sync + 'static {
         Ok(external)
     }
 
+    /// Decodes exactly one external from each of `encodings`. An override can hash them together.
+    fn decode_many(
+        chain_id: &Hash,
+        encodings: Vec<Bytes>,
+    ) -> Vec<Result<ExternalOf<Self>, DecodeError>> {
+        let decode_external = |bytes| Self::decode_external(chain_id, bytes);
+        encodings.into_iter().map(decode_external).collect()
+    }
+
     /// Decodes a concatenation of externals.
     fn decode_externals(
         chain_id: &Hash,

@@ -27,6 +27,13 @@ impl Application for PaymentsApplication {
         SignedPayment::decode_prefix(chain_id, bytes)
     }
 
+    fn decode_many(
+        chain_id: &Hash,
+        encodings: Vec<Bytes>,
+    ) -> Vec<Result<SignedPayment, DecodeError>> {
+        SignedPayment::decode_many(chain_id, encodings)
+    }
+
     fn decode_externals(chain_id: &Hash, bytes: Bytes) -> Result<Vec<SignedPayment>, DecodeError> {
         decode_payments(chain_id, bytes)
     }
