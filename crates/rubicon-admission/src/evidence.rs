@@ -140,11 +140,22 @@ impl<A: Application> Admission<A> {
     /// Proves the account `address`, or its absence, in a state that includes every block that a
     /// validator knew to be final when the call began. A collator that was paused or cut off
     /// therefore catches up first, or fails.
+    ///
+    /// A reader that follows the master chain can replace the validator, which saves a round trip.
+    /// It passes the shard's final height as it knows it in `reader_height`.
     pub async fn prove_current_account(
         &self,
         address: Address,
+        reader_height: Option<u64>,
     ) -> Result<AccountEvidence, EvidenceError> {
-        self.wait_for_replica(self.context.master.refresh_state())
+        let master = &self.context.master;
+        let read_master = async {
+            match reader_height.is_some() && master.has_recent_head() {
+                true => master.get_state(),
+                false => master.refresh_state().await,
+            }
+        };
+        self.wait_for_replica(read_master, reader_height.unwrap_or(0))
             .await?;
         self.prove_accounts([address].into(), ByteBudget(usize::MAX))
             .await
@@ -155,7 +166,7 @@ impl<A: Application> Admission<A> {
         &self,
         credits: CreditSet,
     ) -> Result<SettlementEvidence, EvidenceError> {
-        self.wait_for_replica(async { self.context.master.get_state() })
+        self.wait_for_replica(async { self.context.master.get_state() }, 0)
             .await?;
         let (shard, newest_height) = (self.context.shard.shard(), self.get_final_height());
         // A credit runs after its debit, so this covers the windows of the senders' shards.
@@ -196,10 +207,11 @@ impl<A: Application> Admission<A> {
         Ok(SettlementEvidence { block, proof })
     }
 
-    /// Waits until the replica has every block that the master state from `read_master` lists.
+    /// Waits until the replica has `min_height` and the block that the state from `read_master` lists.
     async fn wait_for_replica(
         &self,
         read_master: impl Future<Output = Arc<MasterState>>,
+        min_height: u64,
     ) -> Result<(), EvidenceError> {
         let (shard, mut statuses) = (
             self.context.shard.shard(),
@@ -208,7 +220,7 @@ impl<A: Application> Admission<A> {
         let catch_up = async {
             let height = read_master.await.shards[shard.index()].header.height;
             statuses
-                .wait_for(|status| status.final_height >= height)
+                .wait_for(|status| status.final_height >= height.max(min_height))
                 .await
                 .ok()
                 .map(drop)

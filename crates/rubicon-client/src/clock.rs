@@ -29,8 +29,12 @@ impl TimeSample {
         }
     }
 
+    pub fn get_age(self) -> Duration {
+        self.received_at.elapsed()
+    }
+
     pub fn extrapolate_ms(self) -> u64 {
-        self.time_ms + self.received_at.elapsed().mul_f64(CLOCK_RATE).as_millis() as u64
+        self.time_ms + self.get_age().mul_f64(CLOCK_RATE).as_millis() as u64
     }
 }
 
@@ -50,7 +54,7 @@ impl Client {
             let verified_ms = self.verifier().get_newest_position().time_ms;
             let sample = self.routing().get_time_sample();
             verified_ms.abs_diff(get_unix_time_ms()) <= MAX_WALL_CLOCK_OFFSET_MS
-                || sample.is_some_and(|sample| sample.received_at.elapsed() <= ADVANCE_TIMEOUT)
+                || sample.is_some_and(|sample| sample.get_age() <= ADVANCE_TIMEOUT)
         };
         if !is_reliable() {
             let mut states = self.watch_states();

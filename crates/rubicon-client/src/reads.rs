@@ -1,9 +1,11 @@
 //! Reads of accounts and master blocks, verified before they are returned.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rubicon_ledger::Account;
 use rubicon_master::FinalMasterBlock;
-use rubicon_types::{AccountState, Address, decode};
+use rubicon_types::{AccountState, Address, TICK_MS, decode};
 
 use crate::{
     Client, ClientError, Code,
@@ -66,9 +68,12 @@ impl Client {
         address: &Address,
         min_height: u64,
     ) -> Result<(ProvedAccount<T>, GetAccountResponse), ClientError> {
+        let is_following = (self.routing().get_time_sample())
+            .is_some_and(|sample| sample.get_age() <= Duration::from_millis(TICK_MS));
         let request = GetAccountRequest {
             address: Bytes::copy_from_slice(&address.0),
             include_proof: true,
+            reader_height: (self.is_direct() && is_following).then_some(min_height),
         };
         let mut response = stub.get_account(request).await?.into_inner();
         let evidence = AccountEvidence::from_response(address, &response).map_err(|error| {

@@ -68,6 +68,11 @@ impl MasterChain {
         self.get_state()
     }
 
+    /// Whether the latest final state is at most about a tick old.
+    pub fn has_recent_head(&self) -> bool {
+        crate::refresh::has_recent_head(&self.chain)
+    }
+
     /// Returns the latest final state with its proof, which is `None` at height 0.
     pub fn prove_state(&self) -> (Arc<MasterState>, Option<StateProof>) {
         let head = self.chain.get_head();

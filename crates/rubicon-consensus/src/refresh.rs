@@ -46,7 +46,11 @@ impl Refresher {
 
 async fn confirm_with_one(chain: &Arc<Chain>) -> bool {
     request_update(chain, chain.node.select_peer(), false, SINGLE_TIMEOUT).await
-        && chain.node.runtime.now_ms() <= chain.get_head().state.time_ms + MAX_HEAD_AGE_MS
+        && has_recent_head(chain)
+}
+
+pub(crate) fn has_recent_head(chain: &Chain) -> bool {
+    chain.node.runtime.now_ms() <= chain.get_head().state.time_ms + MAX_HEAD_AGE_MS
 }
 
 /// Whether so many validators confirm the head that every quorum includes one of them.

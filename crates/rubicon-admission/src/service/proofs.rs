@@ -48,7 +48,7 @@ impl<A: Application> CollatorService<A> {
         let shard = self.get_shard_number(&address);
         let mut evidence = self
             .find_synced_shard(shard)?
-            .prove_current_account(address)
+            .prove_current_account(address, request.reader_height)
             .await?;
         let mut response = proto::GetAccountResponse {
             shard,

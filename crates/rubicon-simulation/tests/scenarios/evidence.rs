@@ -14,8 +14,14 @@ use crate::{DESTINATION, SOURCE, admission::get_admission, wait_for_answer};
 async fn read_balance(
     admission: &Admission<PaymentsApplication>,
     address: Address,
+    reader_height: Option<u64>,
 ) -> Result<u64, EvidenceError> {
-    match &admission.prove_current_account(address).await?.accounts[0].1 {
+    match &admission
+        .prove_current_account(address, reader_height)
+        .await?
+        .accounts[0]
+        .1
+    {
         AccountEntry::Present(bytes, _) => Ok(Account::from_bytes(bytes).unwrap().balance),
         AccountEntry::Absent(_) => Ok(0),
     }
@@ -23,13 +29,22 @@ async fn read_balance(
 
 #[test]
 fn balance_of_a_woken_or_isolated_owner_is_current_or_unavailable() {
-    for is_paused in [true, false] {
+    // The reader may be as outdated as the owner.
+    for (is_paused, reader_height) in [
+        (true, None),
+        (false, None),
+        (true, Some(0)),
+        (false, Some(0)),
+    ] {
         run_scenario(1, ChainParameters::default(), async |cluster| {
             cluster.wait_for_blocks(2, 10_000).await;
             let (owner, admission) = (cluster.get_owner(SOURCE), get_admission(cluster));
             let mut address = cluster.chain.get_address(SOURCE, 1);
             address.0[31] ^= 1;
-            assert_eq!(read_balance(&admission, address).await, Ok(0));
+            assert_eq!(
+                read_balance(&admission, address, reader_height).await,
+                Ok(0)
+            );
             let end_ms = cluster.runtime.now_ms() + 10_000;
             // The validator that is cut off with the owner has an equally old chain.
             let isolated = [owner, cluster.chain.list_verifiers(SOURCE)[0]];
@@ -44,15 +59,37 @@ fn balance_of_a_woken_or_isolated_owner_is_current_or_unavailable() {
             wait_for_answer(cluster, payment, PaymentStatus::Settled, 7_000).await;
             if !is_paused {
                 assert!(matches!(
-                    read_balance(&admission, address).await,
+                    read_balance(&admission, address, reader_height).await,
                     Err(EvidenceError::Unavailable(_))
                 ));
             }
             cluster.runtime.sleep_until_ms(end_ms).await;
             cluster.clear_filter();
-            assert_eq!(read_balance(&admission, address).await, Ok(7));
+            assert_eq!(
+                read_balance(&admission, address, reader_height).await,
+                Ok(7)
+            );
         });
     }
+}
+
+#[test]
+fn balance_read_with_the_readers_height_waits_for_that_block_only() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let (admission, address) = (get_admission(cluster), cluster.chain.get_address(SOURCE, 1));
+        let read_height = async |reader_height| {
+            let evidence = admission
+                .prove_current_account(address, Some(reader_height))
+                .await;
+            evidence.unwrap().block.unwrap().header.height
+        };
+        let height = read_height(0).await + 1;
+        assert_eq!(read_height(height).await, height);
+        cluster.set_filter(|_| None);
+        assert_eq!(read_height(height).await, height);
+        cluster.clear_filter();
+    });
 }
 
 #[test]

@@ -290,7 +290,7 @@ impl Scenario<'_> {
         for _ in 0..READ_COUNT {
             let request = GetAccountRequest {
                 address: self.recipient.0.to_vec().into(),
-                include_proof: false,
+                ..GetAccountRequest::default()
             };
             if let Ok(account) = stub.clone().get_account(request).await {
                 assert_eq!(account.get_ref().balance, 7);
