@@ -249,7 +249,7 @@ impl Outbox {
 }
 
 /// Emits the messages of `external` that the commit record does not store.
-#[inline]
+#[inline(always)]
 pub(crate) fn derive_messages<E: Executor>(
     executor: &E,
     external: &E::External,

@@ -285,7 +285,7 @@ impl Executor for Payments {
         self.execute_payment(slot, payment).into()
     }
 
-    #[inline]
+    #[inline(always)]
     fn emit_external(&self, payment: &SignedPayment, outcome: u8, outbox: &mut Outbox) {
         for (destination, credit) in list_credits(payment, outcome) {
             outbox.send(destination, &credit.encode());

@@ -41,9 +41,11 @@ pub enum RuleError {
 /// Whether `address` is any encoding of a point of small order, for which anyone can sign.
 #[inline]
 pub fn has_small_order(address: &Address) -> bool {
-    // Clearing the sign bit in a copy would stall the wide loads that follow.
+    // The second byte rules out most addresses.
     SMALL_ORDER_COORDINATES.iter().any(|coordinate| {
-        address.0[..31] == coordinate[..31] && address.0[31] & 0x7f == coordinate[31]
+        address.0[1] == coordinate[1]
+            && address.0[..31] == coordinate[..31]
+            && address.0[31] & 0x7f == coordinate[31]
     })
 }
 

@@ -50,3 +50,21 @@ pub fn read_delta(reader: &mut ByteReader<'_>, old: u64) -> Result<u64, DecodeEr
     let zigzag = read(reader)?;
     Ok(old.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_around_every_power_of_two_round_trip_in_the_fewest_bytes() {
+        for value in
+            (0..64).flat_map(|shift| [(1 << shift) - 1, 1 << shift, (u64::MAX / 3) >> shift])
+        {
+            let mut bytes = Vec::new();
+            write(&mut bytes, value);
+            let bit_count = (u64::BITS - value.leading_zeros()).max(1);
+            assert_eq!(bytes.len() as u32, bit_count.div_ceil(7));
+            assert_eq!(read(&mut ByteReader::new(&bytes)), Ok(value));
+        }
+    }
+}

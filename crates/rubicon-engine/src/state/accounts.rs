@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rubicon_types::{Address, Hash};
+use rubicon_types::{Address, Hash, absence::BUCKET_COUNT};
 
 use super::{
     buckets::{AddressBuckets, BucketTable},
@@ -29,6 +29,15 @@ pub(super) struct Changes<A> {
     /// The new states of existing accounts, by ascending index.
     pub updated: Vec<(u32, A)>,
     pub created: Vec<Entry<A>>,
+}
+
+/// How much of the hashing an update does.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Hashing {
+    /// All that is outstanding, so that the roots are valid.
+    Complete,
+    /// What later pieces are unlikely to repeat, in a block that changes about this many accounts.
+    Partial { expected_change_count: usize },
 }
 
 /// What is needed to revert [`Changes`], or to read the state before them.
@@ -60,7 +69,7 @@ impl<A: AccountState> Accounts<A> {
                 updated: Vec::new(),
                 created: entries.by_ref().take(CHUNK_LENGTH).collect(),
             };
-            accounts.apply(changes, 0)?;
+            accounts.apply(changes, Hashing::Complete)?;
         }
         Ok(accounts)
     }
@@ -110,18 +119,21 @@ impl<A: AccountState> Accounts<A> {
     }
 
     /// Applies `changes`. Fails, without a change, with a created address that already exists.
-    /// See [`StateTree::update`] for `expected_change_count`.
-    pub fn apply(
-        &mut self,
-        changes: Changes<A>,
-        expected_change_count: usize,
-    ) -> Result<Undo<A>, Address> {
+    pub fn apply(&mut self, changes: Changes<A>, hashing: Hashing) -> Result<Undo<A>, Address> {
         let account_count = self.entries.len();
         self.create(changes.created)?;
         let bucket_table = self.buckets.table.clone();
-        let created_indexes = account_count..self.entries.len();
-        self.buckets
-            .add_addresses(created_indexes.map(|index| self.entries[index].address));
+        // Adding any address rehashes the tree of all buckets.
+        let (min_address_count, min_level_length) = match hashing {
+            Hashing::Complete => (0, 0),
+            Hashing::Partial {
+                expected_change_count,
+            } => (BUCKET_COUNT / 8, expected_change_count),
+        };
+        let new_indexes = bucket_table.account_count..self.entries.len();
+        if new_indexes.len() >= min_address_count {
+            (self.buckets).add_addresses(new_indexes.map(|index| self.entries[index].address));
+        }
         let mut accounts = changes.updated;
         let updated_indexes: Vec<u32> = accounts.iter().map(|&(index, _)| index).collect();
         self.entries
@@ -133,7 +145,7 @@ impl<A: AccountState> Accounts<A> {
             .chain(account_count as u32..self.entries.len() as u32);
         let tree = self
             .tree
-            .update(&self.entries, changed_indexes, expected_change_count);
+            .update(&self.entries, changed_indexes, min_level_length);
         Ok(Undo {
             account_count,
             accounts,
@@ -175,8 +187,7 @@ impl<A: AccountState> Accounts<A> {
             self.entries
                 .update(undo.accounts, |_, entry, account| entry.account = account);
             self.tree.revert(undo.tree, undo.account_count);
-            self.buckets
-                .restore_table(undo.bucket_table, undo.account_count);
+            self.buckets.restore_table(undo.bucket_table);
         }
     }
 

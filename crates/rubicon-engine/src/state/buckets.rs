@@ -19,6 +19,8 @@ pub(super) struct BucketTable {
     pub tree: Tree,
     /// The index of each bucket's newest account.
     last_indexes: Vec<u32>,
+    /// The number of accounts in the buckets. During a build, the newest may be missing.
+    pub account_count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +36,7 @@ impl Default for AddressBuckets {
             Arc::new(BucketTable {
                 tree: Tree::new(vec![Hash::ZERO; BUCKET_COUNT]),
                 last_indexes: vec![NO_INDEX; BUCKET_COUNT],
+                account_count: 0,
             })
         });
         Self {
@@ -62,13 +65,14 @@ impl AddressBuckets {
         self.table = Arc::new(BucketTable {
             tree: Tree::new(hashes),
             last_indexes,
+            account_count: self.previous_indexes.len(),
         });
     }
 
-    /// Returns to `table`, which was current when there were `account_count` accounts.
-    pub fn restore_table(&mut self, table: Arc<BucketTable>, account_count: usize) {
+    /// Returns to the earlier `table`.
+    pub fn restore_table(&mut self, table: Arc<BucketTable>) {
+        self.previous_indexes.resize(table.account_count);
         self.table = table;
-        self.previous_indexes.resize(account_count);
     }
 
     /// The indexes of the accounts in `bucket` of the current or an earlier `table`, ascending.

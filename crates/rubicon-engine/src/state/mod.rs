@@ -20,7 +20,7 @@ use rubicon_types::{
     },
 };
 
-use self::accounts::{Accounts, Changes, Entry, Undo};
+use self::accounts::{Accounts, Changes, Entry, Hashing, Undo};
 pub(crate) use self::open::OpenAccounts;
 pub use self::{directory::AccountDirectory, snapshot::StateSnapshot};
 use crate::{
@@ -329,7 +329,7 @@ impl<E: Executor> ShardState<E> {
         )?;
         let undo_logs = vec![
             self.accounts
-                .apply(changes, 0)
+                .apply(changes, Hashing::Complete)
                 .map_err(describe_duplicate)?,
         ];
         if let Err(error) = check_field(

@@ -3,7 +3,7 @@
 use rubicon_types::{Address, Hash};
 
 use super::{
-    accounts::{Accounts, Changes, Undo},
+    accounts::{Accounts, Changes, Hashing, Undo},
     changes::encode_changes,
 };
 use crate::AccountState;
@@ -54,14 +54,19 @@ impl<A: AccountState> OpenAccounts<'_, A> {
         created: &[u32],
     ) {
         let changes = Changes::select(&self.accounts.entries, addresses, loaded, created);
-        let undo = self.accounts.apply(changes, self.expected_change_count);
+        let undo = self.accounts.apply(
+            changes,
+            Hashing::Partial {
+                expected_change_count: self.expected_change_count,
+            },
+        );
         self.undo_logs
             .push(undo.expect("a schedule's accounts are distinct"));
     }
 
     /// Hashes the rest of the tree, and encodes the changes of all pieces.
     pub fn finish(self) -> StateUpdate {
-        let undo = self.accounts.apply(Changes::default(), 0);
+        let undo = self.accounts.apply(Changes::default(), Hashing::Complete);
         self.undo_logs.push(undo.expect("no account is created"));
         StateUpdate {
             state_root: self.accounts.root(),

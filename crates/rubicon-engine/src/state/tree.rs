@@ -51,13 +51,13 @@ impl StateTree {
     /// Rehashes the paths of the accounts at `changed_indexes`, which must be ascending and
     /// include every account added since the last update.
     ///
-    /// A block that changes `expected_change_count` accounts in several pieces would hash the
-    /// levels with fewer nodes than that many times. They stay stale until an update with 0.
+    /// The upper levels with fewer than `min_level_length` nodes stay stale until a later update,
+    /// because most pieces of a block would hash the same nodes there.
     pub fn update<A: AccountState>(
         &mut self,
         entries: &PagedArray<Entry<A>>,
         changed_indexes: impl Iterator<Item = u32>,
-        expected_change_count: usize,
+        min_level_length: usize,
     ) -> TreeUndo {
         self.resize(entries.len());
         let mut dirty: Vec<u32> = changed_indexes
@@ -67,7 +67,7 @@ impl StateTree {
         for level in 0..self.levels.len() {
             dirty.dedup();
             let stale_indexes = &mut self.stale_indexes[level];
-            if level > 0 && self.levels[level].len() < expected_change_count {
+            if level > 0 && self.levels[level].len() < min_level_length {
                 stale_indexes.append(&mut dirty);
                 break;
             }

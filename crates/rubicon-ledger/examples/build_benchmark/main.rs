@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p rubicon-ledger --example build_benchmark -- [SUITE...]`, where a suite
 //! is `state`, `blocks`, `pieces`, `threads`, `plain_threads`, `groups`, `isolation` or `backlog`. The default is all of them.
+//! Set `MIMALLOC_PURGE_DELAY=-1` to keep freed memory, as the servers do.
 
 mod pieces;
 mod queueing;

@@ -241,3 +241,23 @@ fn budget_limits_the_queue_and_the_queue_limits_trailing_externals() {
     let header = engine.finish_block(state, None).unwrap().header;
     assert_eq!((header.internal_count, header.external_count), (100, 1));
 }
+
+/// So many accounts enter the address buckets before the block is finished.
+#[test]
+fn open_block_that_creates_600_accounts_is_invisible_and_can_be_undone() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    (2..602).for_each(|recipient| chain.submit_transfers(0, recipient, 1));
+    chain.run_tick();
+    let (inputs, shard) = (chain.take_inputs(0), &chain.shards[0]);
+    let mut replica = Replica {
+        state: shard.state.clone(),
+        random: StdRng::seed_from_u64(0),
+        account_count: 602,
+    };
+    replica.open_block(shard, &inputs);
+    replica.state.abort_block();
+    assert_same_reads(&replica.state, &shard.state, replica.account_count);
+    let block = replica.build_block(shard, &inputs);
+    assert_eq!(block.header.account_count, 602);
+    assert_eq!(block.record, chain.run_tick()[0].record);
+}
