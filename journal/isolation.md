@@ -23,6 +23,8 @@ hardly moved (1,638 to 1,582), and payments into its hot shard did not gain at a
 
 ## Speculation
 
+[Building in pieces](building-in-pieces.md) has since replaced this mechanism. It is last in a39f86b.
+
 Priorities only reorder a burst. All execution still ran in the first 100 to 450 ms after the tick, and
 the cores idled for the rest. Yet the credits of the next block are known about 500 ms before its tick,
 and most externals are streamed well before it.

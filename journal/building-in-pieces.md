@@ -1,0 +1,64 @@
+# Building a block in pieces
+
+## Problem
+
+A validator built all 64 blocks in one burst after the tick, so latency failed at 60% CPU. Most inputs had arrived
+long before. The order of version 1 prevented their use: an account ran its credits before its payments, and logical
+times followed the slots, so one more payment renumbered the block.
+
+Speculation worked around that. It planned a guess four times per tick, and the build reused matching results. It
+saved only execution, so it paid only from 25 `execution_rounds`, and the node had to know that parameter.
+
+## The order
+
+| Option | Verdict |
+|---|---|
+| A group per batch | Simplest, but the block would depend on where the owner cut its batches |
+| The queue first, as before | It arrives about halfway through the tick, and later across a continent. Nothing could run until then |
+| The queue last | Half of the work would remain for after the tick |
+| Externals in input order, with a new group at each repeated sender | Keeps the trace in logical-time order. But skewed senders would give many small groups, and parallel execution would have to ignore them |
+| **Leading externals, the queue, trailing externals** | Chosen. The owner adds the queue when it has it, and the header says where. Each phase is packed into groups as before, and externals take logical times in input order |
+
+Only the last was built. Version 1 is the same code with all externals merged into the queue's phase, which is one
+branch in `split_externals`.
+
+Two things depended on the pieces in the first sketch:
+
+- New accounts were numbered in buffer order. If an executor's externals create accounts, that order changes with the
+  batches. They are now numbered by the logical time of the creating message, which gives version 1's order too.
+- Each piece had its own account changes. The record now merges them, and omits an account that ends as it began.
+
+`groups_hash` covers only the queue's groups. Hashing the externals' would mean packing each phase a second time, and they
+follow from the externals and the header anyway.
+
+## The state
+
+An overlay, merged at the finish, would leave reads alone. But it takes every account's cache miss twice, and leaves the
+whole state tree for after the tick. So each piece changes the state in place and adds an undo log, like a small
+unfinalized block. Reads already went through such logs. They now search about six per block, and at most 1,026.
+
+A piece holds the state exclusively, so a read waits for it. Speculation ran beside reads.
+
+A piece hashes the levels of the tree that have at least as many nodes as the last block changed accounts. The rest
+waits for the finish. Expected node hashes, computed for 4,800 uniform changes of 78,000 accounts in five pieces:
+
+| Levels hashed in each piece | Nodes per block | Of these, at the finish |
+|---|---|---|
+| None | 11,200 | 11,200 |
+| **Two** | 12,000 | 2,900 |
+| Three | 13,500 | 800 |
+| All | 15,700 | 0 |
+
+## The budget
+
+The minimum `inbound_work_budget` is 1/200 of a block: 5 ms, or 1,700 plain credits. With costly messages, 64 shards at that
+minimum take about half a core. An owner can slow its queue to that rate, but cannot stop it.
+
+## Failing one message
+
+The engine copies the account before each message, and restores it if the message exceeds its declaration. Running the
+slot again from its start would avoid the copy, but a slot of failing messages would then take quadratic time. For
+payments the copy is 24 bytes. An application with large accounts pays for it per message.
+
+Messages sent during execution are stored in the record, so they may depend on the account. Payments still derive their
+credits from the payment and its outcome, so the record does not hold them.
