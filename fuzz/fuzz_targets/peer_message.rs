@@ -6,12 +6,11 @@ use rubicon_archive::protocol::{
     ArchiveProgress, HistoryRequest, HistoryResponse, MasterBlocks, SnapshotChunk,
 };
 use rubicon_fuzz::decode_canonical;
-use rubicon_replica::protocol::{BlockResponse, CompactSlice, Proposal, Request, VoteMessage};
+use rubicon_replica::protocol::{BlockResponse, CompactSlice, Proposal, Request};
 
 fn check_input(bytes: &[u8]) {
     assert!(rubicon_consensus::fuzzing::reencode_messages(bytes).all(|encoding| encoding == bytes));
     decode_canonical::<Proposal>(bytes);
-    decode_canonical::<VoteMessage>(bytes);
     decode_canonical::<Request>(bytes);
     decode_canonical::<Option<BlockResponse>>(bytes);
     decode_canonical::<Option<Vec<Option<CompactSlice>>>>(bytes);

@@ -165,10 +165,7 @@ impl Actor {
             return;
         };
         let Acknowledgement {
-            shard,
-            block_hash,
-            grant,
-            ..
+            shard, block_hash, ..
         } = message;
         if shards.contains(shard) && self.committees.get_members(shard).contains(&validator) {
             self.acknowledgements.insert((shard, validator), message);
@@ -176,7 +173,6 @@ impl Actor {
                 shard,
                 validator,
                 block_hash,
-                grant,
             })
             .await;
             self.collect_vote(shard, validator).await;
@@ -200,7 +196,7 @@ impl Actor {
         let block = self.blocks.get_mut(&shard)?;
         let message = (self.acknowledgements.get(&(shard, validator)))
             .filter(|message| message.block_hash == block.hash)?;
-        let (collector, vote) = (block.collector.as_mut()?, message.vote.clone()?);
+        let (collector, vote) = (block.collector.as_mut()?, message.vote.clone());
         let stored_at_ms = message.stored_at_ms.min(self.chain.node.runtime.now_ms());
         block.stored_at_ms = block.stored_at_ms.max(stored_at_ms);
         let certificate = collector.add(validator, vote)?;

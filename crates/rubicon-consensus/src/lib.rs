@@ -44,7 +44,8 @@ pub use fork::read_fork_evidence;
 pub use handle::MasterChain;
 pub use history::{StoredHeights, read_stored_blocks};
 pub use message::{
-    ACKNOWLEDGEMENT_CHANNEL, Acknowledgement, CONSENSUS_CHANNEL, TICK_CHANNEL, decode_vote,
+    ACKNOWLEDGEMENT_CHANNEL, Acknowledgement, CONSENSUS_CHANNEL, TICK_CHANNEL, decode_tick_vote,
+    decode_vote,
 };
 use node::Node;
 pub use offline::{append_checkpoint, append_final_block, read_stored_checkpoints};

@@ -74,19 +74,17 @@ pub(crate) enum TickMessage {
     Header(Box<Header>),
 }
 
-/// Tells a shard's owner that the sending verifier has stored a block.
+/// Tells a shard's owner that the sending verifier has stored a block that is late to become final.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgement {
     /// The block's shard.
     pub shard: ShardId,
     /// The hash of the header that the verifier computed.
     pub block_hash: Hash,
-    /// The work that the verifier grants the shard's next blocks.
-    pub grant: u64,
     /// The verifier's clock when the block was verified and durable.
     pub stored_at_ms: u64,
-    /// A vote for this block alone, unless its height is final.
-    pub vote: Option<rubicon_master::Vote>,
+    /// A vote for this block alone.
+    pub vote: rubicon_master::Vote,
 }
 
 /// Returns the subject of the vote in a payload of [`CONSENSUS_CHANNEL`], for monitors and tests.
@@ -97,6 +95,14 @@ pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
         | ConsensusMessage::CollectedVote(vote)
         | ConsensusMessage::BroadcastVote(vote) => Some(vote.subject),
         ConsensusMessage::Certificate(_) => None,
+    }
+}
+
+/// Returns the vote in a payload of [`TICK_CHANNEL`], for monitors and tests.
+pub fn decode_tick_vote(payload: &[u8]) -> Option<TickVote> {
+    match decode(payload).ok()? {
+        TickMessage::Vote { vote, .. } => Some(vote),
+        TickMessage::Header(_) => None,
     }
 }
 

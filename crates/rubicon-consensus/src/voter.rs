@@ -1,4 +1,5 @@
-//! A verifier process's votes: one tick vote to the leader, and acknowledgements to the owners.
+//! A verifier process's votes: one tick vote to the leader, and an acknowledgement to the owner of
+//! each block that is late to become final.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -16,10 +17,6 @@ use crate::{
 /// How long after its tick a block is acknowledged. Most are final by then and need no signature of
 /// their own, and the owner of any other still has a certificate before the next tick.
 pub const ACKNOWLEDGEMENT_DELAY_MS: u64 = 400;
-/// An unchanged grant is repeated after this long.
-const GRANT_INTERVAL_MS: u64 = 3_000;
-/// A grant counts as unchanged while it differs from the last one sent by at most one part in this many.
-const GRANT_TOLERANCE_DIVISOR: u64 = 8;
 
 /// Signs and routes the votes of one verifier process. Cheap to clone.
 #[derive(Clone)]
@@ -38,19 +35,12 @@ struct Inner {
 struct Report {
     header: Header,
     owner: NodeId,
-    grant: u64,
     stored_at_ms: u64,
 }
 
 impl Report {
     fn get_due_time_ms(&self) -> u64 {
         self.header.chain_time_ms.min(self.stored_at_ms) + ACKNOWLEDGEMENT_DELAY_MS
-    }
-
-    fn repeats_grant(&self, sent: &Self) -> bool {
-        self.owner == sent.owner
-            && self.grant.abs_diff(sent.grant) <= sent.grant / GRANT_TOLERANCE_DIVISOR
-            && self.stored_at_ms.abs_diff(sent.stored_at_ms) < GRANT_INTERVAL_MS
     }
 }
 
@@ -77,10 +67,9 @@ impl Voter {
         Self(inner)
     }
 
-    /// Votes for `header`, and tells `owner` the work that this process grants the shard. The caller
-    /// must have re-executed the block, checked its signatures and stored it durably. A repeated
-    /// call repeats the acknowledgement.
-    pub fn report_stored_block(&self, header: &Header, owner: NodeId, grant: u64) {
+    /// Votes for the block of `owner` with `header`. The caller must have re-executed the block,
+    /// checked its signatures and stored it durably. A repeated call repeats the acknowledgement.
+    pub fn report_stored_block(&self, header: &Header, owner: NodeId) {
         let (chain, node) = (&self.0.chain, &self.0.chain.node);
         let hash = header.hash();
         (chain.stored_blocks.lock()).insert_block(header.clone(), hash, node.monotonic_ms());
@@ -88,7 +77,6 @@ impl Voter {
         let report = Report {
             header: header.clone(),
             owner,
-            grant,
             stored_at_ms: node.runtime.now_ms(),
         };
         self.0.reports.lock().insert(header.shard, report);
@@ -147,22 +135,15 @@ impl Inner {
 
     async fn send_acknowledgements(self: Arc<Self>) {
         let (chain, node) = (&self.chain, &self.chain.node);
-        let mut sent_reports = BTreeMap::new();
         while !chain.is_halted() {
             let now_ms = node.runtime.now_ms();
             let is_due = |_: &ShardId, report: &mut Report| report.get_due_time_ms() <= now_ms;
             let due_reports: Vec<_> = self.reports.lock().extract_if(.., is_due).collect();
             let state = chain.get_head().state;
-            let mut batch = Vec::new();
-            for (shard, report) in due_reports {
-                let needs_vote = !state.has_final_height(shard, report.header.height);
-                let sent: Option<&Arc<Report>> = sent_reports.get(&shard);
-                if needs_vote || !sent.is_some_and(|sent| report.repeats_grant(sent)) {
-                    let report = Arc::new(report);
-                    sent_reports.insert(shard, Arc::clone(&report));
-                    batch.push((report, needs_vote));
-                }
-            }
+            let batch: Vec<_> = (due_reports.into_iter())
+                .filter(|(shard, report)| !state.has_final_height(*shard, report.header.height))
+                .map(|(_, report)| report)
+                .collect();
             if !batch.is_empty() {
                 self.send_batch(batch).await;
             }
@@ -183,17 +164,16 @@ impl Inner {
         }
     }
 
-    /// Acknowledges each report, with a vote if its flag is set.
-    async fn send_batch(&self, batch: Vec<(Arc<Report>, bool)>) {
+    /// Signs on the compute threads, because 64 BLS votes take 10 ms.
+    async fn send_batch(&self, batch: Vec<Report>) {
+        metrics::counter!("rubicon_master_fallback_votes_total").increment(batch.len() as u64);
         let (node, signer) = (&self.chain.node, self.signer.clone());
-        let encode_message = move |(report, needs_vote): (Arc<Report>, bool)| {
-            metrics::counter!("rubicon_master_fallback_votes_total").increment(needs_vote.into());
+        let encode_message = move |report: Report| {
             let message = Acknowledgement {
                 shard: report.header.shard,
                 block_hash: report.header.hash(),
-                grant: report.grant,
                 stored_at_ms: report.stored_at_ms,
-                vote: needs_vote.then(|| signer.sign(&report.header)),
+                vote: signer.sign(&report.header),
             };
             (report.owner, encode(&message))
         };

@@ -1,7 +1,7 @@
 //! Meters this process's jobs, computes its grant, and exchanges grants with other processes.
 //!
-//! A verifier's grant travels with its votes. While its shards exceed its capacity, it also sends
-//! each change at once, so that the change applies to the blocks that are being filled.
+//! A verifier that votes sends its grant at most once per tick. While its shards exceed its capacity,
+//! it also sends each change at once, so that the change applies to the blocks that are being filled.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rubicon_network::Network;
 use rubicon_runtime::{Priority, Runtime};
 use rubicon_shard::window::{Allocator, Grant, GrantTable, Meter, Size};
-use rubicon_types::{NodeId, ShardId, decode, encode};
+use rubicon_types::{NodeId, ShardId, TICK_MS, decode, encode};
 
 use crate::{
     config::{ReplicaConfig, ReplicaRole},
@@ -21,6 +21,10 @@ use crate::{
 
 /// How often the grant is recomputed, besides at each batch.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+/// When in the tick a grant is refreshed: after master consensus, and before the last flushes.
+const REFRESH_OFFSET_MS: u64 = 400;
+/// An unchanged grant is repeated after this long, so that it does not expire at the collators.
+const REFRESH_INTERVAL_MS: u64 = 2_000;
 
 pub(crate) struct Capacity {
     runtime: Runtime,
@@ -38,6 +42,10 @@ struct Allocation {
     grant: Grant,
     /// The last grant that was sent during the current overload.
     sent_grant: Option<Grant>,
+    /// The last grant that was sent for any reason, with the monotonic time.
+    last_message: Option<(Grant, u64)>,
+    /// Whether the process has voted since the last refresh.
+    has_voted: bool,
 }
 
 impl Capacity {
@@ -68,6 +76,8 @@ impl Capacity {
                 allocator: Allocator::default(),
                 grant: Grant::MAX,
                 sent_grant: None,
+                last_message: None,
+                has_voted: false,
             }),
             received_grants: Mutex::default(),
         });
@@ -87,7 +97,41 @@ impl Capacity {
                 updater.runtime.sleep(UPDATE_INTERVAL).await;
             }
         });
+        runtime.spawn("grant_refresh", capacity.clone().refresh_grants());
         capacity
+    }
+
+    /// Records that this process has voted. The grant of one that does not vote must not count.
+    pub fn record_vote(&self) {
+        self.allocation.lock().has_voted = true;
+    }
+
+    async fn refresh_grants(self: Arc<Self>) {
+        loop {
+            let tick_ms = (self.runtime.now_ms() + 1)
+                .saturating_sub(REFRESH_OFFSET_MS)
+                .next_multiple_of(TICK_MS);
+            self.runtime
+                .sleep_until_ms(tick_ms + REFRESH_OFFSET_MS)
+                .await;
+            let (now_ms, mut allocation) =
+                (self.runtime.monotonic_us() / 1000, self.allocation.lock());
+            let is_current = allocation.last_message.is_some_and(|(grant, sent_at_ms)| {
+                allocation.grant.is_close_to(grant) && now_ms < sent_at_ms + REFRESH_INTERVAL_MS
+            });
+            if std::mem::take(&mut allocation.has_voted) && !is_current {
+                self.send_grant(&mut allocation);
+            }
+        }
+    }
+
+    fn send_grant(&self, allocation: &mut Allocation) {
+        allocation.last_message = Some((allocation.grant, self.runtime.monotonic_us() / 1000));
+        let message = Bytes::from(encode(&allocation.grant.to_bits()));
+        for recipient in &self.recipients {
+            self.network
+                .send(*recipient, GRANT_CHANNEL, message.clone());
+        }
     }
 
     /// Runs and meters `job`, which returns its output and its work.
@@ -141,6 +185,7 @@ impl Capacity {
             allocator,
             grant,
             sent_grant,
+            ..
         } = &mut *allocation;
         update_demand(allocator);
         let capacity = {
@@ -158,11 +203,7 @@ impl Capacity {
         if is_due {
             *sent_grant = limiting_grant;
             metrics::counter!("rubicon_work_limits_total").increment(1);
-            let message = Bytes::from(encode(&grant.to_bits()));
-            for recipient in &self.recipients {
-                self.network
-                    .send(*recipient, GRANT_CHANNEL, message.clone());
-            }
+            self.send_grant(&mut allocation);
         }
         capacity
     }

@@ -8,8 +8,9 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream::FuturesUnordered,
 };
+use rubicon_consensus::{Certifier, Voter};
 use rubicon_engine::Application;
-use rubicon_master::{Committees, MasterState, Readiness};
+use rubicon_master::{MasterState, OwnerEvent, Readiness};
 use rubicon_shard::{
     Action, Event, InboundView, MachineStatus, Proposal, ShardConfig, ShardMachine, window::Size,
 };
@@ -24,7 +25,7 @@ use crate::{
     fetch,
     mempool::SharedMempool,
     process::Process,
-    protocol::{BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe, VOTE_CHANNEL, VoteMessage},
+    protocol::{BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe},
     recovery,
     signatures::CheckQueue,
     snapshot::{self, Snapshots},
@@ -41,7 +42,14 @@ pub(crate) enum Message {
         /// The encoding of the proposal's last batch, or nothing.
         batch: Bytes,
     },
-    Vote(u16, VoteMessage),
+    Support(OwnerEvent),
+}
+
+/// How the blocks of a process's shards reach the master chain.
+#[derive(Clone)]
+pub(crate) enum VotePath {
+    Verifier(Voter),
+    Collator(Certifier),
 }
 
 pub(crate) struct Driver<A: Application> {
@@ -58,15 +66,14 @@ pub(crate) struct Driver<A: Application> {
     jobs: FuturesUnordered<BoxFuture<'static, Event<Batch<A>>>>,
     /// The armed timer, with its monotonic deadline.
     timer: Option<(u64, BoxFuture<'static, ()>)>,
-    /// The last vote, so that a repeated proposal costs no signature.
-    last_vote: Option<(Arc<Header>, Bytes)>,
+    vote_path: VotePath,
 }
 
 impl<A: Application> Driver<A> {
     pub fn new(
         snapshots: Arc<Snapshots<A>>,
         checks: Arc<CheckQueue<A>>,
-        committees: Committees,
+        vote_path: VotePath,
     ) -> (Self, mpsc::Sender<Message>) {
         let shard = snapshots.chain.blocks.clone();
         let (process, holders) = (shard.process.clone(), shard.get_holders());
@@ -75,7 +82,6 @@ impl<A: Application> Driver<A> {
             local_id: process.network.local_id(),
             collators: holders.collators.clone(),
             verifiers: holders.verifiers.clone(),
-            committees,
             limits: process.epoch.config.limits.clone(),
         };
         let (sender, mailbox) = mpsc::channel(MAILBOX_CAPACITY);
@@ -86,7 +92,7 @@ impl<A: Application> Driver<A> {
             mempool: watch::Sender::default(),
             jobs: FuturesUnordered::new(),
             timer: None,
-            last_vote: None,
+            vote_path,
             process,
             snapshots,
             checks,
@@ -199,16 +205,7 @@ impl<A: Application> Driver<A> {
                         .record_externals(shard, chain_time_ms, size);
                 }
             }
-            Message::Vote(
-                validator,
-                VoteMessage {
-                    block_hash, vote, ..
-                },
-            ) => self.handle_event(Event::VoteReceived {
-                validator,
-                block_hash,
-                vote,
-            }),
+            Message::Support(event) => self.handle_event(Event::SupportChanged(event)),
         }
     }
 
@@ -332,8 +329,17 @@ impl<A: Application> Driver<A> {
                         .send(recipient, PROPOSAL_CHANNEL, message.clone());
                 }
             }
-            Action::SendVote(owner, header) => self.send_vote(owner, header),
-            Action::SubmitCertificate(certified) => process.master.submit_certificate(*certified),
+            Action::SendVote(owner, header) => {
+                if let VotePath::Verifier(voter) = &self.vote_path {
+                    voter.report_stored_block(&header, owner);
+                    process.capacity.record_vote();
+                }
+            }
+            Action::SubmitHeader(header) => {
+                if let VotePath::Collator(certifier) = &self.vote_path {
+                    certifier.submit_header(Header::clone(&header));
+                }
+            }
             Action::SubmitReadiness {
                 term,
                 height,
@@ -353,24 +359,5 @@ impl<A: Application> Driver<A> {
                 }
             }
         }
-    }
-
-    fn send_vote(&mut self, owner: NodeId, header: Arc<Header>) {
-        let ReplicaRole::Verifier { signer } = &self.process.role else {
-            return;
-        };
-        self.last_vote.take_if(|(voted, _)| *voted != header);
-        let (_, message) = self.last_vote.get_or_insert_with(|| {
-            let message = VoteMessage {
-                shard: header.shard,
-                block_hash: header.hash(),
-                vote: signer.sign(&header),
-                grant: self.process.capacity.get_grant().to_bits(),
-            };
-            (header, encode(&message).into())
-        });
-        self.process
-            .network
-            .send(owner, VOTE_CHANNEL, message.clone());
     }
 }

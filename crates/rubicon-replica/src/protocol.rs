@@ -4,7 +4,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_engine::{Application, Block};
-use rubicon_master::Vote;
 use rubicon_network::{Channel, Lane};
 pub use rubicon_shard::{MAX_BLOCK_BATCHES, Probe, Proposal, QueueAnnouncement};
 use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof};
@@ -19,12 +18,7 @@ pub const PROPOSAL_CHANNEL: Channel = Channel {
     id: 17,
     lane: Lane::Control,
 };
-/// [`VoteMessage`]s, from a verifier to the owner.
-pub const VOTE_CHANNEL: Channel = Channel {
-    id: 18,
-    lane: Lane::Control,
-};
-/// A verifier's changed [`Grant`](rubicon_shard::window::Grant), as a `u64`, to its shards' collators.
+/// A verifier's [`Grant`](rubicon_shard::window::Grant), as a `u64`, to its shards' collators.
 pub const GRANT_CHANNEL: Channel = Channel {
     id: 21,
     lane: Lane::Control,
@@ -49,19 +43,6 @@ pub const REQUEST_CHANNEL: Channel = Channel {
 pub const MAX_REQUESTED_SLICES: usize = 1024;
 /// Above the largest slice that any valid limits allow.
 const MAX_EXPANDED_SLICE_BYTES: usize = 64 << 20;
-
-/// A verifier's vote for the block that it built and stored.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct VoteMessage {
-    /// The shard.
-    pub shard: ShardId,
-    /// The hash of the header that the verifier computed.
-    pub block_hash: Hash,
-    /// The signature.
-    pub vote: Vote,
-    /// The verifier's [`Grant`](rubicon_shard::window::Grant).
-    pub grant: u64,
-}
 
 /// A request for data. The response is an `Option` of the type that each variant names.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

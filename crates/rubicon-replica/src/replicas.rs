@@ -3,13 +3,23 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use rubicon_engine::Application;
-use rubicon_master::Committees;
 use rubicon_store::{Location, Pruner, RecordKey};
 
 use crate::{
-    archival, blocks::BlockStore, chain::SharedChain, config::ReplicaConfig, context::ShardMap,
-    driver::Driver, faults::SliceFault, handle::ShardHandle, inbound::Inbound, process::Process,
-    retention, router, server, signatures::CheckQueue, slices::SliceLoader, snapshot::Snapshots,
+    archival,
+    blocks::BlockStore,
+    chain::SharedChain,
+    config::{ReplicaConfig, ReplicaRole},
+    context::ShardMap,
+    driver::{Driver, VotePath},
+    faults::SliceFault,
+    handle::ShardHandle,
+    inbound::Inbound,
+    process::Process,
+    retention, router, server,
+    signatures::CheckQueue,
+    slices::SliceLoader,
+    snapshot::Snapshots,
 };
 
 /// The running replicas of one process.
@@ -55,12 +65,22 @@ impl<A: Application> Replicas<A> {
         let snapshots: ShardMap<_> = Arc::new(shards.iter().map(create_snapshots).collect());
         server::start(&process, &snapshots);
         archival::start(&process, &stores, &snapshots);
-        let (runtime, committees) = (&process.runtime, Committees::new(&process.epoch));
+        let runtime = &process.runtime;
+        let (vote_path, owner_events) = match &process.role {
+            ReplicaRole::Verifier { signer } => (
+                VotePath::Verifier(process.master.start_voter(signer.clone())),
+                None,
+            ),
+            ReplicaRole::Collator { .. } => {
+                let (certifier, events) = process.master.start_certifier();
+                (VotePath::Collator(certifier), Some(events))
+            }
+        };
         let checks = Arc::new(CheckQueue::new(process.capacity.clone()));
         let start_replica = |id| {
             let snapshots = &snapshots[&id];
             let (driver, mailbox) =
-                Driver::new(snapshots.clone(), checks.clone(), committees.clone());
+                Driver::new(snapshots.clone(), checks.clone(), vote_path.clone());
             let handle = ShardHandle {
                 chain: snapshots.chain.clone(),
                 mempool: driver.mempool.subscribe(),
@@ -71,7 +91,7 @@ impl<A: Application> Replicas<A> {
             (handle, (id, mailbox))
         };
         let (handles, mailboxes) = shards.iter().map(start_replica).unzip();
-        router::start(&process, mailboxes);
+        router::start(&process, mailboxes, owner_events);
         runtime.spawn("pruner", retention::run_pruner(pruner, snapshots));
         Self { process, handles }
     }

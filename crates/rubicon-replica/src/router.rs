@@ -1,11 +1,11 @@
-//! Delivers proposals, batches and votes from the network to the drivers of their shards.
+//! Delivers proposals, batches and the support for an owner's blocks to the drivers of their shards.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use rubicon_master::OwnerEvent;
 use rubicon_network::Channel;
-use rubicon_shard::window::Grant;
 use rubicon_types::{NodeId, ShardId, decode};
 use tokio::sync::mpsc;
 
@@ -14,9 +14,7 @@ use crate::{
     driver::Message,
     peers::ShardPeers,
     process::Process,
-    protocol::{
-        BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe, Proposal, VOTE_CHANNEL, VoteMessage,
-    },
+    protocol::{BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe, Proposal},
 };
 
 /// Above the size of a batch with its proposal.
@@ -30,7 +28,11 @@ struct Router {
 /// Returns `None` for a message that is malformed, or not from a process that may send it.
 type Parser = fn(&Router, NodeId, Bytes) -> Option<(ShardId, Message)>;
 
-pub(crate) fn start(process: &Arc<Process>, mailboxes: BTreeMap<ShardId, mpsc::Sender<Message>>) {
+pub(crate) fn start(
+    process: &Arc<Process>,
+    mailboxes: BTreeMap<ShardId, mpsc::Sender<Message>>,
+    owner_events: Option<mpsc::Receiver<OwnerEvent>>,
+) {
     let router = Arc::new(Router {
         process: process.clone(),
         mailboxes,
@@ -38,7 +40,15 @@ pub(crate) fn start(process: &Arc<Process>, mailboxes: BTreeMap<ShardId, mpsc::S
     router.route_channel(PROBE_CHANNEL, Router::parse_probe);
     router.route_channel(BATCH_CHANNEL, Router::parse_proposal);
     router.route_channel(PROPOSAL_CHANNEL, Router::parse_proposal);
-    router.route_channel(VOTE_CHANNEL, Router::parse_vote);
+    if let Some(mut events) = owner_events {
+        process.runtime.spawn("router", async move {
+            while let Some(event) = events.recv().await {
+                if let Some(mailbox) = router.mailboxes.get(&event.get_block().0) {
+                    let _ = mailbox.send(Message::Support(event)).await;
+                }
+            }
+        });
+    }
 }
 
 impl Router {
@@ -83,12 +93,5 @@ impl Router {
                 batch,
             },
         ))
-    }
-
-    fn parse_vote(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {
-        let message: VoteMessage = decode(&bytes).ok()?;
-        let validator = *self.find_holders(message.shard)?.verifiers.get(&origin)?;
-        (self.process.capacity).record_grant(origin, Grant::from_bits(message.grant));
-        Some((message.shard, Message::Vote(validator, message)))
     }
 }

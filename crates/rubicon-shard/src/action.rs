@@ -3,7 +3,6 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use rubicon_engine::{InboundQueue, MissingInput};
-use rubicon_master::CertifiedHeader;
 use rubicon_types::{Hash, Header, NodeId};
 
 use crate::{
@@ -71,8 +70,9 @@ pub enum Action<B> {
     MulticastBatch(Proposal, Arc<B>),
     /// Send the proposal directly to these processes.
     SendProposal(Proposal, Vec<NodeId>),
-    /// Submit a block to the master chain. It is durable here, and on a quorum.
-    SubmitCertificate(Box<CertifiedHeader>),
+    /// Submit a block to the master chain. It is durable here. It can then become final until
+    /// another block is final at its height.
+    SubmitHeader(Arc<Header>),
     /// Send a probe, or its reply, to this collator.
     SendProbe(NodeId, Probe),
     /// Offer the master chain to take over the shard.

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use rubicon_master::{Committees, MasterState, ShardEntry};
+use rubicon_master::{MasterState, ShardEntry};
 use rubicon_types::{Limits, NodeId, ShardId, TICK_MS};
 
 use crate::{action::Action, event::InboundView};
@@ -37,8 +37,6 @@ pub struct ShardConfig {
     pub collators: Vec<(NodeId, u16)>,
     /// The validator of each of the shard's verifier processes.
     pub verifiers: BTreeMap<NodeId, u16>,
-    /// Verifies votes.
-    pub committees: Committees,
     /// The block limits.
     pub limits: Limits,
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_engine::{BuildError, InboundQueue};
-use rubicon_master::{MasterState, Vote};
+use rubicon_master::{MasterState, OwnerEvent};
 use rubicon_types::{Hash, Header, NodeId, ShardId};
 use serde::Serialize;
 
@@ -33,15 +33,8 @@ pub enum Event<B> {
     ProbeReceived(NodeId, Probe),
     /// The batch that came with the last proposal has been decoded.
     BatchReceived(Arc<B>),
-    /// A member of the committee has voted.
-    VoteReceived {
-        /// The authenticated sender.
-        validator: u16,
-        /// The block that it has stored.
-        block_hash: Hash,
-        /// Its unverified signature.
-        vote: Vote,
-    },
+    /// A block that was submitted here has gained support.
+    SupportChanged(OwnerEvent),
     /// The mempool has a full batch, which need not wait for the next scheduled flush.
     ExternalsReady,
     /// Completes `TakeExternals`.

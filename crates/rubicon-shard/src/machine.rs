@@ -114,13 +114,9 @@ impl<B: BatchSummary> ShardMachine<B> {
             Event::ProposalReceived(origin, proposal) => self.handle_proposal(origin, proposal),
             Event::ProbeReceived(origin, probe) => self.handle_probe(origin, probe),
             Event::BatchReceived(batch) => self.handle_batch(batch),
-            Event::VoteReceived {
-                validator,
-                block_hash,
-                vote,
-            } => {
+            Event::SupportChanged(event) => {
                 if let Role::Owner(owner) = &mut self.role {
-                    owner.handle_vote(validator, block_hash, vote);
+                    owner.handle_support(&self.context, event);
                 }
             }
             Event::ExternalsReady => {

@@ -74,7 +74,7 @@ impl Shards {
             for (validator, voter) in self.voters.iter().enumerate() {
                 let mut header = header.clone();
                 if deliver(validator, &mut header) {
-                    voter.report_stored_block(&header, NodeId(owner as u16), 1_000);
+                    voter.report_stored_block(&header, NodeId(owner as u16));
                 }
             }
             self.certifiers[shard % 2].submit_header(header);
@@ -153,8 +153,7 @@ fn stored_block_is_final_at_its_owner_in_six_hops_across_a_leader_change() {
         let (certified, acknowledged): (Vec<OwnerEvent>, Vec<_>) = (shards.events.lock().iter())
             .partition(|event| matches!(event, OwnerEvent::Certified { .. }));
         assert_eq!(certified.len(), SHARD_COUNT * TERM_LENGTH as usize);
-        // An unchanged grant is repeated every fifth or sixth tick.
-        assert!((5..=7).contains(&(acknowledged.len() / (16 * SHARD_COUNT))));
+        assert_eq!(acknowledged, []);
     });
 }
 

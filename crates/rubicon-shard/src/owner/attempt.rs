@@ -1,15 +1,21 @@
 //! A sealed block of the owner that is not final yet.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
-use rubicon_master::{CertifiedHeader, Vote, VoteCollector};
+use rubicon_master::OwnerEvent;
 use rubicon_types::{Hash, Header};
 
-use super::draft::Draft;
-use crate::{action::Action, context::Context, proposal::Proposal};
+use super::{LOST_RACE_REASON, draft::Draft};
+use crate::{
+    action::Action,
+    context::{Context, record_block_phase},
+    proposal::Proposal,
+};
 
 /// Without a quorum, the proposal goes again, directly, to those who have not voted.
 const RESEND_INTERVAL_MS: u64 = 250;
+/// Allows for the acknowledgements, which verifiers send 400 ms after the tick.
+const FIRST_RESEND_DELAY_MS: u64 = 550;
 
 pub(super) struct Attempt<B> {
     pub proposal: Proposal,
@@ -20,10 +26,8 @@ pub(super) struct Attempt<B> {
     /// The chain clock when the quorum was complete.
     pub certified_at_ms: Option<u64>,
     binding_limit: &'static str,
-    /// The votes that `collector` has not seen, by validator. They can overtake the owner's build.
-    new_votes: BTreeMap<u16, (Hash, Vote)>,
-    collector: Option<VoteCollector>,
-    unsubmitted: Option<Box<CertifiedHeader>>,
+    is_submitted: bool,
+    acknowledging_validators: BTreeSet<u16>,
     resend_at_ms: u64,
 }
 
@@ -36,10 +40,9 @@ impl<B> Attempt<B> {
             is_durable: false,
             certified_at_ms: None,
             binding_limit: draft.binding_limit,
-            new_votes: BTreeMap::new(),
-            collector: None,
-            unsubmitted: None,
-            resend_at_ms: now_ms + RESEND_INTERVAL_MS,
+            is_submitted: false,
+            acknowledging_validators: BTreeSet::new(),
+            resend_at_ms: now_ms + FIRST_RESEND_DELAY_MS,
         }
     }
 
@@ -47,62 +50,52 @@ impl<B> Attempt<B> {
         self.certified_at_ms.is_some()
     }
 
-    pub fn handle_vote(&mut self, validator: u16, block_hash: Hash, vote: Vote) {
-        self.new_votes.insert(validator, (block_hash, vote));
+    pub fn handle_support(&mut self, context: &Context<B>, event: OwnerEvent) {
+        if (self.built.as_ref()).is_none_or(|(_, hash)| *hash != event.get_block().1) {
+            return;
+        }
+        match event {
+            OwnerEvent::Acknowledged { validator, .. } => {
+                self.acknowledging_validators.insert(validator);
+            }
+            OwnerEvent::Certified {
+                certified_at_ms, ..
+            } => self.record_certification(context, certified_at_ms),
+        }
     }
 
-    /// Counts the votes and asks for missing ones. Submits the certificate once the owner's own
-    /// copy of the block is durable.
+    /// Submits the block once the owner's own copy is durable, and asks for missing votes.
     pub fn advance(&mut self, context: &mut Context<B>) {
-        if !self.is_certified() {
-            self.count_votes(context);
+        if let Some((header, _)) = &self.built
+            && self.is_durable
+            && !self.is_submitted
+        {
+            self.is_submitted = true;
+            context.push_action(Action::SubmitHeader(header.clone()));
         }
         while !self.is_certified() && context.poll_deadline(self.resend_at_ms) {
             self.resend_proposal(context);
-        }
-        if let Some(certified) = self.unsubmitted.take_if(|_| self.is_durable) {
-            self.log_production(context, &certified);
-            context.push_action(Action::SubmitCertificate(certified));
-        }
-    }
-
-    fn count_votes(&mut self, context: &Context<B>) {
-        let Some((header, hash)) = &self.built else {
-            return;
-        };
-        let collector = (self.collector)
-            .get_or_insert_with(|| VoteCollector::new(&context.config.committees, header));
-        let certificate = (std::mem::take(&mut self.new_votes).into_iter())
-            .filter(|(_, (block_hash, _))| block_hash == hash)
-            .find_map(|(validator, (_, vote))| collector.add(validator, vote));
-        if let Some(certificate) = certificate {
-            context.record_phase("certified", header.chain_time_ms);
-            self.certified_at_ms = Some(context.now.chain_ms);
-            self.unsubmitted = Some(Box::new(CertifiedHeader {
-                header: Header::clone(header),
-                certificate,
-                certified_at_ms: context.now.chain_ms,
-            }));
         }
     }
 
     fn resend_proposal(&mut self, context: &mut Context<B>) {
         self.resend_at_ms = context.now.monotonic_ms + RESEND_INTERVAL_MS;
-        let missing = self
-            .collector
-            .iter()
-            .flat_map(VoteCollector::list_missing_validators);
-        let missing: Vec<_> = missing.collect();
         let recipients = (context.config.verifiers.iter())
-            .filter_map(|(node, validator)| missing.contains(validator).then_some(*node));
+            .filter(|(_, validator)| !self.acknowledging_validators.contains(validator))
+            .map(|(node, _)| *node);
         context.push_action(Action::SendProposal(
             self.proposal.clone(),
             recipients.collect(),
         ));
     }
 
-    fn log_production(&self, context: &Context<B>, certified: &CertifiedHeader) {
-        let header = &certified.header;
+    /// Marks the built block as certified, and logs that the first time.
+    pub fn record_certification(&mut self, context: &Context<B>, certified_at_ms: u64) {
+        let (Some((header, _)), None) = (&self.built, self.certified_at_ms) else {
+            return;
+        };
+        self.certified_at_ms = Some(certified_at_ms);
+        record_block_phase("certified", header.chain_time_ms, certified_at_ms);
         context.record_phase("produced", header.chain_time_ms);
         count_attempt("produced", "certified");
         tracing::info!(
@@ -114,9 +107,7 @@ impl<B> Attempt<B> {
             internal_count = header.internal_count,
             open_range_count = header.progress.open_range_count,
             limit = self.binding_limit,
-            certification_ms = certified
-                .certified_at_ms
-                .saturating_sub(header.chain_time_ms),
+            certification_ms = certified_at_ms.saturating_sub(header.chain_time_ms),
             "attempt"
         );
     }
@@ -128,15 +119,12 @@ impl<B> Attempt<B> {
             term,
             ..
         } = self.proposal;
-        count_attempt("abandoned", reason);
-        tracing::warn!(
-            shard = shard.0,
-            height,
-            term,
-            outcome = "abandoned",
-            reason,
-            "attempt"
-        );
+        let outcome = match self.is_submitted && reason != LOST_RACE_REASON {
+            true => "undecided",
+            false => "abandoned",
+        };
+        count_attempt(outcome, reason);
+        tracing::warn!(shard = shard.0, height, term, outcome, reason, "attempt");
     }
 }
 

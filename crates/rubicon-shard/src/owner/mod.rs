@@ -1,7 +1,8 @@
-//! One ownership term: fills a draft between ticks, seals it at the tick, and collects its votes.
+//! One ownership term: fills a draft between ticks, seals it at the tick, and submits it.
 //!
 //! Every attempt is logged with `outcome` set to `produced` (certified and stored), `abandoned`
-//! (its externals return to the mempool) or `aborted` (it could not be built).
+//! (its externals return to the mempool), `undecided` (the same, but late votes can still make it
+//! final) or `aborted` (it could not be built).
 
 mod attempt;
 mod draft;
@@ -9,8 +10,8 @@ mod draft;
 use std::{collections::VecDeque, fmt::Display, sync::Arc};
 
 use rubicon_engine::{BuildError, PlanError};
-use rubicon_master::Vote;
-use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
+use rubicon_master::OwnerEvent;
+use rubicon_types::{Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
 use self::{
     attempt::{Attempt, count_attempt},
@@ -26,6 +27,7 @@ use crate::{
 /// An attempt is given up at the last tick at which verifiers would still accept its proposal.
 const CERTIFICATE_TIMEOUT_MS: u64 = MAX_CLOCK_DIFFERENCE_MS / TICK_MS * TICK_MS;
 const TIMEOUT_REASON: &str = "no_certificate";
+const LOST_RACE_REASON: &str = "lost_race";
 
 pub(crate) struct Owner<B> {
     pub term: u64,
@@ -154,9 +156,9 @@ impl<B: BatchSummary> Owner<B> {
         }
     }
 
-    pub fn handle_vote(&mut self, validator: u16, block_hash: Hash, vote: Vote) {
-        if let Some(last) = self.attempts.back_mut().filter(|last| !last.is_certified()) {
-            last.handle_vote(validator, block_hash, vote);
+    pub fn handle_support(&mut self, context: &Context<B>, event: OwnerEvent) {
+        if let Some(last) = self.attempts.back_mut() {
+            last.handle_support(context, event);
         }
     }
 
@@ -168,9 +170,11 @@ impl<B: BatchSummary> Owner<B> {
                 .as_ref()
                 .is_some_and(|(_, hash)| *hash == tip.hash)
         };
-        if self.attempts.pop_front_if(is_final).is_none() {
-            self.abandon_from(context, 0, "lost_race");
-        }
+        let Some(mut attempt) = self.attempts.pop_front_if(is_final) else {
+            return self.abandon_from(context, 0, LOST_RACE_REASON);
+        };
+        attempt.record_certification(context, context.now.chain_ms);
+        self.certified_tick_ms = self.certified_tick_ms.max(attempt.proposal.chain_time_ms);
     }
 
     /// The externals are dropped with the mempool, and clients resend them in order.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rubicon_engine::{InboundSlice, Segment, SliceContent};
-use rubicon_master::{Committees, MasterState, derive_validator_keys};
+use rubicon_master::{MasterState, derive_validator_keys};
 use rubicon_shard::{
     Action, BatchSummary, BuildStep, Event, FinalBlockId, FinalTip, Finality, InboundView, Now,
     Proposal, QueueAnnouncement, ShardConfig, ShardMachine,
@@ -110,7 +110,6 @@ impl Replica {
             local_id,
             collators: vec![(OWNER, 0), (STANDBY, 1)],
             verifiers: [(VERIFIER, 0)].into(),
-            committees: Committees::new(&genesis.first_epoch()),
             limits: genesis.config.limits.clone(),
         };
         let master = MasterState::genesis(&genesis);

@@ -5,30 +5,45 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rubicon_client::proto::PaymentStatus;
+use rubicon_consensus::{ACKNOWLEDGEMENT_CHANNEL, Acknowledgement, TICK_CHANNEL, decode_tick_vote};
 use rubicon_ledger::{Action, Recipient};
-use rubicon_replica::protocol::{VOTE_CHANNEL, VoteMessage};
+use rubicon_master::BlockHashes;
+use rubicon_network::simulated::Delivery;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::Store;
-use rubicon_types::{Hash, NodeId, TICK_MS, decode};
+use rubicon_types::{Hash, TICK_MS, decode};
 
 use crate::{
     DESTINATION, SOURCE, assert_event, create_hot_traffic, create_pruning_parameters,
     create_tiny_parameters, get_header, wait_for_answer, warm_up,
 };
 
-/// Drops the votes for `SOURCE` that go to `recipients`, and returns the hashes that they name.
-fn drop_votes(cluster: &Cluster, recipients: Vec<NodeId>) -> Arc<Mutex<BTreeSet<Hash>>> {
+/// The blocks that a tick vote or an acknowledgement votes for. Empty for any other message.
+fn list_voted_blocks(delivery: &Delivery) -> BlockHashes {
+    match delivery.channel {
+        TICK_CHANNEL => decode_tick_vote(&delivery.payload)
+            .map(|vote| vote.blocks)
+            .unwrap_or_default(),
+        ACKNOWLEDGEMENT_CHANNEL => {
+            let message: Acknowledgement = decode(&delivery.payload).unwrap();
+            [(message.shard, message.block_hash)].into()
+        }
+        _ => BlockHashes::new(),
+    }
+}
+
+/// Drops the votes for the next `block_count` blocks of `SOURCE`, and returns their hashes.
+fn drop_votes(cluster: &Cluster, block_count: usize) -> Arc<Mutex<BTreeSet<Hash>>> {
     let hashes = Arc::new(Mutex::new(BTreeSet::new()));
     let filter_hashes = hashes.clone();
     cluster.set_filter(move |delivery| {
-        if delivery.channel == VOTE_CHANNEL && recipients.contains(&delivery.recipient) {
-            let vote: VoteMessage = decode(&delivery.payload).unwrap();
-            if vote.shard == SOURCE {
-                filter_hashes.lock().insert(vote.block_hash);
-                return None;
-            }
+        let mut hashes = filter_hashes.lock();
+        let hash = list_voted_blocks(&delivery).remove(&SOURCE);
+        if hashes.len() < block_count {
+            hashes.extend(hash);
         }
-        Some(delivery.payload)
+        hash.is_none_or(|hash| !hashes.contains(&hash))
+            .then_some(delivery.payload)
     });
     hashes
 }
@@ -45,7 +60,7 @@ fn stored_block_that_loses_its_height_is_never_seen() {
         )
         .await;
         let owner = cluster.get_owner(SOURCE);
-        let stored_hashes = drop_votes(cluster, vec![owner]);
+        let stored_hashes = drop_votes(cluster, 1);
         cluster
             .wait_until("a block is stored", 2_000, || {
                 !stored_hashes.lock().is_empty()
@@ -67,12 +82,12 @@ fn stored_block_that_loses_its_height_is_never_seen() {
 fn vote_timeout_leaves_queue_and_position_unchanged() {
     run_scenario(1, create_tiny_parameters(), async |cluster| {
         warm_up(cluster, create_hot_traffic(cluster, &[SOURCE], 2)).await;
-        drop_votes(cluster, cluster.chain.list_collators(SOURCE));
+        drop_votes(cluster, usize::MAX);
         cluster.sleep_ms(TICK_MS).await;
         let header = get_header(cluster, SOURCE);
         assert!(header.progress.open_range_count > 0);
         cluster.sleep_ms(12_000).await;
-        assert_event(cluster, "attempt abandoned no_certificate");
+        assert_event(cluster, "attempt undecided no_certificate");
         for replica in cluster
             .chain
             .list_nodes()
@@ -92,7 +107,7 @@ fn vote_timeout_leaves_queue_and_position_unchanged() {
 fn shard_without_certificates_changes_owner_only_at_the_longest_timeout() {
     run_scenario(1, create_tiny_parameters(), async |cluster| {
         warm_up(cluster, Traffic::default()).await;
-        drop_votes(cluster, cluster.chain.list_collators(SOURCE));
+        drop_votes(cluster, usize::MAX);
         let get_term = || cluster.get_master_state().shards[SOURCE.index()].term;
         cluster.sleep_ms(6_000).await;
         let first_term = get_term();
@@ -155,12 +170,11 @@ fn verifier_votes_only_for_a_durable_block() {
         let (filter_cluster, vote_count) = (cluster.clone(), Arc::new(Mutex::new(0)));
         let filter_vote_count = vote_count.clone();
         cluster.set_filter(move |delivery| {
-            if delivery.channel == VOTE_CHANNEL {
-                let vote: VoteMessage = decode(&delivery.payload).unwrap();
+            for block_hash in list_voted_blocks(&delivery).into_values() {
                 let disk = Arc::new(filter_cluster.get_disk(delivery.origin).fork_durable());
                 let (_, records) =
                     Store::open_read_only(disk, filter_cluster.chain.chain_id).unwrap();
-                assert!(records.iter().any(|(key, _)| key.hash == vote.block_hash));
+                assert!(records.iter().any(|(key, _)| key.hash == block_hash));
                 *filter_vote_count.lock() += 1;
             }
             Some(delivery.payload)

@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rubicon_consensus::{ACKNOWLEDGEMENT_CHANNEL, ACKNOWLEDGEMENT_DELAY_MS, Acknowledgement};
 use rubicon_engine::{BlockInputs, InboundQueue, Segment};
 use rubicon_ledger::{Action, Payments, PaymentsEngine, Recipient, SignedPayment, encode_payments};
 use rubicon_master::{CertifiedHeader, Committees, VoteCollector};
 use rubicon_network::Network;
-use rubicon_replica::protocol::{
-    BATCH_CHANNEL, Proposal, QueueAnnouncement, VOTE_CHANNEL, VoteMessage,
-};
+use rubicon_replica::protocol::{BATCH_CHANNEL, Proposal, QueueAnnouncement};
 use rubicon_simulation::Cluster;
 use rubicon_types::{Hash, Header, NodeId, SecretKey, TICK_MS, decode, encode};
 
@@ -20,7 +19,7 @@ use crate::{DESTINATION, SOURCE, get_header};
 pub(crate) struct MockCollator<'a> {
     cluster: &'a Cluster,
     networks: BTreeMap<NodeId, Network>,
-    votes: Arc<Mutex<Vec<(NodeId, VoteMessage)>>>,
+    votes: Arc<Mutex<Vec<(NodeId, Acknowledgement)>>>,
 }
 
 impl<'a> MockCollator<'a> {
@@ -31,7 +30,7 @@ impl<'a> MockCollator<'a> {
         let mut networks = BTreeMap::new();
         for id in cluster.chain.list_collators(SOURCE) {
             let (runtime, network) = cluster.start_process(id);
-            let (mut inbox, votes) = (network.register(VOTE_CHANNEL), votes.clone());
+            let (mut inbox, votes) = (network.register(ACKNOWLEDGEMENT_CHANNEL), votes.clone());
             runtime.spawn("votes", async move {
                 while let Some((origin, bytes)) = inbox.recv().await {
                     votes.lock().push((origin, decode(&bytes).unwrap()));
@@ -66,12 +65,12 @@ impl<'a> MockCollator<'a> {
         self.cluster.sign_content(&content, key.unwrap_or(sender))
     }
 
-    /// Waits for the middle of the next tick, and returns a proposal that lacks only its batch.
+    /// Waits until the next tick's acknowledgements are due, and returns a proposal that lacks only its batch.
     pub(crate) async fn create_proposal(&self) -> Proposal {
         let tick_ms = (self.cluster.runtime.now_ms() / TICK_MS + 1) * TICK_MS;
         self.cluster
             .runtime
-            .sleep_until_ms(tick_ms + TICK_MS / 2)
+            .sleep_until_ms(tick_ms + ACKNOWLEDGEMENT_DELAY_MS)
             .await;
         let parent = get_header(self.cluster, SOURCE);
         Proposal {
@@ -96,7 +95,7 @@ impl<'a> MockCollator<'a> {
         proposal: &Proposal,
         payments: &[SignedPayment],
         verifiers: &[NodeId],
-    ) -> Vec<(NodeId, VoteMessage)> {
+    ) -> Vec<(NodeId, Acknowledgement)> {
         self.propose_as(
             self.cluster.get_owner(SOURCE),
             proposal,
@@ -112,7 +111,7 @@ impl<'a> MockCollator<'a> {
         proposal: &Proposal,
         payments: &[SignedPayment],
         verifiers: &[NodeId],
-    ) -> Vec<(NodeId, VoteMessage)> {
+    ) -> Vec<(NodeId, Acknowledgement)> {
         let network = &self.networks[&sender];
         let batch = encode_payments(payments);
         let proposal = Proposal {
@@ -163,13 +162,13 @@ impl<'a> MockCollator<'a> {
     pub(crate) fn certify(
         &self,
         header: Header,
-        votes: &[(NodeId, VoteMessage)],
+        votes: &[(NodeId, Acknowledgement)],
     ) -> Option<CertifiedHeader> {
         let mut collector = VoteCollector::new(
             &Committees::new(&self.cluster.chain.genesis.first_epoch()),
             &header,
         );
-        let add_vote = |(origin, message): &(NodeId, VoteMessage)| {
+        let add_vote = |(origin, message): &(NodeId, Acknowledgement)| {
             collector.add(
                 self.cluster.chain.get_validator(*origin)?,
                 message.vote.clone(),
