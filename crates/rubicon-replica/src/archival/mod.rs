@@ -156,7 +156,7 @@ impl<A: Application> HistoryKeeper<A> {
         } else {
             store.retain_segments(needed_segment);
         }
-        self.is_full = self.policy.is_full(usage);
+        self.is_full = self.policy.update_fullness(usage);
         metrics::gauge!("rubicon_unarchived_bytes").set(usage.unarchived_bytes as f64);
         metrics::gauge!("rubicon_unarchived_budget_ratio")
             .set(usage.unarchived_bytes as f64 / usage.budget_bytes as f64);

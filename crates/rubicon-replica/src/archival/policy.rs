@@ -30,6 +30,7 @@ pub(super) struct RetentionPolicy {
     archived_height: u64,
     /// The master height at which this process last gave up unarchived blocks.
     released_height: u64,
+    is_short_of_space: bool,
 }
 
 impl RetentionPolicy {
@@ -55,10 +56,13 @@ impl RetentionPolicy {
         self.samples[0].1.min(observation.first_block_segment)
     }
 
-    /// Whether this process cannot be counted on to keep all history until it is archived.
-    pub fn is_full(&self, usage: DiskUsage) -> bool {
-        usage.is_short_of(usage.budget_bytes.saturating_mul(2))
-            || self.archived_height < self.released_height
+    /// Returns whether this process cannot be counted on to keep all history until it is archived.
+    /// A full disk needs half a budget more to recover, because each snapshot moves the free space.
+    pub fn update_fullness(&mut self, usage: DiskUsage) -> bool {
+        let half_budget_count = 4 + u64::from(self.is_short_of_space);
+        self.is_short_of_space =
+            usage.is_short_of(usage.budget_bytes.saturating_mul(half_budget_count) / 2);
+        self.is_short_of_space || self.archived_height < self.released_height
     }
 
     /// Returns whether to prune unarchived blocks, because the disk is about to fill and
@@ -118,13 +122,18 @@ mod tests {
         };
         let mut policy = RetentionPolicy::default();
         observe_log(&mut policy, 1, 50, 10);
-        assert!(!policy.is_full(create_usage(500, 200)) && !policy.is_full(create_usage(10, 10)));
-        assert!(policy.is_full(create_usage(500, 199)));
+        assert!(
+            !policy.update_fullness(create_usage(500, 200))
+                && !policy.update_fullness(create_usage(10, 10))
+        );
+        assert!(policy.update_fullness(create_usage(500, 199)));
+        assert!(policy.update_fullness(create_usage(500, 249)));
+        assert!(!policy.update_fullness(create_usage(500, 250)));
         assert!(!policy.decide_release(create_usage(500, 199), true));
         assert!(!policy.decide_release(create_usage(500, 1), false));
         assert!(policy.decide_release(create_usage(500, 99), true));
-        assert!(policy.is_full(create_usage(40, 500)));
+        assert!(policy.update_fullness(create_usage(40, 500)));
         observe_log(&mut policy, 2, 60, 50);
-        assert!(!policy.is_full(create_usage(40, 500)));
+        assert!(!policy.update_fullness(create_usage(40, 500)));
     }
 }
