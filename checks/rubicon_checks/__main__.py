@@ -8,22 +8,55 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import fields
 from pathlib import Path
 
 from .admin import watch_process
 from .alterations import check_alterations
 from .checker import check_record
 from .cluster import start_cluster
+from .exchange import serve_files
 from .faults import FaultInjector
 from .inputs import RunParameters, read_topology
 from .logs import check_logs
 from .record import EventWriter, get_time_ms, load_record
-from .recorder import Recorder
+from .recorder import DRAIN_TIMEOUT_S, Recorder
 from .schedule import SERVER_HOSTS, load_schedule, prepare_run
 
 # The time for `rubicon bench` to connect and set its forwarding rules.
 SETUP_DELAY_MS = 10_000
+SHORT_RUN = RunParameters(
+    seed=1,
+    duration_s=30,
+    rate=20,
+    burst_rate=0,
+    execution_rounds=0,
+    extended_traffic=True,
+    committee_size=4,
+    gateway_count=2,
+    is_short=True,
+)
+
+
+def run_background_load(
+    recorder: Recorder, directory: Path, parameters: RunParameters, stack: ExitStack
+) -> None:
+    """Runs `rubicon bench`, whose load starts `SETUP_DELAY_MS` after the chain reaches epoch 1."""
+    writer = recorder.writer
+    if parameters.migrates:
+        recorder.wait_for_epoch(1)
+    start_ms = get_time_ms() + SETUP_DELAY_MS
+    for start_s, end_s in parameters.list_bursts():
+        writer.write_event(
+            "burst", start_ms=start_ms + start_s * 1000, end_ms=start_ms + end_s * 1000
+        )
+    client = recorder.client
+    command = [str(client.binary), "bench", "background.toml", "--api", client.urls[0]]
+    command += ["--start-at-ms", str(start_ms), "--report", "background.json"]
+    with (directory / "background.log").open("w") as log:
+        bench = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log)
+    stack.callback(bench.kill)
+    if code := bench.wait(SETUP_DELAY_MS / 1000 + parameters.duration_s + DRAIN_TIMEOUT_S):
+        raise subprocess.CalledProcessError(code, "rubicon bench")
 
 
 def record_run(
@@ -33,44 +66,36 @@ def record_run(
     writer: EventWriter,
     injector: FaultInjector | None,
 ) -> None:
-    """Records traffic to the chain's gateway, beside the background load of `rubicon bench`."""
-    start_ms = get_time_ms() + SETUP_DELAY_MS
+    """Records traffic to the chain's gateways, beside the background load of `rubicon bench`."""
     topology = read_topology(directory)
-    url = next(entry["api_url"] for entry in topology if entry["role"]["kind"] == "gateway")
-    recorder = Recorder(url, binary, writer, parameters.seed, directory / "chain")
-    for start_s, end_s in parameters.list_bursts():
-        writer.write_event(
-            "burst", start_ms=start_ms + start_s * 1000, end_ms=start_ms + end_s * 1000
-        )
+    urls = [entry["api_url"] for entry in topology if entry["role"]["kind"] == "gateway"]
+    recorder = Recorder(urls, binary, writer, parameters.seed, directory / "chain")
     with ExitStack() as stack:
-        executor = stack.enter_context(ThreadPoolExecutor(len(topology) + 1))
+        executor = stack.enter_context(ThreadPoolExecutor(len(topology) + 2))
         stop = threading.Event()
         stack.callback(stop.set)
         for entry in topology:
             executor.submit(watch_process, entry, writer, stop)
-        log = stack.enter_context((directory / "background.log").open("w"))
-        command = [str(binary), "bench", "background.toml", "--api", url]
-        command += ["--start-at-ms", str(start_ms), "--report", "background.json"]
-        bench = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log)
-        stack.callback(bench.kill)
-        time.sleep(max(start_ms - get_time_ms(), 0) / 1000)
-        faults = executor.submit(injector.run_rounds, parameters.duration_s) if injector else None
-        recorder.run_traffic(parameters.duration_s, parameters.extended_traffic)
-        if faults and (error := faults.exception()):
-            writer.write_event("error", message=f"fault injector: {error!r}")
-        try:
-            if code := bench.wait(90):
-                writer.write_event("error", message=f"rubicon bench exited with code {code}")
-        except subprocess.TimeoutExpired as error:
-            writer.write_event("error", message=str(error))
+        tasks = [executor.submit(run_background_load, recorder, directory, parameters, stack)]
+        time.sleep(SETUP_DELAY_MS / 1000)
+        if injector:
+            tasks.append(executor.submit(injector.run_rounds))
+        recorder.run_traffic(parameters)
+        for task in tasks:
+            if error := task.exception():
+                writer.write_event("error", message=repr(error))
         recorder.finish_record()
 
 
-def record_local_run(arguments: argparse.Namespace, writer: EventWriter) -> None:
-    parameters = RunParameters(*(getattr(arguments, field.name) for field in fields(RunParameters)))
+def record_local_run(arguments: argparse.Namespace) -> None:
+    parameters = SHORT_RUN
+    if arguments.command == "local":
+        names = vars(SHORT_RUN).keys() & vars(arguments)
+        parameters = RunParameters(**{name: getattr(arguments, name) for name in names})
+    writer = EventWriter(arguments.directory / "record")
     nodes = start_cluster(arguments.binary, arguments.directory, parameters, arguments.port)
     try:
-        injector = FaultInjector(nodes, writer, arguments.seed)
+        injector = FaultInjector(nodes, writer, parameters)
         injector.wait_until_ready()
         record_run(arguments.binary, arguments.directory, parameters, writer, injector)
     finally:
@@ -85,15 +110,16 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="rubicon_checks", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("local", help="start a chain, record it under faults, and check")
+    short = commands.add_parser("short", help="like local, but small and without checks of delays")
     prepare = commands.add_parser("prepare", help="create a schedule's chain for several machines")
     record = commands.add_parser("record", help="record a prepared chain")
     check = commands.add_parser("check", help="check a record")
     alter = commands.add_parser("alter", help="require the check to fail on altered records")
     logs = commands.add_parser("logs", help="check the servers' logs of a run on several machines")
-    for command in (local, prepare, record, check, alter):
+    for command in (local, short, prepare, record, check, alter):
         command.add_argument("directory", type=resolve_path, help="the run's directory")
     logs.add_argument("directory", type=resolve_path, help="has every host's log directory")
-    for command in (local, prepare, record):
+    for command in (local, short, prepare, record):
         command.add_argument("--binary", type=resolve_path, required=True, help="of rubicon")
     local.add_argument("--seed", type=int, required=True)
     local.add_argument("--duration-s", type=int, default=120)
@@ -101,13 +127,15 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--burst-rate", type=int, default=0, help="the same in overload bursts")
     local.add_argument("--execution-rounds", type=int, default=0, help="of the chain")
     local.add_argument("--cpu-limited", action="store_true", help="do not limit a burst by work")
-    local.add_argument("--port", type=int, default=13700, help="the first of 60 loopback ports")
-    local.set_defaults(extended_traffic=True)
+    local.add_argument("--committee-size", type=int, default=4, help="of the 7 validators")
+    local.set_defaults(extended_traffic=True, gateway_count=2)
+    for command in (local, short):
+        command.add_argument("--port", type=int, default=13700, help="the first of 70 on loopback")
     prepare.add_argument("--schedule", type=Path, required=True, help="a file of checks/schedules")
     prepare.add_argument(
         "--addresses", nargs=len(SERVER_HOSTS), required=True, help=f"of {', '.join(SERVER_HOSTS)}"
     )
-    for command in (local, check):
+    for command in (local, short, check):
         command.add_argument("--clock-skew-ms", type=int, default=0)
     return parser.parse_args()
 
@@ -121,6 +149,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
             return True
         case "record":
             parameters = load_schedule(directory / "schedule.toml").parameters
+            serve_files()
             record_run(arguments.binary, directory, parameters, EventWriter(record_directory), None)
             return True
         case "alter":
@@ -128,8 +157,8 @@ def run_command(arguments: argparse.Namespace) -> bool:
         case "logs":
             report = check_logs(directory)
         case _:
-            if arguments.command == "local":
-                record_local_run(arguments, EventWriter(record_directory))
+            if arguments.command in ("local", "short"):
+                record_local_run(arguments)
             report = check_record(load_record(record_directory), arguments.clock_skew_ms)
     report.print_summary()
     return not report.has_violations()

@@ -1,4 +1,4 @@
-"""Watches the admin ports: every process catches up after a fault, and no votes conflict."""
+"""Watches the admin ports: every process catches up after a fault, and none raises an alarm."""
 
 import json
 import re
@@ -9,7 +9,14 @@ from .payments import Json
 from .record import EventWriter, Record, Report
 
 MAX_UNREADY_MS = 49_000
-CONFLICT_METRIC = re.compile(rb"^rubicon_master_conflicting_votes_total [1-9]", re.MULTILINE)
+# By metric: the violation that a value above 0 is.
+ALARMS = {
+    "rubicon_master_conflicting_votes_total": "conflicting_votes",
+    "rubicon_master_fork_detected": "fork",
+    "rubicon_archiver_lost_blocks_total": "history_gap",
+    "rubicon_indexer_incomplete_blocks_total": "history_gap",
+}
+ALARM_PATTERN = re.compile(f"^({'|'.join(ALARMS)}) [1-9]".encode(), re.MULTILINE)
 
 
 def call_admin(address: str, path: str, body: Json | None = None) -> bytes | None:
@@ -34,14 +41,16 @@ def watch_process(entry: Json, writer: EventWriter, stop: threading.Event) -> No
         if is_ready != was_ready:
             writer.write_event("readiness", node=entry["name"], is_ready=is_ready)
         was_ready = is_ready
-        if is_ready and CONFLICT_METRIC.search(
-            call_admin(entry["admin_address"], "/metrics") or b""
-        ):
-            writer.write_event("conflict", node=entry["name"])
+        for name in ALARM_PATTERN.findall(call_admin(entry["admin_address"], "/metrics") or b""):
+            writer.write_event("alarm", node=entry["name"], metric=name.decode())
 
 
-def check_processes(record: Record, report: Report) -> None:
-    report.require(not record.events["conflict"], "conflicting_votes", record.events["conflict"])
+def check_alarms(record: Record, report: Report) -> None:
+    for event in record.events["alarm"]:
+        report.require(False, ALARMS[event["metric"]], event)
+
+
+def check_readiness(record: Record, report: Report) -> None:
     unready_since_ms: dict[str, int] = {}
     for event in record.events["readiness"]:
         node, at_ms = event["node"], event["at_ms"]

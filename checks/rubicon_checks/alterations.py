@@ -3,10 +3,10 @@
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from .admin import ALARMS
 from .checker import check_record
 from .payments import Json
 from .record import Record, load_record
-from .stream_answers import is_undisturbed
 
 
 def list_slots(record: Record) -> Iterator[list[Json]]:
@@ -79,9 +79,8 @@ def refuse_genuine_payment(record: Record) -> None:
 
 
 def find_stream(record: Record) -> Json:
-    """Returns a complete ordered stream, sent while the order is promised."""
-    streams = (s for s in record.events["stream"] if s["is_ordered"] and s["code"] == "OK")
-    return next(stream for stream in streams if is_undisturbed(record, stream))
+    """Returns a complete ordered stream."""
+    return next(s for s in record.events["stream"] if s["is_ordered"] and s["code"] == "OK")
 
 
 def swap_stream_results(record: Record) -> None:
@@ -95,7 +94,11 @@ def swap_stream_results(record: Record) -> None:
 
 
 def alter_hash(name: str) -> tuple[str, Callable[[Record], object]]:
-    return name, lambda record: record.blocks[0][30]["header"].update({name: "11" * 32})
+    return name, lambda record: record.blocks[0][-1]["header"].update({name: "11" * 32})
+
+
+def raise_alarm(metric: str) -> tuple[str, Callable[[Record], object]]:
+    return ALARMS[metric], lambda record: record.events["alarm"].append({"metric": metric})
 
 
 ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
@@ -134,7 +137,14 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("stream_results", lambda r: find_stream(r)["results"][0].update(status="debited")),
     ("stream_order", lambda r: find_stream(r)["results"][0].update(status="superseded")),
     ("answer_false", swap_stream_results),
-    ("conflicting_votes", lambda r: r.events["conflict"].append({"node": "verifier-0-0"})),
+    *map(raise_alarm, ALARMS),
+    ("bounce_false", lambda r: find_result(r, "bounced")["answer"].update(status="settled")),
+    ("bounce_false", lambda r: find_result(r, "bounced")["answer"]["bounced_transfers"].pop()),
+    ("bounce_bound", lambda r: r.blocks[0][-1]["header"].update(last_bounce_master_height=0)),
+    ("statement_balance", lambda r: find_answer(r, "statement")["entries"][0].update(change="0")),
+    ("statement_balance", lambda r: find_answer(r, "statement").update(closing_balance="-1")),
+    ("history_gap", lambda r: find_answer(r, "statement")["gaps"].append([1, 2])),
+    *map(alter_hash, ["bounces_root", "addresses_root"]),
     ("unready", lambda r: r.events["readiness"][-1].update(is_ready=False)),
     *map(alter_hash, ["state_root", "groups_hash", "externals_hash", "outcomes_root", "diff_root"]),
 ]

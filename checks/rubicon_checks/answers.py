@@ -2,17 +2,20 @@
 
 from collections import defaultdict
 
-from .faults import DISK_FAULTS
-from .ledger import ENTRY_FIELDS, Entry, Ledger
-from .payments import Json, get_shard
-from .record import FINAL_STATUSES, Record, Report
+from .hashes import is_version_1
+from .ledger import Entry, Ledger
+from .payments import Json, get_invalid_reason, get_shard
+from .record import DEBITED_STATUSES, FINAL_STATUSES, Record, Report
+from .statements import check_statement, list_entries
 
-GRPC_REQUESTS = ("stream", "indexer")
-HTTP_CODES = {"settled": 200, "failed": 422, "expired": 422, "superseded": 422}
+GRPC_REQUESTS = ("stream", "grpc_status")
+HTTP_CODES = {"settled": 200, **dict.fromkeys(["bounced", "failed", "expired", "superseded"], 422)}
 REFUSAL_CODES = {
-    "bad_signature": 400,
-    **dict.fromkeys(["unknown_sender", "sequence_gap", "sequence_pending", "expiring"], 409),
+    **dict.fromkeys(["bad_signature", "sequence_too_high", "unsafe_address"], 400),
+    **dict.fromkeys(["unknown_sender", "sequence_gap", "insufficient_funds", "expiring"], 409),
     **dict.fromkeys(["destination_congested", "overloaded"], 429),
+    # The gateways of release 0.3.0 also give these.
+    "sequence_pending": 409,
     "unavailable": 503,
 }
 
@@ -24,12 +27,11 @@ class AnswerChecker:
         self.report = report
         self.require = report.require
         self.clock_skew_ms = clock_skew_ms
-        # The last master height of the history that the indexer reports as lost, or 0.
-        gaps = [gap for event in self.events["statement"] for gap in event["answer"]["gaps"]]
-        self.last_gap_height: int = max((last for _, last in gaps), default=0)
+        # By payment: its first final answer, or the first that followed `debited`.
         self.final_answers: dict[str, Json] = {}
-        # By account: (when the gateway reported a change of it, the height of that change).
-        self.reported_heights: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
+        # By gateway and account: (when a change of the account was reported, that change's height).
+        self.reported_heights: defaultdict[tuple[str, str], list[tuple[int, int]]]
+        self.reported_heights = defaultdict(list)
 
     def check_answers(self) -> None:
         for event in self.events["result"]:
@@ -40,10 +42,8 @@ class AnswerChecker:
                 self.check_account(event)
         for event in self.events["proof"]:
             self.check_proof(event)
-        for event in self.events["statement"]:
-            self.check_statement(event)
-        for event in self.events["subscription"]:
-            self.check_statement(event)
+        for event in self.events["statement"] + self.events["subscription"]:
+            check_statement(event, self.ledger, self.report)
         for event in self.events["trace"]:
             if event["code"] == 200:
                 self.check_trace(event)
@@ -63,34 +63,39 @@ class AnswerChecker:
             return
         self.check_stability(event)
         for entry in self.check_truth(event["id"], answer, event["at_ms"]):
-            self.reported_heights[entry.account].append((event["at_ms"], entry.block["height"]))
+            heights = self.reported_heights[event["gateway"], entry.account]
+            heights.append((event["at_ms"], entry.block["height"]))
 
     def check_http_format(self, event: Json, status: str) -> None:
         answer = event["answer"]
         if status not in FINAL_STATUSES:
             self.require(answer.get("is_debited") is None, "answer_format", event)
             return
-        is_debited = status in ("debited", "settled")
+        is_debited = status in DEBITED_STATUSES
         expected_code = HTTP_CODES.get(status, 200 if event["request"] == "debited" else 504)
         is_valid = (answer["id"], answer["is_debited"]) == (event["id"], is_debited)
         is_valid &= event["code"] == (200 if event["request"] == "status" else expected_code)
         self.require(is_valid, "answer_format", event)
 
     def check_refusal(self, event: Json) -> None:
-        """Only a forged copy may be told that a resend cannot help. Others get a retry hint."""
+        """Only a forged or invalid payment may be refused without a retry hint."""
         answer = event["answer"]
         is_valid = event["request"] in GRPC_REQUESTS
         is_valid = is_valid or event["code"] == REFUSAL_CODES.get(answer["reason"])
-        has_hint = answer.get("retry_after_ms") is not None
-        is_valid &= event["is_forged"] if answer["reason"] == "bad_signature" else has_hint
+        if answer["reason"] == "bad_signature":
+            is_valid &= event["is_forged"]
+        elif answer["reason"] != get_invalid_reason(self.ledger.payments[event["id"]]["payment"]):
+            is_valid &= answer.get("retry_after_ms") is not None
         self.require(is_valid, "refusal", event)
 
     def check_stability(self, event: Json) -> None:
-        """Only `debited` and `settled` may both be given for one payment: each stays true."""
+        """Only `debited` may be given beside another status, `settled` or `bounced`."""
         first = self.final_answers.setdefault(event["id"], event)
         statuses = {first["answer"]["status"], event["answer"]["status"]}
-        is_stable = len(statuses) == 1 or statuses == {"debited", "settled"}
+        is_stable = len(statuses) == 1 or {"debited"} < statuses < set(DEBITED_STATUSES)
         self.require(is_stable, "answer_changed", first, "then", event)
+        if first["answer"]["status"] == "debited":
+            self.final_answers[event["id"]] = event
 
     def check_truth(self, payment_id: str, answer: Json, at_ms: int) -> list[Entry]:
         """Checks a final answer. Returns the entries that it reports as final."""
@@ -116,10 +121,11 @@ class AnswerChecker:
         if not self.require(actual == expected, "answer_false", payment_id, answer, actual):
             return []
         reported = entries[:1]
-        if status == "settled":
+        if status in ("settled", "bounced"):
             reported += [entry for entry in entries if entry.kind == "credit"]
             is_complete = len(reported) == 1 + len(payment.get("transfers", []))
             self.require(is_complete, "settled_lost", payment_id, answer)
+            self.check_bounced_transfers(answer, reported[0], reported[1:])
             last_height = max(entry.block["master_height"] for entry in reported)
             is_covered = answer.get("settled_master_height", last_height) >= last_height
             self.require(is_covered, "settled_early", payment_id, answer, "credited", last_height)
@@ -128,8 +134,20 @@ class AnswerChecker:
         self.require(is_after, "settled_early", payment_id, answer, at_ms, "<", certified_at_ms)
         return list({entry.account: entry for entry in reported}.values())
 
+    def check_bounced_transfers(self, answer: Json, debit: Entry, credits: list[Entry]) -> None:
+        """Requires `answer` to name exactly the transfers that their recipients did not take."""
+        bounces = (credit for credit in credits if credit.outcome == "bounced")
+        expected = sorted(credit.emitted_lt - debit.lt - 1 for credit in bounces)
+        if is_version_1(debit.block):
+            is_true = answer["status"] == "settled"
+        else:
+            is_true = answer["status"] == ("bounced" if expected else "settled")
+            is_true &= answer.get("bounced_transfers", []) == expected
+            is_true &= not answer.get("is_credit_unproved")
+        self.require(is_true, "bounce_false", debit.payment_id, answer, "expected", expected)
+
     def check_expectations(self) -> None:
-        """Requires a final result that the payment's traffic shape permits; none for a forgery."""
+        """Requires a final result that the payment's traffic shape permits, or else no effect."""
         for payment_id, event in self.ledger.payments.items():
             first = self.final_answers.get(payment_id)
             statuses = [first["answer"]["status"].replace("debited", "settled")] if first else []
@@ -144,14 +162,14 @@ class AnswerChecker:
         account = self.ledger.get_account(address, height)
         expected = account.exists, str(account.balance), account.next_sequence, account.is_closed
         fields = claim["balance"], claim["next_sequence"], claim["is_closed"]
-        is_equal = (claim.get("exists", True), *fields) == expected
+        is_equal = (claim.get("exists", not claim.get("is_absent")), *fields) == expected
         self.require(is_equal, "balance", claim, "expected", account)
         self.report.statistics["balances"] += 1
 
     def check_account(self, event: Json) -> None:
         address, height = event["address"], event["answer"]["height"]
         self.check_balance(address, height, event["answer"])
-        for at_ms, reported_height in reversed(self.reported_heights[address]):
+        for at_ms, reported_height in reversed(self.reported_heights[event["gateway"], address]):
             if at_ms <= event["sent_ms"] and reported_height > height:
                 self.require(False, "stale_read", event, "after", reported_height, "at", at_ms)
                 break
@@ -164,27 +182,8 @@ class AnswerChecker:
         if claim["kind"] == "balance":
             self.check_balance(subject, block["height"], claim)
         else:
-            self.check_truth(subject, {**block, "status": claim["status"]}, event["at_ms"])
+            self.check_truth(subject, {**block, **claim}, event["at_ms"])
         self.report.statistics["proofs"] += 1
-
-    def check_statement(self, event: Json) -> None:
-        answer, entries = event["answer"], self.ledger.by_account[event["address"]]
-        actual = list_entries(answer)
-        # An entry in a gap may be absent. If it is present, it must be true and in order.
-        received = set(actual)
-        expected = [
-            entry.get_fields()
-            for entry in entries
-            if entry.block["height"] <= answer["height"]
-            and (
-                entry.get_fields() in received
-                or not any(a <= entry.block["master_height"] <= b for a, b in answer["gaps"])
-            )
-        ]
-        difference = sorted(set(actual) ^ set(expected), key=str)
-        kind = event["kind"]
-        self.require(actual == expected, kind, answer["gaps"], answer["height"], difference)
-        self.report.statistics[f"{kind}s"] += 1
 
     def check_trace(self, event: Json) -> None:
         answer = event["answer"]
@@ -208,41 +207,19 @@ class AnswerChecker:
         self.require(total == self.ledger.supply, "conservation", total, "!=", self.ledger.supply)
 
     def check_history_is_kept(self) -> None:
-        """After the faults, blocks are unchanged and every executed payment has its result.
-
-        Only an indexer that lost its disk may have a gap, and only history up to it may be absent.
-        """
-        has_lost_disk = any(
-            fault.get("node", "").startswith("indexer") and fault["action"] in DISK_FAULTS
-            for fault in self.events["fault"]
-        )
-        self.require(has_lost_disk or not self.last_gap_height, "history_gap", self.last_gap_height)
-        self.report.statistics["last_gap_height"] = self.last_gap_height
+        """After the faults, blocks are unchanged and every executed payment has its result."""
         for event in self.events["export"]:
             blocks = self.ledger.blocks[event["shard"]][: event["height"]]
-            expected = [
-                [b["hash"], b["master_height"]]
-                for b in blocks
-                if b["master_height"] > self.last_gap_height
-            ]
+            expected = [[block["hash"], block["master_height"]] for block in blocks]
             self.require(
                 event["blocks"] == expected, "block_changed", event["shard"], event["error"]
             )
+        executed = self.ledger.by_payment
         for marker in self.events["final_reads"]:
             for event in self.events["result"]:
-                if event["sent_ms"] >= marker["at_ms"] and self.must_be_kept(event["id"]):
+                if event["sent_ms"] >= marker["at_ms"] and event["id"] in executed:
                     status = event["answer"].get("status")
-                    self.require(status in ("settled", "failed"), "result_lost", event)
+                    self.require(status in ("settled", "bounced", "failed"), "result_lost", event)
             for event in self.events["proof_error"]:
-                is_lost = event["at_ms"] >= marker["at_ms"] and self.must_be_kept(
-                    event["path"].split("/")[3]
-                )
-                self.require(not is_lost, "receipt_lost", event)
-
-    def must_be_kept(self, payment_id: str) -> bool:
-        entries = self.ledger.by_payment.get(payment_id)
-        return entries is not None and entries[0].block["master_height"] > self.last_gap_height
-
-
-def list_entries(answer: Json) -> list[tuple[object, ...]]:
-    return [tuple(entry[name] for name in ENTRY_FIELDS) for entry in answer["entries"]]
+                if event["at_ms"] >= marker["at_ms"]:
+                    self.require(event["path"].split("/")[3] not in executed, "receipt_lost", event)

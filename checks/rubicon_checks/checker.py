@@ -1,6 +1,6 @@
 """Checks a record against every promise."""
 
-from .admin import check_processes
+from .admin import check_alarms, check_readiness
 from .answers import AnswerChecker
 from .ledger import Ledger
 from .record import Record, Report
@@ -12,12 +12,15 @@ def check_record(record: Record, clock_skew_ms: int = 0) -> Report:
     report = Report()
     for event in record.events["error"]:
         report.require(False, "run_error", event["at_ms"], event["message"])
-    is_complete = record.events["end"] and len(record.events["export"]) == len(record.blocks)
+    export_count = len(record.blocks) * record.events["start"][0]["gateway_count"]
+    is_complete = record.events["end"] and len(record.events["export"]) == export_count
     report.require(is_complete, "run_error", "the record is incomplete")
     ledger = Ledger(record, report)
     ledger.replay_blocks()
     AnswerChecker(record, ledger, report, clock_skew_ms).check_answers()
     check_streams(record, report)
-    check_resume_times(record, report)
-    check_processes(record, report)
+    check_alarms(record, report)
+    if not record.events["traffic"][0]["is_short"]:
+        check_resume_times(record, report)
+        check_readiness(record, report)
     return report

@@ -1,4 +1,4 @@
-"""An HTTP client of one gateway that records every request and answer."""
+"""An HTTP client that records every request and answer."""
 
 import json
 import socket
@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from http.client import HTTPConnection, HTTPException
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -25,16 +26,35 @@ class KeepAliveConnection(HTTPConnection):
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
 
 
+def join_pages(pages: list[Json]) -> Json:
+    """Returns consecutive `pages` of a statement as one."""
+    first, last = (pages[0], pages[-1]) if pages else ({}, {})
+    lists = {name: [item for page in pages for item in page[name]] for name in ("entries", "gaps")}
+    return {**last, **lists, "opening_balance": first.get("opening_balance")}
+
+
 class RecordingClient:
-    def __init__(self, url: str, binary: Path, writer: EventWriter) -> None:
-        self.url = url
+    """Each thread uses one gateway, and moves to the next when a connection fails."""
+
+    def __init__(self, urls: list[str], binary: Path, writer: EventWriter) -> None:
+        self.urls = urls
+        self.first_urls = cycle(urls)
         self.binary = binary
         self.writer = writer
         self.local = threading.local()
         self.genesis_file = writer.directory / "genesis.json"
 
+    def get_url(self) -> str:
+        if not hasattr(self.local, "url"):
+            self.local.url = next(self.first_urls)
+        return str(self.local.url)
+
     def open_connection(self, timeout_s: float) -> HTTPConnection:
-        return KeepAliveConnection(urlsplit(self.url).netloc, timeout=timeout_s)
+        return KeepAliveConnection(urlsplit(self.get_url()).netloc, timeout=timeout_s)
+
+    def switch_gateway(self) -> None:
+        self.local.url = self.urls[self.urls.index(self.get_url()) - 1]
+        time.sleep(0.2)
 
     def send_request(self, path: str, body: Json | None = None) -> tuple[int, Json]:
         """Returns the HTTP status and the body; the status is 0 if the connection failed."""
@@ -48,11 +68,12 @@ class RecordingClient:
             return response.status, json.loads(response.read())
         except (OSError, HTTPException, ValueError) as error:
             connection.close()
-            time.sleep(0.2)
+            del self.local.connection
+            self.switch_gateway()
             return 0, {"error": repr(error)}
 
     def record_request(self, kind: str, path: str, body: Json | None = None, **fields: Any) -> Json:
-        sent_ms = get_time_ms()
+        sent_ms, fields["gateway"] = get_time_ms(), self.get_url()
         code, answer = self.send_request(path, body)
         self.writer.write_event(kind, sent_ms=sent_ms, code=code, answer=answer, **fields)
         return answer
@@ -76,20 +97,26 @@ class RecordingClient:
     def read_account(self, address: str, kind: str = "account") -> Json:
         return self.record_request(kind, f"/v1/accounts/{address}", address=address)
 
-    def read_statement(self, address: str) -> bool:
+    def read_statement(self, address: str, is_after_faults: bool = False) -> bool:
         """Records all pages as one event. Returns false if a request failed."""
-        entries, cursor = [], ""
-        while True:
+        pages: list[Json] = []
+        deadline = time.monotonic() + 30
+        while not pages or pages[-1]["has_more"]:
+            cursor = pages[-1]["next_cursor"] if pages else ""
             path = f"/v1/accounts/{address}/statement?limit=317&cursor={cursor}"
             code, page = self.send_request(path)
             if code != 200:
                 return False
-            entries += page["entries"]
-            cursor = page["next_cursor"]
-            if not page["has_more"]:
-                answer = {**page, "entries": entries}
-                self.writer.write_event("statement", address=address, answer=answer)
-                return True
+            if pages and page["height"] < pages[-1]["height"]:
+                # A restarted indexer must catch up, and then continue from the same cursor.
+                time.sleep(0.2)
+                if time.monotonic() > deadline:
+                    return False
+                continue
+            pages.append(page)
+        fields = {"address": address, "is_after_faults": is_after_faults}
+        self.writer.write_event("statement", answer=join_pages(pages), **fields)
+        return True
 
     def read_proof(self, path: str) -> Json:
         """Records a proof, and what `rubicon verify` says of it and of an altered claim."""
@@ -101,7 +128,8 @@ class RecordingClient:
         if claim["kind"] == "balance":
             altered = {**claim, "balance": str(int(claim["balance"]) + 1)}
         else:
-            altered = {**claim, "status": "settled" if claim["status"] == "failed" else "failed"}
+            status = "failed" if claim["status"] == "settled" else "settled"
+            altered = {"kind": "receipt", "status": status, "payment": claim["payment"]}
         self.writer.write_event(
             "proof",
             path=path,

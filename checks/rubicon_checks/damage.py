@@ -1,7 +1,19 @@
-"""Damages the data directory of a stopped process."""
+"""Faults of storage: damaged files, and an archive that is out of reach."""
 
 import random
 from pathlib import Path
+
+
+def set_archive_available(chain_directory: Path, is_available: bool) -> None:
+    """Points the link `archive` at the archive, or at a file so that every operation fails.
+
+    The first call must precede the archiver's first start.
+    """
+    link, target = chain_directory / "archive", chain_directory / "archive.target"
+    target.mkdir(exist_ok=True)
+    replacement = link.with_suffix(".new")
+    replacement.symlink_to(target.name if is_available else "genesis.json")
+    replacement.replace(link)
 
 
 def damage_files(data_directory: Path, generator: random.Random) -> None:

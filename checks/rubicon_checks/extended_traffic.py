@@ -1,11 +1,11 @@
-"""Further traffic shapes. They are optional so that an older schedule keeps its traffic."""
+"""Further traffic shapes. They use gRPC or the rules of protocol version 2."""
 
 import time
 from collections.abc import Callable
 from itertools import pairwise
 
 from .grpc_client import GrpcClient
-from .payments import MAX_AMOUNT, Json, Wallet
+from .payments import MAX_AMOUNT, UNSAFE_ADDRESSES, Json, Wallet
 from .record import FINAL_STATUSES, get_time_ms
 from .traffic import RESULT_TIMEOUT_S, Shapes, SharedState, transfer_to
 
@@ -16,13 +16,17 @@ class ExtendedShapes(Shapes):
         self.grpc_client = grpc_client
 
     def stream_until_final(
-        self, payments: list[Json | None], wait: str = "settled", is_ordered: bool = False
+        self,
+        payments: list[Json | None],
+        wait: str = "settled",
+        is_ordered: bool = False,
+        min_next_sequences: dict[str, int] | None = None,
     ) -> None:
         """Streams `payments`, then those without a final result again, in order."""
         deadline = time.monotonic() + RESULT_TIMEOUT_S
         while True:
             results = self.grpc_client.submit_stream(
-                self.shared.chain_id, payments, wait, is_ordered
+                self.shared.chain_id, payments, wait, is_ordered, min_next_sequences or {}
             )
             finished = {
                 result["index"]
@@ -54,6 +58,19 @@ class ExtendedShapes(Shapes):
         self.stream_until_final([*payments], is_ordered=True)
         self.shared.payments.extend(payments)
 
+    def run_stream_chained(self) -> None:
+        """With `min_next_sequences`, no payment is superseded, even if another is refused."""
+        payments, min_next_sequences = [], {}
+        for _ in range(12):
+            min_next_sequence = self.wallet.next_sequence
+            self.wallet.next_sequence += self.random.randint(0, 3)
+            recipient = self.random.choice([self.wallet.address, self.shared.hot_accounts[0]])
+            action = transfer_to((recipient, 1))
+            payments.append(self.sign_private_payment(action, "settled", allow_gaps=True))
+            min_next_sequences[payments[-1]["id"]] = min_next_sequence
+        self.stream_until_final([*payments], min_next_sequences=min_next_sequences)
+        self.shared.payments.extend(payments)
+
     def run_stream_strict(self) -> None:
         payments = [self.sign_payment(self.draw_transfers(), "settled") for _ in range(12)]
         self.stream_until_final([*payments], self.random.choice(["settled", "debited"]))
@@ -72,19 +89,19 @@ class ExtendedShapes(Shapes):
         self.random.shuffle(payments)
         self.stream_until_final(payments)
 
-    def run_indexer_status(self) -> None:
-        """Asks the indexer, as a client does before it signs a replacement."""
+    def run_grpc_status(self) -> None:
+        """Asks with the signed payment, as a client does before it signs a replacement."""
         time.sleep(0.05)
         if count := len(self.shared.payments):
             age = int(count ** self.random.random())
-            self.grpc_client.read_indexer_status(self.shared.payments[count - age])
+            self.grpc_client.read_status(self.shared.payments[count - age])
 
     def run_moving_hot_account(self) -> None:
         """A new account gets a backlog, and spends and closes while that drains."""
         (hot,) = self.create_funded_wallets(1, 100)
         burst = transfer_to(*((hot.address, 10 + n) for n in range(255)))
         result = self.shared.executor.submit(
-            self.wait_for_result, self.sign_payment(burst, "settled")
+            self.wait_for_result, self.sign_payment(burst, "settled bounced")
         )
         time.sleep(self.random.uniform(0, 1.2))
         spending = transfer_to((self.wallet.address, self.random.randint(50, 8000)))
@@ -104,7 +121,7 @@ class ExtendedShapes(Shapes):
         burst = transfer_to(*((wallets[0].address, 1000 + n) for n in range(20)))
         self.settle_action(burst)
         closing = self.sign_payment({"close": True}, "settled", self.random.choice(wallets[:-1]))
-        self.wait_for_results([self.sign_payment(burst, "settled"), closing])
+        self.wait_for_results([self.sign_payment(burst, "settled bounced"), closing])
 
     def run_extreme_amounts(self) -> None:
         """Totals that overflow 64 bits, and an account that is spent to exactly 0."""
@@ -113,15 +130,42 @@ class ExtendedShapes(Shapes):
         for amounts in ([MAX_AMOUNT], [2**63, 2**63], [MAX_AMOUNT, 2], [1] * 254 + [2]):
             action = transfer_to(*((address, amount) for amount in amounts))
             self.wait_for_result(self.sign_payment(action, "failed", fresh))
+            self.settle_action(transfer_to((fresh.address, len(amounts) * self.shared.fee)))
         recipients = self.random.sample(self.shared.recipients, 255)
         self.settle_action(transfer_to(*((recipient, 1) for recipient in recipients)), fresh)
+
+    def run_uncovered_fees(self) -> None:
+        """Failing payments whose fees exceed the balance are refused until it is topped up."""
+        fee = self.shared.fee
+        (fresh,) = self.create_funded_wallets(1, 2 * fee + 1)
+        action = transfer_to((self.wallet.address, 1000))
+        payments = [self.sign_payment(action, "failed", fresh) for _ in range(4)]
+        self.grpc_client.submit_stream(self.shared.chain_id, [*payments], "settled", False, {})
+        self.settle_action(transfer_to((fresh.address, 2 * fee)))
+        self.stream_until_final([*payments])
+
+    def run_invalid(self) -> None:
+        """Payments that would strand money must have no effect, not even on the sequence number."""
+        sequence, address = self.wallet.next_sequence, self.random.choice(UNSAFE_ADDRESSES)
+        jump = {"allow_gaps": True, "sequence": self.random.choice([2**63, 2**64 - 2])}
+        for action in (
+            transfer_to((self.wallet.address, 1), (address, 1)),
+            {"forwarding": {"to": address, "share_basis_points": 1}},
+            {**self.draw_transfers(), **jump},
+        ):
+            self.client.submit_payment(self.sign_payment(action, ""))
+            self.wallet.next_sequence = sequence
+        self.run_probe()
 
 
 EXTENDED_CLIENT_COUNTS: dict[Callable[[ExtendedShapes], None], int] = {
     ExtendedShapes.run_stream_with_gaps: 3,
     ExtendedShapes.run_stream_strict: 2,
     ExtendedShapes.run_stream_mixed: 2,
-    ExtendedShapes.run_indexer_status: 2,
+    ExtendedShapes.run_stream_chained: 3,
+    ExtendedShapes.run_grpc_status: 2,
+    ExtendedShapes.run_uncovered_fees: 2,
+    ExtendedShapes.run_invalid: 1,
     ExtendedShapes.run_moving_hot_account: 2,
     ExtendedShapes.run_forwarding_into_closed: 2,
     ExtendedShapes.run_extreme_amounts: 1,

@@ -1,41 +1,67 @@
-"""Injects rounds of overlapping random faults into a local cluster, within the fault model."""
+"""Injects rounds of overlapping random faults into a local cluster."""
 
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Node
-from .damage import damage_files
+from .damage import damage_files, set_archive_available
+from .inputs import RunParameters
 from .record import EventWriter, get_time_ms
 from .recorder import wait_until
+from .recovery import restore_and_recover
 
 PROCESS_FAULTS = ["kill", "kill_twice", "pause"]
 DISK_FAULTS = ["wipe", "rollback", "damage"]
 SLICE_FAULTS = ["delay", "drop"]
+CLOCK_STEPS_MS = [-86_400_000, -30_000, 3000, 8000, 1_800_000, 86_400_000]
 QUIET_PERIOD_S = 9
 READY_TIMEOUT_S = 40
+ARCHIVE_FLUSH_INTERVAL_S = 5
 
 
 class FaultInjector:
-    def __init__(self, nodes: list[Node], writer: EventWriter, seed: int) -> None:
+    def __init__(self, nodes: list[Node], writer: EventWriter, parameters: RunParameters) -> None:
         self.nodes = nodes
         self.writer = writer
-        self.random = random.Random(seed)
-        self.verifiers = [node for node in nodes if node.role == "verifier"]
+        self.parameters = parameters
+        self.random = random.Random(parameters.seed)
+        self.chain_directory = nodes[0].directory.parent.parent
+        self.replicas = [node for node in nodes if node.role in ("collator", "verifier")]
 
-    def run_rounds(self, duration_s: float) -> None:
-        deadline = time.monotonic() + duration_s
-        while time.monotonic() + 2 * QUIET_PERIOD_S < deadline:
-            plan = self.draw_round()
-            with ThreadPoolExecutor(len(plan)) as executor:
-                futures = [
-                    executor.submit(self.inject_fault, node, action, self.random.random())
-                    for node, action in plan.items()
-                ]
-            for future in futures:
-                future.result()
-            time.sleep(QUIET_PERIOD_S)
+    def run_rounds(self) -> None:
+        """Runs random rounds, and one quorum restore after a third of the traffic."""
+        start_s, duration_s = time.monotonic(), self.parameters.duration_s
+        quiet_period_s = 2 if self.parameters.is_short else QUIET_PERIOD_S
+        has_recovered = False
+        while not has_recovered or time.monotonic() + 2 * QUIET_PERIOD_S < start_s + duration_s:
+            for node in self.nodes:
+                node.back_up_data()
+            if not has_recovered and time.monotonic() > start_s + duration_s / 3:
+                start_ms = get_time_ms()
+                self.step_clocks([], 0)
+                restore_and_recover(self.chain_directory, self.replicas, self.random)
+                self.writer.write_event("fault", action="quorum_restore", start_ms=start_ms)
+                has_recovered = True
+            else:
+                count = self.random.choice([0, 3, len(self.replicas)])
+                stepped = self.random.sample(self.replicas, count)
+                self.step_clocks(stepped, self.random.choice(CLOCK_STEPS_MS))
+                self.run_round()
+            time.sleep(quiet_period_s)
             self.wait_until_ready()
+
+    def run_round(self) -> None:
+        plan = self.draw_round()
+        seeds = [self.random.random() for _ in plan]
+        with ThreadPoolExecutor(len(plan)) as executor:
+            list(executor.map(self.inject_fault, plan, plan.values(), seeds))
+
+    def step_clocks(self, stepped: list[Node], offset_ms: int) -> None:
+        """Offsets the wall clocks of `stepped`, and corrects the others. That excuses no delay."""
+        for node in self.replicas:
+            (node.directory / "clock_offset_ms").write_text(str(offset_ms * (node in stepped)))
+        self.writer.write_event("clock_step", nodes=[n.name for n in stepped], offset_ms=offset_ms)
 
     def wait_until_ready(self) -> None:
         for node in self.nodes:
@@ -49,19 +75,21 @@ class FaultInjector:
         )
 
     def draw_round(self) -> dict[Node, str]:
-        """Returns one action per chosen node. Under a third of the validators lose their disks."""
-        count = self.random.choice([3, 5, 5, 8, 11, len(self.nodes)])
-        remaining_disk_losses = (len(self.verifiers) - 1) // 3
+        """Returns one action per chosen node. Under a third of any committee lose their disks."""
+        count = min(self.random.choice([3, 5, 5, 8, 11, len(self.nodes)]), len(self.nodes))
+        remaining_disk_losses = (self.parameters.committee_size - 1) // 3
         plan = {}
-        # There is one gateway and one indexer, which would otherwise fail too rarely.
-        services = [node for node in self.nodes if node.role in ("gateway", "indexer")]
+        # The few gateways, indexers and archivers would otherwise fail too rarely.
+        services = [node for node in self.nodes if node not in self.replicas]
         for node in dict.fromkeys(
             [*self.random.sample(self.nodes, count), self.random.choice(services)]
         ):
-            # Gateways and indexers have no peer network to partition.
-            actions = PROCESS_FAULTS + ["partition"] * (node.role in ("collator", "verifier"))
+            # Only replicas have the hook for a partition.
+            actions = PROCESS_FAULTS + ["partition"] * (node in self.replicas)
             if node.role == "collator":
                 actions += DISK_FAULTS * 2 + SLICE_FAULTS
+            elif node.role == "archiver":
+                actions += ["archive_outage"] * 3
             elif node.role == "indexer" or (node.role == "verifier" and remaining_disk_losses):
                 actions += DISK_FAULTS * 2
             plan[node] = self.random.choice(actions)
@@ -70,23 +98,24 @@ class FaultInjector:
 
     def inject_fault(self, node: Node, action: str, seed: float) -> None:
         generator = random.Random(seed)
-        backup = node.directory / "backup"
-        if node.role != "gateway" and not backup.exists():
-            node.copy_data(backup)
         time.sleep(generator.uniform(0, 4))
         start_ms, duration_s = get_time_ms(), generator.choice([0.1, 0.7, 1.5, 3, 6])
         if action == "pause":
             node.set_paused(True)
             time.sleep(duration_s)
             node.set_paused(False)
+        elif action == "archive_outage":
+            set_archive_available(self.chain_directory, False)
+            time.sleep(ARCHIVE_FLUSH_INTERVAL_S + duration_s)
+            set_archive_available(self.chain_directory, True)
         elif action == "partition" or action in SLICE_FAULTS:
             self.apply_hook(node, action, duration_s)
         else:
             node.kill_process()
-            if action in ("wipe", "rollback"):
+            if action == "wipe":
                 node.erase_data()
             if action == "rollback":
-                backup.rename(node.data_directory)
+                node.restore_data()
             if action == "damage":
                 damage_files(node.data_directory, generator)
             time.sleep(duration_s)
@@ -95,17 +124,7 @@ class FaultInjector:
                 time.sleep(generator.uniform(0.02, 1.5))
                 node.kill_process()
                 node.start_process()
-            if action == "damage" and node.role == "indexer":
-                self.rebuild_if_exited(node)
         self.writer.write_event("fault", node=node.name, action=action, start_ms=start_ms)
-
-    def rebuild_if_exited(self, indexer: Node) -> None:
-        """Does what docs/indexer.md asks of the operator of an indexer that refuses its data."""
-        time.sleep(3)
-        if indexer.process.poll() is not None:
-            self.writer.write_event("indexer_rebuilt")
-            indexer.erase_data()
-            indexer.start_process()
 
     def apply_hook(self, node: Node, action: str, duration_s: float) -> None:
         shards = list(range(sum(node.role == "collator" for node in self.nodes)))

@@ -39,13 +39,16 @@ def convert_result(result: Any) -> Json:
         values = result.DESCRIPTOR.fields_by_name[name].enum_type.values_by_number
         answer[name] = values[getattr(result, name)].name.removeprefix(prefix).lower()
     answer["retry_after_ms"] = result.retry_after_ms or None
-    if answer["status"] == "settled":
+    answer["is_credit_unproved"] = result.is_credit_unproved
+    answer["bounced_transfers"] = list(result.bounced_transfers)
+    if answer["status"] in ("settled", "bounced"):
         answer["settled_master_height"] = result.settled_master_height
     return answer
 
 
 class GrpcClient:
     def __init__(self, url: str, writer: EventWriter) -> None:
+        self.url = url
         self.writer = writer
         channel = grpc.insecure_channel(urlsplit(url).netloc, CHANNEL_OPTIONS)
         pool = DescriptorPool(ProtoReflectionDescriptorDatabase(channel))
@@ -67,20 +70,32 @@ class GrpcClient:
         )
 
     def submit_stream(
-        self, chain_id: str, payments: list[Json | None], wait: str, is_ordered: bool
+        self,
+        chain_id: str,
+        payments: list[Json | None],
+        wait: str,
+        is_ordered: bool,
+        min_next_sequences: dict[str, int],
     ) -> list[Json]:
         """Sends `payments` on one stream and half-closes it. Returns the results that arrived.
 
         `is_ordered` states that these are the first copies of a sender's only pending payments,
-        in sequence order. Only the first request names the chain.
+        in sequence order. `min_next_sequences` is by payment id, and has all of them or none.
+        Only the first request names the chain.
         """
 
         def list_requests() -> Iterator[Any]:
             for start in range(0, len(payments), PAYMENTS_PER_REQUEST):
+                batch = payments[start : start + PAYMENTS_PER_REQUEST]
                 yield self.submit_request(
                     chain_id=b"" if start else bytes.fromhex(chain_id),
                     wait_level=f"WAIT_LEVEL_{wait.upper()}",
-                    payments=map(encode_payment, payments[start : start + PAYMENTS_PER_REQUEST]),
+                    payments=map(encode_payment, batch),
+                    min_next_sequences=[
+                        min_next_sequences[payment["id"]]
+                        for payment in batch
+                        if payment and min_next_sequences
+                    ],
                 )
 
         sent_ms, code, results = get_time_ms(), "OK", []
@@ -104,18 +119,18 @@ class GrpcClient:
         )
         return results
 
-    def read_indexer_status(self, payment: Json) -> None:
-        request = self.status_request(
-            locator={"payment": encode_payment(payment)}, from_indexer=True
-        )
+    def read_status(self, payment: Json) -> None:
+        request = self.status_request(locator={"payment": encode_payment(payment)})
         sent_ms = get_time_ms()
         try:
             answer = convert_result(self.get_status(request, timeout=CALL_TIMEOUT_S))
         except grpc.RpcError as error:
             answer = {"error": error.code().name}
-        self.record_result(payment, "indexer", sent_ms, answer)
+        self.record_result(payment, "grpc_status", sent_ms, answer)
 
     def record_result(self, payment: Json, request: str, sent_ms: int, answer: Json) -> None:
         is_forged = answer.get("status") == "refused" and not has_valid_signature(payment)
         fields = {"id": payment["id"], "request": request, "is_forged": is_forged}
-        self.writer.write_event("result", sent_ms=sent_ms, answer=answer, **fields)
+        self.writer.write_event(
+            "result", gateway=self.url, sent_ms=sent_ms, answer=answer, **fields
+        )

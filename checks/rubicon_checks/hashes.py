@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 from blake3 import blake3
 
@@ -17,9 +18,37 @@ OUTCOME_CODES = {
     "unknown_sender": 4,
     "stale_sequence": 5,
     "sequence_gap": 6,
+    "invalid": 10,
 }
+BUCKET_COUNT = 4096
 # A snapshot's entry for an account without an extension: address, flags, balance, next_sequence.
 OPENING_ENTRY = struct.Struct("<32sBQQ")
+
+
+class Effect(NamedTuple):
+    """What a payment did to its sender, beyond moving its amounts."""
+
+    outcome: str
+    first_sequence: int = 0
+    next_sequence: int = 0
+    fee: int = 0
+
+
+def is_version_1(block: Json) -> bool:
+    return not block["header"]["epoch"]
+
+
+def hash_leaf(block: Json, payment: Json, effect: Effect, lt: int) -> bytes:
+    leaf = bytes.fromhex(payment["id"])
+    if not is_version_1(block):
+        leaf += decode_address(payment["from"])
+        leaf += struct.pack("<4Q", effect.first_sequence, effect.next_sequence, effect.fee, lt)
+    return blake3(leaf + bytes([OUTCOME_CODES[effect.outcome]]) + bytes(31)).digest()
+
+
+def compute_bounces_root(sources: list[Json]) -> bytes:
+    names = sorted((source["key"]["source_shard"], source["emitted_lt"]) for source in sources)
+    return compute_list_root([blake3(struct.pack("<BQ55x", *name)).digest() for name in names])
 
 
 def read_opening_accounts(snapshot_file: Path, account_count: int) -> list[tuple[str, int]]:
@@ -65,27 +94,24 @@ def compute_input_hashes(block: Json) -> dict[str, bytes]:
     """Returns the hashes that follow from the exported messages alone, by header field."""
     groups_hasher, externals = blake3(), {}
     for group in block["groups"]:
-        groups_hasher.update(b"\0")
+        encoding, is_hashed = bytearray(b"\0"), True
         for slot in group["slots"]:
-            groups_hasher.update(b"\1" + decode_address(slot["account"]))
+            encoding += b"\1" + decode_address(slot["account"])
             for message in slot["messages"]:
                 source = message["source"]
                 if source["type"] == "external":
-                    externals[source["input_index"]] = source["payment"], message["outcome"]
-                    groups_hasher.update(struct.pack("<BI", 2, source["input_index"]))
+                    externals[source["input_index"]] = source["payment"]
+                    encoding += struct.pack("<BI", 2, source["input_index"])
+                    is_hashed = is_version_1(block)
                 else:
-                    groups_hasher.update(struct.pack("<BQBQI", 3, *parse_key(source["key"])))
+                    encoding += struct.pack("<BQBQI", 3, *parse_key(source["key"]))
+        if is_hashed:
+            groups_hasher.update(bytes(encoding))
     groups_hasher.update(struct.pack("<Q", block["header"]["end_lt"]))
-    externals_hasher, leaves = blake3(), []
-    for _, (payment, outcome) in sorted(externals.items()):
+    externals_hasher = blake3()
+    for _, payment in sorted(externals.items()):
         externals_hasher.update(encode_content(payment) + bytes.fromhex(payment["signature"]))
-        leaf = bytes.fromhex(payment["id"]) + bytes([OUTCOME_CODES[outcome]]) + bytes(31)
-        leaves.append(blake3(leaf).digest())
-    return {
-        "groups_hash": groups_hasher.digest(),
-        "externals_hash": externals_hasher.digest(),
-        "outcomes_root": compute_list_root(leaves),
-    }
+    return {"groups_hash": groups_hasher.digest(), "externals_hash": externals_hasher.digest()}
 
 
 def parse_key(key: Json) -> tuple[int, int, int, int]:
@@ -93,17 +119,28 @@ def parse_key(key: Json) -> tuple[int, int, int, int]:
 
 
 class StateTree:
-    """One shard's leaves, in order of creation."""
+    """One shard's leaves, in order of creation, and the buckets of its addresses."""
 
     def __init__(self) -> None:
         self.leaves: dict[str, bytes] = {}
+        self.buckets = [ZERO_HASH] * BUCKET_COUNT
+        self.addresses_root: bytes | None = None
 
     def set_account(self, address: str, encoding: bytes) -> None:
         if len(encoding) > 31:
             value = b"\xff" + blake3(encoding).digest()[:31]
         else:
             value = bytes([len(encoding)]) + encoding.ljust(31, b"\0")
-        self.leaves[address] = decode_address(address) + value
+        key = decode_address(address)
+        if address not in self.leaves:
+            index = int.from_bytes(key[8:10], "little") % BUCKET_COUNT
+            self.buckets[index] = blake3(self.buckets[index] + key).digest()
+            self.addresses_root = None
+        self.leaves[address] = key + value
+
+    def compute_addresses_root(self) -> bytes:
+        self.addresses_root = self.addresses_root or compute_list_root(self.buckets)
+        return self.addresses_root
 
     def compute_root(self) -> bytes:
         level = b"".join(self.leaves.values())

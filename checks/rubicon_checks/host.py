@@ -1,23 +1,32 @@
-"""Runs one machine's part of a prepared chain, after an optional change to its disk.
+"""Applies steps of a schedule to one machine's part of a prepared chain.
 
 It imports no dependency, so that a restart keeps to its scheduled time.
 """
 
 import argparse
+import json
 import os
 import random
 import shutil
+import subprocess
+import time
 import tomllib
+from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
-from .damage import damage_files
+from .damage import damage_files, set_archive_available
+from .exchange import download_path, upload_path
 
-DISK_CHANGES = ["backup", "rollback", "wipe", "damage"]
+Step = dict[str, Any]
 
 
 def install_chain(source: Path, destination: Path, names: list[str], log_directory: Path) -> None:
-    """Copies the chain, and links the logs of the processes `names` into `log_directory`."""
-    shutil.copytree(source, destination)
+    """Copies the chain with only the processes `names`, and links their logs to `log_directory`."""
+    hosts = [path.stem for path in source.glob("hosts/*.toml")]
+    others = [path.name for path in source.glob("nodes/*") if path.name not in names]
+    shutil.copytree(source, destination, ignore=shutil.ignore_patterns(*hosts, *others))
+    set_archive_available(destination, True)
     log_directory.mkdir(parents=True, exist_ok=True)
     for name in names:
         (destination / "nodes" / name / "log").symlink_to(log_directory.resolve() / f"{name}.log")
@@ -39,27 +48,106 @@ def change_disk(node_directory: Path, change: str) -> None:
     os.sync()
 
 
-def run_host() -> None:
+class Host:
+    """Each method that takes a step performs the action of its name."""
+
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.name: str = arguments.name
+        self.recorder: str = arguments.recorder
+        self.directory: Path = arguments.data_directory
+        self.plan_directory = self.directory / "plan"
+        self.filler_file = self.directory / "filler"
+        source = arguments.directory / "chain"
+        self.names = tomllib.loads((source / "hosts" / f"{self.name}.toml").read_text())["nodes"]
+        if not self.directory.exists():
+            install_chain(source, self.directory, self.names, arguments.log_directory)
+
+    def list_data_directories(self) -> list[Path]:
+        return sorted(self.directory.glob("nodes/*/data"))
+
+    def run_rubicon(self, *arguments: str) -> None:
+        with (self.arguments.log_directory / "operator.log").open("a") as log:
+            command = [self.arguments.binary, *arguments]
+            subprocess.run(command, cwd=self.directory, stdout=log, stderr=log, check=True)
+
+    def start(self, step: Step) -> None:
+        if step.get("disk"):
+            for data_directory in self.list_data_directories():
+                change_disk(data_directory.parent, step["disk"])
+        command = [self.arguments.binary, "host", self.directory, "--name", self.name]
+        with (self.arguments.log_directory / f"host-{self.name}.log").open("a") as log:
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        print(process.pid)
+
+    def step_clock(self, step: Step) -> None:
+        time.clock_settime(time.CLOCK_REALTIME, time.time() + step["offset_s"])
+
+    def fill_disk(self, _: Step) -> None:
+        with self.filler_file.open("wb") as file:
+            for size in (1 << exponent for exponent in range(30, 11, -1)):
+                with suppress(OSError):
+                    while True:
+                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, size)
+
+    def free_disk(self, _: Step) -> None:
+        self.filler_file.unlink(missing_ok=True)
+
+    def disable_archive(self, _: Step) -> None:
+        set_archive_available(self.directory, False)
+
+    def enable_archive(self, _: Step) -> None:
+        set_archive_available(self.directory, True)
+
+    def add_archiver(self, _: Step) -> None:
+        self.run_rubicon("add-archiver", ".", "--name", self.name)
+        upload_path(self.recorder, "topology", self.directory / "topology.json")
+
+    def copy_topology(self, _: Step) -> None:
+        download_path(self.recorder, "topology", self.directory)
+        os.sync()
+
+    def send_disks(self, _: Step) -> None:
+        upload_path(self.recorder, f"disks-{self.name}", self.directory / "nodes")
+
+    def propose_plan(self, step: Step) -> None:
+        for name in step["sources"]:
+            download_path(self.recorder, f"disks-{name}", self.directory / "copies" / name)
+        options = (f"--disk={path}" for path in self.directory.glob("copies/*/nodes/*/data"))
+        self.run_rubicon("recover", "propose", "--plan", "plan", *options)
+        upload_path(self.recorder, "plan", self.plan_directory)
+
+    def approve_plan(self, _: Step) -> None:
+        download_path(self.recorder, "plan", self.directory)
+        self.run_rubicon("recover", "approve", "--plan", "plan")
+        upload_path(self.recorder, f"approvals-{self.name}", self.plan_directory / "approvals")
+
+    def apply_plan(self, step: Step) -> None:
+        download_path(self.recorder, "plan", self.directory)
+        for name in step["sources"]:
+            download_path(self.recorder, f"approvals-{name}", self.plan_directory)
+        self.run_rubicon("recover", "apply", "--plan", "plan")
+
+
+def apply_steps() -> None:
     parser = argparse.ArgumentParser(prog="rubicon_checks.host", description=__doc__)
     parser.add_argument("directory", type=Path, help="the run's directory")
     parser.add_argument("--name", required=True, help="the host's name in the schedule")
-    parser.add_argument("--binary", required=True, help="of rubicon")
-    parser.add_argument("--data-directory", type=Path, required=True, help="made at first start")
+    parser.add_argument("--binary", type=os.path.abspath, required=True, help="of rubicon")
+    parser.add_argument("--data-directory", type=Path, required=True, help="an absolute path")
     parser.add_argument("--log-directory", type=Path, required=True)
-    parser.add_argument("--disk", choices=DISK_CHANGES)
+    parser.add_argument("--recorder", required=True, help="the recorder's address")
+    parser.add_argument("--at-s", type=float, help="selects the steps; omit it for the first start")
     arguments = parser.parse_args()
-    source, destination = arguments.directory / "chain", arguments.data_directory
-    names = tomllib.loads((source / "hosts" / f"{arguments.name}.toml").read_text())["nodes"]
-    if not destination.exists():
-        install_chain(source, destination, names, arguments.log_directory)
-    if arguments.disk:
-        for name in names:
-            change_disk(destination / "nodes" / name, arguments.disk)
-    with (arguments.log_directory / f"host-{arguments.name}.log").open("a") as log:
-        os.dup2(log.fileno(), 1)
-        os.dup2(log.fileno(), 2)
-    os.execv(arguments.binary, [arguments.binary, "host", destination, "--name", arguments.name])
+    host = Host(arguments)
+    if arguments.at_s is None:
+        host.start({})
+    for steps in json.loads((arguments.directory / "rounds.json").read_text()):
+        for step in steps:
+            is_due = step["at_s"] == arguments.at_s and host.name in step["hosts"]
+            if is_due and hasattr(host, step["action"]):
+                getattr(host, step["action"])(step)
 
 
 if __name__ == "__main__":
-    run_host()
+    apply_steps()

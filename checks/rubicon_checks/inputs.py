@@ -26,6 +26,20 @@ class RunParameters:
     """Keeps the default `max_external_work`, so that a burst meets the CPU limit instead."""
     extended_traffic: bool = False
     """Adds the shapes of `extended_traffic.py`, and `format_extended_classes`."""
+    committee_size: int = 7
+    gateway_count: int = 1
+    migrates: bool = False
+    """The chain starts under release 0.3.0, and is upgraded during the traffic."""
+    is_short: bool = False
+    """A small chain, one client per shape, and no check of any delay."""
+
+    @property
+    def shard_count(self) -> int:
+        return 2 if self.is_short else 8
+
+    @property
+    def validator_count(self) -> int:
+        return 4 if self.is_short else 7
 
     def list_bursts(self) -> list[tuple[int, int]]:
         """Returns the start and end of each overload burst, in seconds of traffic."""
@@ -61,14 +75,14 @@ def format_phases(parameters: RunParameters) -> str:
     return phases
 
 
-def format_extended_classes() -> str:
+def format_extended_classes(shard_count: int) -> str:
     """Returns payouts to many recipients, and one class per position of a moving hot account."""
     receivers = {
         "payout": '{ dist = "zipf", exponent = 0.5, set = "staff" }\nrecipients = [2, 255]'
     }
     for index in range(HOT_ACCOUNT_COUNT):
-        name = f"moving_{index}"
-        receivers[name] = f'{{ dist = "hot", n = 1, set = "{name}", shard = {3 + index} }}'
+        name, shard = f"moving_{index}", (3 + index) % shard_count
+        receivers[name] = f'{{ dist = "hot", n = 1, set = "{name}", shard = {shard} }}'
     return "".join(
         f'\n[[class]]\nname = "{name}"\nsender = {{ dist = "uniform" }}\nreceiver = {receiver}\n'
         for name, receiver in receivers.items()
@@ -82,18 +96,19 @@ def write_inputs(directory: Path, parameters: RunParameters) -> None:
     rows = (f"{wallet.address},{OPENING_BALANCE}\n" for wallet in wallets)
     (directory / "balances.csv").write_text("".join(rows))
     (directory / "limits.toml").write_text(format_limits(parameters))
-    extended_classes = format_extended_classes() if parameters.extended_traffic else ""
+    shard_count = parameters.shard_count
+    extended_classes = format_extended_classes(shard_count) if parameters.extended_traffic else ""
     (directory / "background.toml").write_text(f"""\
 name = "background"
 seed = {parameters.seed}
-shards = 8
+shards = {shard_count}
 accounts = {BACKGROUND_ACCOUNT_COUNT}
-validators = 7
+validators = {parameters.validator_count}
 execution_rounds = {parameters.execution_rounds}
 
 [[forwarding]]
 accounts = {{ dist = "hot", n = 2, set = "merchants", shard = 1 }}
-target = {{ dist = "hot", n = 1, set = "treasury", shard = 2 }}
+target = {{ dist = "hot", n = 1, set = "treasury", shard = {2 % shard_count} }}
 share_basis_points = 9000
 
 [[class]]
@@ -124,7 +139,9 @@ def create_chain(
     write_inputs(directory, parameters)
     (directory / "hosts.toml").write_text(host_list)
     arguments = (
-        f"genesis --hosts hosts.toml --output chain --shards 8 --validators 7 "
+        f"genesis --hosts hosts.toml --output chain --shards {parameters.shard_count} "
+        f"--validators {parameters.validator_count} --committee-size {parameters.committee_size} "
+        f"--gateways {parameters.gateway_count} "
         f"--seed {parameters.seed} --execution-rounds {parameters.execution_rounds} "
         f"--test-chain --accounts {BACKGROUND_ACCOUNT_COUNT} --balances balances.csv --fee 3 "
         "--limits limits.toml"

@@ -8,14 +8,27 @@ from itertools import groupby
 
 from .hashes import (
     ZERO_HASH,
+    Effect,
     StateTree,
+    compute_bounces_root,
     compute_diff_root,
     compute_digest,
     compute_input_hashes,
+    compute_list_root,
     encode_transfer,
+    hash_leaf,
+    is_version_1,
     parse_key,
 )
-from .payments import MAX_AMOUNT, Json, compute_id, decode_address, get_shard, has_valid_signature
+from .payments import (
+    MAX_AMOUNT,
+    Json,
+    compute_id,
+    decode_address,
+    get_invalid_reason,
+    get_shard,
+    has_valid_signature,
+)
 from .record import Record, Report
 
 QueueKey = tuple[int, int, int, int]
@@ -51,6 +64,11 @@ class Entry:
     outcome: str
     lt: int
     block: Json
+    emitted_lt: int
+    """The logical time of an internal message's emission."""
+    fee: int
+    change: int
+    balance: int
 
     def get_fields(self) -> tuple[object, ...]:
         """Returns the values of `ENTRY_FIELDS`."""
@@ -86,7 +104,7 @@ class Ledger:
                 tree.set_account(address, Account(True, balance).encode())
         self.payments = {event["payment"]["id"]: event for event in record.events["payment"]}
         shards = self.genesis["shards"]
-        self.supply = sum(shard["supply"] for shard in shards)
+        self.supply = sum(int(shard["supply"]) for shard in shards)
         is_funded = start["balances"].items() <= self.opening_balances.items()
         is_funded &= sum(self.opening_balances.values()) == self.supply
         report.require(is_funded, "conservation", "the opening balances differ from the genesis")
@@ -97,6 +115,9 @@ class Ledger:
         self.by_payment: defaultdict[str, list[Entry]] = defaultdict(list)
         self.last_lts: dict[str, int] = {}
         self.fees = 0
+        # The leaf hashes of the block that is being replayed, by input index.
+        self.leaves: dict[int, bytes] = {}
+        self.bounce_bounds = [0] * self.shard_count
 
     def get_history(self, address: str) -> list[tuple[int, Account]]:
         if address not in self.history:
@@ -134,6 +155,7 @@ class Ledger:
             is_linked = index == 0 or (
                 header["parent_hash"] == parent["hash"]
                 and header["chain_time_ms"] > parent["header"]["chain_time_ms"]
+                and header["epoch"] >= parent["header"]["epoch"]
                 and header["master_ref"] >= parent["header"]["master_ref"]
                 and block["master_height"] >= parent["master_height"]
             )
@@ -145,7 +167,8 @@ class Ledger:
     def replay_block(self, block: Json) -> list[Json]:
         """Returns the block's emitted messages."""
         shard, header, fees_before = block["shard"], block["header"], self.fees
-        emitted = []
+        emitted, bounces = [], []
+        self.leaves.clear()
         for slot in (slot for group in block["groups"] for slot in group["slots"]):
             address = slot["account"]
             self.report.require(get_shard(address, self.shard_count) == shard, "shard", address)
@@ -154,6 +177,8 @@ class Ledger:
             for message in slot["messages"]:
                 self.replay_message(block, address, account, message)
                 emitted += message["emitted"]
+                if message["outcome"] == "bounced":
+                    bounces.append(message["source"])
             self.account_counts[shard] += account.exists and not history[-1][1].exists
             history.append((block["height"], account))
             if account.exists:
@@ -164,10 +189,26 @@ class Ledger:
         self.check_position(block)
         state_root = self.trees[shard].compute_root()
         self.check_hashes(block, state_root=state_root, **compute_input_hashes(block))
+        leaves = [leaf for _, leaf in sorted(self.leaves.items())]
+        self.check_hashes(block, outcomes_root=compute_list_root(leaves))
+        if is_version_1(block):
+            self.bounce_bounds[shard] = header["master_ref"]
+        else:
+            self.check_bounces(block, bounces)
+            self.check_hashes(block, addresses_root=self.trees[shard].compute_addresses_root())
         for name in ("is_shard_congested", "congested_accounts", "forwarding_edges"):
             self.report.statistics[f"blocks_with_{name}"] += bool(header["progress"][name])
-        self.report.statistics["blocks"] += 1
+        self.report.statistics[f"blocks_of_epoch_{header['epoch']}"] += 1
         return emitted
+
+    def check_bounces(self, block: Json, sources: list[Json]) -> None:
+        shard, header = block["shard"], block["header"]
+        heights = (source["key"]["master_height"] for source in sources)
+        self.bounce_bounds[shard] = max([self.bounce_bounds[shard], *heights])
+        expected = len(sources), self.bounce_bounds[shard]
+        actual = header["bounce_count"], header["last_bounce_master_height"]
+        self.report.require(actual == expected, "bounce_bound", expected, header)
+        self.check_hashes(block, bounces_root=compute_bounces_root(sources))
 
     def check_hashes(self, block: Json, **hashes: bytes) -> None:
         for name, expected in hashes.items():
@@ -175,7 +216,7 @@ class Ledger:
             self.report.require(is_equal, name, "expected", expected.hex(), block["header"])
 
     def replay_message(self, block: Json, address: str, account: Account, message: Json) -> None:
-        source, lt = message["source"], message["lt"]
+        source, lt, previous_balance = message["source"], message["lt"], account.balance
         context = f"shard {block['shard']} height {block['height']} lt {lt}:"
         is_later = lt > max(self.last_lts.get(address, 0), source.get("emitted_lt", 0))
         self.report.require(is_later, "logical_time", context, message)
@@ -187,10 +228,12 @@ class Ledger:
             is_authentic = (payment["from"], payment["chain_id"]) == (address, self.chain_id)
             is_authentic &= compute_id(payment) == payment_id and has_valid_signature(payment)
             self.report.require(is_authentic, "signature", context, payment)
-            outcome, emissions = self.apply_payment(block, account, payment, amount)
+            effect, emissions = self.apply_payment(block, account, payment, amount)
+            outcome, fee = effect.outcome, effect.fee
+            self.leaves[source["input_index"]] = hash_leaf(block, payment, effect, lt)
         else:
             transfer = source["transfer"]
-            payment_id, amount = transfer["payment_id"], int(transfer["amount"])
+            payment_id, amount, fee = transfer["payment_id"], int(transfer["amount"]), 0
             kind = "forward" if transfer["kind"] == "credit" and transfer["hops"] else "credit"
             kind = "bounce" if transfer["kind"] == "bounce" else kind
             self.dequeue_message(block, address, source)
@@ -207,16 +250,19 @@ class Ledger:
                 )
                 account.digest = compute_digest(account.digest or ZERO_HASH, content, rounds)
             # A failed debit's total can exceed the 64 bits of an entry's amount.
-            entry = Entry(address, payment_id, kind, min(amount, MAX_AMOUNT), outcome, lt, block)
+            fields = address, payment_id, kind, min(amount, MAX_AMOUNT), outcome, lt, block
+            change = account.balance - previous_balance
+            entry = Entry(*fields, source.get("emitted_lt", 0), fee, change, account.balance)
             self.by_account[address].append(entry)
             self.by_payment[payment_id].append(entry)
 
     def apply_payment(
         self, block: Json, account: Account, payment: Json, amount: int
-    ) -> tuple[str, list[Emission]]:
+    ) -> tuple[Effect, list[Emission]]:
         lifetime_ms = payment["expires_at_ms"] - block["header"]["chain_time_ms"]
         gap = payment["sequence"] - account.next_sequence
         for outcome, applies in [
+            ("invalid", not is_version_1(block) and get_invalid_reason(payment) is not None),
             ("expired", lifetime_ms < 0),
             ("lifetime_too_long", lifetime_ms > self.genesis["max_payment_lifetime_ms"]),
             ("unknown_sender", not account.exists),
@@ -224,19 +270,25 @@ class Ledger:
             ("sequence_gap", gap > 0 and not payment["allow_gaps"]),
         ]:
             if applies:
-                return outcome, []
+                return Effect(outcome), []
         transfers = payment.get("transfers", [])
         fee = self.genesis["fee"] * max(len(transfers), 1)
-        account.next_sequence = payment["sequence"] + 1
+        outcome = "executed"
         if account.balance < amount + fee:
-            return "insufficient_funds", []
-        account.balance -= amount + fee
+            outcome = "insufficient_funds"
+            fee = 0 if is_version_1(block) else min(fee, account.balance)
+        effect = Effect(outcome, account.next_sequence, payment["sequence"] + 1, fee)
+        account.next_sequence = effect.next_sequence
+        account.balance -= fee
         self.fees += fee
+        if outcome != "executed":
+            return effect, []
+        account.balance -= amount
         account.is_closed |= bool(payment.get("close"))
         account.forwarding = payment.get("forwarding") or account.forwarding
         credit = {"kind": "credit", "hops": 0, "payment_id": payment["id"]}
         credit["sender"] = payment["from"]
-        return "executed", [(t["to"], {**credit, "amount": t["amount"]}) for t in transfers]
+        return effect, [(t["to"], {**credit, "amount": t["amount"]}) for t in transfers]
 
     def enqueue_slices(self, block: Json, emitted: list[Json]) -> None:
         slices: list[list[Json]] = [[] for _ in self.blocks]

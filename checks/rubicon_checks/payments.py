@@ -29,6 +29,10 @@ def encode_address(public_key: bytes) -> str:
     return "rub1" + "".join(ALPHABET[digit] for digit in digits)
 
 
+# The keys of small order that the traffic uses: all zeros, and the identity point.
+UNSAFE_ADDRESSES = [encode_address(bytes([first_byte]) + bytes(31)) for first_byte in (0, 1)]
+
+
 @cache
 def decode_address(address: str) -> bytes:
     bits = 0
@@ -70,6 +74,16 @@ def has_valid_signature(payment: Json) -> bool:
     except BadSignatureError:
         return False
     return True
+
+
+def get_invalid_reason(payment: Json) -> str | None:
+    """Returns the reason for which protocol version 2 never executes `payment`, if it has one."""
+    if payment["allow_gaps"] and payment["sequence"] >= 2**63:
+        return "sequence_too_high"
+    targets = [transfer["to"] for transfer in payment.get("transfers", [])]
+    if (rule := payment.get("forwarding")) and rule["share_basis_points"]:
+        targets.append(rule["to"])
+    return "unsafe_address" if any(target in UNSAFE_ADDRESSES for target in targets) else None
 
 
 class Wallet:

@@ -11,7 +11,8 @@ from typing import Any
 from .intervals import FAULTS_FILE
 from .payments import Json
 
-FINAL_STATUSES = ("debited", "settled", "failed", "expired", "superseded")
+DEBITED_STATUSES = ("debited", "settled", "bounced")
+FINAL_STATUSES = (*DEBITED_STATUSES, "failed", "expired", "superseded")
 
 
 def get_time_ms() -> int:

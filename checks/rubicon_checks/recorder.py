@@ -1,22 +1,23 @@
-"""Runs the simulated clients against a gateway, drains, and reads everything once more."""
+"""Runs the simulated clients against the gateways, drains, and reads everything once more."""
 
 import json
 import random
 import subprocess
 import threading
 import time
-from bisect import bisect_right
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from http.client import HTTPException
-from itertools import islice
+from itertools import cycle, islice
 from pathlib import Path
 from types import MethodType
 
-from .client import RecordingClient
+from .client import RecordingClient, join_pages
 from .extended_traffic import EXTENDED_CLIENT_COUNTS, ExtendedShapes
 from .grpc_client import GrpcClient
 from .hashes import read_opening_accounts
+from .inputs import RunParameters
 from .payments import OPENING_BALANCE, Json, derive_funded_wallets, get_shard
 from .record import EventWriter
 from .traffic import CLIENT_COUNTS, Shapes, SharedState
@@ -42,7 +43,7 @@ class BlockFollower(threading.Thread):
         self.height = 0
         self.idle_block_count = 0
         self.accounts: set[str] = set()
-        self.master_heights: list[int] = []
+        self.epoch = 0
         self.is_stopped = False
         self.file = (client.writer.directory / f"shard-{shard}.jsonl").open("wb", buffering=0)
 
@@ -58,7 +59,7 @@ class BlockFollower(threading.Thread):
             except (OSError, HTTPException, ValueError):
                 pass
             connection.close()
-            time.sleep(0.2)
+            self.client.switch_gateway()
 
     def store_block(self, line: bytes) -> bool:
         block = json.loads(line)
@@ -69,7 +70,7 @@ class BlockFollower(threading.Thread):
         accounts = [slot["account"] for group in block["groups"] for slot in group["slots"]]
         self.accounts.update(accounts)
         self.idle_block_count = 0 if accounts else self.idle_block_count + 1
-        self.master_heights.append(block["master_height"])
+        self.epoch = block["header"]["epoch"]
         self.height = block["height"]
         return True
 
@@ -96,14 +97,12 @@ class AccountSubscriber(threading.Thread):
             except (OSError, HTTPException, ValueError):
                 pass
             connection.close()
-            time.sleep(0.2)
+            self.client.switch_gateway()
 
     def record_entries(self, height: int) -> None:
         """Records all pages as one statement, which must be complete up to `height`."""
         self.is_stopped = True
-        pages = list(self.pages)
-        entries = [entry for page in pages for entry in page["entries"]]
-        answer = {"entries": entries, "height": height, "gaps": pages[-1]["gaps"] if pages else []}
+        answer = {**join_pages(list(self.pages)), "height": height}
         self.client.writer.write_event("subscription", address=self.address, answer=answer)
 
 
@@ -111,11 +110,11 @@ class Recorder:
     """Needs a new chain whose genesis funds `derive_funded_wallets(seed)`."""
 
     def __init__(
-        self, url: str, binary: Path, writer: EventWriter, seed: int, chain_directory: Path
+        self, urls: list[str], binary: Path, writer: EventWriter, seed: int, chain_directory: Path
     ) -> None:
-        self.client = client = RecordingClient(url, binary, writer)
+        self.client = client = RecordingClient(urls, binary, writer)
         self.writer = writer
-        wait_until(lambda: client.send_request("/v1/status")[0] == 200, 60, f"connecting to {url}")
+        wait_until(lambda: client.send_request("/v1/status")[0] == 200, 60, f"connecting to {urls}")
         chain, genesis = (client.send_request(f"/v1/{name}")[1] for name in ("chain", "genesis"))
         client.genesis_file.write_text(json.dumps(genesis))
         self.wallets = derive_funded_wallets(seed)
@@ -130,6 +129,7 @@ class Recorder:
         writer.write_event(
             "start",
             seed=seed,
+            gateway_count=len(urls),
             chain=chain,
             genesis=genesis,
             balances=balances,
@@ -141,21 +141,16 @@ class Recorder:
         for thread in [*self.followers, *self.subscribers]:
             thread.start()
 
-    def run_traffic(self, duration_s: float, is_extended: bool) -> None:
-        grpc_client = GrpcClient(self.client.url, self.writer) if is_extended else None
-        deadline = time.monotonic() + duration_s
-        shard_count = len(self.followers)
-        probes = {get_shard(wallet.address, shard_count): wallet for wallet in self.wallets}
+    def wait_for_epoch(self, epoch: int) -> None:
+        def has_epoch() -> bool:
+            return all(follower.epoch >= epoch for follower in self.followers)
+
+        wait_until(has_epoch, DRAIN_TIMEOUT_S, f"waiting for blocks of epoch {epoch}")
+
+    def run_traffic(self, parameters: RunParameters) -> None:
+        deadline = time.monotonic() + parameters.duration_s
+        probes = {get_shard(w.address, len(self.followers)): w for w in self.wallets}
         others = (wallet for wallet in self.wallets if wallet not in probes.values())
-        clients: list[Callable[[], None]]
-        clients = [Shapes(self.shared, wallet).run_probe for wallet in probes.values()]
-        for shape, count in CLIENT_COUNTS.items():
-            clients += [MethodType(shape, Shapes(self.shared, next(others))) for _ in range(count)]
-        if grpc_client:
-            for extended_shape, count in EXTENDED_CLIENT_COUNTS.items():
-                for wallet in islice(others, count):
-                    shapes = ExtendedShapes(self.shared, wallet, grpc_client)
-                    clients.append(MethodType(extended_shape, shapes))
 
         def run_client(shape: Callable[[], None]) -> None:
             try:
@@ -164,9 +159,23 @@ class Recorder:
             except Exception as error:
                 self.writer.write_event("error", message=f"{shape.__name__}: {error!r}")
 
-        self.writer.write_event("traffic", duration_ms=int(duration_s * 1000))
-        with ThreadPoolExecutor(len(clients)) as executor:
-            executor.map(run_client, clients)
+        fields = {"duration_ms": parameters.duration_s * 1000, "is_short": parameters.is_short}
+        self.writer.write_event("traffic", **fields)
+        client_count = sum([len(probes), *CLIENT_COUNTS.values(), *EXTENDED_CLIENT_COUNTS.values()])
+        with ThreadPoolExecutor(client_count) as executor:
+            for wallet in probes.values():
+                executor.submit(run_client, Shapes(self.shared, wallet).run_probe)
+            for shape, count in CLIENT_COUNTS.items():
+                for wallet in islice(others, 1 if parameters.is_short else count):
+                    executor.submit(run_client, MethodType(shape, Shapes(self.shared, wallet)))
+            if not parameters.extended_traffic:
+                return
+            self.wait_for_epoch(1)
+            grpc_clients = cycle([GrpcClient(url, self.writer) for url in self.client.urls])
+            for extended_shape, count in EXTENDED_CLIENT_COUNTS.items():
+                for wallet in islice(others, 1 if parameters.is_short else count):
+                    shapes = ExtendedShapes(self.shared, wallet, next(grpc_clients))
+                    executor.submit(run_client, MethodType(extended_shape, shapes))
 
     def finish_record(self) -> None:
         """Waits until the chain is idle, and reads every account and payment again."""
@@ -183,7 +192,8 @@ class Recorder:
         for follower in self.followers:
             follower.is_stopped = True
         with ThreadPoolExecutor(4) as executor:
-            list(executor.map(self.export_again, self.followers))
+            for url in self.client.urls:
+                list(executor.map(partial(self.export_again, url), self.followers))
 
     def wait_until_idle(self) -> None:
         """Waits until the followers have the current heights, and 4 empty blocks at their ends."""
@@ -214,7 +224,7 @@ class Recorder:
             client.read_proof(f"/v1/payments/{payment['id']}/receipt")
 
         def read_statement(address: str) -> None:
-            wait_until(lambda: client.read_statement(address), 10, f"statement of {address}")
+            wait_until(lambda: client.read_statement(address, True), 10, f"statement of {address}")
 
         with ThreadPoolExecutor(64) as executor:
             list(executor.map(read_account, accounts))
@@ -224,20 +234,10 @@ class Recorder:
             senders = {payment["from"] for payment in sample[:30]}
             list(executor.map(read_statement, senders | set(self.shared.hot_accounts)))
 
-    def export_again(self, follower: BlockFollower) -> None:
-        """Records the hashes of the blocks after the indexer's last gap, if it has any."""
-        page = self.client.send_request(f"/v1/accounts/{self.wallets[0].address}/statement")[1]
-        last_gap_height = max((last for _, last in page.get("gaps", [])), default=0)
-        first_height = bisect_right(follower.master_heights, last_gap_height) + 1
-        command = [str(self.client.binary), "export", "--api", self.client.url, "--headers-only"]
-        command += [
-            "--shard",
-            str(follower.shard),
-            "--from",
-            str(first_height),
-            "--to",
-            str(follower.height),
-        ]
+    def export_again(self, url: str, follower: BlockFollower) -> None:
+        """Records the hashes of the shard's blocks, as the gateway at `url` now exports them."""
+        command = [str(self.client.binary), "export", "--api", url, "--headers-only"]
+        command += ["--shard", str(follower.shard), "--from", "1", "--to", str(follower.height)]
         try:
             process = subprocess.run(command, capture_output=True, text=True, timeout=60)
         except subprocess.TimeoutExpired as error:

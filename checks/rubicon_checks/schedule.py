@@ -12,6 +12,8 @@ COLLATOR_HOSTS = ["collators-0", "collators-1"]
 SERVER_HOSTS = [*VALIDATOR_HOSTS, *COLLATOR_HOSTS, "gateway"]
 HOST_GROUPS = {
     "validators": VALIDATOR_HOSTS,
+    "quorum": VALIDATOR_HOSTS[:5],
+    "minority": VALIDATOR_HOSTS[5:],
     "collators": COLLATOR_HOSTS,
     "servers": SERVER_HOSTS,
     **{host: [host] for host in SERVER_HOSTS},
@@ -26,8 +28,21 @@ ACTIONS = {
     "heal": ("partitioned", False),
     "degrade": ("degraded", True),
     "restore": ("degraded", False),
+    "fill_disk": ("full", True),
+    "free_disk": ("full", False),
+    "disable_archive": ("archive_outage", True),
+    "enable_archive": ("archive_outage", False),
 }
-MAX_LOST_VALIDATOR_DISKS = (len(VALIDATOR_HOSTS) - 1) // 3
+# The actions that no later step has to undo.
+INSTANT_ACTIONS = {
+    "step_clock",
+    "add_archiver",
+    "copy_topology",
+    "send_disks",
+    "propose_plan",
+    "approve_plan",
+    "apply_plan",
+}
 
 
 @dataclass
@@ -37,7 +52,11 @@ class Step:
     action: str
     hosts: list[str] = field(default_factory=lambda: ["servers"])
     disk: str | None = None
-    """For `start`: the `--disk` of `host.py`."""
+    """For `start`: `backup`, `rollback`, `wipe` or `damage`."""
+    offset_s: int = 0
+    """For `step_clock`: what is added to the wall clock."""
+    sources: list[str] = field(default_factory=list)
+    """For `propose_plan` and `apply_plan`: the hosts whose disks or approvals are used."""
     one_way: bool = False
     """For `partition`, which cuts `hosts` off from the other servers: they can still send."""
     delay_ms: int = 0
@@ -58,19 +77,29 @@ def load_schedule(path: Path) -> Schedule:
     rounds = []
     for table in content.pop("round"):
         steps = [Step(**step) for step in table["steps"]]
-        steps = [replace(s, hosts=[h for g in s.hosts for h in HOST_GROUPS[g]]) for s in steps]
-        validate_round(steps)
-        rounds.append(steps)
-    return Schedule(RunParameters(**content), rounds)
+        rounds.append(
+            [
+                replace(step, hosts=list_hosts(step.hosts), sources=list_hosts(step.sources))
+                for step in steps
+            ]
+        )
+    parameters = RunParameters(**content)
+    for steps in rounds:
+        validate_round(steps, parameters.committee_size)
+    return Schedule(parameters, rounds)
 
 
-def validate_round(steps: list[Step]) -> None:
-    """Requires that `steps` are in order, end each of their faults, and fit the fault model."""
+def list_hosts(groups: list[str]) -> list[str]:
+    return [host for group in groups for host in HOST_GROUPS[group]]
+
+
+def validate_round(steps: list[Step], committee_size: int) -> None:
+    """Requires that `steps` are in order, end their faults, and fit the fault model or recover."""
     context = f"the round at {steps[0].at_s} s"
     if steps != sorted(steps, key=lambda step: step.at_s):
         raise ValueError(f"{context} has steps out of order")
     active: set[tuple[str, str]] = set()
-    for step in steps:
+    for step in (step for step in steps if step.action not in INSTANT_ACTIONS):
         kind, is_start = ACTIONS[step.action]
         faults = {(kind, host) for host in step.hosts}
         if step.action == "start" and not faults <= active:
@@ -79,15 +108,15 @@ def validate_round(steps: list[Step]) -> None:
     if active:
         raise ValueError(f"{context} does not end the faults {sorted(active)}")
     lost = {host for step in steps if step.disk not in (None, "backup") for host in step.hosts}
-    if any(step.disk and "gateway" in step.hosts for step in steps):
-        raise ValueError(f"{context} changes the gateway's disk; the indexer must keep it")
-    if len(lost.intersection(VALIDATOR_HOSTS)) > MAX_LOST_VALIDATOR_DISKS:
+    has_recovery = any(step.action == "apply_plan" for step in steps)
+    if 3 * len(lost.intersection(VALIDATOR_HOSTS)) >= committee_size and not has_recovery:
         raise ValueError(f"{context} loses the disks of {sorted(lost)}, beyond the fault model")
 
 
-def format_host_list(addresses: list[str]) -> str:
+def format_host_list(addresses: list[str], gateway_count: int) -> str:
     placements = [f'nodes = ["verifier-{i}-0"]\ndisk_budget_mib = 16' for i in range(7)]
     placements += ['roles = ["collator"]\ndisk_budget_mib = 32'] * len(COLLATOR_HOSTS)
+    placements[-1] += f"\nnodes = {[f'gateway-{index}' for index in range(1, gateway_count)]}"
     placements += ['nodes = ["gateway-0", "indexer-0"]']
     return "".join(
         f'[[host]]\nname = "{name}"\naddress = "{address}"\ncores = 2\n'
@@ -99,6 +128,7 @@ def format_host_list(addresses: list[str]) -> str:
 def prepare_run(binary: Path, directory: Path, schedule_file: Path, addresses: list[str]) -> None:
     """Writes the chain, a copy of the schedule, and its expanded rounds as `rounds.json`."""
     schedule = load_schedule(schedule_file)
-    create_chain(binary, directory, schedule.parameters, format_host_list(addresses))
+    host_list = format_host_list(addresses, schedule.parameters.gateway_count)
+    create_chain(binary, directory, schedule.parameters, host_list)
     (directory / "schedule.toml").write_text(schedule_file.read_text())
     (directory / "rounds.json").write_text(json.dumps(asdict(schedule)["rounds"], indent=1))

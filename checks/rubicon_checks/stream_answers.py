@@ -2,19 +2,6 @@
 
 from .payments import Json, get_shard
 from .record import FINAL_STATUSES, Record, Report
-from .timing import list_overloads
-
-# Until this long after a fault, connections and owners may still change and so lose a refusal.
-RECONNECTION_MS = 10_000
-
-
-def is_undisturbed(record: Record, stream: Json) -> bool:
-    """Returns whether `stream` overlaps no fault, no burst and no recovery from either."""
-    faults = [{**f, "at_ms": f["at_ms"] + RECONNECTION_MS} for f in record.events["fault"]]
-    return all(
-        stream["at_ms"] < period["start_ms"] or period["at_ms"] < stream["sent_ms"]
-        for period in faults + list_overloads(record)
-    )
 
 
 def check_streams(record: Record, report: Report) -> None:
@@ -25,10 +12,8 @@ def check_streams(record: Record, report: Report) -> None:
         if not stream["is_ordered"]:
             continue
         is_overtaken = any(result["status"] == "superseded" for result in stream["results"])
-        report.statistics["streams_with_superseded"] += is_overtaken
-        if is_undisturbed(record, stream):
-            report.require(not is_overtaken, "stream_order", stream["sent_ms"], stream["results"])
-            report.statistics["streams_order_checked"] += 1
+        report.require(not is_overtaken, "stream_order", stream["sent_ms"], stream["results"])
+        report.statistics["streams_order_checked"] += 1
 
 
 def check_stream_results(stream: Json, shard_count: int, report: Report) -> None:

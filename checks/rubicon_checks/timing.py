@@ -41,7 +41,11 @@ def check_resume_times(record: Record, report: Report) -> None:
         if event["answer"].get("status") == "settled" and event["id"] in senders:
             shard = get_shard(senders.pop(event["id"]), shard_count)
             settlement_times[shard].append(event["at_ms"])
-    block_times = [[block["certified_at_ms"] for block in blocks] for blocks in record.blocks]
+    # The archive keeps no certificate for an idle block.
+    block_times = [
+        [block["certified_at_ms"] or block["header"]["chain_time_ms"] for block in blocks]
+        for blocks in record.blocks
+    ]
     faults = record.events["fault"]
     traffic_start_ms = record.events["traffic"][0]["at_ms"]
     for name, times_by_shard, limit_ms, excluded in [

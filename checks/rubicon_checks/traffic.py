@@ -144,7 +144,7 @@ class Shapes:
         self.client.submit_payment(early)
         self.settle_action(transfer_to((fresh.address, amount)))
         self.wait_for_result(early)
-        self.settle_action(transfer_to((fresh.address, self.shared.fee)))
+        self.settle_action(transfer_to((fresh.address, 2 * self.shared.fee)))
         self.wait_for_result(early)
         self.settle_action(action, fresh)
 
@@ -159,9 +159,15 @@ class Shapes:
         first, second = self.create_wallet(), self.create_wallet()
         self.settle_action(transfer_to((first.address, 500), (second.address, 500)))
         payments = [self.sign_payment({"close": True}, "settled", w) for w in (first, second)]
-        payments.append(self.sign_payment(transfer_to((first.address, 7)), "settled"))
+        action = transfer_to((first.address, 7), (self.wallet.address, 1), (second.address, 2))
+        payments.append(self.sign_payment(action, "settled bounced"))
         self.wait_for_results(payments)
-        self.settle_action(transfer_to((second.address, 9)), first)
+        self.wait_for_result(self.sign_payment(transfer_to((second.address, 9)), "bounced", first))
+        recipients = [first.address, second.address, *self.shared.hot_accounts[:2]]
+        recipients += self.random.choices(recipients, k=self.random.choice([0, 60]))
+        self.random.shuffle(recipients)
+        action = transfer_to(*((recipient, 3) for recipient in recipients))
+        self.wait_for_result(self.sign_payment(action, "bounced"))
 
     def run_forwarding(self) -> None:
         """A chain longer than the hop limit, a cycle, or a chain into a hot account."""
