@@ -152,7 +152,10 @@ class AnswerChecker:
             first = self.final_answers.get(payment_id)
             statuses = [first["answer"]["status"].replace("debited", "settled")] if first else []
             if event["expected"]:
-                is_expected = statuses and statuses[0] in event["expected"]
+                expected, entries = event["expected"], self.ledger.by_payment.get(payment_id)
+                if entries and is_version_1(entries[0].block):
+                    expected = [status.replace("bounced", "settled") for status in expected]
+                is_expected = statuses and statuses[0] in expected
                 self.require(is_expected, "unexpected_result", statuses, event)
             else:
                 self.require(payment_id not in self.ledger.by_payment, "forgery", event)
