@@ -114,6 +114,7 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
         "execution",
         lambda r: find_message(r, "forwarded")["emitted"][0]["transfer"].update(amount="0"),
     ),
+    ("logical_time", lambda r: r.blocks[0][-1]["header"].update(end_lt=1)),
     ("header_chain", lambda r: r.blocks[0][5]["header"].update(parent_hash="00")),
     ("block_changed", lambda r: r.events["export"][0]["blocks"][3].reverse()),
     ("answer_changed", change_final_answer),

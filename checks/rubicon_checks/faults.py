@@ -128,9 +128,9 @@ class FaultInjector:
 
     def apply_hook(self, node: Node, action: str, duration_s: float) -> None:
         shards = list(range(sum(node.role == "collator" for node in self.nodes)))
-        healthy = {"partitioned": False, "slices": {"action": "none"}}
+        healthy = {"partitioned": False, "slices": []}
         slices = {"action": action, "shards": shards, "from_shards": shards[::2]}
-        change = {"partitioned": True} if action == "partition" else {"slices": slices}
+        change = {"partitioned": True} if action == "partition" else {"slices": [slices]}
         description = f"{action} hook of {node.name}"
         wait_until(lambda: node.call_admin("/faults", {**healthy, **change}), 10, description)
         time.sleep(duration_s)

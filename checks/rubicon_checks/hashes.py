@@ -110,7 +110,8 @@ def compute_input_hashes(block: Json) -> dict[str, bytes]:
     groups_hasher.update(struct.pack("<Q", block["header"]["end_lt"]))
     externals_hasher = blake3()
     for _, payment in sorted(externals.items()):
-        externals_hasher.update(encode_content(payment) + bytes.fromhex(payment["signature"]))
+        content = encode_content(payment) if is_version_1(block) else b""
+        externals_hasher.update(content + bytes.fromhex(payment["signature"]))
     return {"groups_hash": groups_hasher.digest(), "externals_hash": externals_hasher.digest()}
 
 

@@ -29,6 +29,7 @@ from .payments import (
     get_shard,
     has_valid_signature,
 )
+from .phases import check_phases
 from .record import Record, Report
 
 QueueKey = tuple[int, int, int, int]
@@ -194,6 +195,8 @@ class Ledger:
         if is_version_1(block):
             self.bounce_bounds[shard] = header["master_ref"]
         else:
+            parent = self.get_block(shard, block["height"] - 1)
+            check_phases(block, parent["header"]["end_lt"] if parent else 0, self.report)
             self.check_bounces(block, bounces)
             self.check_hashes(block, addresses_root=self.trees[shard].compute_addresses_root())
         for name in ("is_shard_congested", "congested_accounts", "forwarding_edges"):
