@@ -210,7 +210,7 @@ class AnswerChecker:
         self.require(total == self.ledger.supply, "conservation", total, "!=", self.ledger.supply)
 
     def check_history_is_kept(self) -> None:
-        """After the faults, blocks are unchanged and every executed payment has its result."""
+        """After the faults, blocks are unchanged and every decided payment has its result."""
         for event in self.events["export"]:
             blocks = self.ledger.blocks[event["shard"]][: event["height"]]
             expected = [[block["hash"], block["master_height"]] for block in blocks]
@@ -220,9 +220,10 @@ class AnswerChecker:
         executed = self.ledger.by_payment
         for marker in self.events["final_reads"]:
             for event in self.events["result"]:
-                if event["sent_ms"] >= marker["at_ms"] and event["id"] in executed:
+                if event["sent_ms"] >= marker["at_ms"] and event["id"] in self.final_answers:
                     status = event["answer"].get("status")
-                    self.require(status in ("settled", "bounced", "failed"), "result_lost", event)
+                    is_kept = status in FINAL_STATUSES and status != "debited"
+                    self.require(is_kept, "result_lost", event)
             for event in self.events["proof_error"]:
                 if event["at_ms"] >= marker["at_ms"]:
                     self.require(event["path"].split("/")[3] not in executed, "receipt_lost", event)
