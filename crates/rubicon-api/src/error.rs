@@ -27,6 +27,7 @@ impl ClientError {
         !matches!(
             self.code,
             Code::InvalidArgument
+                | Code::AlreadyExists
                 | Code::NotFound
                 | Code::OutOfRange
                 | Code::Unimplemented

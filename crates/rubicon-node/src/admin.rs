@@ -15,8 +15,8 @@ use rubicon_runtime::Runtime;
 use rubicon_types::Hash;
 
 use crate::{
-    FaultSettings, Node, NodeSetup, NodeStatus, ProcessUsage, ReplicaStatus, RoleKind, SliceFault,
-    disk_space::check_disk_space, files::measure_directory_bytes, lifecycle::ReadinessCheck,
+    FaultSettings, NodeSetup, NodeStatus, ProcessUsage, RoleKind, disk_space::check_disk_space,
+    files::measure_directory_bytes, lifecycle::ReadinessCheck, node_control::NodeControl,
     telemetry,
 };
 
@@ -25,8 +25,6 @@ const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 const MAX_CONNECTIONS: u32 = 128;
 const MAX_BUFFERED_MIB: u32 = 32;
-/// A process whose master chain, or every shard, has had no final block for this long is not ready.
-const STALL_TIMEOUT_MS: u64 = 10_000;
 
 /// What the endpoints report on.
 #[derive(Clone)]
@@ -35,8 +33,8 @@ pub(crate) struct Admin {
     pub setup: Arc<NodeSetup>,
     pub chain_id: Hash,
     pub metrics: PrometheusHandle,
-    /// `None` on a gateway or indexer.
-    pub node: Option<Node>,
+    /// `None` on a gateway, indexer or archiver.
+    pub node: Option<Arc<dyn NodeControl>>,
     pub api: Option<Acceptor>,
     pub check_role: ReadinessCheck,
 }
@@ -68,29 +66,8 @@ impl Admin {
         }
         self.check_disk_space()?;
         (self.check_role)()?;
-        (self.node.iter()).try_for_each(|node| check_progress(node, self.runtime.now_ms()))
+        (self.node.iter()).try_for_each(|node| node.check_progress(self.runtime.now_ms()))
     }
-}
-
-/// Fails if the master chain has stalled, or every shard of `node`.
-fn check_progress(node: &Node, now_ms: u64) -> Result<(), String> {
-    let state = node.master.get_state();
-    let shard_time_ms = (node.replicas.handles().iter())
-        .map(|handle| state.shards[handle.shard().index()].header.chain_time_ms)
-        .max();
-    for (time_ms, subject) in [
-        (Some(state.time_ms), "the master chain"),
-        (shard_time_ms, "every shard of this process"),
-    ] {
-        let age_ms = time_ms.map_or(0, |time_ms| now_ms.abs_diff(time_ms));
-        if age_ms > STALL_TIMEOUT_MS {
-            return Err(format!(
-                "{subject} is stalled: the newest final block's time is {} s from now",
-                age_ms / 1000
-            ));
-        }
-    }
-    Ok(())
 }
 
 type AdminState = State<Arc<Admin>>;
@@ -154,30 +131,15 @@ async fn collect_status(admin: &Admin) -> NodeStatus {
         ..NodeStatus::default()
     };
     if let Some(node) = &admin.node {
-        let state = node.master.get_state();
-        status.master_height = state.height;
-        status.master_leader = node.master.get_leader();
-        status.shard_owners = state.shards.iter().map(|entry| entry.owner).collect();
-        for handle in node.replicas.handles() {
-            let replica = handle.watch_status().borrow().clone();
-            status.shards.push(ReplicaStatus {
-                shard: handle.shard(),
-                is_synced: replica.is_synced,
-                owner_term: replica.owner_term,
-                final_height: replica.final_height,
-            });
-        }
+        node.fill_status(&mut status);
     }
     status
 }
 
 async fn render_metrics(admin: AdminState) -> String {
     telemetry::update_process_gauges(&admin, &collect_status(&admin).await);
-    let Some(node) = &admin.node else {
-        return admin.metrics.render();
-    };
-    telemetry::update_shard_gauges(node, admin.runtime.now_ms());
-    admin.metrics.render() + &telemetry::render_hottest_accounts(node)
+    let node_text = (admin.node.as_ref()).map(|node| node.collect_metrics(admin.runtime.now_ms()));
+    admin.metrics.render() + &node_text.unwrap_or_default()
 }
 
 async fn set_faults(admin: AdminState, Json(settings): Json<FaultSettings>) -> StatusCode {
@@ -185,27 +147,6 @@ async fn set_faults(admin: AdminState, Json(settings): Json<FaultSettings>) -> S
         return StatusCode::NOT_IMPLEMENTED;
     };
     tracing::warn!(?settings, "fault hooks changed");
-    node.network.set_partitioned(settings.partitioned);
-    node.network
-        .set_send_delay(std::time::Duration::from_micros(
-            settings.send_delay_us.into(),
-        ));
-    node.replicas
-        .set_ignores_back_pressure(settings.ignores_back_pressure);
-    let slice_faults = settings.slices.iter().map(|fault| match *fault {
-        SliceFault::Delay {
-            shards,
-            from_shards,
-        }
-        | SliceFault::Drop {
-            shards,
-            from_shards,
-        } => rubicon_replica::SliceFault {
-            destinations: shards,
-            sources: from_shards,
-            discards: matches!(fault, SliceFault::Drop { .. }),
-        },
-    });
-    node.replicas.set_slice_faults(slice_faults.collect());
+    node.set_faults(&settings);
     StatusCode::NO_CONTENT
 }

@@ -55,7 +55,7 @@ impl<A: Application> NodeBuilder<A> {
         match setup.config.role {
             RoleKind::Collator | RoleKind::Verifier => {
                 run_process(setup, async |runtime, setup| {
-                    start_node(runtime, setup).await
+                    start_node(&application, runtime, setup).await
                 })
             }
             RoleKind::Archiver => run_process(setup, async |runtime, setup| {

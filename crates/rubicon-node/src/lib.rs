@@ -16,6 +16,7 @@ pub mod files;
 mod lifecycle;
 mod memory;
 mod node;
+mod node_control;
 mod ports;
 mod process;
 mod replay;

@@ -9,8 +9,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::{
-    EpochEnded, Node,
+    EpochEnded,
     admin::{Admin, serve_admin},
+    node_control::NodeControl,
     ports::reload_certificate,
 };
 
@@ -22,7 +23,7 @@ pub(crate) type ReadinessCheck = Arc<dyn Fn() -> Result<(), String> + Send + Syn
 /// A started role.
 pub struct Service {
     flush: Option<BoxFuture<'static, ()>>,
-    pub(crate) node: Option<Node>,
+    pub(crate) node: Option<Arc<dyn NodeControl>>,
     pub(crate) api: Option<Acceptor>,
     check_readiness: ReadinessCheck,
     task: BoxFuture<'static, Result<()>>,
@@ -133,7 +134,7 @@ pub(crate) async fn run_service(
         return Err(restart_process());
     }
     if let Some(node) = result? {
-        node.store.close().await?;
+        node.store().close().await?;
     }
     tracing::info!("stopped");
     Ok(())
@@ -153,7 +154,7 @@ async fn serve_until_stopped(
     service: Service,
     admin: Admin,
     mut signals: Signals,
-) -> Result<Option<Node>> {
+) -> Result<Option<Arc<dyn NodeControl>>> {
     let Service {
         flush,
         node,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow, bail, ensure};
 use rubicon_admission::Admission;
 use rubicon_consensus::{APPROVAL_MARKER_FILE, MasterChain};
-use rubicon_ledger::PaymentsApplication;
+use rubicon_engine::Application;
 use rubicon_master::{Committees, VoteSigner};
 use rubicon_network::Network;
 use rubicon_replica::{GenesisStateLoader, ReplicaConfig, ReplicaRole, Replicas};
@@ -44,7 +44,7 @@ pub struct EpochEnded;
 
 /// A running collator or verifier.
 #[derive(Clone)]
-pub struct Node {
+pub struct Node<A: Application> {
     /// The peer network.
     pub network: Network,
     /// The log and snapshots.
@@ -52,15 +52,15 @@ pub struct Node {
     /// The master chain.
     pub master: MasterChain,
     /// The shard replicas.
-    pub replicas: Replicas<PaymentsApplication>,
+    pub replicas: Replicas<A>,
     /// On a collator, the admission of each replica, in the same order.
-    pub admissions: Vec<Admission<PaymentsApplication>>,
+    pub admissions: Vec<Admission<A>>,
     disk: Arc<dyn Disk>,
 }
 
-impl Node {
+impl<A: Application> Node<A> {
     /// Opens the disk and starts every task. Recovery and catch-up continue in the background.
-    pub async fn start(parts: NodeParts) -> Result<Self> {
+    pub async fn start(application: &A, parts: NodeParts) -> Result<Self> {
         let NodeParts {
             runtime,
             network,
@@ -128,7 +128,7 @@ impl Node {
             slot_pool: parts.slot_pool,
             inbound_cache_bytes: parts.inbound_cache_bytes,
         };
-        let replicas = Replicas::start(&PaymentsApplication, config, &records, pruner);
+        let replicas = Replicas::start(application, config, &records, pruner);
         let admitted_shards = replicas
             .handles()
             .iter()

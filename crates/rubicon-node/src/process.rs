@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::future::OptionFuture;
 use rubicon_admission::CollatorService;
 use rubicon_api::credential::set_process_key;
-use rubicon_engine::SlotPool;
+use rubicon_engine::{Application, SlotPool};
 use rubicon_runtime::{Runtime, RuntimeConfig};
 use rubicon_store::{FileDisk, StoreConfig};
 
@@ -50,7 +50,11 @@ pub(crate) fn run_process(
     })?
 }
 
-pub(crate) async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
+pub(crate) async fn start_node(
+    application: &impl Application,
+    runtime: &Runtime,
+    setup: &NodeSetup,
+) -> Result<Service> {
     let NodeSetup {
         config,
         genesis,
@@ -59,7 +63,7 @@ pub(crate) async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<S
     } = setup;
     let disk = FileDisk::open(&config.data_directory)?;
     let network = setup.bind_network(runtime)?;
-    let node = Node::start(NodeParts {
+    let parts = NodeParts {
         runtime: runtime.clone(),
         network,
         disk: Arc::new(disk),
@@ -76,9 +80,10 @@ pub(crate) async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<S
             runtime.build_thread_count(),
             rubicon_runtime::set_helper_thread_priority,
         )?)),
-    })
-    .await
-    .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
+    };
+    let node = Node::start(application, parts)
+        .await
+        .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
     let (api, api_task) = match config.role {
         RoleKind::Collator => {
             let service = CollatorService::new(
@@ -100,6 +105,7 @@ pub(crate) async fn start_node(runtime: &Runtime, setup: &NodeSetup) -> Result<S
         }
     };
     let mut service = Service::new(task, move || ready_node.check_readiness());
-    (service.node, service.api) = (Some(node), api);
+    service.node = Some(Arc::new(node));
+    service.api = api;
     Ok(service)
 }

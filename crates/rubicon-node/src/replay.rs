@@ -3,8 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use rubicon_engine::SlotPool;
-use rubicon_ledger::PaymentsApplication;
+use rubicon_engine::{Application, SlotPool};
 use rubicon_master::FinalityVerifier;
 use rubicon_replica::{ReplayReport, StoredChain};
 use rubicon_store::{FileDisk, Store};
@@ -15,6 +14,7 @@ use crate::{NodeConfig, RoleKind, read_genesis};
 /// Rebuilds the final block of `shard` at `height` on `thread_count` threads, and compares its
 /// bytes with the stored ones. The nodes may be running.
 pub async fn replay_block(
+    application: impl Application,
     config_paths: &[PathBuf],
     shard: ShardId,
     height: u64,
@@ -36,7 +36,7 @@ pub async fn replay_block(
         "height is 0, the genesis state; blocks start at height 1"
     );
     let mut chain = StoredChain {
-        application: PaymentsApplication,
+        application,
         finality: FinalityVerifier::new(&genesis),
         genesis,
         stores: Vec::new(),

@@ -5,6 +5,7 @@ use std::io::IsTerminal;
 use anyhow::Result;
 use metrics::gauge;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use rubicon_engine::Application;
 use rubicon_types::Progress;
 use sysinfo::System;
 use tracing_subscriber::EnvFilter;
@@ -56,7 +57,7 @@ pub(crate) fn update_process_gauges(admin: &Admin, status: &NodeStatus) {
 }
 
 /// Sets the gauges of a collator's or verifier's shards.
-pub(crate) fn update_shard_gauges(node: &Node, now_ms: u64) {
+pub(crate) fn update_shard_gauges(node: &Node<impl Application>, now_ms: u64) {
     let state = node.master.get_state();
     gauge!("rubicon_master_height").set(state.height as f64);
     gauge!("rubicon_master_age_seconds").set(compute_age_s(state.time_ms, now_ms));
@@ -127,7 +128,7 @@ fn find_backlog_start_ms(
 
 /// Renders the accounts with the longest backlogs. They bypass the recorder, which would keep a
 /// series forever for every account that was ever hot.
-pub(crate) fn render_hottest_accounts(node: &Node) -> String {
+pub(crate) fn render_hottest_accounts(node: &Node<impl Application>) -> String {
     const LISTED_PER_SHARD: usize = 3;
     let state = node.master.get_state();
     let mut text = String::from("# TYPE rubicon_hot_account_backlog gauge\n");

@@ -7,6 +7,7 @@ use rubicon_admission::PaymentQuery;
 use rubicon_client::evidence::{
     AccountEntry, AccountEvidence, Evidence, HeaderEvidence, SettlementEvidence,
 };
+use rubicon_ledger::PaymentsApplication;
 use rubicon_ledger::encode_payments;
 use rubicon_master::{ForkEvidence, ProvenBlock};
 use rubicon_node::Node;
@@ -50,7 +51,7 @@ impl Corpus {
         });
     }
 
-    fn write_master_seeds(&self, cluster: &Cluster, node: &Node) {
+    fn write_master_seeds(&self, cluster: &Cluster, node: &Node<PaymentsApplication>) {
         let (state, proof) = node.master.prove_state();
         let blocks: Vec<_> = (1..=state.height)
             .filter_map(|height| node.master.get_block(height))
@@ -83,7 +84,7 @@ impl Corpus {
         );
     }
 
-    async fn write_block_seeds(&self, node: &Node, height: u64) {
+    async fn write_block_seeds(&self, node: &Node<PaymentsApplication>, height: u64) {
         let admission = &node.admissions[0];
         let (entry, trace) = admission.shard().trace_block(height).await.unwrap();
         let block = &entry.block;
@@ -129,7 +130,7 @@ impl Corpus {
         self.write_seed("evidence", &encode(&settlement));
     }
 
-    async fn write_state_seeds(&self, node: &Node, address: Address) {
+    async fn write_state_seeds(&self, node: &Node<PaymentsApplication>, address: Address) {
         let replica = node.admissions[0].shard();
         let write = replica.read_state(|state, master_height| {
             let mut snapshot = Vec::new();

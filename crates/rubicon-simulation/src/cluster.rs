@@ -32,7 +32,7 @@ pub(crate) struct Machine {
     /// `None` while the node is stopped.
     pub(crate) process: Option<SimulatedProcess>,
     /// `None` until the process has opened its disk.
-    pub(crate) node: Option<Node>,
+    pub(crate) node: Option<Node<PaymentsApplication>>,
     pub(crate) clock_offset_ms: i64,
     boot_id: u64,
     /// Whether a fault makes the disk return errors, so that the node is expected to exit.
@@ -187,7 +187,7 @@ impl Cluster {
 
     async fn run_node(self, id: NodeId, parts: NodeParts) {
         let runtime = parts.runtime.clone();
-        let error = match Node::start(parts).await {
+        let error = match Node::start(&PaymentsApplication, parts).await {
             Ok(node) => {
                 self.lock_machine(id).node = Some(node.clone());
                 monitor::start_monitors(&self, &runtime, &node);
@@ -236,7 +236,7 @@ impl Cluster {
     }
 
     /// Returns node `id`, if it is running.
-    pub fn get_node(&self, id: NodeId) -> Option<Node> {
+    pub fn get_node(&self, id: NodeId) -> Option<Node<PaymentsApplication>> {
         self.lock_machine(id).node.clone()
     }
 

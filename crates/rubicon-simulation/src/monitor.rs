@@ -9,7 +9,11 @@ use rubicon_runtime::Runtime;
 
 use crate::Cluster;
 
-pub(crate) fn start_monitors(cluster: &Cluster, runtime: &Runtime, node: &Node) {
+pub(crate) fn start_monitors(
+    cluster: &Cluster,
+    runtime: &Runtime,
+    node: &Node<PaymentsApplication>,
+) {
     let (mut master_state, task_cluster) = (node.master.watch_state(), cluster.clone());
     runtime.spawn("master_monitor", async move {
         loop {

@@ -3,6 +3,7 @@
 use std::{num::NonZeroUsize, path::PathBuf};
 
 use anstream::println;
+use rubicon_ledger::PaymentsApplication;
 use rubicon_types::ShardId;
 
 #[derive(clap::Args)]
@@ -30,8 +31,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         threads,
     } = arguments;
     let config_paths = rubicon_deploy::list_config_paths(&data_dir)?;
-    let report =
-        rubicon_node::replay_block(&config_paths, ShardId(shard), height, threads.get()).await?;
+    let report = rubicon_node::replay_block(
+        PaymentsApplication,
+        &config_paths,
+        ShardId(shard),
+        height,
+        threads.get(),
+    )
+    .await?;
     let header = &report.header;
     println!(
         "identical: shard {shard} height {height} hash {} ({} externals, {} internal messages, {} record bytes)",

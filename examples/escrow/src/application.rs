@@ -1,0 +1,60 @@
+//! Connects the messages and the executor to a node.
+
+use bytes::Bytes;
+use rubicon_engine::{AccountSummary, Application, Debit, OutcomeClass};
+use rubicon_types::{DecodeError, EpochConfig, Hash};
+
+use crate::{Account, Action, EscrowExecutor, MAX_ESCROWS, Outcome, SignedMessage};
+
+#[derive(Clone, Copy, Debug)]
+pub struct EscrowApplication;
+
+impl Application for EscrowApplication {
+    type Executor = EscrowExecutor;
+
+    // Two integers and a length, then each escrow's id, payee, amount and deadline.
+    const MAX_ACCOUNT_BYTES: u64 = 20 + 56 * MAX_ESCROWS as u64;
+
+    fn create_executor(&self, config: &EpochConfig) -> EscrowExecutor {
+        EscrowExecutor { fee: config.fee }
+    }
+
+    fn decode_prefix(chain_id: &Hash, bytes: &mut Bytes) -> Result<SignedMessage, DecodeError> {
+        SignedMessage::decode_prefix(chain_id, bytes)
+    }
+
+    fn verify_signatures<'a>(mut messages: impl Iterator<Item = &'a SignedMessage>) -> bool {
+        messages.all(SignedMessage::verify_signature)
+    }
+
+    fn get_expiry_ms(message: &SignedMessage) -> u64 {
+        message.content.expires_at_ms
+    }
+
+    fn compute_debit(executor: &EscrowExecutor, message: &SignedMessage) -> Debit {
+        let amount = match message.content.action {
+            Action::Open { amount, .. } => amount,
+            Action::Release { .. } | Action::Reclaim { .. } => 0,
+        };
+        Debit {
+            fee: executor.fee,
+            total: executor.fee.saturating_add(amount),
+        }
+    }
+
+    fn summarize_account(account: &Account) -> AccountSummary {
+        AccountSummary {
+            next_sequence: account.next_sequence,
+            balance: account.balance,
+            is_closed: false,
+        }
+    }
+
+    fn classify_outcome(outcome: u8) -> OutcomeClass {
+        match outcome {
+            _ if outcome == Outcome::Executed as u8 => OutcomeClass::Succeeded,
+            _ if outcome == Outcome::Failed as u8 => OutcomeClass::Failed,
+            _ => OutcomeClass::Skipped,
+        }
+    }
+}
