@@ -1,5 +1,7 @@
 # Shard certificates: Ed25519 lists or BLS aggregates
 
+These certificates now serve only blocks that are late to become final. [Tick votes](tick-votes.md) certify the others.
+
 ## Problem
 
 Every validator verifies every shard's certificate in every tick, between the proposal of a master block and its

@@ -62,6 +62,12 @@ Three choices bound the cost:
   check, and tick votes for one block would be 101 lists of 2 KB. Broadcasting overdue votes instead would let an owner that serves half
   of the validators cause 11,000 messages per tick. The same certificates let an owner build while the master chain stalls.
 
+Grants do not travel on the votes. The master block holds only the first quorum's votes, so any one of those validators could have throttled
+a shard, and a message to each owner per tick is the cost that tick votes remove. A verifier sends its grant to the collators when it changes, and every 2.4 s.
+
+An owner no longer decides alone that a block has failed: votes that reach the leader late can still make it final. So a submitted block that times out
+is logged as `undecided`. If it wins, the copies of its payments in a later block fail on their sequence numbers.
+
 ## Direct messages
 
 A full proposal is about 45 KB. Sending it to 150 validators takes about 70 ms at the test machines' 100 MB/s, which is more than the
