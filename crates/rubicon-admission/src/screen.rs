@@ -17,11 +17,17 @@ use crate::{
     refusal::{OVERLOADED, Refusal},
 };
 
+/// After an outage of its own, a shard refuses nothing as stalled for this long, because the other
+/// shards are probably resuming too. An outage is half of this time without a block.
+const RESUME_GRACE_MS: u64 = 8 * TICK_MS;
+
 pub(crate) struct Screen<A: Application> {
     context: Arc<AdmissionContext<A>>,
     /// `None` while no destination is congested.
     congestion: Option<Congestion>,
     throttle: Throttle,
+    /// The master chain time at which [`RESUME_GRACE_MS`] ends.
+    grace_end_ms: u64,
     /// Whether the committee's disks have no room for more blocks that are not archived.
     pub is_storage_full: bool,
 }
@@ -32,12 +38,22 @@ impl<A: Application> Screen<A> {
             context,
             congestion: None,
             throttle: Throttle::default(),
+            grace_end_ms: 0,
             is_storage_full: false,
         }
     }
 
     pub fn apply_master_state(&mut self, state: &MasterState) {
-        let congestion = Congestion::new(state);
+        let mut congestion = Congestion::new(state);
+        let last_block_ms = state.shards[self.context.shard.shard().index()]
+            .header
+            .chain_time_ms;
+        if last_block_ms + RESUME_GRACE_MS / 2 < state.time_ms {
+            self.grace_end_ms = state.time_ms + RESUME_GRACE_MS;
+        }
+        if state.time_ms < self.grace_end_ms {
+            congestion.remove_stalls();
+        }
         let is_enforced = !congestion.is_empty() && !self.context.shard.ignores_back_pressure();
         self.congestion = is_enforced.then_some(congestion);
     }

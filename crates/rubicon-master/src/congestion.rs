@@ -118,6 +118,14 @@ impl Congestion {
         }
     }
 
+    /// Lifts every restriction for [`CongestionReason::ShardStalled`].
+    pub fn remove_stalls(&mut self) {
+        for shard in &mut self.shards {
+            (shard.whole_shard)
+                .take_if(|restriction| restriction.reason == CongestionReason::ShardStalled);
+        }
+    }
+
     /// Whether no destination is congested.
     pub fn is_empty(&self) -> bool {
         self.shards

@@ -15,7 +15,7 @@ use super::{
 
 /// Under overload, a shard's inbound messages get one share for every this many shards. A shard that
 /// is sent more builds a backlog, so back-pressure sheds that flood and spares other traffic.
-const SHARDS_PER_INBOUND_SHARE: usize = 8;
+pub(super) const SHARDS_PER_INBOUND_SHARE: usize = 8;
 
 #[derive(Default)]
 struct Demand {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
-use super::{grant::Grant, size::Size};
+use super::{allocator::SHARDS_PER_INBOUND_SHARE, grant::Grant, size::Size};
 
 /// A window is at least this part of `max_block_work`. Less work costs about as much as an empty block.
 const MIN_WINDOW_DIVISOR: u64 = 500;
@@ -187,7 +187,7 @@ impl Window {
             work, is_saturated, ..
         } = self.inbound_usage;
         grow_work(is_saturated.then_some(work), INBOUND_GROWTH_FACTOR)
-            .min(granted_work)
+            .clamp(granted_work / SHARDS_PER_INBOUND_SHARE as u64, granted_work)
             .min(self.decayed_work)
             .max(self.min_inbound_work)
     }

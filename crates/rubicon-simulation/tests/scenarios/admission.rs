@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rubicon_admission::{Admission, PaymentQuery, SessionSender};
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
 use rubicon_ledger::{Action, PaymentContent, PaymentsApplication, Recipient, SignedPayment};
+use rubicon_master::Congestion;
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
 use rubicon_types::{Address, Limits, ShardId, TICK_MS};
 
@@ -55,6 +56,19 @@ fn create_content(cluster: &Cluster, sender: usize, sequence: u64, amount: u64) 
 
 fn sign_content(cluster: &Cluster, signer: usize, content: &PaymentContent) -> SignedPayment {
     cluster.sign_content(content, &cluster.chain.accounts[SOURCE.index()][signer])
+}
+
+fn encode_payment(cluster: &Cluster, sender: usize, sequence: u64, amount: u64) -> Bytes {
+    let content = create_content(cluster, sender, sequence, amount);
+    sign_content(cluster, sender, &content).as_bytes().clone()
+}
+
+async fn read_balance(cluster: &Cluster, sender: usize) -> u64 {
+    let state = get_admission(cluster).shard().lock_state().await.unwrap();
+    state
+        .get_final_account(&cluster.chain.get_address(SOURCE, sender))
+        .unwrap()
+        .balance
 }
 
 /// A session with the owner of [`SOURCE`], and its results by index.
@@ -123,6 +137,24 @@ fn list_statuses(results: &[PaymentResult]) -> Vec<(PaymentStatus, Reason)> {
         .iter()
         .map(|result| (result.status(), result.reason()))
         .collect()
+}
+
+/// The answer to one payment of `amount` from `sender`, whose sequence number is the time.
+pub async fn submit_and_wait(
+    cluster: &Cluster,
+    sender: usize,
+    amount: u64,
+) -> (PaymentStatus, Reason) {
+    let mut session = Session::open(cluster, 100).await;
+    session
+        .submit_payments([encode_payment(
+            cluster,
+            sender,
+            cluster.runtime.now_ms(),
+            amount,
+        )])
+        .await;
+    list_statuses(&session.wait_for_results(cluster).await)[0]
 }
 
 #[test]
@@ -303,17 +335,12 @@ fn flood_at_twenty_times_capacity_is_answered_and_spares_other_connections() {
 fn sender_gets_only_the_block_space_that_its_balance_pays_for() {
     run_scenario(1, ChainParameters::default(), async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
-        let (admission, sender) = (get_admission(cluster), cluster.chain.get_address(SOURCE, 1));
-        let read_balance = async || {
-            let state = admission.shard().lock_state().await.unwrap();
-            state.get_final_account(&sender).unwrap().balance
-        };
-        let (balance, fee) = (read_balance().await, cluster.chain.genesis.config.fee);
+        let (balance, fee) = (
+            read_balance(cluster, 1).await,
+            cluster.chain.genesis.config.fee,
+        );
         // The first payment leaves two fees, and the others cannot be afforded.
-        let create = |sequence| {
-            let content = create_content(cluster, 1, sequence, balance - 3 * fee);
-            sign_content(cluster, 1, &content).as_bytes().clone()
-        };
+        let create = |sequence| encode_payment(cluster, 1, sequence, balance - 3 * fee);
         let mut session = Session::open(cluster, 100).await;
         session.submit_payments((0..50).map(create)).await;
         session.wait_for_results(cluster).await;
@@ -327,7 +354,10 @@ fn sender_gets_only_the_block_space_that_its_balance_pays_for() {
         );
         let blocks = cluster.history.list_blocks(SOURCE);
         let external_counts = (blocks.iter()).map(|block| block.block.header.external_count);
-        assert_eq!((external_counts.sum::<u32>(), read_balance().await), (3, 0));
+        assert_eq!(
+            (external_counts.sum::<u32>(), read_balance(cluster, 1).await),
+            (3, 0)
+        );
     });
 }
 
@@ -349,10 +379,7 @@ fn payment_enters_the_next_block_beside_a_flood_from_its_own_address() {
                 floods.push(Session::open(cluster, connection).await);
             }
             let mut ordinary = Session::open(cluster, 1000).await;
-            let create = |sender, sequence| {
-                let content = create_content(cluster, sender, sequence, 1);
-                sign_content(cluster, sender, &content).as_bytes().clone()
-            };
+            let create = |sender, sequence| encode_payment(cluster, sender, sequence, 1);
             let mut expected_times_ms = Vec::new();
             for tick in 0..6 {
                 let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
@@ -432,6 +459,109 @@ fn five_second_stall_with_a_status_flood_refuses_nothing() {
             results
                 .iter()
                 .all(|result| result.status() == PaymentStatus::Debited)
+        );
+    });
+}
+
+#[test]
+fn credit_that_funds_an_unaffordable_payment_gives_its_successors_no_free_block_space() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let (balance, fee) = (
+            read_balance(cluster, 1).await,
+            cluster.chain.genesis.config.fee,
+        );
+        let credit = cluster.submit_payment(
+            DESTINATION,
+            &[cluster.chain.get_address(SOURCE, 1)],
+            3 * fee,
+        );
+        let is_debited = || get_header(cluster, DESTINATION).external_count == 1;
+        cluster
+            .wait_until("the credit is debited", 5_000, is_debited)
+            .await;
+        // By then the open block has run the credit, and the final balance does not include it.
+        cluster.sleep_ms(TICK_MS / 2).await;
+        let mut session = Session::open(cluster, 100).await;
+        session
+            .submit_payments([encode_payment(cluster, 1, 0, balance)])
+            .await;
+        session
+            .submit_payments((1..50).map(|sequence| encode_payment(cluster, 1, sequence, fee)))
+            .await;
+        let mut expected = vec![(PaymentStatus::Debited, Reason::None); 2];
+        expected.resize(50, (PaymentStatus::Refused, Reason::InsufficientFunds));
+        assert_eq!(
+            list_statuses(&session.wait_for_results(cluster).await),
+            expected
+        );
+        wait_for_answer(cluster, credit, PaymentStatus::Settled, 5_000).await;
+    });
+}
+
+#[test]
+fn unaffordable_payment_is_refused_while_its_recipient_is_congested() {
+    run_scenario(1, crate::create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let unaffordable_amount = 2 * read_balance(cluster, 1).await;
+        assert_eq!(
+            submit_and_wait(cluster, 1, unaffordable_amount).await,
+            (PaymentStatus::Failed, Reason::InsufficientFunds)
+        );
+        cluster.submit_payment(SOURCE, &[cluster.chain.get_address(DESTINATION, 1); 40], 1);
+        let is_congested = || {
+            !get_header(cluster, DESTINATION)
+                .progress
+                .congested_accounts
+                .is_empty()
+        };
+        cluster
+            .wait_until("the recipient is congested", 5_000, is_congested)
+            .await;
+        assert_eq!(
+            futures::join!(submit_and_wait(cluster, 1, unaffordable_amount), async {
+                cluster.sleep_ms(TICK_MS / 2).await;
+                submit_and_wait(cluster, 2, 1).await
+            }),
+            (
+                (PaymentStatus::Refused, Reason::DestinationCongested),
+                (PaymentStatus::Debited, Reason::None)
+            )
+        );
+    });
+}
+
+#[test]
+fn shards_that_resume_together_do_not_refuse_each_other_as_stalled() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        cluster
+            .chain
+            .list_nodes()
+            .into_iter()
+            .for_each(|node| cluster.crash_node(node));
+        cluster
+            .chain
+            .list_verifiers(SOURCE)
+            .into_iter()
+            .for_each(|node| cluster.start_node(node));
+        cluster.sleep_ms(10_000).await;
+        cluster
+            .chain
+            .list_collators(SOURCE)
+            .into_iter()
+            .for_each(|node| cluster.start_node(node));
+        let has_owner = || {
+            (cluster.get_replica(cluster.get_owner(SOURCE), SOURCE))
+                .is_some_and(|replica| replica.get_mempool().is_some())
+        };
+        cluster
+            .wait_until("the source has an owner", 10_000, has_owner)
+            .await;
+        assert!(!Congestion::new(&cluster.get_master_state()).is_empty());
+        assert_eq!(
+            submit_and_wait(cluster, 1, 1).await,
+            (PaymentStatus::Debited, Reason::None)
         );
     });
 }

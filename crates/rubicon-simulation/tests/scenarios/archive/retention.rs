@@ -1,5 +1,6 @@
 //! Replicas keep what is not archived, and stop admission before a quorum's disks fill.
 
+use rubicon_client::proto::{PaymentStatus, Reason};
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
 use rubicon_types::NodeId;
 
@@ -120,6 +121,10 @@ fn admission_stops_before_a_quorum_fills_and_resumes_with_the_archiver() {
             .wait_until("admission stops", 100_000, || is_storage_full(cluster))
             .await;
         cluster.wait_for_blocks(4, 10_000).await;
+        assert_eq!(
+            crate::admission::submit_and_wait(cluster, 1, 1).await,
+            (PaymentStatus::Refused, Reason::Overloaded)
+        );
         for _ in 0..20 {
             cluster.wait_for_blocks(1, 10_000).await;
             assert_eq!(crate::get_header(cluster, SOURCE).external_count, 0);
