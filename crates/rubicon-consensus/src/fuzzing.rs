@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{decode, encode};
 
 use crate::message::{
-    Acknowledgement, ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest, Submission,
-    SurveyResponse, TickMessage, Update,
+    Acknowledgement, ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest,
+    RecoveryQueryResponse, Submission, TickMessage, Update,
 };
 
 /// Decodes `bytes` as each kind of message, and returns the encodings of those that succeed.
@@ -17,7 +17,7 @@ pub fn reencode_messages(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     let encodings = [
         reencode_value::<ConsensusMessage>(bytes),
         reencode_value::<(u32, PeerRequest)>(bytes),
-        reencode_value::<SurveyResponse>(bytes),
+        reencode_value::<RecoveryQueryResponse>(bytes),
         reencode_value::<Submission>(bytes),
         reencode_value::<ProviderRequest>(bytes),
         reencode_value::<Update>(bytes),

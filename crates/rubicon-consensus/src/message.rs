@@ -111,15 +111,15 @@ pub fn decode_tick_vote(payload: &[u8]) -> Option<TickVote> {
 pub(crate) enum PeerRequest {
     /// The response is a `bool`: whether the peer votes.
     Probe,
-    /// The response is a [`SurveyResponse`]. The fields are the requester's own.
-    Survey { view: u64, finalized_view: u64 },
+    /// The response is a [`RecoveryQueryResponse`]. The fields are the requester's own.
+    RecoveryQuery { view: u64, finalized_view: u64 },
     /// The response is an `Option<MasterBlock>`: the unfinalized block with this hash.
     GetProposal(Hash),
 }
 
 /// What a starting validator learns from one peer.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct SurveyResponse {
+pub(crate) struct RecoveryQueryResponse {
     /// The peer's finalization and entry certificate, where they are ahead of the requester.
     pub certificates: Vec<QuorumCertificate>,
     /// The requester's latest votes that the peer has received.
@@ -127,7 +127,7 @@ pub(crate) struct SurveyResponse {
     pub report: PeerReport,
 }
 
-/// What a validator claims about itself in a survey.
+/// What a validator claims about itself in a recovery query.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PeerReport {
     /// Whether its log accounts for every vote that it has ever cast.

@@ -32,7 +32,7 @@ const START_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a follower waits for one validator before it asks all of them.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a survey waits for the remaining validators once a quorum has responded.
+/// How long a query waits for the remaining validators once a quorum has responded.
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
 
 /// A validator's chain clock if `is_set`, and otherwise the time that it proposes to start at.
@@ -203,7 +203,7 @@ impl Clock {
     }
 
     /// Asks every validator, until their responses decide the offset at which to start.
-    async fn survey_validators(&self) -> i64 {
+    async fn query_validators(&self) -> i64 {
         loop {
             self.update_gauges();
             let samples = (self.collect_samples(|validator| self.poll_sample(validator))).await;
@@ -231,7 +231,7 @@ impl Clock {
         {
             estimate_us
         } else {
-            self.survey_validators().await
+            self.query_validators().await
         };
         self.runtime.adjust_clock(self.limit_step_us(offset_us));
         self.chain.mark_clock_set();

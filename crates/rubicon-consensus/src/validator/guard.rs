@@ -11,7 +11,7 @@ use crate::schedule::{compute_next_term_start, compute_term_start};
 pub(super) enum Verdict {
     /// The vote is safe, and has been recorded.
     Allowed,
-    /// The vote may become safe after a finalization or a survey.
+    /// The vote may become safe after a finalization or a recovery query.
     Deferred,
     /// The vote is obsolete, or may conflict with an earlier one.
     Refused,
@@ -75,7 +75,7 @@ impl VoteGuard {
     }
 
     /// Whether a log in `view` has reached every view in which a vote may have been forgotten.
-    /// Until then, no other validator's survey may rely on it.
+    /// Until then, no other validator's recovery query may rely on it.
     pub fn covers_forgotten_votes(&self, view: u64) -> bool {
         self.is_voting() && view >= self.floors.finalize_view
     }
@@ -96,7 +96,7 @@ impl VoteGuard {
         }
     }
 
-    /// Starts voting, because the log is as recent as the highest view of the first quorum surveyed.
+    /// Starts voting, because the log is as recent as the highest view of the first quorum queried.
     pub fn resume_voting(&mut self) {
         if self.participation == Participation::Unknown {
             self.participation = Participation::Voting;

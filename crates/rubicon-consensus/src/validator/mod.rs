@@ -18,8 +18,8 @@ mod outbox;
 mod pacemaker;
 mod probe;
 mod proposals;
+mod recovery_query;
 mod rejoin;
-mod survey;
 mod tick_intake;
 
 use std::{
@@ -50,7 +50,7 @@ use crate::{
 use driver::Driver;
 use journal::Journal;
 use proposals::Proposals;
-use rejoin::{Survey, SurveyOutcome};
+use rejoin::{RecoveryQuery, RecoveryQueryOutcome};
 
 const MAX_QUEUED_EVENTS: usize = 4096;
 /// Smaller jobs lose the gain of batch verification (`journal/shard-certificates.md`).
@@ -72,7 +72,7 @@ pub(crate) struct Validator {
     /// The leader to which the mempool was last forwarded, and when, on the monotonic clock.
     supplied_leader: Mutex<(u16, u64)>,
     is_voting: AtomicBool,
-    survey_outcome: Mutex<SurveyOutcome>,
+    query_outcome: Mutex<RecoveryQueryOutcome>,
     store: Store,
     events: mpsc::Sender<Event>,
 }
@@ -88,31 +88,33 @@ enum Event {
     /// The proposal of this view is invalid.
     ProposalRefused(u64),
     /// The certificates are the highest finalization and entry certificate, if they are news.
-    SurveyCompleted(Survey, Vec<QuorumCertificate>),
+    RecoveryQueryCompleted(RecoveryQuery, Vec<QuorumCertificate>),
 }
 
 impl Validator {
     /// Returns the reason if this validator does not yet vote with a complete log.
     pub fn check_recovery(&self) -> Result<(), &'static str> {
-        match *self.survey_outcome.lock() {
-            SurveyOutcome::Inconclusive => Err(
+        match *self.query_outcome.lock() {
+            RecoveryQueryOutcome::Inconclusive => Err(
                 "too many validators have empty, restored or damaged data directories; start the \
                  intact validators, or run `rubicon recover`, or `rubicon confirm-start` if no \
                  newer data has ever existed",
             ),
-            SurveyOutcome::Blocked => Err(
+            RecoveryQueryOutcome::Blocked => Err(
                 "the chain is stalled in a view in which this validator may have lost a vote; \
                  start the other validators, or run `rubicon recover`",
             ),
-            SurveyOutcome::Rejoining if self.is_voting() && !self.store.is_incomplete() => Ok(()),
-            SurveyOutcome::Rejoining => Err("rejoining master consensus"),
+            RecoveryQueryOutcome::Rejoining if self.is_voting() && !self.store.is_incomplete() => {
+                Ok(())
+            }
+            RecoveryQueryOutcome::Rejoining => Err("rejoining master consensus"),
         }
     }
 
-    fn set_survey_outcome(&self, outcome: SurveyOutcome) {
-        let is_waiting = outcome != SurveyOutcome::Rejoining;
+    fn set_query_outcome(&self, outcome: RecoveryQueryOutcome) {
+        let is_waiting = outcome != RecoveryQueryOutcome::Rejoining;
         metrics::gauge!("rubicon_master_awaiting_confirmation").set(u8::from(is_waiting));
-        let previous = std::mem::replace(&mut *self.survey_outcome.lock(), outcome);
+        let previous = std::mem::replace(&mut *self.query_outcome.lock(), outcome);
         if is_waiting && previous != outcome {
             tracing::warn!(
                 cause = self.check_recovery().err(),
@@ -197,13 +199,13 @@ pub(crate) async fn start_validator(
         slack_ms: AtomicU64::new(0),
         supplied_leader: Mutex::new((chain.get_leader(), node.monotonic_ms())),
         is_voting: AtomicBool::new(false),
-        survey_outcome: Mutex::new(SurveyOutcome::Rejoining),
+        query_outcome: Mutex::new(RecoveryQueryOutcome::Rejoining),
         store: store.clone(),
         events,
     });
     let (journal, recovery) =
         Journal::open(store, pruner, records, &chain.get_head(), node.epoch.id).await;
-    survey::start_survey(&validator, &recovery);
+    recovery_query::start_recovery_query(&validator, &recovery);
     intake::start_intake(&validator);
     tick_intake::start_tick_intake(&validator);
     proposals::start_committing(&validator);

@@ -41,7 +41,7 @@ impl VotingStatus {
 }
 
 /// The verified content of the peers' responses.
-pub(super) struct Survey {
+pub(super) struct RecoveryQuery {
     /// The highest view that this validator or a peer has provably entered.
     pub highest_view: u64,
     /// This validator's own votes, as the peers remember them.
@@ -52,9 +52,9 @@ pub(super) struct Survey {
     pub is_log_complete: bool,
 }
 
-/// What a [`Survey`] has established.
+/// What a [`RecoveryQuery`] has established.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum SurveyOutcome {
+pub(super) enum RecoveryQueryOutcome {
     /// Too few logs are complete to show how far the chain had come.
     Inconclusive,
     /// The chain needs a nullify vote that may contradict a lost finalize vote.
@@ -63,7 +63,7 @@ pub(super) enum SurveyOutcome {
     Rejoining,
 }
 
-impl Survey {
+impl RecoveryQuery {
     /// Whether the responders and this validator are a quorum with enough complete logs.
     pub fn is_conclusive(&self, validator_count: usize) -> bool {
         let quorum = compute_quorum(validator_count);
@@ -78,11 +78,11 @@ impl Survey {
         guard: &mut VoteGuard,
         status: VotingStatus,
         schedule: &Schedule,
-    ) -> SurveyOutcome {
+    ) -> RecoveryQueryOutcome {
         let validator_count = schedule.validator_count();
         (self.votes.iter()).for_each(|&vote| guard.restore_vote(vote));
         if !self.is_conclusive(validator_count) {
-            return SurveyOutcome::Inconclusive;
+            return RecoveryQueryOutcome::Inconclusive;
         }
         match self.is_log_complete && status.unconfirmed_view == Some(self.highest_view) {
             true => guard.resume_voting(),
@@ -94,11 +94,11 @@ impl Survey {
             let may_have_finalized =
                 !self.is_log_complete && !self.excludes_notarization(view, schedule);
             if may_have_finalized && self.highest_view <= view {
-                return SurveyOutcome::Blocked;
+                return RecoveryQueryOutcome::Blocked;
             }
             guard.resume_after_stall(may_have_finalized);
         }
-        SurveyOutcome::Rejoining
+        RecoveryQueryOutcome::Rejoining
     }
 
     /// Whether at least one honest peer reports a stall that needs this validator's vote to end.

@@ -103,7 +103,7 @@ fn validator_with_a_lost_disk_votes_again_without_conflict() {
 }
 
 #[test]
-fn validator_with_an_empty_disk_abstains_until_it_has_surveyed_a_quorum() {
+fn validator_with_an_empty_disk_abstains_until_it_has_queried_a_quorum() {
     simulate(1, |context| async move {
         let mut cluster = Cluster::start(context, 4).await;
         cluster.wipe_node(0);

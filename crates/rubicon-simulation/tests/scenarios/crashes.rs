@@ -112,7 +112,7 @@ fn shard_without_certificates_changes_owner_only_at_the_longest_timeout() {
         cluster.sleep_ms(6_000).await;
         let first_term = get_term();
         cluster.sleep_ms(15_000).await;
-        // The timeout has backed off to 3 s, and no claim or hand-back may shorten a term.
+        // The timeout has backed off to 3 s, and no claim or failback may shorten a term.
         let change_count = get_term() - first_term;
         assert!((4..=5).contains(&change_count), "{change_count} changes");
     });

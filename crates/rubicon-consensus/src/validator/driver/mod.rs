@@ -1,6 +1,6 @@
 //! The actor that signs, logs and routes votes, and answers other validators.
 
-mod surveys;
+mod recovery_queries;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -21,12 +21,12 @@ use super::{
     journal::{Journal, Recovery, compute_entered_view},
     outbox::{Outbox, Recipients},
     pacemaker::{Conditions, Pacemaker, Routing},
-    rejoin::{SurveyOutcome, VotingStatus},
-    survey::MAX_REMEMBERED_VOTES,
+    recovery_query::MAX_REMEMBERED_VOTES,
+    rejoin::{RecoveryQueryOutcome, VotingStatus},
 };
 use crate::{
     message::{
-        CONSENSUS_CHANNEL, ConsensusMessage, PEER_CHANNEL, PeerRequest, SurveyResponse, Vote,
+        CONSENSUS_CHANNEL, ConsensusMessage, PEER_CHANNEL, PeerRequest, RecoveryQueryResponse, Vote,
     },
     record::RecordKind,
     schedule::{TERM_LENGTH, compute_next_term_start},
@@ -54,7 +54,7 @@ pub(super) struct Driver {
     deferred_votes: BTreeSet<VoteSubject>,
     /// The (view, is nullify) pairs for which voters expect this validator to multicast certificates.
     collected_views: BTreeSet<(u64, bool)>,
-    /// Each peer's latest votes, for its next survey.
+    /// Each peer's latest votes, for its next recovery query.
     peer_votes: BTreeMap<u16, VecDeque<Vote>>,
     /// The finalized view that the head must reach for the chain to be synced.
     sync_target_view: Option<u64>,
@@ -169,8 +169,8 @@ impl Driver {
             Event::CertificateVerified(certificate) => self.handle_certificate(certificate),
             Event::Certified(proposal) => self.store_certified_branch(proposal),
             Event::ProposalRefused(view) => self.pacemaker.abandon_view(view),
-            Event::SurveyCompleted(survey, certificates) => {
-                self.handle_survey(survey, certificates)
+            Event::RecoveryQueryCompleted(query, certificates) => {
+                self.handle_recovery_query(query, certificates)
             }
         }
     }
@@ -237,7 +237,8 @@ impl Driver {
     fn retry_deferred_votes(&mut self) {
         if self.guard.is_voting() && !self.validator.is_voting.swap(true, Ordering::Relaxed) {
             tracing::info!(view = self.pacemaker.view(), "master voting started");
-            self.validator.set_survey_outcome(SurveyOutcome::Rejoining);
+            self.validator
+                .set_query_outcome(RecoveryQueryOutcome::Rejoining);
             self.journal.record_voting_start(self.guard.floors());
             self.validator.chain.notify_change();
         }
@@ -443,10 +444,10 @@ impl Driver {
         };
         let response = match request {
             PeerRequest::Probe => encode(&self.guard.is_voting()),
-            PeerRequest::Survey {
+            PeerRequest::RecoveryQuery {
                 view,
                 finalized_view,
-            } => encode(&SurveyResponse {
+            } => encode(&RecoveryQueryResponse {
                 certificates: self.list_certificates_above(view, finalized_view),
                 votes: self
                     .peer_votes

@@ -1,6 +1,6 @@
 //! An exhaustive check of the vote guard and of rejoining, on four validators and a few views.
 //!
-//! *Concrete* validators run [`VoteGuard`], [`VotingStatus`] and [`Survey`], in the order in which
+//! *Concrete* validators run [`VoteGuard`], [`VotingStatus`] and [`RecoveryQuery`], in the order in which
 //! the driver calls them, and suffer the faults. The engine may ask them for any vote that the
 //! certificates so far justify. The other validators are *abstract*: they sign whatever completes
 //! a certificate and does not contradict their earlier votes. No peer remembers a lost vote.
@@ -14,7 +14,7 @@ use rubicon_master::{Proposal, VoteSubject, VoteSubject::*, compute_quorum};
 use rubicon_types::Hash;
 use stateright::{Model, Property};
 
-use super::{journal::compute_entered_view, rejoin::Survey};
+use super::{journal::compute_entered_view, rejoin::RecoveryQuery};
 use crate::{
     TERM_LENGTH,
     message::PeerReport,
@@ -68,7 +68,7 @@ enum Action {
     Certify(VoteSubject, ValidatorSet),
     Receive(u16, VoteSubject),
     Fail(u16, Fault),
-    Survey {
+    RecoveryQuery {
         validator: u16,
         responders: ValidatorSet,
         highest_view: u64,
@@ -230,7 +230,7 @@ impl ConsensusModel {
         })
     }
 
-    fn list_surveys(&self, state: &State, validator: u16, actions: &mut Vec<Action>) {
+    fn list_recovery_queries(&self, state: &State, validator: u16, actions: &mut Vec<Action>) {
         for responders in list_sets().filter(|set| set >> validator & 1 == 0) {
             let views = list_members(responders).map(|peer| state.find_view(peer));
             let lowest_view = views.fold(state.processes[&validator].start_view, u64::max);
@@ -238,7 +238,7 @@ impl ConsensusModel {
                 .list_entered_views()
                 .filter(|&view| view >= lowest_view)
             {
-                actions.extend([false, true].map(|is_stalled| Action::Survey {
+                actions.extend([false, true].map(|is_stalled| Action::RecoveryQuery {
                     validator,
                     responders,
                     highest_view,
@@ -305,7 +305,7 @@ impl Model for ConsensusModel {
                     .map(|&entry| Action::Receive(index, entry)),
             );
             if !process.is_voting() {
-                self.list_surveys(state, index, actions);
+                self.list_recovery_queries(state, index, actions);
             }
         }
     }
@@ -352,21 +352,21 @@ impl Model for ConsensusModel {
                 fault_count: state.fault_count + 1,
                 ..update_process(index, &|process| process.restart(fault, self.bug))?
             }),
-            Action::Survey {
+            Action::RecoveryQuery {
                 validator,
                 responders,
                 highest_view,
                 is_stalled,
             } => {
                 let create_entry = |peer| (peer, self.create_report(state, peer, is_stalled));
-                let survey = Survey {
+                let query = RecoveryQuery {
                     highest_view,
                     votes: Vec::new(),
                     reports: list_members(responders).map(create_entry).collect(),
                     is_log_complete: state.processes[&validator].is_log_complete,
                 };
                 update_process(validator, &|process| {
-                    process.handle_survey(&survey, &self.schedule)
+                    process.handle_recovery_query(&query, &self.schedule)
                 })
             }
         }

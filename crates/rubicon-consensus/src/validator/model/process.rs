@@ -10,7 +10,7 @@ use crate::{
     validator::{
         guard::{Verdict, VoteFloors, VoteGuard},
         journal::compute_entered_view,
-        rejoin::{Survey, VotingStatus},
+        rejoin::{RecoveryQuery, VotingStatus},
     },
 };
 
@@ -115,8 +115,8 @@ impl Process {
         }
     }
 
-    pub fn handle_survey(&mut self, survey: &Survey, schedule: &Schedule) {
-        survey.update_guard(&mut self.guard, self.log.status, schedule);
+    pub fn handle_recovery_query(&mut self, query: &RecoveryQuery, schedule: &Schedule) {
+        query.update_guard(&mut self.guard, self.log.status, schedule);
     }
 
     /// What the driver does after each event.

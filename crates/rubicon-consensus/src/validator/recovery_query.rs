@@ -8,101 +8,105 @@ use rubicon_master::{QuorumCertificate, VoteSubject};
 use super::{
     Event, Validator,
     journal::{Recovery, compute_entered_view},
-    rejoin::Survey,
+    rejoin::RecoveryQuery,
 };
-use crate::message::{PeerRequest, SurveyResponse};
+use crate::message::{PeerRequest, RecoveryQueryResponse};
 
-/// The number of each peer's latest votes that a validator keeps for that peer's next survey.
+/// The number of each peer's latest votes that a validator keeps for that peer's next recovery query.
 pub(super) const MAX_REMEMBERED_VOTES: usize = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a conclusive survey waits for the remaining peers.
+/// How long a conclusive recovery query waits for the remaining peers.
 const GRACE_PERIOD: Duration = Duration::from_millis(150);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 
-struct Surveyor {
+struct QueryTask {
     validator: Arc<Validator>,
     /// The views that the log had entered and finalized at the start.
     view: u64,
     finalized_view: u64,
 }
 
-/// Starts surveying the peers, until the validator votes.
-pub(super) fn start_survey(validator: &Arc<Validator>, recovery: &Recovery) {
-    let surveyor = Surveyor {
+/// Starts querying the peers, until the validator votes.
+pub(super) fn start_recovery_query(validator: &Arc<Validator>, recovery: &Recovery) {
+    let task = QueryTask {
         validator: Arc::clone(validator),
         view: recovery.entered_view.max(1),
         finalized_view: (recovery.find_finalization()).map_or(0, |entry| entry.subject.view()),
     };
-    (validator.node().runtime).spawn("master_survey", surveyor.run());
+    (validator.node().runtime).spawn("master_recovery_query", task.run());
 }
 
-impl Surveyor {
+impl QueryTask {
     async fn run(self) {
         while !self.validator.is_voting() {
-            let (mut survey, candidates) = self.collect_responses().await;
+            let (mut query, candidates) = self.collect_responses().await;
             let certificates = self.select_certificates(candidates);
             let views = (certificates.iter()).map(|entry| compute_entered_view(&entry.subject));
-            survey.highest_view = views.fold(self.view, u64::max);
+            query.highest_view = views.fold(self.view, u64::max);
             // A view is durable before any vote in it, so this shows a rollback of the device.
-            if survey.is_log_complete
+            if query.is_log_complete
                 && !self.validator.is_voting()
-                && survey.votes.iter().any(|vote| vote.view() > self.view)
+                && query.votes.iter().any(|vote| vote.view() > self.view)
             {
                 tracing::warn!(self.view, "a peer holds a vote that the log lacks");
                 if self.validator.store.mark_incomplete().await.is_err() {
                     return;
                 }
-                survey.is_log_complete = !self.validator.store.is_incomplete();
+                query.is_log_complete = !self.validator.store.is_incomplete();
             }
-            (self.validator).send_event(Event::SurveyCompleted(survey, certificates));
+            (self.validator).send_event(Event::RecoveryQueryCompleted(query, certificates));
             self.validator.node().runtime.sleep(SURVEY_INTERVAL).await;
         }
     }
 
     /// Retries until the responders and this validator are a quorum. Also returns their unverified
     /// certificates.
-    async fn collect_responses(&self) -> (Survey, Vec<QuorumCertificate>) {
+    async fn collect_responses(&self) -> (RecoveryQuery, Vec<QuorumCertificate>) {
         let node = self.validator.node();
         let validator_count = node.validator_nodes.len();
         let mut requests: FuturesUnordered<_> = (0..validator_count as u16)
             .filter(|&peer| peer != self.validator.index)
             .map(|peer| self.request_response(peer, Duration::ZERO))
             .collect();
-        let mut survey = Survey {
+        let mut query = RecoveryQuery {
             highest_view: self.view,
             votes: Vec::new(),
             reports: BTreeMap::new(),
             is_log_complete: false,
         };
         let mut candidates = Vec::new();
-        while survey.reports.len() + 1 < node.verifier.quorum()
+        while query.reports.len() + 1 < node.verifier.quorum()
             && let Some((peer, response)) = requests.next().await
         {
             match response {
-                Some(response) => self.add_response(&mut survey, &mut candidates, peer, response),
+                Some(response) => self.add_response(&mut query, &mut candidates, peer, response),
                 None => requests.push(self.request_response(peer, RETRY_INTERVAL)),
             }
         }
-        survey.is_log_complete = !self.validator.store.is_incomplete();
-        let timeout = match survey.is_conclusive(validator_count) {
+        query.is_log_complete = !self.validator.store.is_incomplete();
+        let timeout = match query.is_conclusive(validator_count) {
             true => GRACE_PERIOD,
             false => REQUEST_TIMEOUT,
         };
         let collect_remaining = async {
             while let Some((peer, response)) = requests.next().await {
                 if let Some(response) = response {
-                    self.add_response(&mut survey, &mut candidates, peer, response);
+                    self.add_response(&mut query, &mut candidates, peer, response);
                 }
             }
         };
         node.runtime.timeout(timeout, collect_remaining).await;
-        (survey, candidates)
+        (query, candidates)
     }
 
-    async fn request_response(&self, peer: u16, delay: Duration) -> (u16, Option<SurveyResponse>) {
+    async fn request_response(
+        &self,
+        peer: u16,
+        delay: Duration,
+    ) -> (u16, Option<RecoveryQueryResponse>) {
         self.validator.node().runtime.sleep(delay).await;
-        let request = PeerRequest::Survey {
+        let request = PeerRequest::RecoveryQuery {
             view: self.view,
             finalized_view: self.finalized_view,
         };
@@ -112,19 +116,19 @@ impl Surveyor {
 
     fn add_response(
         &self,
-        survey: &mut Survey,
+        query: &mut RecoveryQuery,
         candidates: &mut Vec<QuorumCertificate>,
         peer: u16,
-        response: SurveyResponse,
+        response: RecoveryQueryResponse,
     ) {
         let (verifier, index) = (&self.validator.node().verifier, self.validator.index);
-        survey.reports.insert(peer, response.report);
+        query.reports.insert(peer, response.report);
         candidates.extend(response.certificates.into_iter().take(2));
         for vote in response.votes.iter().take(MAX_REMEMBERED_VOTES) {
-            if !survey.votes.contains(&vote.subject)
+            if !query.votes.contains(&vote.subject)
                 && verifier.verify_votes(&vote.subject, &[(index, vote.signature)])
             {
-                survey.votes.push(vote.subject);
+                query.votes.push(vote.subject);
             }
         }
     }

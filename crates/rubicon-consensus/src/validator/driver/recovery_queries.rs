@@ -1,4 +1,4 @@
-//! The driver's part in surveys: applying its own, and reporting for those of its peers.
+//! The driver's part in recovery queries: applying its own, and reporting for those of its peers.
 
 use rubicon_master::QuorumCertificate;
 
@@ -6,33 +6,37 @@ use super::Driver;
 use crate::{
     message::PeerReport,
     record::RecordKind,
-    validator::rejoin::{Survey, SurveyOutcome},
+    validator::rejoin::{RecoveryQuery, RecoveryQueryOutcome},
 };
 
 impl Driver {
-    pub(super) fn handle_survey(&mut self, survey: Survey, certificates: Vec<QuorumCertificate>) {
+    pub(super) fn handle_recovery_query(
+        &mut self,
+        query: RecoveryQuery,
+        certificates: Vec<QuorumCertificate>,
+    ) {
         if self.guard.is_voting() {
             return;
         }
-        for vote in &survey.votes {
+        for vote in &query.votes {
             self.journal.append(RecordKind::Vote, vote.view(), vote);
         }
         let schedule = &self.validator.node().schedule;
-        let outcome = survey.update_guard(&mut self.guard, self.initial_status, schedule);
+        let outcome = query.update_guard(&mut self.guard, self.initial_status, schedule);
         for certificate in certificates {
             self.engine.deliver_certificate(&certificate);
             self.handle_certificate(certificate);
         }
-        if outcome != SurveyOutcome::Inconclusive && self.sync_target_view.is_none() {
+        if outcome != RecoveryQueryOutcome::Inconclusive && self.sync_target_view.is_none() {
             self.sync_target_view = Some(self.guard.finalized_view());
             let is_voting = self.guard.is_voting();
-            tracing::info!(survey.highest_view, is_voting, "validators surveyed");
+            tracing::info!(query.highest_view, is_voting, "validators queried");
         }
         // After a stall, the nullify vote is already due.
-        if !survey.is_stalled(self.validator.node().validator_nodes.len()) {
+        if !query.is_stalled(self.validator.node().validator_nodes.len()) {
             self.pacemaker.restart_timeout(self.now_ms());
         }
-        self.validator.set_survey_outcome(outcome);
+        self.validator.set_query_outcome(outcome);
         self.retry_deferred_votes();
     }
 
