@@ -1,10 +1,11 @@
-//! Snapshots, slices and traces.
+//! Snapshots, plain and compact slices, and traces.
 
 #![no_main]
 
 use bytes::Bytes;
-use rubicon_ledger::{PaymentsState, Transfer};
-use rubicon_types::{BlockTrace, Slice};
+use rubicon_engine::Application;
+use rubicon_ledger::{PaymentsApplication, PaymentsState, Transfer};
+use rubicon_types::{BlockTrace, Hash, Slice};
 
 fn check_input(bytes: &[u8]) {
     if let Ok(state) = PaymentsState::from_snapshot(bytes) {
@@ -18,6 +19,11 @@ fn check_input(bytes: &[u8]) {
             assert!(slice.find_run(&message.destination).contains(&index));
             let _ = Transfer::decode(message.payload);
         }
+    }
+    let compact = Bytes::copy_from_slice(bytes);
+    if let Ok(expanded) = PaymentsApplication::expand_slice(&Hash::ZERO, &compact, 1 << 16) {
+        assert!(expanded.len() <= 1 << 16);
+        let _ = Slice::decode(expanded);
     }
     if let Ok(trace) = BlockTrace::decode(Bytes::copy_from_slice(bytes)) {
         let _ = trace.events().find(Result::is_err);

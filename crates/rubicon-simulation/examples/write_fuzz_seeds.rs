@@ -7,6 +7,7 @@ use rubicon_admission::PaymentQuery;
 use rubicon_client::evidence::{
     AccountEntry, AccountEvidence, Evidence, HeaderEvidence, SettlementEvidence,
 };
+use rubicon_engine::Application;
 use rubicon_ledger::PaymentsApplication;
 use rubicon_ledger::encode_payments;
 use rubicon_master::{ForkEvidence, ProvenBlock};
@@ -92,9 +93,16 @@ impl Corpus {
         self.write_seed("shard_data", &trace);
         for (_, slice) in block.diff.iter() {
             self.write_seed("shard_data", slice.as_bytes());
+            let compact = PaymentsApplication::compress_slice(block, slice).unwrap();
+            self.write_seed("shard_data", &compact);
         }
         let payments = encode_payments(&block.externals).to_vec();
         self.write_seed("payment", &payments);
+        let indexes = vec![Some(0); block.externals.len()];
+        self.write_seed(
+            "payment",
+            &PaymentsApplication::compress_batch(&block.externals, &indexes),
+        );
         self.write_seed(
             "commit_record",
             &[&encode(&payments)[..], &block.record].concat(),
