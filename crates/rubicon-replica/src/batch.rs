@@ -1,12 +1,16 @@
 //! Batches of externals: the unit in which they are streamed, verified and logged before the tick.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use rubicon_engine::{AccountDirectory, Application, Executor, ExternalOf, ShardState};
 use rubicon_shard::BatchSummary;
 use rubicon_types::{DecodeError, Hash};
+use tokio::sync::SetOnce;
 
 /// The maximum number of payments in a batch.
 pub const MAX_BATCH_PAYMENTS: usize = 2048;
@@ -20,9 +24,9 @@ pub(crate) struct Batch<A: Application> {
     /// The size of the concatenated externals.
     expanded_bytes: usize,
     pub externals: Vec<ExternalOf<A>>,
-    has_valid_signatures: OnceLock<bool>,
-    /// Held while the signatures are verified, so that no other thread repeats the work.
-    check_lock: Mutex<()>,
+    pub has_valid_signatures: SetOnce<bool>,
+    /// Set by the one thread that verifies the signatures.
+    is_check_started: AtomicBool,
 }
 
 impl<A: Application> BatchSummary for Batch<A> {
@@ -145,21 +149,9 @@ impl<A: Application> Batch<A> {
                 .map(|external| external.as_ref().len())
                 .sum(),
             externals,
-            has_valid_signatures: OnceLock::new(),
-            check_lock: Mutex::new(()),
+            has_valid_signatures: SetOnce::new(),
+            is_check_started: AtomicBool::new(false),
         })
-    }
-
-    /// Verifies the signatures once, however often it is called.
-    pub fn verify_signatures(&self) -> bool {
-        let _guard = self.check_lock.lock();
-        *self
-            .has_valid_signatures
-            .get_or_init(|| A::verify_signatures(self.externals.iter()))
-    }
-
-    pub fn get_verdict(&self) -> Option<bool> {
-        self.has_valid_signatures.get().copied()
     }
 }
 
@@ -167,16 +159,15 @@ impl<A: Application> Batch<A> {
 /// are checked as one, and separately only if that fails. Returns the number of their externals.
 pub(crate) fn verify_batches<A: Application>(batches: &[Arc<Batch<A>>]) -> u64 {
     let claimed: Vec<_> = (batches.iter())
-        .filter_map(|batch| Some((batch, batch.check_lock.try_lock()?)))
-        .filter(|(batch, _)| batch.get_verdict().is_none())
+        .filter(|batch| !batch.is_check_started.swap(true, Ordering::Relaxed))
         .collect();
-    let externals = claimed.iter().flat_map(|(batch, _)| &batch.externals);
+    let externals = claimed.iter().flat_map(|batch| &batch.externals);
     let are_all_valid = claimed.len() > 1 && A::verify_signatures(externals);
     let mut external_count = 0;
-    for (batch, _guard) in claimed {
+    for batch in claimed {
         external_count += batch.externals.len() as u64;
-        (batch.has_valid_signatures)
-            .get_or_init(|| are_all_valid || A::verify_signatures(batch.externals.iter()));
+        let is_valid = are_all_valid || A::verify_signatures(batch.externals.iter());
+        (batch.has_valid_signatures.set(is_valid)).expect("this thread claimed the batch");
     }
     external_count
 }
@@ -229,7 +220,10 @@ mod tests {
             let batches: Vec<_> = signers.iter().copied().map(create_batch).collect();
             verify_batches(&batches);
             for (batch, signer) in batches.iter().zip(signers) {
-                assert_eq!(batch.get_verdict(), Some(*signer == 0));
+                assert_eq!(
+                    batch.has_valid_signatures.get().copied(),
+                    Some(*signer == 0)
+                );
             }
         }
     }
@@ -237,9 +231,11 @@ mod tests {
     #[test]
     fn batch_that_another_thread_holds_gets_no_verdict() {
         let batches = [0, 1, 0].map(create_batch);
-        let _guard = batches[1].check_lock.lock();
+        batches[1].is_check_started.store(true, Ordering::Relaxed);
         verify_batches(&batches);
-        let verdicts = batches.each_ref().map(|batch| batch.get_verdict());
+        let verdicts = batches
+            .each_ref()
+            .map(|batch| batch.has_valid_signatures.get().copied());
         assert_eq!(verdicts, [Some(true), None, Some(true)]);
     }
 }

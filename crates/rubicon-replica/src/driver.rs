@@ -27,7 +27,7 @@ use crate::{
     process::Process,
     protocol::{BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe},
     recovery,
-    signatures::CheckQueue,
+    signatures::SignatureChecks,
     snapshot::{self, Snapshots},
 };
 
@@ -56,7 +56,7 @@ pub(crate) struct Driver<A: Application> {
     machine: ShardMachine<Batch<A>>,
     process: Arc<Process>,
     snapshots: Arc<Snapshots<A>>,
-    checks: Arc<CheckQueue<A>>,
+    checks: Arc<SignatureChecks<A>>,
     /// Present while this process owns the shard.
     pub mempool: watch::Sender<Option<Arc<SharedMempool<A>>>>,
     mailbox: mpsc::Receiver<Message>,
@@ -72,7 +72,7 @@ pub(crate) struct Driver<A: Application> {
 impl<A: Application> Driver<A> {
     pub fn new(
         snapshots: Arc<Snapshots<A>>,
-        checks: Arc<CheckQueue<A>>,
+        checks: Arc<SignatureChecks<A>>,
         vote_path: VotePath,
     ) -> (Self, mpsc::Sender<Message>) {
         let shard = snapshots.chain.blocks.clone();
@@ -105,10 +105,10 @@ impl<A: Application> Driver<A> {
         self.master_state.mark_changed();
         let mut status = MachineStatus::default();
         loop {
-            self.follow_term();
             while let Some(action) = self.machine.poll_action() {
                 self.start_action(action);
             }
+            self.follow_term();
             let previous = std::mem::replace(&mut status, self.machine.get_status());
             if previous.certified_tick_ms != status.certified_tick_ms
                 && let Some(mempool) = self.get_mempool()
@@ -296,9 +296,9 @@ impl<A: Application> Driver<A> {
             Action::StoreBatch(_) if process.store.pending_bytes() >= MAX_UNWRITTEN_BYTES => {}
             Action::StoreBatch(batch) => shard.archive.store_batch(&batch),
             Action::TakeExternals(space) => {
-                if let Some(mempool) = self.get_mempool() {
-                    self.handle_event(Event::ExternalsTaken(mempool.take_externals(space)))
-                }
+                self.follow_term();
+                let mempool = self.get_mempool().expect("only an owner takes externals");
+                self.handle_event(Event::ExternalsTaken(mempool.take_externals(space)))
             }
             Action::ReturnExternals {
                 batches,

@@ -102,7 +102,7 @@ impl<A: Application> SharedMempool<A> {
                 .iter()
                 .map(|(externals, _)| shard.codec.encode_batch(externals))
                 .collect(),
-            declared_work: size.declared_work,
+
             inbound_work_budget,
             binding_limit: limit.as_str(),
         }

@@ -17,7 +17,7 @@ use crate::{
     inbound::Inbound,
     process::Process,
     retention, router, server,
-    signatures::CheckQueue,
+    signatures::SignatureChecks,
     slices::SliceLoader,
     snapshot::Snapshots,
 };
@@ -76,7 +76,7 @@ impl<A: Application> Replicas<A> {
                 (VotePath::Collator(certifier), Some(events))
             }
         };
-        let checks = Arc::new(CheckQueue::new(process.capacity.clone()));
+        let checks = Arc::new(SignatureChecks::new(process.capacity.clone()));
         let start_replica = |id| {
             let snapshots = &snapshots[&id];
             let (driver, mailbox) =

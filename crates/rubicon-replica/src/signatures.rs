@@ -1,6 +1,6 @@
 //! A verifier's signature checks.
 //!
-//! Before the tick, batches of all shards share one queue. A job verifies several as one, because
+//! Batches of all shards share one queue per priority. A job verifies several as one, because
 //! the cost per signature falls with the size of a check (`journal/signature-batches.md`).
 
 use std::{
@@ -8,7 +8,6 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_engine::Application;
 use rubicon_runtime::Priority;
@@ -23,8 +22,47 @@ use crate::{
 const JOB_EXTERNALS: usize = 1024;
 
 /// A verifier process's unfinished checks. The shards' limits on accepted batches bound them.
-pub(crate) struct CheckQueue<A: Application> {
+pub(crate) struct SignatureChecks<A: Application> {
+    before_tick: Arc<CheckQueue<A>>,
+    after_tick: Arc<CheckQueue<A>>,
+}
+
+impl<A: Application> SignatureChecks<A> {
+    pub fn new(capacity: Arc<Capacity>) -> Self {
+        Self {
+            before_tick: Arc::new(CheckQueue::new(capacity.clone(), Priority::Background)),
+            after_tick: Arc::new(CheckQueue::new(capacity, Priority::Critical)),
+        }
+    }
+
+    /// Verifies `batch` in the background.
+    pub fn precheck_batch(&self, batch: &Arc<Batch<A>>) {
+        self.before_tick.push_batch(batch);
+    }
+
+    /// Whether all of `batches` are valid. Those without a verdict are verified at once.
+    pub fn check_batches(
+        &self,
+        batches: Vec<Arc<Batch<A>>>,
+    ) -> impl Future<Output = bool> + use<A> {
+        let unchecked = batches
+            .iter()
+            .filter(|batch| !batch.has_valid_signatures.initialized());
+        unchecked.for_each(|batch| self.after_tick.push_batch(batch));
+        async move {
+            for batch in &batches {
+                if !*batch.has_valid_signatures.wait().await {
+                    return false;
+                }
+            }
+            true
+        }
+    }
+}
+
+struct CheckQueue<A: Application> {
     capacity: Arc<Capacity>,
+    priority: Priority,
     state: Mutex<QueueState<A>>,
 }
 
@@ -63,7 +101,7 @@ impl<A: Application> QueueState<A> {
 }
 
 impl<A: Application> CheckQueue<A> {
-    pub fn new(capacity: Arc<Capacity>) -> Self {
+    fn new(capacity: Arc<Capacity>, priority: Priority) -> Self {
         let state = QueueState {
             waiting: VecDeque::new(),
             job_count: 0,
@@ -71,33 +109,16 @@ impl<A: Application> CheckQueue<A> {
         };
         Self {
             capacity,
+            priority,
             state: Mutex::new(state),
         }
     }
 
-    /// Verifies `batch` in the background.
-    pub fn precheck_batch(self: &Arc<Self>, batch: &Arc<Batch<A>>) {
+    fn push_batch(self: &Arc<Self>, batch: &Arc<Batch<A>>) {
         self.update_queue(|state| {
             state.unassigned_count += batch.externals.len();
             state.waiting.push_back(Arc::downgrade(batch));
         });
-    }
-
-    /// Whether all of `batches` are valid. Those without a verdict are verified at once, in parallel.
-    pub fn check_batches(
-        &self,
-        batches: Vec<Arc<Batch<A>>>,
-    ) -> impl Future<Output = bool> + use<A> {
-        let unchecked = batches
-            .into_iter()
-            .filter(|batch| batch.get_verdict() != Some(true));
-        let checks = join_all(unchecked.map(|batch| {
-            self.capacity.compute(Priority::Critical, move || {
-                let work = verify_batches(std::slice::from_ref(&batch)) * SIGNATURE_WORK;
-                (batch.verify_signatures(), work)
-            })
-        }));
-        async { !checks.await.contains(&false) }
     }
 
     /// Applies `update`, and submits a job if one is needed then.
@@ -109,7 +130,7 @@ impl<A: Application> CheckQueue<A> {
             let queue = self.clone();
             drop(
                 self.capacity
-                    .compute(Priority::Background, move || ((), queue.run_job())),
+                    .compute(self.priority, move || ((), queue.run_job())),
             );
         }
     }

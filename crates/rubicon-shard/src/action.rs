@@ -117,17 +117,13 @@ pub enum BuildStep<B> {
     Queue(QueueAnnouncement, InboundQueue),
 }
 
-/// What an owner's block can still take under the protocol's limits.
+/// The block for which an owner takes externals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockSpace {
     /// The block's tick. Externals that were admitted later must wait for the next block.
     pub chain_time_ms: u64,
     /// Whether the block is sealed after this flush.
     pub is_last_flush: bool,
-    /// The remainder of `max_external_work`.
-    pub declared_work: u64,
-    /// The remainder of `max_external_bytes`.
-    pub byte_count: u64,
     /// The remainder of `MAX_BLOCK_BATCHES`.
     pub batch_count: usize,
 }

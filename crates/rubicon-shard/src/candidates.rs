@@ -1,11 +1,10 @@
 //! Which proposals a replica accepts, and how it collects their batches.
 //!
-//! A replica holds one draft and up to [`MAX_UNFINALIZED_BLOCKS`] sealed proposals. Ids only rise,
-//! and each proposal takes at most one block's batches, which bounds what an owner can make it
-//! store and verify per tick.
+//! Each id gets at most one draft and one sealed proposal, and each of those takes at most one
+//! block's batches. That bounds what an owner can make a replica store and verify per tick.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -22,6 +21,9 @@ use crate::{
 const BATCH_ARRIVAL_TIMEOUT_MS: u64 = 50;
 /// A proposal that is still waiting for data after this long has been abandoned by its owner.
 const PROPOSAL_TIMEOUT_MS: u64 = 10_000;
+
+/// Exceeds the number of ticks that are near enough to the local clock to be accepted.
+const MAX_DRAFT_IDS: usize = 16;
 
 /// An accepted proposal and this replica's progress with it.
 pub(crate) struct Candidate<B> {
@@ -146,9 +148,11 @@ impl<B: BatchSummary> Candidate<B> {
 
 /// The accepted proposals whose heights are not final.
 pub(crate) struct Candidates<B> {
-    /// Ascending by height and id. Only the last one can be a draft.
+    /// Ascending by height and id. Drafts come last.
     entries: VecDeque<Candidate<B>>,
     last_sealed: Option<Proposal>,
+    /// The latest ids that have had a draft. One that was replaced does not start again.
+    draft_ids: BTreeSet<ProposalId>,
 }
 
 impl<B: BatchSummary> Candidates<B> {
@@ -156,6 +160,7 @@ impl<B: BatchSummary> Candidates<B> {
         Self {
             entries: VecDeque::new(),
             last_sealed: None,
+            draft_ids: BTreeSet::new(),
         }
     }
 
@@ -188,7 +193,20 @@ impl<B: BatchSummary> Candidates<B> {
         if let Err(refusal) = proposal.validate(context.now.chain_ms) {
             return proposal.log_refusal(&refusal);
         }
-        let now_ms = context.now.monotonic_ms;
+        if proposal.is_sealed {
+            self.last_sealed = Some(proposal.clone());
+        } else if !self.draft_ids.insert(proposal.id()) && self.find_by_id(proposal.id()).is_none()
+        {
+            return;
+        }
+        if self.draft_ids.len() > MAX_DRAFT_IDS {
+            self.draft_ids.pop_first();
+        }
+        self.merge_proposal(owner, proposal, context.now.monotonic_ms);
+    }
+
+    /// Updates the draft of the accepted `proposal`, or replaces it.
+    fn merge_proposal(&mut self, owner: NodeId, proposal: Proposal, now_ms: u64) {
         let draft_index = (self.entries.iter())
             .position(|entry| !entry.proposal.is_sealed && entry.proposal.id() >= proposal.id());
         // The next tick's drafts can overtake this proposal.
@@ -204,9 +222,6 @@ impl<B: BatchSummary> Candidates<B> {
                 draft
             }
             draft => {
-                if proposal.is_sealed {
-                    self.last_sealed = Some(proposal.clone());
-                }
                 // A draft that has missed its tick keeps its batches.
                 let is_moved = |entry: &mut Candidate<B>| {
                     !entry.proposal.is_sealed && entry.proposal.height == proposal.height

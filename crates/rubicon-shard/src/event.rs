@@ -68,10 +68,8 @@ pub trait BatchSummary {
 /// What the mempool and the window give to an owner's block at one time.
 #[derive(Debug)]
 pub struct Flush<B> {
-    /// The next externals, whose signatures the owner has verified.
+    /// The next externals, within the block limits. The owner has verified their signatures.
     pub batches: Vec<Arc<B>>,
-    /// What they count against `max_external_work`.
-    pub declared_work: u64,
     /// The work that the block's inbound messages may take.
     pub inbound_work_budget: u64,
     /// The name of the limit that kept further externals out, for the log.

@@ -5,13 +5,14 @@ use std::{collections::BTreeSet, sync::Arc};
 use rubicon_master::OwnerEvent;
 use rubicon_types::{Hash, Header};
 
-use super::{LOST_RACE_REASON, draft::Draft};
+use super::draft::Draft;
 use crate::{
     action::Action,
     context::{Context, record_block_phase},
     proposal::Proposal,
 };
 
+pub(super) const LOST_RACE_REASON: &str = "lost_race";
 /// Without a quorum, the proposal goes again, directly, to those who have not voted.
 const RESEND_INTERVAL_MS: u64 = 250;
 /// Allows for the acknowledgements, which verifiers send 400 ms after the tick.

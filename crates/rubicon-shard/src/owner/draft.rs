@@ -20,7 +20,6 @@ pub(super) struct Draft<B> {
     pub batches: Vec<Arc<B>>,
     /// The limit that ended the last flush.
     pub binding_limit: &'static str,
-    declared_work: u64,
     parent_master_ref: u64,
     flushed_at_ms: u64,
     pub has_ready_externals: bool,
@@ -41,7 +40,6 @@ impl<B: BatchSummary> Draft<B> {
             },
             batches: Vec::new(),
             binding_limit: "",
-            declared_work: 0,
             parent_master_ref: parent.master_ref,
             flushed_at_ms: 0,
             has_ready_externals: false,
@@ -68,13 +66,9 @@ impl<B: BatchSummary> Draft<B> {
         };
         if is_due {
             self.proposal.is_sealed = is_last_flush;
-            let limits = &context.config.limits;
-            let byte_count = self.batches.iter().map(|batch| batch.byte_count()).sum();
             context.push_action(Action::TakeExternals(BlockSpace {
                 chain_time_ms,
                 is_last_flush,
-                declared_work: limits.max_external_work.saturating_sub(self.declared_work),
-                byte_count: limits.max_external_bytes.saturating_sub(byte_count),
                 batch_count: MAX_BLOCK_BATCHES - self.batches.len(),
             }));
         }
@@ -93,7 +87,6 @@ impl<B: BatchSummary> Draft<B> {
     pub fn handle_flush(&mut self, context: &mut Context<B>, flush: &Flush<B>) {
         (self.flushed_at_ms, self.has_ready_externals) = (context.now.chain_ms, false);
         self.binding_limit = flush.binding_limit;
-        self.declared_work += flush.declared_work;
         self.batches.extend(flush.batches.iter().cloned());
         let queue = self.choose_queue(context, flush.inbound_work_budget);
         let (last_batch, other_batches) = flush.batches.split_last().unzip();

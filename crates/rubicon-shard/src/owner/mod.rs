@@ -14,7 +14,7 @@ use rubicon_master::OwnerEvent;
 use rubicon_types::{Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
 use self::{
-    attempt::{Attempt, count_attempt},
+    attempt::{Attempt, LOST_RACE_REASON, count_attempt},
     draft::Draft,
 };
 use crate::{
@@ -27,7 +27,6 @@ use crate::{
 /// An attempt is given up at the last tick at which verifiers would still accept its proposal.
 const CERTIFICATE_TIMEOUT_MS: u64 = MAX_CLOCK_DIFFERENCE_MS / TICK_MS * TICK_MS;
 const TIMEOUT_REASON: &str = "no_certificate";
-const LOST_RACE_REASON: &str = "lost_race";
 
 pub(crate) struct Owner<B> {
     pub term: u64,

@@ -158,3 +158,18 @@ fn later_proposal_at_the_same_height_undoes_the_block() {
         "Build(start@0 queue finish), CheckSignatures"
     );
 }
+
+#[test]
+fn replaced_draft_does_not_start_again() {
+    let mut replica = Replica::start(VERIFIER);
+    replica.receive_proposal(create_draft(&[1], None));
+    for (height, batches) in [(2, &[2][..]), (3, &[2, 3])] {
+        replica.receive_proposal(Proposal {
+            height,
+            chain_time_ms: START_MS + 2 * TICK_MS,
+            ..create_draft(batches, None)
+        });
+    }
+    replica.receive_proposal(create_draft(&[1], None));
+    assert_eq!(replica.receive_batch(1), "");
+}

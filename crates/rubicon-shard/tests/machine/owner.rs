@@ -13,7 +13,6 @@ fn supply_batches(replica: &mut Replica, names: &[u8]) -> String {
             .iter()
             .map(|name| Arc::new(TestBatch(*name)))
             .collect(),
-        declared_work: 0,
         inbound_work_budget: u64::MAX,
         binding_limit: "none",
     }))
