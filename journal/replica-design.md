@@ -81,6 +81,23 @@ one: with a blocking lock, a 100 ms build would have stopped the thread that als
 Cost of this choice, found by the simulator: several waiters on one `watch` channel wake in a random order, which broke
 the replay of seeds until the simulator ordered them itself.
 
+### Reversed: one state machine
+
+The tasks grew into a 22-field struct with an import cycle through 26 files, and no protocol decision had a unit test.
+Building before the tick would have added several waits to each task. The explicit states turned out to be few: a
+candidate's stage, the executed prefix, and the one job that may change the state.
+
+| Choice | Reason |
+|---|---|
+| The machine is generic only over an opaque batch; blocks stay in the driver | Its tests need no application |
+| `handle_event` only records, and `poll_action` decides | A proposal and its batch cause one build job |
+| Every wait registers its deadline again on each pass | No timer needs cancelling |
+| The owner pulls from the mempool | The flush at the tick cannot race with a channel |
+| Finalizing a built block runs on the driver's task | It executes nothing, and this saves two thread switches per block |
+
+The seeded replay broke once more: many reads of final blocks in one task waited on one `watch` channel, and the
+simulator orders only tasks. They now wait on a `Notify`.
+
 ## Giving up on a certificate
 
 Abandoning an uncertified block at the next tick would livelock whenever a build takes over 600 ms. The owner waits

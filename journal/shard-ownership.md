@@ -45,3 +45,36 @@ claimed it, and a claim is due after 1.35 s at any back-off level. Scaling that 
 chain's transition, and so the replay of stored blocks. Instead a standby attests only while the shard's last
 final block is within a tick of the master chain's time. That covers hand-backs too. A Byzantine standby can
 still claim a slow shard early, which costs time only.
+
+## One deadline, and failover in one tick
+
+Protocol version 2 allowed a new transition. A claim no longer has a timer: it stops stale blocks from renewing the
+one deadline. The transition itself now ignores statements while the shard's last block is two ticks old, so a Byzantine
+standby cannot bypass the back-off. Epoch 0 keeps its rules, and the state's bytes are the same.
+
+When two collators lost power, the worst second's p99 was 2.7 s: the owner missed two ticks. A target of 2.1 s allows one.
+The standby must then own the shard about 400 ms after the missed tick, so that clients can resend before the next.
+
+| Option | Verdict (only the last was built) |
+|---|---|
+| A timeout of 750 ms for everyone | Any block that is 150 ms slower than its parent would move the shard |
+| The network's unreachability | A power loss shows after 1.7 s |
+| The standby misses the sealed proposal | An owner that waits for its parent's votes sends none either, so overload would look like death |
+| Heartbeats from the owner | They give no round trip, and one lost packet at 180 ms makes a gap of about 380 ms |
+| Validators attest to silence | A quorum is harder to forge, but needs a new vote and block format |
+| **The standby probes, and its statement brings the deadline forward by a tick** | Needs both silence and a late block. The deadline follows the shard's own last finality, so it adapts to a wide area |
+
+The standby counts the intervals between its own probes and not elapsed time, so its own pause is no evidence. It
+probes only from 75 ms before a tick until that block is final.
+
+Measured on one 32-core machine with 8 shards and 4,000 payments/s, pausing two owners in turn for 3 s, in three alternated runs:
+
+| | Before (cb0c31f) | After (121ab9e) |
+|---|---|---|
+| Worst second's p99 | 2,339-2,341 ms | 1,742-1,745 ms |
+| From the pause to a final block with a new payment | 1,216-1,462 ms | 625-865 ms |
+
+`peak.toml` on the same machine, with tick to final of up to 1.6 s, had no failover in three runs. In the simulation,
+50 ticks at a 180 ms round trip with 1% loss have none either.
+
+The cost: a Byzantine standby now needs a block that is 150 ms late to take a shard, where it needed 750 ms.
