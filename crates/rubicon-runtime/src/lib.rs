@@ -37,8 +37,6 @@ pub enum Priority {
     Critical,
     /// Work with slack. Runs on separate threads at a lower operating system priority.
     Background,
-    /// Work that is done later if it is not done now. It gets little but otherwise idle cores.
-    Idle,
 }
 
 /// A handle to the executor of one process. Cloning is cheap.

@@ -15,7 +15,6 @@ use crate::{Priority, Runtime};
 /// consensus checks keep the process's own value, so that messages never wait for builds.
 const CRITICAL_NICE_INCREMENT: i32 = 5;
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
-const IDLE_NICE_INCREMENT: i32 = 19;
 /// A full block can need far more than its process's share of the cores, so it may use this many.
 const MIN_BUILD_THREAD_COUNT: usize = 8;
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
@@ -69,7 +68,6 @@ pub(crate) struct TokioBackend {
     consensus_pool: Arc<Pool>,
     critical_pool: Arc<Pool>,
     background_pool: Arc<Pool>,
-    idle_pool: Arc<Pool>,
     pub(crate) blocking_pool: Arc<Pool>,
     pub(crate) compute_thread_count: usize,
     pub(crate) build_thread_count: usize,
@@ -89,7 +87,6 @@ impl TokioBackend {
                 compute_thread_count,
                 BACKGROUND_NICE_INCREMENT,
             ),
-            idle_pool: Pool::new("idle", build_thread_count, IDLE_NICE_INCREMENT),
             blocking_pool: Pool::new("blocking", MAX_BLOCKING_THREAD_COUNT, 0),
             compute_thread_count,
             build_thread_count,
@@ -110,7 +107,6 @@ impl TokioBackend {
             Priority::Consensus => &self.consensus_pool,
             Priority::Critical => &self.critical_pool,
             Priority::Background => &self.background_pool,
-            Priority::Idle => &self.idle_pool,
         }
     }
 }

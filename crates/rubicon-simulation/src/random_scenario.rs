@@ -117,7 +117,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
             .collect(),
         disk_budgets_bytes: budgets.choose(&mut rng).cloned().unwrap_or_default(),
     };
-    // Enough for replicas to speculate. The tiny limits are sized for plain messages.
+    // The tiny limits are sized for plain messages.
     if parameters.limits == Limits::default() && rng.random_bool(0.7) {
         parameters.execution_rounds = 25;
     }
