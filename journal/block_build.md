@@ -3,7 +3,7 @@
 The roofline is about 1 µs per payment, debit and credit together, on one thread. Every replica pays it
 between the tick and its vote, so it is on the p99.
 
-The figures come from `cargo run --release -p rubicon-payments --example build_benchmark -- blocks threads`,
+The figures come from `cargo run --release -p rubicon-ledger --example build_benchmark -- blocks threads`,
 which evicts the caches before each block and reports medians. The machine was shared, and the same
 binary varied by up to 2 times between runs; ranges show that.
 
@@ -85,3 +85,40 @@ messages that externals emit. On 12 idle cores:
 
 The rows above 1.00 never touch the pool, so 3% is the noise. With every core busy a helper can be preempted
 while it holds a task: 100 x 255 then took 2.0 times as long on 2 threads.
+
+## Cache misses and copies (8f306db)
+
+`build_benchmark -- pieces` keeps 4 million accounts and visits their shards in turn, as a validator does.
+
+The roofline, estimated for one payment among 78,000 accounts: about 16 BLAKE3 compressions at 12 ns (9 of them in the
+state tree), 20 scattered cache lines at 5 ns with prefetching, and 1.5 KB of sequential cold memory at 10 GB/s. That
+is about 0.45 µs.
+
+The profile was flat, so there were many small changes. They were not timed one by one, because the machine varied by
+more than any of them gains. These are their shares of the samples, of a total that also fell:
+
+| Change | Functions | Before | After |
+|---|---|---|---|
+| Accounts and sibling groups aligned to cache lines; leaves encoded in place; parents hashed straight from their children | Tree update and `memmove` | 16.9% | 10.1% |
+| Prefetching and unchecked framing for messages; no read-back of a message just written | Building the diff | 8.9% | 6.5% |
+| The same for inbound messages; one byte rules out most unsafe addresses | Running slots, reading messages | 10.8% | 7.7% |
+| Addresses hashed as two integers | `foldhash`, out of line | 1.1% | 0 |
+| The chunks of all slices hashed together | BLAKE3 | 15.8% | 22.6% |
+
+I expected the slices to gain most, and the profile cannot show that they gained anything: their last chunks still go one at a time. My first
+guess for the unsafe-address check, a stalled store, was wrong too. It cost 2.5% until the one-byte test.
+
+µs per payment in pieces, from three alternating runs while every core was busy. The newer binary also hashes only the
+signatures for `externals_hash`, and writes shorter records.
+
+| Block | Before (bc53ad5) | After (ae74ebd) |
+|---|---|---|
+| 2,400 + 2,400 of 78,000 accounts, uniform | 1.71, 1.55, 1.43 | 1.06, 0.86, 1.24 |
+| The same, Zipf | 1.55, 1.13, 1.53 | 0.83, 0.86, 1.12 |
+| 20,000 + 20,000 of 780,000, Zipf | 1.42, 1.57, 1.57 | 0.83, 0.72, 1.16 |
+
+In one call after evicting every cache (`blocks`), against the engine without pieces (a39f86b), the Zipf block went from 1.54, 1.60 and
+1.10 to 0.98, 1.17 and 1.05. In that third round, the other shapes were 4-38% slower than before; in the first two, 2-42% faster.
+
+What remains is hashing (23%), waiting for accounts and nodes (15%), and a dozen passes of 2-4% each. Not tried: executing accounts in
+place instead of on copies, and encoding the record's changes per piece. Each might save 3-5%.

@@ -45,9 +45,9 @@ waits for the finish. Expected node hashes, computed for 4,800 uniform changes o
 | Levels hashed in each piece | Nodes per block | Of these, at the finish |
 |---|---|---|
 | None | 11,200 | 11,200 |
-| **Two** | 12,000 | 2,900 |
-| Three | 13,500 | 800 |
-| All | 15,700 | 0 |
+| **Two** | 12,100 | 2,900 |
+| Three | 13,600 | 800 |
+| All | 15,900 | 0 |
 
 ## The budget
 
@@ -62,3 +62,17 @@ payments the copy is 24 bytes. An application with large accounts pays for it pe
 
 Messages sent during execution are stored in the record, so they may depend on the account. Payments still derive their
 credits from the payment and its outcome, so the record does not hold them.
+
+## Result
+
+`MIMALLOC_PURGE_DELAY=-1 cargo run --release -p rubicon-ledger --example build_benchmark -- pieces` adds four batches and
+the queue. The last batch, with 80 ms of payments, and the finish count as after the tick. Three runs on a busy machine, with Zipf traffic:
+
+| Block | Build | After the tick, ms | In all, µs per payment |
+|---|---|---|---|
+| 2,400 + 2,400 of 78,000 accounts | One call | 1.82, 1.73, 2.51 | 0.77, 0.74, 1.07 |
+| | Pieces | 0.80, 0.77, 0.99 | 0.83, 0.86, 1.12 |
+| 20,000 + 20,000 of 780,000 | One call | 15.3, 14.4, 23.6 | 0.78, 0.73, 1.20 |
+| | Pieces | 5.3, 4.9, 7.3 | 0.83, 0.72, 1.16 |
+
+A third to 45% of a plain block is still late. A slice is sorted by destination, so it cannot be hashed before its last message is known.
