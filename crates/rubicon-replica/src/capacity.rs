@@ -40,9 +40,8 @@ pub(crate) struct Capacity {
 struct Allocation {
     allocator: Allocator,
     grant: Grant,
-    /// The last grant that was sent during the current overload.
-    sent_grant: Option<Grant>,
-    /// The last grant that was sent for any reason, with the monotonic time.
+    is_overloaded: bool,
+    /// The last grant that was sent, with the monotonic time.
     last_message: Option<(Grant, u64)>,
     /// Whether the process has voted since the last refresh.
     has_voted: bool,
@@ -75,7 +74,7 @@ impl Capacity {
             allocation: Mutex::new(Allocation {
                 allocator: Allocator::default(),
                 grant: Grant::MAX,
-                sent_grant: None,
+                is_overloaded: false,
                 last_message: None,
                 has_voted: false,
             }),
@@ -182,10 +181,7 @@ impl Capacity {
     fn update_grant(&self, update_demand: impl FnOnce(&mut Allocator)) -> u64 {
         let (now_ms, mut allocation) = (self.runtime.now_ms(), self.allocation.lock());
         let Allocation {
-            allocator,
-            grant,
-            sent_grant,
-            ..
+            allocator, grant, ..
         } = &mut *allocation;
         update_demand(allocator);
         let capacity = {
@@ -195,13 +191,12 @@ impl Capacity {
             meter.get_capacity()
         };
         *grant = allocator.compute_grant(now_ms, capacity);
-        let limiting_grant = allocator.is_overloaded(now_ms).then_some(*grant);
-        let is_due = match (*sent_grant, limiting_grant) {
-            (Some(sent), Some(new)) => !new.is_close_to(sent),
-            (sent, new) => sent != new,
-        };
-        if is_due {
-            *sent_grant = limiting_grant;
+        let (is_overloaded, grant) = (allocator.is_overloaded(now_ms), *grant);
+        let has_changed =
+            (allocation.last_message).is_none_or(|(sent, _)| !grant.is_close_to(sent));
+        if std::mem::replace(&mut allocation.is_overloaded, is_overloaded) != is_overloaded
+            || (is_overloaded && has_changed)
+        {
             metrics::counter!("rubicon_work_limits_total").increment(1);
             self.send_grant(&mut allocation);
         }

@@ -228,7 +228,7 @@ impl Window {
         // One late block is not a trend, and neither are the blocks that catch up after it.
         let is_falling_behind =
             latency_ms >= self.last_latency_ms && self.last_latency_ms > TICK_MS;
-        if is_falling_behind || block.work >= self.decayed_work {
+        if is_falling_behind || block.work >= self.decayed_work.max(self.min_work) {
             // The work that was certified per tick, corrected by half of the distance to a latency of one tick.
             let interval_ms = now_ms
                 .saturating_sub(self.last_certified_at_ms)
@@ -331,6 +331,15 @@ mod tests {
             owner.run_block(100_000, latency_ms);
             assert_eq!(owner.0.get_limit().total_work, GRANTED_WORK);
         }
+    }
+
+    #[test]
+    fn late_empty_blocks_leave_no_decay_behind() {
+        let mut owner = Owner::new(1);
+        for latency_ms in [700, 800, 50] {
+            owner.run_block(0, latency_ms);
+        }
+        assert_eq!(owner.0.get_limit().total_work, GRANTED_WORK);
     }
 
     #[test]
