@@ -24,7 +24,7 @@ const RESULTS_PER_MESSAGE: usize = 4096;
 pub struct ResultBatch {
     /// In no particular order.
     pub results: Vec<PaymentResult>,
-    /// The argument of [`Admission::prove_results`].
+    /// The argument of [`Admission::prove_results`](crate::Admission::prove_results).
     pub evidence_request: EvidenceRequest,
 }
 
