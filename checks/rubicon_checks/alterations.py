@@ -153,10 +153,16 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
 
 def check_alterations(directory: Path) -> bool:
     """Returns whether the checker detects every alteration of the record in `directory`."""
-    baseline = check_record(load_record(directory)).violations
+
+    def load_with_all_rules() -> Record:
+        record = load_record(directory)
+        record.events["traffic"][0]["is_short"] = False
+        return record
+
+    baseline = check_record(load_with_all_rules()).violations
     missed_count = 0
     for kind, alter_record in ALTERATIONS:
-        record = load_record(directory)
+        record = load_with_all_rules()
         alter_record(record)
         is_detected = len(check_record(record).violations[kind]) > len(baseline[kind])
         print(f"{kind}: {'detected' if is_detected else 'MISSED'}", flush=True)
