@@ -245,3 +245,49 @@ a credit if its source block fell into a gap later, and no page said so. It now 
 The same runs showed true entries inside gaps, which the API had ruled out. It now permits them, and the checker follows: they must be true,
 unique and in order. With that change, the old record of 9405 still fails on the four incomplete answers. After the fix, the new
 seeds 9407 and 9408 had gaps and no violation.
+
+## Protocol version 2, disasters and the new replica
+
+Someone who had written none of the product brought the check up to date from the documents, the `.proto` file and the binary.
+
+| Promise | How it is now checked |
+|---|---|
+| P8 | `bounced_transfers` equals the replay's in every result and receipt. Leaves, failure fees, `bounces_root`, the bounce bound and `addresses_root` are recomputed. Lying servers are left to the simulation |
+| P9 | A restored quorum must wait and report no fork, and a recovery must keep every answer. The halt at a real fork is not checked |
+| P5, api.md | No accepted payment is overtaken on its stream. Faults and bursts are no longer exempt |
+| indexer.md, archive.md | No gap is permitted any more, nor an exit of a damaged indexer. Running balances equal the replay's. Expired and superseded results are kept too |
+| clocks.md | Clock steps are not counted as faults, so the limits on gaps apply during them |
+| migration.md | One record spans release 0.3.0, the upgrade and a recovery. Each block is replayed under its own version |
+| operations.md | A full disk, on separate machines |
+
+Gaps are outside fault rounds. All runs had two gateways and one recovery, and all but 9504 had committees of 4.
+
+| Commit | Seed | Machines | Faults | Recorded payments | Longest block, settlement gap | Result |
+|---|---|---|---|---|---|---|
+| a589809 | 9501 | 1 | 39 | 16,019 | 1,020, 1,572 ms | Finding 2; mistake 1 |
+| a589809 | 9511 | 11 | 6 rounds | 28,077 | 1,365, 1,630 ms | Clean |
+| 0.3.0, then a589809 | 9512 | 11 | 4 rounds | 19,948 | 1,525, 2,284 ms | No violation; finding 3 |
+| 186c6ee, the new replica | 9502 | 1 | 44 | 14,545 | 1,166, 1,330 ms | Clean |
+| 95ca3cd | 9503 | 1 | 75 | 23,370 | 649, 1,208 ms | Mistake 2 |
+| 95ca3cd | 9504 | 1 | 57 | 16,450 | 775, 1,184 ms | Clean |
+
+**Findings.**
+
+1. **A recovery took chain time from the wall clocks.** In the first `short` run all clocks were 30 minutes ahead during the recovery, and chain
+   time stayed that far ahead. `docs/clocks.md` had stated this only for reboots, but `recover apply` also discards the stored clock. A wiped
+   quorum has none, so the product is unchanged: the runbook now says to correct the clocks first. **The test was changed** to follow that step,
+   with a reviewer's agreement.
+2. **An indexer exited if it started during an archive outage.** Fixed in ff44888.
+3. **One payment that 0.3.0 had reported as `superseded` was later `pruned`.** It allowed gaps, and a version 1 leaf cannot prove that a number was
+   skipped. That cause comes from reading the indexer; the record was not kept. The check had required only executed payments to keep their results.
+   It now requires that of all, except for such skips.
+
+**The checker's mistakes.**
+
+1. It joined a statement's first page with a second from an indexer that had just lost its disk, and took that page's height of 0. It now waits,
+   and continues from the same cursor.
+2. 470 results seemed to precede their certificates, by up to 25 ms. Wall clocks had been 3 s ahead, and chain clocks approach such a clock by 1 ms
+   per second. The comparison now allows exactly that drift. The rule on `settled_master_height`, which needs no clock, is unchanged.
+3. In a rehearsal of 9512, it expected `bounced` for payments that 0.3.0 had debited.
+
+It detects all 48 alterations. Resends of old settled payments, which need the indexer's evidence, ran at about 190 per second with the indexer on 2 cores.

@@ -65,7 +65,7 @@ def read_stale_account(record: Record) -> None:
 
 def stall_shard(record: Record) -> None:
     for block in record.blocks[0]:
-        block["certified_at_ms"] = 0
+        block["certified_at_ms"] = 1
 
 
 def forget_result(record: Record) -> None:

@@ -1,5 +1,6 @@
 """Checks what clients were told against the replayed chain."""
 
+import math
 from collections import defaultdict
 
 from .hashes import is_version_1
@@ -7,6 +8,7 @@ from .ledger import Entry, Ledger
 from .payments import Json, get_invalid_reason, get_shard
 from .record import DEBITED_STATUSES, FINAL_STATUSES, Record, Report
 from .statements import check_statement, list_entries
+from .timing import compute_max_slew_ms
 
 GRPC_REQUESTS = ("stream", "grpc_status")
 HTTP_CODES = {"settled": 200, **dict.fromkeys(["bounced", "failed", "expired", "superseded"], 422)}
@@ -130,7 +132,9 @@ class AnswerChecker:
             is_covered = answer.get("settled_master_height", last_height) >= last_height
             self.require(is_covered, "settled_early", payment_id, answer, "credited", last_height)
         certified_at_ms = max(entry.block["certified_at_ms"] for entry in reported)
-        is_after = at_ms + self.clock_skew_ms >= certified_at_ms
+        slew_ms = math.ceil(compute_max_slew_ms(self.events["clock_step"], at_ms))
+        self.report.track_maximum("max_certificate_lead_ms", certified_at_ms - at_ms)
+        is_after = at_ms + self.clock_skew_ms + slew_ms >= certified_at_ms
         self.require(is_after, "settled_early", payment_id, answer, at_ms, "<", certified_at_ms)
         return list({entry.account: entry for entry in reported}.values())
 
@@ -209,6 +213,12 @@ class AnswerChecker:
         total = self.ledger.supply - opening + sum(balances.values()) + fees
         self.require(total == self.ledger.supply, "conservation", total, "!=", self.ledger.supply)
 
+    def is_skipped_in_version_1(self, payment_id: str) -> bool:
+        """A version 1 leaf names no sequence range, so it cannot prove a skip."""
+        payment = self.ledger.payments[payment_id]["payment"]
+        ranges = self.ledger.version_1_skips[payment["from"]]
+        return any(payment["sequence"] in skipped for skipped in ranges)
+
     def check_history_is_kept(self) -> None:
         """After the faults, blocks are unchanged and every decided payment has its result."""
         for event in self.events["export"]:
@@ -223,6 +233,7 @@ class AnswerChecker:
                 if event["sent_ms"] >= marker["at_ms"] and event["id"] in self.final_answers:
                     status = event["answer"].get("status")
                     is_kept = status in FINAL_STATUSES and status != "debited"
+                    is_kept |= status == "pruned" and self.is_skipped_in_version_1(event["id"])
                     self.require(is_kept, "result_lost", event)
             for event in self.events["proof_error"]:
                 if event["at_ms"] >= marker["at_ms"]:

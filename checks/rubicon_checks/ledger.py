@@ -115,6 +115,7 @@ class Ledger:
         self.by_account: defaultdict[str, list[Entry]] = defaultdict(list)
         self.by_payment: defaultdict[str, list[Entry]] = defaultdict(list)
         self.last_lts: dict[str, int] = {}
+        self.version_1_skips: defaultdict[str, list[range]] = defaultdict(list)
         self.fees = 0
         # The leaf hashes of the block that is being replayed, by input index.
         self.leaves: dict[int, bytes] = {}
@@ -281,6 +282,9 @@ class Ledger:
             outcome = "insufficient_funds"
             fee = 0 if is_version_1(block) else min(fee, account.balance)
         effect = Effect(outcome, account.next_sequence, payment["sequence"] + 1, fee)
+        if gap and is_version_1(block):
+            skipped = range(account.next_sequence, payment["sequence"])
+            self.version_1_skips[payment["from"]].append(skipped)
         account.next_sequence = effect.next_sequence
         account.balance -= fee
         self.fees += fee

@@ -12,6 +12,17 @@ MAX_SETTLEMENT_GAP_MS = MAX_BLOCK_GAP_MS + 1500
 # Overload may delay payments, but not blocks, until this long after a burst.
 OVERLOAD_RECOVERY_MS = 10_000
 LISTED_GAP_COUNT = 4
+# A chain clock approaches a wall clock that is within this offset, by 1 ms per second.
+MAX_SLEWED_OFFSET_MS = 5000
+
+
+def compute_max_slew_ms(clock_steps: list[Json], at_ms: int) -> float:
+    """Returns how far the recorded `clock_steps` may have moved a chain clock ahead by `at_ms`."""
+    return sum(
+        float(max(min(following["at_ms"], at_ms) - step["at_ms"], 0)) / 1000
+        for step, following in pairwise([*clock_steps, {"at_ms": at_ms}])
+        if step["nodes"] and 0 < step["offset_ms"] <= MAX_SLEWED_OFFSET_MS
+    )
 
 
 def list_quiet_periods(record: Record, faults: list[Json]) -> Iterator[tuple[int, int]]:
