@@ -7,8 +7,8 @@ const READINESS_NAMESPACE: &[u8] = b"rubicon/readiness";
 
 /// States that a collator has caught up with a shard that it does not own.
 ///
-/// A standby sends one per tick while [`MasterState::accepts_readiness`](crate::MasterState::accepts_readiness)
-/// holds for it.
+/// A standby sends one per tick while [`MasterState::evaluate_readiness`](crate::MasterState::evaluate_readiness)
+/// finds that it has an effect.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Readiness {
     /// The signer's collator index.
