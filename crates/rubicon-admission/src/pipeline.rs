@@ -22,9 +22,10 @@ use crate::{
     screen::Screen,
 };
 
-/// The submissions that wait for the outcome window to decide them, in all and in one batch.
+/// The submissions that wait for the outcome window to decide them.
 const MAX_RECHECKS: usize = 1 << 18;
-const RECHECK_BATCH_COUNT: usize = 8192;
+/// The submissions in one batch that need only their sender's state.
+const MAX_UNVERIFIED_BATCH_COUNT: usize = 8192;
 
 pub(crate) struct AdmissionPipeline<A: Application> {
     context: Arc<AdmissionContext<A>>,
@@ -53,12 +54,25 @@ impl<A: Application> AdmissionPipeline<A> {
         let shared = self.mempool.clone();
         let (mut mempool, now) = shared.lock();
         let max_batch_count = self.context.runtime.thread_count() + 1;
+        let (mut batch, mut refused_count) = (Vec::new(), 0);
         while let Some(candidates) = mempool.poll_check(now, self.batches.len() < max_batch_count) {
+            let candidate_count = candidates.len();
             let mut checks = self.screen.screen_candidates(now, &mempool, candidates);
             for check in checks.iter_mut().filter(|check| check.refusal.is_some()) {
                 mempool.free_space(&mut check.candidate);
+                refused_count += 1;
             }
-            self.spawn_checks(checks);
+            batch.append(&mut checks);
+            // Refused candidates need no signature check, so a flood of them must not occupy the threads.
+            if batch.len() - refused_count >= candidate_count
+                || refused_count >= MAX_UNVERIFIED_BATCH_COUNT
+            {
+                self.spawn_checks(std::mem::take(&mut batch));
+                refused_count = 0;
+            }
+        }
+        if !batch.is_empty() {
+            self.spawn_checks(batch);
         }
         if mempool.has_full_batch() {
             shared.request_flush();
@@ -76,7 +90,7 @@ impl<A: Application> AdmissionPipeline<A> {
             && !self.rechecks.is_empty()
         {
             let checks = (self.rechecks)
-                .drain(..self.rechecks.len().min(RECHECK_BATCH_COUNT))
+                .drain(..self.rechecks.len().min(MAX_UNVERIFIED_BATCH_COUNT))
                 .collect();
             self.spawn_checks(checks);
         }
