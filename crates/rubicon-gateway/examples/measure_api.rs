@@ -34,6 +34,9 @@ struct Arguments {
     rate: usize,
     #[arg(long, default_value_t = 10)]
     duration_s: u64,
+    /// Read straight from the collators
+    #[arg(long)]
+    direct: bool,
 }
 
 fn main() -> Result<()> {
@@ -150,7 +153,10 @@ async fn send_payments(client: Client, payments: Vec<SignedPayment>, rate: usize
 }
 
 async fn time_reads(arguments: &Arguments, addresses: &[Address]) -> Result<()> {
-    let client = Client::connect(&arguments.api).await?;
+    let client = match arguments.direct {
+        true => Client::connect_direct(&[&arguments.api]).await?,
+        false => Client::connect(&arguments.api).await?,
+    };
     let payment = find_payment(&client).await?;
     let locators =
         [Some(&payment.sender()), None].map(|sender| PaymentLocator::from_id(payment.id(), sender));
