@@ -12,9 +12,12 @@ use tokio::{
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use super::{Batch, Capacity, StreamOptions, prover::Answers, send_queue::SendQueue};
+use super::{
+    Batch, Capacity, StreamOptions, pacing::compute_request_delay, prover::Answers,
+    send_queue::SendQueue,
+};
 use crate::{
-    Client,
+    Client, get_unix_time_ms,
     proto::{SubmitRequest, SubmitResponse},
     server::{Backoff, Stub},
 };
@@ -113,9 +116,11 @@ impl Lane {
                     None => return Err(Status::unavailable("the server ended the stream")),
                 },
                 Ok(slot) = reserve_slot, if self.queue.has_unsent() => {
-                    slot.send(self.queue.take_request());
+                    let request = self.queue.take_request();
+                    let delay = compute_request_delay(request.payments.len(), get_unix_time_ms(), self.client.get_time_ms());
+                    slot.send(request);
                     if !self.queue.has_unsent() {
-                        next_request_time = Instant::now() + self.options.min_request_interval;
+                        next_request_time = Instant::now() + delay.max(self.options.min_request_interval);
                     }
                 }
                 () = sleep_until(self.round_time), if self.queue.has_held() => {

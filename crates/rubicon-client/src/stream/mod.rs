@@ -5,6 +5,7 @@
 //! each result from evidence, and waits for the credits.
 
 mod lane;
+mod pacing;
 mod predecessors;
 mod prover;
 mod send_queue;
@@ -68,9 +69,9 @@ pub struct StreamOptions {
     /// [`PaymentSender::send`] waits while this many bytes (about 280 per plain payment) have no
     /// result that was read from the [`ResultReceiver`].
     pub max_unanswered_bytes: u32,
-    /// The least time between a lane's requests, unless they are full. Zero sends at once, which
-    /// suits a caller that batches by itself. 20 ms saves CPU when batches are small; see
-    /// `journal/gateway-forwarding.md`.
+    /// The least time between a lane's requests, unless they are full. Even at zero, small requests
+    /// are up to 50 ms apart early in a tick, which delays no result of a block. 20 ms saves more CPU
+    /// when batches are small; see `journal/gateway-forwarding.md`.
     pub min_request_interval: Duration,
     /// Whether a payment that is refused as `DESTINATION_CONGESTED`, `OVERLOADED` or `EXPIRING` is
     /// resent each tick until its result is final, while its sender's later payments wait.
