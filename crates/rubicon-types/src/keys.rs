@@ -151,10 +151,6 @@ pub fn verify_signatures_with_library<'a>(
     checks: impl IntoIterator<Item = SignatureCheck<'a>>,
 ) -> bool {
     let checks: Vec<_> = checks.into_iter().collect();
-    if checks.len() < MIN_BATCH_LENGTH {
-        return (checks.iter())
-            .all(|check| (check.public_key).verify(namespace, check.message, &check.signature));
-    }
     // commonware has vector code for AVX-512 and NEON, and zebra for AVX2.
     match Kernel::get_default().map(Kernel::name) {
         Some("avx2") => verify_batch_with_zebra(namespace, &checks),
@@ -168,14 +164,18 @@ fn frame_message(namespace: &[u8], message: &[u8]) -> Vec<u8> {
 }
 
 fn verify_batch_with_zebra(namespace: &[u8], checks: &[SignatureCheck<'_>]) -> bool {
-    let mut verifier = ed25519_zebra::batch::Verifier::new();
-    for check in checks {
-        verifier.queue((
+    let mut items = checks.iter().map(|check| {
+        ed25519_zebra::batch::Item::from((
             ed25519_zebra::VerificationKeyBytes::from(check.public_key.0),
             ed25519_zebra::Signature::from_bytes(&check.signature.0),
             &frame_message(namespace, check.message),
-        ));
+        ))
+    });
+    if checks.len() < MIN_BATCH_LENGTH {
+        return items.all(|item| item.verify_single().is_ok());
     }
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
+    items.for_each(|item| verifier.queue(item));
     verifier.verify(rand::rng()).is_ok()
 }
 
@@ -192,6 +192,10 @@ fn verify_batch_with_kernel(
 }
 
 fn verify_batch_with_commonware<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> bool {
+    if checks.len() < MIN_BATCH_LENGTH {
+        return (checks.iter())
+            .all(|check| (check.public_key).verify(namespace, check.message, &check.signature));
+    }
     let decode_check = |check: &SignatureCheck<'a>| {
         let public_key: signing::VerifyingKey = decode_fixed(&check.public_key.0);
         let signature: signing::Signature = decode_fixed(&check.signature.0);
@@ -304,9 +308,10 @@ mod tests {
                     .public_key
                     .verify(b"", check.message, &check.signature),
                 verify_batch_with_commonware(b"", &[check; 5]),
+                verify_batch_with_zebra(b"", &[check]),
                 verify_batch_with_zebra(b"", &[check; 5]),
             ];
-            assert_eq!(verdicts, [expected; 3], "{check:?}");
+            assert_eq!(verdicts, [expected; 4], "{check:?}");
             for kernel in Kernel::list_supported() {
                 let verdict = verify_batch_with_kernel(&kernel, b"", &[check; 5]);
                 assert_eq!(verdict, expected, "{} on {check:?}", kernel.name());
