@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use rubicon_types::{AccountState, Address, Charge, Hash, MAX_PAYLOAD_BYTES, Message};
+use rubicon_types::{AccountState, Address, Charge, Hash, MAX_PAYLOAD_BYTES, Message, ShardId};
 
 /// The outcome of a message that exceeded its declared [`Cost`] or [`MAX_PAYLOAD_BYTES`]. Such a
 /// message has no effect: its account is restored, and its fee and emissions are dropped. An
@@ -84,6 +84,8 @@ pub(crate) struct BlockContext {
     pub epoch: u32,
     pub chain_time_ms: u64,
     pub parent_account_count: u64,
+    pub parent_total_fees: u64,
+    pub shard: ShardId,
 }
 
 /// An executor's access to the account of the running slot.
@@ -136,6 +138,18 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
     #[inline]
     pub fn parent_account_count(&self) -> u64 {
         self.block.parent_account_count
+    }
+
+    /// The parent block's [`Header::total_fees`](rubicon_types::Header::total_fees).
+    #[inline]
+    pub fn parent_total_fees(&self) -> u64 {
+        self.block.parent_total_fees
+    }
+
+    /// The block's shard.
+    #[inline]
+    pub fn shard(&self) -> ShardId {
+        self.block.shard
     }
 
     /// The account, if it exists.

@@ -171,6 +171,8 @@ impl EpochStart {
                 "dropped_blocks must have at most {MAX_DROPPED_BLOCKS} hashes, in ascending order"
             ));
         }
+        (self.config.money.validate_change(&previous.config.money))
+            .or_else(|error| fail(error.0))?;
         self.config.validate().or_else(|error| fail(error.0))
     }
 

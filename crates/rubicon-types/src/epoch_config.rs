@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Limits, MAX_SHARDS, PublicKey, ShardSet, block_size};
+use crate::{Limits, MAX_SHARDS, MoneyConfig, PublicKey, ShardSet, block_size};
 
 /// The protocol version of every epoch but epoch 0, which has version 1.
 pub const PROTOCOL_VERSION: u32 = 2;
@@ -81,6 +81,8 @@ pub struct EpochConfig {
     pub collators: Vec<PublicKey>,
     /// The assignments, indexed by shard.
     pub shards: Vec<ShardAssignment>,
+    /// The issuer, the fee account and the currency.
+    pub money: MoneyConfig,
 }
 
 /// An [`EpochConfig`] is unsafe or unusable.
@@ -112,6 +114,7 @@ impl EpochConfig {
             validators: Vec::new(),
             collators: Vec::new(),
             shards: vec![ShardAssignment::default(); shard_count.into()],
+            money: MoneyConfig::default(),
         }
     }
 
@@ -149,6 +152,7 @@ impl EpochConfig {
             ));
         }
         self.validate_members()?;
+        self.money.validate()?;
         if self.vote_scheme == VoteScheme::Ed25519 {
             let sizes = self.shards.iter().map(|shard| shard.committee.len());
             block_size::check_ed25519_master_block_size(

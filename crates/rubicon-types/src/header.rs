@@ -67,6 +67,8 @@ pub struct Header {
     pub leading_external_count: u32,
     /// The work that the owner gave the inbound queue, up to `max_block_work`.
     pub inbound_work_budget: u64,
+    /// The sum of `fees` over this block and its ancestors after epoch 0, modulo 2^64.
+    pub total_fees: u64,
 }
 
 /// Implements Borsh for the fields of every version, followed by those that version 2 added.
@@ -101,7 +103,7 @@ implement_encoding! {
     external_count internal_count fees account_count externals_hash outcomes_root groups_hash
     state_root position_hash record_hash diff_root destinations progress;
     bounce_count bounces_root last_bounce_master_height addresses_root leading_external_count
-    inbound_work_budget
+    inbound_work_budget total_fees
 }
 
 impl Header {

@@ -19,6 +19,7 @@ mod header;
 mod keys;
 mod limits;
 pub mod merkle;
+mod money;
 mod outcome_leaf;
 mod position;
 mod settlement;
@@ -50,6 +51,7 @@ pub use keys::{
     verify_signatures_with_library,
 };
 pub use limits::{CREDIT_WORK, DEBIT_WORK, Limits};
+pub use money::{Currency, Issuer, MoneyConfig};
 pub use outcome_leaf::{
     Charge, OutcomeLeaf, build_outcome_tree, hash_outcome_leaves, verify_outcomes,
 };

@@ -75,6 +75,10 @@ impl ShardAuditor {
             header.fees,
             std::mem::take(&mut ledger.fees),
         );
+        if header.epoch != v1::EPOCH {
+            let expected = self.parent.total_fees.wrapping_add(header.fees);
+            violations.check_equal(Commitment, "total_fees", header.total_fees, expected);
+        }
         violations.check_equal(
             Commitment,
             "account_count",

@@ -169,6 +169,7 @@ impl<E: Executor> Engine<E> {
             retain_from_master_height: state.tip_position().oldest_master_height(),
             end_lt: parent.end_lt.saturating_add(1),
             account_count: parent.account_count,
+            total_fees: parent.total_fees,
             last_bounce_master_height: parent.get_bounce_bound(),
             ..Header::default()
         };

@@ -25,8 +25,8 @@ const MIN_PARALLEL_WORK: u64 = 20_000;
 const MIN_PARALLEL_ITEMS: usize = 24_000;
 
 pub(crate) struct OpenBlock<E: Executor> {
-    /// Until the block is finished, `end_lt` is the next logical time, and `account_count` is the
-    /// parent's.
+    /// Until the block is finished, `end_lt` is the next logical time, and `account_count` and
+    /// `total_fees` are the parent's.
     pub header: Header,
     pub status: BuildStatus,
     position: ProcessingPosition,
@@ -92,6 +92,8 @@ impl<E: Executor> OpenBlock<E> {
                 epoch: self.header.epoch,
                 chain_time_ms: self.header.chain_time_ms,
                 parent_account_count: self.header.account_count,
+                parent_total_fees: self.header.total_fees,
+                shard: self.header.shard,
             },
         };
         let is_costly =
@@ -191,6 +193,7 @@ impl<E: Executor> OpenBlock<E> {
             || self.diff.finish(&results.emitted, workers),
             || accounts.finish(),
         );
+        header.total_fees = header.total_fees.wrapping_add(header.fees);
         header.external_count = self.status.external_count;
         header.externals_hash = self.externals_hasher.finish();
         header.outcomes_root = self.outcomes_hasher.finish();

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{GENESIS_FORMAT_VERSION, Genesis, GenesisShard, v1};
-use crate::{EpochConfig, Hash, Limits, PublicKey, ShardAssignment, ValidatorKeys, VoteScheme};
+use crate::{
+    EpochConfig, Hash, Limits, MoneyConfig, PublicKey, ShardAssignment, ValidatorKeys, VoteScheme,
+};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,6 +20,9 @@ pub(super) struct GenesisFile {
     /// Absent from format 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     accounts: Option<AccountRules>,
+    /// Absent from format 1.
+    #[serde(default, skip_serializing_if = "MoneyConfig::is_empty")]
+    money: MoneyConfig,
     execution_rounds: u32,
     limits: Limits,
     vote_scheme: VoteScheme,
@@ -74,6 +79,7 @@ impl From<Genesis> for GenesisFile {
                 free_account_count: config.free_account_count,
                 min_opening_amount: config.min_opening_amount,
             }),
+            money: config.money,
             execution_rounds: config.execution_rounds,
             limits: config.limits,
             vote_scheme: config.vote_scheme,
@@ -89,11 +95,11 @@ impl TryFrom<GenesisFile> for Genesis {
 
     fn try_from(file: GenesisFile) -> Result<Self, String> {
         let (epoch, protocol_version, accounts) = match (file.format_version, file.accounts) {
-            (v1::FORMAT_VERSION, None) => (0, 1, MIGRATED_ACCOUNT_RULES),
+            (v1::FORMAT_VERSION, None) if file.money.is_empty() => (0, 1, MIGRATED_ACCOUNT_RULES),
             (GENESIS_FORMAT_VERSION, Some(accounts)) => (1, 2, accounts),
             (version, _) => {
                 return Err(format!(
-                    "format_version is {version}; expected 1 without the field `accounts`, or {GENESIS_FORMAT_VERSION} with it"
+                    "format_version is {version}; expected 1 without the fields `accounts` and `money`, or {GENESIS_FORMAT_VERSION} with `accounts`"
                 ));
             }
         };
@@ -126,6 +132,7 @@ impl TryFrom<GenesisFile> for Genesis {
                 validators: file.validators,
                 collators: file.collators,
                 shards: assignments,
+                money: file.money,
             },
             shards,
         })

@@ -103,13 +103,18 @@ impl Genesis {
                 self.shards.len()
             ));
         }
-        match self
-            .shards
-            .iter()
-            .try_fold(0u64, |sum, shard| sum.checked_add(shard.supply))
-        {
-            Some(_) => Ok(()),
-            None => fail(format!("the total supply exceeds {}", u64::MAX)),
+        match (self.sum_supply(), config.money.issuer) {
+            (None, _) => fail(format!("the total supply exceeds {}", u64::MAX)),
+            (Some(supply), Some(issuer)) if issuer.genesis_supply != supply => fail(format!(
+                "money.issuer.genesis_supply is {}; expected {supply}",
+                issuer.genesis_supply
+            )),
+            _ => Ok(()),
         }
+    }
+
+    /// The sum of the opening balances. `None` if it exceeds 64 bits, which no valid genesis does.
+    pub fn sum_supply(&self) -> Option<u64> {
+        (self.shards.iter()).try_fold(0u64, |sum, shard| sum.checked_add(shard.supply))
     }
 }

@@ -13,6 +13,7 @@ pub(super) fn compute_chain_id(genesis: &Genesis) -> Hash {
         protocol_version: _,
         free_account_count: _,
         min_opening_amount: _,
+        money: _,
         fee,
         max_payment_lifetime_ms,
         execution_rounds,
