@@ -88,6 +88,7 @@ pub(crate) async fn check_batch<A: Application>(
     let state_block = read_final_state(&context.shard, read_senders).await;
     for check in &mut checks {
         check.debit = A::compute_debit(context.shard.executor(), &check.candidate.external);
+        check.candidate.changes_keys = A::changes_keys(&check.candidate.external);
         check.refusal = check.refusal.or(match check.sender {
             Some(sender) if !sender.is_authorized => Some(BAD_SIGNATURE),
             Some(sender) if sender.balance < check.debit.fee => Some(UNFUNDED),

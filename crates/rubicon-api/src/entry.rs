@@ -7,8 +7,8 @@ impl LedgerEntry {
     pub fn compute_change(&self) -> i128 {
         let (amount, fee) = (i128::from(self.amount), i128::from(self.fee));
         match self.kind() {
-            EntryKind::Debit if self.outcome == "executed" => -amount - fee,
-            EntryKind::Debit => -fee,
+            EntryKind::Debit | EntryKind::Burn if self.outcome == "executed" => -amount - fee,
+            EntryKind::Debit | EntryKind::Burn | EntryKind::Mint => -fee,
             _ => amount - i128::from(self.emitted_amount),
         }
     }

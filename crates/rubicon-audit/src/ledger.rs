@@ -5,15 +5,17 @@ use std::{collections::hash_map::Entry, sync::LazyLock};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use foldhash::HashMap;
 use rubicon_ledger::{
-    Action, FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, Outcome, SignedPayment, Transfer,
-    TransferKind,
+    Action, FULL_SHARE_BASIS_POINTS, Issuance, KeySet, MAX_FORWARD_HOPS, Outcome, SignedPayment,
+    Transfer, TransferKind, get_fee_pool,
 };
-use rubicon_types::{Address, Charge, Genesis, Hash, merkle, state_tree, v1};
+use rubicon_types::{Address, Charge, Genesis, Hash, MoneyConfig, ShardId, merkle, state_tree, v1};
 
 use crate::state_root::compute_state_root;
 
 const CLOSED_FLAG: u8 = 1;
 const FORWARDING_FLAG: u8 = 2;
+const ISSUANCE_FLAG: u8 = 32;
+const KEYS_FLAG: u8 = 64;
 const ADDRESS_BUCKET_COUNT: usize = 4096;
 
 /// Whether the y coordinate of `address`, modulo 2^255 - 19, is that of a point of small order.
@@ -30,7 +32,14 @@ fn has_small_order(address: &Address) -> bool {
 }
 
 fn is_invalid(payment: &SignedPayment) -> bool {
-    let has_unsafe_target = || matches!(payment.action(), Action::SetForwarding { target, share_basis_points } if share_basis_points > 0 && has_small_order(&target));
+    let has_unsafe_target = || match payment.action() {
+        Action::SetForwarding {
+            target,
+            share_basis_points,
+        } => share_basis_points > 0 && has_small_order(&target),
+        Action::SetKeys(key_set) => key_set.keys.iter().any(has_small_order),
+        _ => false,
+    };
     (payment.allow_gaps() && payment.sequence() >= 1 << 63)
         || payment
             .recipients()
@@ -58,6 +67,13 @@ struct CreditRule {
 pub(crate) struct Ledger {
     accounts: HashMap<Address, Account>,
     rules: HashMap<Address, CreditRule>,
+    key_sets: HashMap<Address, KeySet>,
+    /// The totals of the issuer and the fee pool, if they are not zeros.
+    issuances: HashMap<Address, Issuance>,
+    money: MoneyConfig,
+    fee_pool: Address,
+    /// What the fee pool would pay out, without the fees of the current block.
+    pub uncollected_fees: u64,
     fee: u64,
     max_payment_lifetime_ms: u64,
     free_account_count: u64,
@@ -75,10 +91,15 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(genesis: &Genesis, shard: ShardId) -> Self {
         Self {
             accounts: HashMap::default(),
             rules: HashMap::default(),
+            key_sets: HashMap::default(),
+            issuances: HashMap::default(),
+            money: genesis.config.money.clone(),
+            fee_pool: get_fee_pool(shard),
+            uncollected_fees: 0,
             fee: genesis.config.fee,
             max_payment_lifetime_ms: genesis.config.max_payment_lifetime_ms,
             free_account_count: genesis.config.free_account_count,
@@ -133,6 +154,22 @@ impl Ledger {
             .sum()
     }
 
+    /// The sums of what all accounts have minted, and of what they have burned.
+    pub fn sum_issuances(&self) -> Issuance {
+        Issuance {
+            minted: self.issuances.values().map(|totals| totals.minted).sum(),
+            burned: self.issuances.values().map(|totals| totals.burned).sum(),
+        }
+    }
+
+    fn add_issuance(&mut self, address: Address, minted: u64, burned: u64) {
+        if minted > 0 || burned > 0 {
+            let totals = self.issuances.entry(address).or_default();
+            totals.minted += u128::from(minted);
+            totals.burned += u128::from(burned);
+        }
+    }
+
     /// Makes ascending address order the order of creation.
     pub fn sort_accounts(&mut self) {
         let mut accounts: Vec<_> = self
@@ -161,6 +198,19 @@ impl Ledger {
                 encoding.extend(rule.target.0);
                 encoding.extend(rule.share_basis_points.to_le_bytes());
             }
+            if let Some(totals) = self.issuances.get(address) {
+                encoding[0] |= ISSUANCE_FLAG;
+                encoding.extend(
+                    [totals.minted, totals.burned]
+                        .map(u128::to_le_bytes)
+                        .concat(),
+                );
+            }
+            if let Some(KeySet { threshold, keys }) = self.key_sets.get(address) {
+                encoding[0] |= KEYS_FLAG;
+                encoding.extend([*threshold, keys.len() as u8]);
+                encoding.extend(keys.iter().flat_map(|key| key.0));
+            }
             leaves[account.index] = state_tree::encode_leaf(address, &encoding);
         }
         compute_state_root(leaves)
@@ -182,6 +232,42 @@ impl Ledger {
         merkle::Tree::new(buckets).root()
     }
 
+    fn is_authorized(&self, payment: &SignedPayment) -> bool {
+        let signers = payment.signers();
+        let Some(KeySet { threshold, keys }) = self.key_sets.get(&payment.sender()) else {
+            return signers == [payment.sender().0];
+        };
+        let count = keys.iter().filter(|key| signers.contains(&key.0)).count();
+        count == signers.len() && count >= usize::from(*threshold)
+    }
+
+    /// The supply, if `address` is the issuer.
+    fn get_supply(&self, address: Address) -> Option<u128> {
+        let issuer = self
+            .money
+            .issuer
+            .filter(|issuer| issuer.address == address)?;
+        let totals = self.issuances.get(&address).copied().unwrap_or_default();
+        Some((u128::from(issuer.genesis_supply) + totals.minted).saturating_sub(totals.burned))
+    }
+
+    /// The fee of `payment`, and the amount that it debits, or `None` if it fails at any balance.
+    fn compute_cost(&self, payment: &SignedPayment) -> (u128, Option<u128>) {
+        let fee = u128::from(self.fee) * payment.recipients().len().max(1) as u128;
+        let amounts: u128 = payment
+            .recipients()
+            .map(|transfer| u128::from(transfer.amount))
+            .sum();
+        if !payment.changes_supply() {
+            return (fee, Some(amounts));
+        }
+        match (self.get_supply(payment.sender()), payment.action()) {
+            (None, _) => (fee, None),
+            (Some(_), Action::Burn(amount)) => (0, Some(amount.into())),
+            (Some(supply), _) => (0, (supply + amounts < 1 << 64).then_some(0)),
+        }
+    }
+
     pub fn apply_payment(&mut self, payment: &SignedPayment, chain_time_ms: u64) -> Outcome {
         self.emitted.clear();
         self.charge = Charge::default();
@@ -194,9 +280,14 @@ impl Ledger {
         if payment.expires_at_ms() - chain_time_ms > self.max_payment_lifetime_ms {
             return Outcome::LifetimeTooLong;
         }
+        let (is_authorized, (fee, debit)) =
+            (self.is_authorized(payment), self.compute_cost(payment));
         let Some(account) = self.accounts.get_mut(&payment.sender()) else {
             return Outcome::UnknownSender;
         };
+        if !is_authorized {
+            return Outcome::Unauthorized;
+        }
         if payment.sequence() < account.next_sequence {
             return Outcome::StaleSequence;
         }
@@ -205,21 +296,16 @@ impl Ledger {
         }
         self.charge.sequence_count = payment.sequence() - account.next_sequence + 1;
         account.next_sequence = payment.sequence() + 1;
-        let fee = u128::from(self.fee) * payment.recipients().len().max(1) as u128;
-        let amounts: u128 = payment
-            .recipients()
-            .map(|transfer| u128::from(transfer.amount))
-            .sum();
-        let is_funded = amounts + fee <= u128::from(account.balance);
-        if is_funded || !self.is_version_1 {
+        let debit = debit.filter(|debit| debit + fee <= u128::from(account.balance));
+        if debit.is_some() || !self.is_version_1 {
             self.charge.fee = fee.min(account.balance.into()) as u64;
         }
         account.balance -= self.charge.fee;
         self.fees = self.fees.saturating_add(self.charge.fee);
-        if !is_funded {
+        let Some(debit) = debit else {
             return Outcome::InsufficientFunds;
-        }
-        account.balance -= amounts as u64;
+        };
+        account.balance -= debit as u64;
         self.apply_action(payment);
         Outcome::Executed
     }
@@ -239,7 +325,7 @@ impl Ledger {
                 },
             )
         }));
-        if !self.emitted.is_empty() {
+        if payment.is_transfer() {
             return;
         }
         let rule = self.rules.entry(sender).or_default();
@@ -255,13 +341,41 @@ impl Ledger {
                     ..*rule
                 };
             }
-            Action::Transfers(_) => unreachable!("a valid payment has at least one recipient"),
+            Action::SetKeys(key_set) => _ = self.key_sets.insert(sender, key_set),
+            Action::Mint(recipient) => self.add_issuance(sender, recipient.amount, 0),
+            Action::Burn(amount) => self.add_issuance(sender, 0, amount),
+            Action::Transfers(_) => {}
         }
+    }
+
+    /// Returns `None` if the fee pool bounces `transfer`.
+    fn apply_pool_transfer(&mut self, transfer: &Transfer) -> Option<Outcome> {
+        if transfer.kind == TransferKind::Bounce {
+            self.uncollected_fees = self.uncollected_fees.saturating_add(transfer.amount);
+            self.add_issuance(self.fee_pool, 0, transfer.amount);
+            return Some(Outcome::Credited);
+        }
+        let fee_account = self.money.fee_account.filter(|_| transfer.hops == 0)?;
+        let fees = std::mem::take(&mut self.uncollected_fees);
+        self.create_account(self.fee_pool, 0);
+        self.add_issuance(self.fee_pool, fees, 0);
+        let payout = Transfer {
+            amount: transfer.amount.saturating_add(fees),
+            sender: self.fee_pool,
+            hops: 1,
+            ..*transfer
+        };
+        self.emitted.push((fee_account, payout));
+        Some(Outcome::Forwarded)
     }
 
     pub fn apply_transfer(&mut self, receiver: Address, transfer: &Transfer) -> Outcome {
         self.emitted.clear();
         self.charge = Charge::default();
+        let is_fee_pool = receiver == self.fee_pool && !self.is_version_1;
+        if is_fee_pool && let Some(outcome) = self.apply_pool_transfer(transfer) {
+            return outcome;
+        }
         let rule = match transfer.kind {
             TransferKind::Credit => self.rules.get(&receiver).copied().unwrap_or_default(),
             TransferKind::Bounce => CreditRule::default(),
@@ -273,7 +387,9 @@ impl Ledger {
         let is_unsafe = !self.is_version_1 && has_small_order(&receiver);
         let is_too_small = u128::from(transfer.amount) < self.opening_amount
             && !self.accounts.contains_key(&receiver);
-        if transfer.kind == TransferKind::Credit && (rule.is_closed || is_unsafe || is_too_small) {
+        if transfer.kind == TransferKind::Credit
+            && (is_fee_pool || rule.is_closed || is_unsafe || is_too_small)
+        {
             self.emitted.push((
                 transfer.sender,
                 Transfer {

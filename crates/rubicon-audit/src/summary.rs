@@ -24,6 +24,9 @@ pub struct ShardSummary {
     pub(crate) unverified_answer_count: u64,
     pub(crate) balances: u128,
     pub(crate) fees: u128,
+    /// By the issuer and the fee pool.
+    pub(crate) minted: u128,
+    pub(crate) burned: u128,
     /// By source shard.
     pub(crate) inbound: Vec<MessageTotals>,
     /// By destination shard.
@@ -94,6 +97,8 @@ pub fn merge_summaries(genesis: &Genesis, summaries: &[ShardSummary]) -> AuditRe
     if is_complete {
         let balances: u128 = summaries.iter().map(|summary| summary.balances).sum();
         let fees: u128 = summaries.iter().map(|summary| summary.fees).sum();
+        let minted: u128 = summaries.iter().map(|summary| summary.minted).sum();
+        let burned: u128 = summaries.iter().map(|summary| summary.burned).sum();
         let supply: u128 = genesis
             .shards
             .iter()
@@ -102,8 +107,8 @@ pub fn merge_summaries(genesis: &Genesis, summaries: &[ShardSummary]) -> AuditRe
         check!(
             chain_violations,
             Conservation,
-            balances + in_flight_amount + fees == supply,
-            "balances {balances} + in flight {in_flight_amount} + fees {fees} differ from the supply {supply}"
+            balances + in_flight_amount + fees + burned == supply + minted,
+            "balances {balances} + in flight {in_flight_amount} + fees {fees} differ from the supply {supply} + minted {minted} - burned {burned}"
         );
     }
     report.add_violations(chain_violations);

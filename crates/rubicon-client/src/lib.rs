@@ -45,7 +45,8 @@ pub use rubicon_api::{
     parse_field, proto, read_key_file, write_key_file,
 };
 pub use rubicon_ledger::{
-    Account, Action, ForwardingRule, Outcome, PaymentContent, Recipient, SignedPayment,
+    Account, AccountSigner, Action, ForwardingRule, KeySet, Outcome, PaymentContent, Recipient,
+    SignedPayment,
 };
 pub use rubicon_master::{BlockSummary, FinalityProof, FinalityVerifier, MasterState, StateProof};
 pub use rubicon_types::{

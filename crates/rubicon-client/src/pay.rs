@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_ledger::{AccountSigner, Action, PaymentContent, Recipient, SignedPayment};
 use rubicon_types::{Address, SecretKey};
 use tonic::Code;
 
@@ -65,6 +65,7 @@ impl Client {
     }
 
     /// Signs `action` with the account's next sequence number, sends it and waits for the result.
+    /// `signer` can be a `&SecretKey`.
     ///
     /// If a concurrent payment takes the sequence number, a replacement is signed, but only after
     /// evidence has shown that the original is superseded. `on_signed` sees each payment before it
@@ -72,14 +73,15 @@ impl Client {
     /// An error means that nothing was executed or can be.
     pub async fn execute_action(
         &self,
-        key: &SecretKey,
+        signer: impl Into<AccountSigner>,
         action: Action,
         options: &PayOptions,
         mut on_signed: impl FnMut(&SignedPayment) -> Result<(), ClientError>,
     ) -> Result<SentPayment, ClientError> {
+        let signer: AccountSigner = signer.into();
         let deadline = tokio::time::Instant::now() + options.timeout;
         let mut content = PaymentContent {
-            sender: key.address(),
+            sender: signer.address(),
             sequence: 0,
             allow_gaps: false,
             expires_at_ms: 0,
@@ -97,7 +99,7 @@ impl Client {
             let max_lifetime_ms = self.get_config().max_payment_lifetime_ms / 2;
             content.expires_at_ms =
                 self.estimate_time_ms().await + max_lifetime_ms.min(lifetime.as_millis() as u64);
-            let payment = content.sign(self.chain_id(), key)?;
+            let payment = signer.sign_content(self.chain_id(), &content)?;
             (payment.check_rules())
                 .map_err(|error| ClientError::new(Code::InvalidArgument, error.to_string()))?;
             on_signed(&payment)?;

@@ -125,6 +125,22 @@ impl Deployment {
         (0..count).map(create_key).collect()
     }
 
+    /// Writes `accounts/issuer.key` and returns its path, if the issuer is [`derive_account_key`] `index`.
+    pub fn create_issuer_key(&self, index: u64) -> Result<Option<PathBuf>> {
+        let OpeningAccounts { seed, .. } = files::read_json(&self.directory.join(OPENING_FILE))?;
+        let (key, issuer) = (
+            derive_account_key(seed, index),
+            self.genesis.config.money.issuer,
+        );
+        if issuer.is_none_or(|issuer| issuer.address != key.address()) {
+            return Ok(None);
+        }
+        let path = self
+            .get_account_key_path(index)
+            .with_file_name("issuer.key");
+        keys::store_key(&path, &key).map(|()| Some(path))
+    }
+
     pub(crate) fn get_host_path(&self, host: &str) -> PathBuf {
         self.directory.join("hosts").join(format!("{host}.toml"))
     }

@@ -12,8 +12,8 @@ use rayon::prelude::*;
 use rubicon_master::Committees;
 use rubicon_node::{FIRST_START_FILE, OPENING_FILE, check_topology, read_genesis};
 use rubicon_types::{
-    EpochConfig, Genesis, GenesisShard, NodeEntry, NodeId, Role, ShardAssignment, ShardSet,
-    Topology,
+    EpochConfig, Genesis, GenesisError, GenesisShard, NodeEntry, NodeId, Role, ShardAssignment,
+    ShardSet, Topology,
 };
 
 use crate::{
@@ -94,7 +94,7 @@ pub fn create_deployment(
         genesis: create_genesis(spec, &nodes, committees),
         topology: create_topology(hosts, &nodes),
     };
-    deployment.genesis.validate()?;
+    (deployment.genesis.config.validate()).map_err(|error| GenesisError(error.0))?;
     check_topology(&deployment.topology, &deployment.genesis)?;
     Committees::verify_possession(&deployment.genesis.config)?;
     let selected: Vec<NodeId> = (deployment.topology.iter().map(|(id, _)| id))
@@ -285,6 +285,7 @@ fn create_genesis(spec: &ChainSpec, nodes: &[PlannedNode], committees: Vec<Vec<u
         is_test_chain: spec.keys == KeySource::Seed,
         config: EpochConfig {
             fee: spec.fee,
+            money: spec.money.clone(),
             free_account_count: spec.free_account_count,
             min_opening_amount: spec.min_opening_amount,
             execution_rounds: spec.execution_rounds,

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rubicon_types::{Address, EpochConfig, Limits, MAX_SHARDS, ShardId, ShardSet, VoteScheme};
+use rubicon_types::{
+    Address, EpochConfig, Issuer, Limits, MAX_SHARDS, MoneyConfig, ShardId, ShardSet, VoteScheme,
+};
 
 use crate::{ApplicationStates, KeySource, files};
 
@@ -51,6 +53,8 @@ pub struct ChainSpec {
     pub free_account_count: u64,
     /// See [`EpochConfig::min_opening_amount`].
     pub min_opening_amount: u64,
+    /// The issuer, fee account and currency. Set the issuer with [`set_issuer`](Self::set_issuer).
+    pub money: MoneyConfig,
     /// Chained hash calls per message.
     pub execution_rounds: u32,
     /// The block limits.
@@ -88,6 +92,7 @@ impl ChainSpec {
             free_account_count: EpochConfig::DEFAULT_FREE_ACCOUNT_COUNT,
             min_opening_amount: EpochConfig::DEFAULT_MIN_OPENING_AMOUNT,
             execution_rounds: 0,
+            money: MoneyConfig::default(),
             limits: Limits::default(),
             keys: KeySource::Seed,
             test_account_count: 0,
@@ -95,6 +100,31 @@ impl ChainSpec {
             opening_balances: Vec::new(),
             application_states: None,
         }
+    }
+
+    /// Names the issuer, and opens its account, so that it can mint on a chain without money.
+    /// Call it after setting the accounts and their balances.
+    pub fn set_issuer(&mut self, address: Address) {
+        if !self
+            .opening_balances
+            .iter()
+            .any(|(listed, _)| *listed == address)
+        {
+            self.opening_balances.push((address, 0));
+        }
+        self.money.issuer = Some(Issuer {
+            address,
+            genesis_supply: self.sum_supply().try_into().unwrap_or(u64::MAX),
+        });
+    }
+
+    fn sum_supply(&self) -> u128 {
+        let balances = self
+            .opening_balances
+            .iter()
+            .map(|&(_, balance)| u128::from(balance));
+        u128::from(self.test_account_count) * u128::from(self.get_test_account_balance())
+            + balances.sum::<u128>()
     }
 
     /// The effective committee size.
@@ -180,13 +210,7 @@ impl ChainSpec {
             self.test_account_count == 0 || self.keys == KeySource::Seed,
             "anyone can derive the keys of test accounts, so only a test chain may have them"
         );
-        let supply = u128::from(self.test_account_count)
-            * u128::from(self.get_test_account_balance())
-            + self
-                .opening_balances
-                .iter()
-                .map(|&(_, balance)| u128::from(balance))
-                .sum::<u128>();
+        let supply = self.sum_supply();
         ensure!(
             supply <= MAX_SUPPLY.into(),
             "the total supply is {supply}; the limit is {MAX_SUPPLY}"

@@ -147,6 +147,12 @@ pub trait Application: Clone + Send + Sync + 'static {
         true
     }
 
+    /// Whether `_external` can change which keys may act for its sender. The mempool then holds the
+    /// sender's later externals, and has them checked again if it succeeds.
+    fn changes_keys(_external: &ExternalOf<Self>) -> bool {
+        false
+    }
+
     /// Reads what admission needs from `account`, the sender of `external`.
     #[inline]
     fn read_sender(account: &AccountOf<Self>, external: &ExternalOf<Self>) -> SenderStatus {

@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use rubicon_api::proto::EntryKind;
-use rubicon_ledger::{Outcome, Payments, SignedPayment, Transfer, TransferKind};
+use rubicon_ledger::{Outcome, Payments, SignedPayment, Transfer, TransferKind, get_fee_pool};
 use rubicon_types::{
     Address, BlockTrace, Hash, Message, QueueKey, SourceBlock, TraceEvent, TracedMessage,
     TracedSource, build_outcome_tree, encode,
@@ -174,11 +174,9 @@ impl BlockWriter<'_, '_> {
         };
         if outcome.consumes_sequence() {
             let sent = payment
-                .recipients()
+                .sum_debits()
                 .filter(|_| outcome == Outcome::Executed);
-            let debited = sent
-                .map(|recipient| recipient.amount)
-                .fold(charge.fee, u64::wrapping_add);
+            let debited = charge.fee.wrapping_add(sent.unwrap_or(0));
             self.add_entry(debited.wrapping_neg(), payment.reference());
             self.slot.next_sequence = payment.sequence() + 1;
             let value = encode_short(&(header.shard, self.get_location()));
@@ -215,10 +213,11 @@ impl BlockWriter<'_, '_> {
             (TransferKind::Credit, _) => EntryKind::Forward,
         };
         let reference = self.find_reference(kind, key, &transfer.payment_id)?;
-        self.add_entry(
-            transfer.amount - emitted.map_or(0, |(_, amount)| amount),
-            &reference,
-        );
+        let change = match self.account == get_fee_pool(self.traced.trace.header.shard) {
+            true => 0,
+            false => transfer.amount - emitted.map_or(0, |(_, amount)| amount),
+        };
+        self.add_entry(change, &reference);
         Ok(StoredTransfer {
             emission: Emission {
                 master_height: key.master_height,

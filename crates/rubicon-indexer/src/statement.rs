@@ -10,7 +10,7 @@ use rubicon_api::{
         EntryKind, EntryTransfer, GetStatementRequest, HistoryGap, LedgerEntry, StatementPage,
     },
 };
-use rubicon_ledger::{MAX_REFERENCE_BYTES, Outcome};
+use rubicon_ledger::{Action, MAX_REFERENCE_BYTES, Outcome, get_fee_pool};
 use rubicon_types::{Address, ShardId};
 
 use crate::{
@@ -217,6 +217,16 @@ impl Reader<'_> {
         let shard = self.get_shard(account);
         let (block, message) = self.read_message(shard, location)?;
         let entry = match message.body {
+            // A fee pool keeps nothing, and the amount of its entry includes the fees that it pays out.
+            MessageBody::Transfer(transfer) if *account == get_fee_pool(shard) => {
+                let entry = describe_transfer(transfer);
+                let amount = entry.amount.max(entry.emitted_amount);
+                Some(LedgerEntry {
+                    amount,
+                    emitted_amount: amount,
+                    ..entry
+                })
+            }
             MessageBody::Transfer(transfer) => Some(describe_transfer(transfer)),
             _ => (self.read_execution(shard, location)?)
                 .filter(|execution| execution.row.outcome.consumes_sequence())
@@ -258,10 +268,15 @@ fn describe_debit(Execution { row, payment, .. }: Execution) -> LedgerEntry {
         .iter()
         .map(|transfer| transfer.amount)
         .fold(0, u64::saturating_add);
+    let (kind, amount) = match payment.action() {
+        Action::Mint(_) => (EntryKind::Mint, amount),
+        Action::Burn(amount) => (EntryKind::Burn, amount),
+        _ => (EntryKind::Debit, amount),
+    };
     let is_single = transfers.len() == 1;
     let only_transfer = transfers.pop_if(|_| is_single);
     LedgerEntry {
-        kind: EntryKind::Debit.into(),
+        kind: kind.into(),
         payment_id: Bytes::copy_from_slice(&payment.id().0),
         counterparty: only_transfer.unwrap_or_default().recipient,
         transfers,

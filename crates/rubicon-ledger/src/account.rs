@@ -1,22 +1,31 @@
 //! An account's state and its encodings.
 //!
 //! ```text
-//! account   = flags:u8 balance:u64 next_sequence:u64 extension
+//! account   = flags:u8 balance:u64 next_sequence:u64 extension [key_set, if flags & 64]
 //! extension = [target:32 share_basis_points:u16]     if flags & 2
 //!             [digest:32]                            if flags & 4
-//! change    = flags:u8 balance:delta [next_sequence:delta] [extension]
+//!             [minted:u128 burned:u128]              if flags & 32
+//! key_set   = threshold:u8 count:u8 key:32{count}
+//! change    = flags:u8 balance:delta [next_sequence:delta] [extension] [key_set]
 //! ```
 //!
 //! Bit 0 of `flags` is set for a closed account. In a change, bit 3 says that `next_sequence` is
-//! present, and bit 4 that bits 0-2 and the extension are; otherwise they stay as they were.
+//! present, and bit 4 that bits 0-2, bit 5 and the extension are; otherwise they stay as they were.
+//! Bit 6 then says that the key set is present, so a new digest does not repeat it.
+
+use std::sync::Arc;
 
 use rubicon_types::{AccountState, Address, ByteReader, DecodeError, Hash, varint};
+
+use crate::{KeySet, SignedPayment};
 
 const CLOSED: u8 = 1;
 const HAS_FORWARDING: u8 = 2;
 const HAS_DIGEST: u8 = 4;
 const SEQUENCE_CHANGED: u8 = 8;
 const EXTENSION_CHANGED: u8 = 16;
+const HAS_ISSUANCE: u8 = 32;
+const HAS_KEYS: u8 = 64;
 
 /// Sends a share of each credit on to another account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +34,25 @@ pub struct ForwardingRule {
     pub target: Address,
     /// The share, from 1 to 10,000.
     pub share_basis_points: u16,
+}
+
+/// The money that an account has put into circulation and taken out of it. Only the issuer and the
+/// [fee pools](crate::get_fee_pool) have any: a pool mints the fees that it pays out, and burns those
+/// that bounce.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Issuance {
+    /// The sum of all mints.
+    pub minted: u128,
+    /// The sum of all burns.
+    pub burned: u128,
+}
+
+impl Issuance {
+    /// The supply of a chain whose issuer has these totals, or `None` if it exceeds 64 bits.
+    pub fn compute_supply(&self, genesis_supply: u64) -> Option<u64> {
+        let created = self.minted.checked_add(genesis_supply.into())?;
+        created.checked_sub(self.burned)?.try_into().ok()
+    }
 }
 
 /// The state of a payments account.
@@ -39,11 +67,13 @@ pub struct Account {
 }
 
 /// The fields that most accounts do not use.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Extension {
     pub is_closed: bool,
     pub forwarding: Option<ForwardingRule>,
     pub digest: Hash,
+    pub issuance: Issuance,
+    pub key_set: Option<Arc<KeySet>>,
 }
 
 impl Account {
@@ -74,6 +104,26 @@ impl Account {
         self.extension
             .as_ref()
             .map_or(Hash::ZERO, |extension| extension.digest)
+    }
+
+    /// What the account has minted and burned.
+    pub fn issuance(&self) -> Issuance {
+        (self.extension.as_ref()).map_or_else(Issuance::default, |extension| extension.issuance)
+    }
+
+    /// The keys that control the account. Until it sets them, its address is its only key.
+    #[inline]
+    pub fn key_set(&self) -> Option<&KeySet> {
+        self.extension.as_ref()?.key_set.as_deref()
+    }
+
+    /// Whether the signers of `payment` may act for this account, which is its sender.
+    #[inline]
+    pub fn authorizes_payment(&self, payment: &SignedPayment) -> bool {
+        match self.key_set() {
+            None => !payment.has_signer_list() || payment.signers() == [payment.sender().0],
+            Some(key_set) => key_set.accepts_signers(payment.signers()),
+        }
     }
 
     /// The encoding to which an [`AccountProof`](rubicon_types::state_tree::AccountProof) refers.
@@ -107,25 +157,37 @@ impl Account {
     }
 
     #[inline]
-    fn write_extension(&self, output: &mut Vec<u8>) {
-        let Some(extension) = &self.extension else {
-            return;
-        };
-        if let Some(rule) = extension.forwarding {
-            output.extend_from_slice(&rule.target.0);
-            output.extend_from_slice(&rule.share_basis_points.to_le_bytes());
-        }
-        if extension.digest != Hash::ZERO {
-            output.extend_from_slice(&extension.digest.0);
+    fn write_extension(&self, flags: u8, output: &mut Vec<u8>) {
+        if let Some(extension) = &self.extension {
+            extension.write_to(flags, output);
         }
     }
 }
 
 impl Extension {
+    fn write_to(&self, flags: u8, output: &mut Vec<u8>) {
+        if let Some(rule) = self.forwarding {
+            output.extend_from_slice(&rule.target.0);
+            output.extend_from_slice(&rule.share_basis_points.to_le_bytes());
+        }
+        if self.digest != Hash::ZERO {
+            output.extend_from_slice(&self.digest.0);
+        }
+        if flags & HAS_ISSUANCE != 0 {
+            output.extend(self.issuance.minted.to_le_bytes());
+            output.extend(self.issuance.burned.to_le_bytes());
+        }
+        if let Some(key_set) = self.key_set.as_ref().filter(|_| flags & HAS_KEYS != 0) {
+            key_set.write_to(output);
+        }
+    }
+
     fn get_flags(&self) -> u8 {
         (u8::from(self.is_closed) * CLOSED)
             | (u8::from(self.forwarding.is_some()) * HAS_FORWARDING)
             | (u8::from(self.digest != Hash::ZERO) * HAS_DIGEST)
+            | (u8::from(self.issuance != Issuance::default()) * HAS_ISSUANCE)
+            | (u8::from(self.key_set.is_some()) * HAS_KEYS)
     }
 
     #[inline]
@@ -147,6 +209,13 @@ impl Extension {
         if flags & HAS_DIGEST != 0 {
             extension.digest = Hash(*reader.read_array()?);
         }
+        if flags & HAS_ISSUANCE != 0 {
+            let (minted, burned) = reader.read_borsh()?;
+            extension.issuance = Issuance { minted, burned };
+        }
+        if flags & HAS_KEYS != 0 {
+            extension.key_set = Some(KeySet::read_from(reader)?.into());
+        }
         if extension.get_flags() != flags {
             return Err(DecodeError(format!(
                 "account flags {flags} do not match the fields"
@@ -163,7 +232,7 @@ impl AccountState for Account {
         fixed[1..9].copy_from_slice(&self.balance.to_le_bytes());
         fixed[9..].copy_from_slice(&self.next_sequence.to_le_bytes());
         output.extend_from_slice(&fixed);
-        self.write_extension(output);
+        self.write_extension(fixed[0], output);
     }
 
     #[inline]
@@ -182,7 +251,8 @@ impl AccountState for Account {
         let is_sequence_changed = self.next_sequence != old.next_sequence;
         let is_extension_changed = self.extension != old.extension;
         let extension_flags = if is_extension_changed {
-            EXTENSION_CHANGED | self.get_flags()
+            let omitted_flags = u8::from(self.key_set() == old.key_set()) * HAS_KEYS;
+            EXTENSION_CHANGED | (self.get_flags() & !omitted_flags)
         } else {
             0
         };
@@ -192,7 +262,7 @@ impl AccountState for Account {
             varint::write_delta(output, old.next_sequence, self.next_sequence);
         }
         if is_extension_changed {
-            self.write_extension(output);
+            self.write_extension(extension_flags, output);
         }
     }
 
@@ -208,10 +278,16 @@ impl AccountState for Account {
             0 => old.extension.clone(),
             _ => Extension::read_from(reader, flags & !(SEQUENCE_CHANGED | EXTENSION_CHANGED))?,
         };
-        Ok(Self {
+        let mut account = Self {
             balance,
             next_sequence,
             extension,
-        })
+        };
+        if flags & (EXTENSION_CHANGED | HAS_KEYS) == EXTENSION_CHANGED
+            && let Some(old) = &old.extension
+        {
+            account.update_extension(|extension| extension.key_set = old.key_set.clone());
+        }
+        Ok(account)
     }
 }

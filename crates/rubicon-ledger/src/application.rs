@@ -16,7 +16,7 @@ pub struct PaymentsApplication;
 impl Application for PaymentsApplication {
     type Executor = Payments;
 
-    const MAX_ACCOUNT_BYTES: u64 = 96;
+    const MAX_ACCOUNT_BYTES: u64 = 384;
 
     fn create_executor(&self, config: &EpochConfig) -> Payments {
         Payments::new(config)
@@ -107,10 +107,9 @@ impl Application for PaymentsApplication {
     #[inline]
     fn compute_debit(executor: &Payments, payment: &SignedPayment) -> Debit {
         let fee = executor.compute_fee(payment).unwrap_or(u64::MAX);
-        let amounts = payment.recipients().map(|recipient| recipient.amount);
         Debit {
             fee,
-            total: amounts.fold(fee, u64::saturating_add),
+            total: fee.saturating_add(payment.sum_debits().unwrap_or(u64::MAX)),
         }
     }
 
@@ -121,6 +120,16 @@ impl Application for PaymentsApplication {
             balance: account.balance,
             is_closed: account.is_closed(),
         }
+    }
+
+    #[inline]
+    fn is_authorized(account: &Account, payment: &SignedPayment) -> bool {
+        account.authorizes_payment(payment)
+    }
+
+    #[inline]
+    fn changes_keys(payment: &SignedPayment) -> bool {
+        payment.count_new_keys() > 0
     }
 
     #[inline]

@@ -1,11 +1,11 @@
 //! The rules of payments and transfers.
 
 use rubicon_engine::{Cost, Executor, Outbox, SlotContext};
-use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, Hash};
+use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, Hash, Issuer};
 
 use crate::{
     Account, Action, FULL_SHARE_BASIS_POINTS, ForwardingRule, MAX_FORWARD_HOPS, OpeningRule,
-    Outcome, SignedPayment, Transfer, TransferKind, payment::SIGNATURE_BYTES, v1,
+    Outcome, SignedPayment, Transfer, TransferKind, get_fee_pool, v1,
 };
 
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
@@ -14,7 +14,12 @@ const MALFORMED_PAYLOAD: u8 = u8::MAX;
 /// The work that `payment` counts against `max_external_work` on a chain with `execution_rounds`.
 #[inline]
 pub fn declare_work(payment: &SignedPayment, execution_rounds: u32) -> u64 {
-    DEBIT_WORK * count_fees(payment) + u64::from(execution_rounds)
+    let signer_count = match payment.has_signer_list() {
+        true => payment.signers().len() as u64,
+        false => 0,
+    };
+    let key_count = signer_count + u64::from(payment.count_new_keys());
+    DEBIT_WORK * (count_fees(payment) + key_count) + u64::from(execution_rounds)
 }
 
 /// The credits that `payment` emits if its outcome code is `outcome`, with their destinations.
@@ -58,6 +63,10 @@ pub struct Payments {
     pub execution_rounds: u32,
     /// Which credits create an account.
     pub opening_rule: OpeningRule,
+    /// The account that may mint and burn.
+    pub issuer: Option<Issuer>,
+    /// The account to which the fee pools pay out.
+    pub fee_account: Option<Address>,
 }
 
 impl Payments {
@@ -67,6 +76,8 @@ impl Payments {
             fee: config.fee,
             max_payment_lifetime_ms: config.max_payment_lifetime_ms,
             execution_rounds: config.execution_rounds,
+            issuer: config.money.issuer,
+            fee_account: config.money.fee_account,
             opening_rule: OpeningRule {
                 free_account_count: config.free_account_count,
                 min_opening_amount: config.min_opening_amount,
@@ -89,7 +100,16 @@ impl Payments {
     /// The fee of `payment`, or `None` if it exceeds 64 bits.
     #[inline]
     pub fn compute_fee(&self, payment: &SignedPayment) -> Option<u64> {
+        if payment.changes_supply() && self.find_issuer(payment).is_some() {
+            return Some(0);
+        }
         self.fee.checked_mul(count_fees(payment))
+    }
+
+    /// The issuer, if it is the sender of `payment`.
+    fn find_issuer(&self, payment: &SignedPayment) -> Option<Issuer> {
+        self.issuer
+            .filter(|issuer| issuer.address == payment.sender())
     }
 
     #[inline]
@@ -111,6 +131,9 @@ impl Payments {
         let Some(account) = slot.get_account() else {
             return Outcome::UnknownSender;
         };
+        if !account.authorizes_payment(payment) {
+            return Outcome::Unauthorized;
+        }
         if payment.sequence() < account.next_sequence {
             return Outcome::StaleSequence;
         }
@@ -122,26 +145,78 @@ impl Payments {
         self.run_rounds(account, &payment.id().0);
 
         let fee = self.compute_fee(payment);
-        let mut amounts = payment.recipients().map(|recipient| recipient.amount);
-        let total = fee.and_then(|fee| amounts.try_fold(fee, u64::checked_add));
+        let total = fee.and_then(|fee| fee.checked_add(payment.sum_debits()?));
         let mut fee = fee.unwrap_or(u64::MAX).min(account.balance);
-        let outcome =
-            if let Some(balance) = total.and_then(|total| account.balance.checked_sub(total)) {
-                account.balance = balance;
-                if payment.recipients().len() == 0 {
-                    apply_setting(account, payment.action());
-                }
-                Outcome::Executed
-            } else {
-                if is_failure_free {
-                    fee = 0;
-                }
-                account.balance -= fee;
-                Outcome::InsufficientFunds
-            };
+        let outcome = if let Some(balance) =
+            total.and_then(|total| account.balance.checked_sub(total))
+            && (payment.is_transfer() || self.apply_action(account, payment))
+        {
+            account.balance = balance;
+            Outcome::Executed
+        } else {
+            if is_failure_free {
+                fee = 0;
+            }
+            account.balance -= fee;
+            Outcome::InsufficientFunds
+        };
         slot.collect_fee(fee);
         slot.use_sequences(sequence_count);
         outcome
+    }
+
+    /// Applies an action other than transfers, apart from its debit. Returns false, and changes
+    /// nothing, if the sender may not mint or burn the amount.
+    #[cold]
+    fn apply_action(&self, account: &mut Account, payment: &SignedPayment) -> bool {
+        let mut issuance = account.issuance();
+        match payment.action() {
+            Action::Mint(recipient) => issuance.minted += u128::from(recipient.amount),
+            Action::Burn(amount) => issuance.burned += u128::from(amount),
+            setting => {
+                apply_setting(account, setting);
+                return true;
+            }
+        }
+        let is_allowed = (self.find_issuer(payment))
+            .is_some_and(|issuer| issuance.compute_supply(issuer.genesis_supply).is_some());
+        if is_allowed {
+            account.update_extension(|extension| extension.issuance = issuance);
+        }
+        is_allowed
+    }
+
+    /// Runs `transfer` on the shard's fee pool. Returns `None` for a credit that must bounce.
+    #[cold]
+    fn run_fee_pool(
+        &self,
+        slot: &mut SlotContext<'_, Account>,
+        transfer: Transfer,
+        outbox: &mut Outbox,
+    ) -> Option<Outcome> {
+        let mut issuance = (slot.get_account().map(|pool| pool.issuance())).unwrap_or_default();
+        let outcome = if transfer.kind == TransferKind::Bounce {
+            issuance.burned += u128::from(transfer.amount);
+            Outcome::Credited
+        } else {
+            let fee_account = self.fee_account.filter(|_| transfer.hops == 0)?;
+            // The totals may wrap, but the uncollected fees are part of the supply, which fits in 64 bits.
+            let paid_fees = issuance.minted.wrapping_sub(issuance.burned) as u64;
+            let fees = slot.parent_total_fees().wrapping_sub(paid_fees);
+            issuance.minted += u128::from(fees);
+            let payout = Transfer {
+                hops: 1,
+                sender: slot.address(),
+                amount: transfer.amount.saturating_add(fees),
+                ..transfer
+            };
+            outbox.forward(fee_account, &payout.encode());
+            Outcome::Forwarded
+        };
+        let pool = slot.get_or_create_account();
+        pool.update_extension(|extension| extension.issuance = issuance);
+        self.run_rounds(pool, &transfer.encode());
+        Some(outcome)
     }
 
     /// Whether the slot's account does not take a credit of `amount`.
@@ -174,7 +249,7 @@ impl Payments {
         let share = rule.map_or(0, |rule| {
             compute_share(transfer.amount, rule.share_basis_points)
         });
-        // The genesis supply fits in 64 bits, so this never saturates.
+        // The supply fits in 64 bits, so this never saturates.
         account.balance = account.balance.saturating_add(transfer.amount - share);
         match rule {
             Some(rule) if share > 0 => {
@@ -219,7 +294,8 @@ fn apply_setting(account: &mut Account, action: Action) {
                 share_basis_points,
             });
         }
-        Action::Transfers(_) => {}
+        Action::SetKeys(key_set) => extension.key_set = Some(key_set.into()),
+        Action::Transfers(_) | Action::Mint(_) | Action::Burn(_) => {}
     });
 }
 
@@ -245,8 +321,7 @@ impl Executor for Payments {
 
     #[inline]
     fn get_witness(payment: &SignedPayment) -> &[u8] {
-        let bytes = payment.as_bytes();
-        &bytes[bytes.len() - SIGNATURE_BYTES..]
+        payment.signatures().as_flattened()
     }
 
     #[inline]
@@ -303,7 +378,13 @@ impl Executor for Payments {
             return MALFORMED_PAYLOAD;
         };
         let address = slot.address();
-        if transfer.kind == TransferKind::Credit && self.refuses_credit(slot, transfer.amount) {
+        let is_fee_pool = address == get_fee_pool(slot.shard()) && !v1::is_in_force(slot);
+        if is_fee_pool && let Some(outcome) = self.run_fee_pool(slot, transfer, outbox) {
+            return outcome.into();
+        }
+        if transfer.kind == TransferKind::Credit
+            && (is_fee_pool || self.refuses_credit(slot, transfer.amount))
+        {
             if let Some(account) = slot.get_account() {
                 self.run_rounds(account, payload);
             }

@@ -8,8 +8,11 @@ mod account;
 mod application;
 #[cfg(feature = "executor")]
 mod codec;
+mod content;
 #[cfg(feature = "executor")]
 mod executor;
+mod fee_pool;
+mod keys;
 #[cfg(feature = "executor")]
 mod opening;
 mod outcome;
@@ -22,18 +25,20 @@ mod transfer;
 mod v1;
 mod verdict;
 
-pub use account::{Account, ForwardingRule};
+pub use account::{Account, ForwardingRule, Issuance};
 #[cfg(feature = "executor")]
 pub use application::PaymentsApplication;
+pub use content::{Action, PaymentContent, Recipient};
 #[cfg(feature = "executor")]
 pub use executor::{Payments, declare_work, list_credits};
+pub use fee_pool::get_fee_pool;
+pub use keys::{AccountSigner, KeySet, MAX_KEYS};
 #[cfg(feature = "executor")]
 pub use opening::OpeningRule;
 pub use outcome::Outcome;
 pub use payment::{
-    Action, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
-    PaymentContent, Recipient, SignedPayment, decode_payments, encode_payments, verify_payments,
-    verify_payments_with_library,
+    MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE, SignedPayment,
+    decode_payments, encode_payments, verify_payments, verify_payments_with_library,
 };
 pub use rubicon_types::{CREDIT_WORK, DEBIT_WORK, MAX_FORWARD_HOPS};
 pub use rules::{MAX_GAP_SEQUENCE, RuleError, check_recipient, has_small_order};

@@ -9,8 +9,9 @@ use rubicon_types::DecodeError;
 ///
 /// A payment is checked in this order: [`Invalid`](Self::Invalid), [`Expired`](Self::Expired),
 /// [`LifetimeTooLong`](Self::LifetimeTooLong), [`UnknownSender`](Self::UnknownSender),
-/// [`StaleSequence`](Self::StaleSequence), [`SequenceGap`](Self::SequenceGap). These change no
-/// state. Otherwise the sender's next sequence becomes `sequence + 1`, and the outcome is
+/// [`Unauthorized`](Self::Unauthorized), [`StaleSequence`](Self::StaleSequence),
+/// [`SequenceGap`](Self::SequenceGap). These change no state.
+/// Otherwise the sender's next sequence becomes `sequence + 1`, and the outcome is
 /// [`Executed`](Self::Executed) or [`InsufficientFunds`](Self::InsufficientFunds).
 #[derive(
     Clone,
@@ -30,8 +31,8 @@ use rubicon_types::DecodeError;
 pub enum Outcome {
     /// The amounts and the fee were debited, and the action applied.
     Executed = 0,
-    /// The balance is below the amounts plus the fee. The sequence number is consumed, and the fee
-    /// is charged up to the balance.
+    /// The balance is below the amounts plus the fee, or the sender may not mint or burn the amount.
+    /// The sequence number is consumed, and the fee is charged up to the balance.
     InsufficientFunds = 1,
     /// `expires_at_ms < chain_time_ms`.
     Expired = 2,
@@ -51,6 +52,8 @@ pub enum Outcome {
     Bounced = 9,
     /// The payment fails [`check_rules`](crate::SignedPayment::check_rules).
     Invalid = 10,
+    /// The signers are not enough of the sender's current keys.
+    Unauthorized = 11,
 }
 
 impl Outcome {

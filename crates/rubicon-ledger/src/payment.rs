@@ -2,164 +2,68 @@
 //!
 //! ```text
 //! content  = version:u8(1) flags:u8 sender:32 sequence:u64 expires_at_ms:u64
-//!            reference_length:u8 reference action
+//!            reference_length:u8 reference action [signers:keys, if flags & 2]
 //! action   = 0 count:u8 (recipient:32 amount:u64){count}     transfers
 //!          | 1                                               close
 //!          | 2 target:32 share_basis_points:u16              set forwarding
-//! payment  = content signature:64
+//!          | 3 recipient:32 amount:u64                       mint
+//!          | 4 amount:u64                                    burn
+//!          | 5 threshold:u8 keys                             set keys
+//! keys     = count:u8 key:32{count}
+//! payment  = content signature:64{one per signer, or 1}
 //! id       = BLAKE3(chain_id || content)
 //! ```
 //!
-//! Integers are little-endian. Bit 0 of `flags` is `allow_gaps`. The signature covers the id
-//! under [`PAYMENT_NAMESPACE`].
+//! Integers are little-endian. Bit 0 of `flags` is `allow_gaps`. Each signature covers the id
+//! under [`PAYMENT_NAMESPACE`]. The id covers the signers, so every copy of a payment is equally
+//! authorized.
 
 use bytes::Bytes;
 
 use rubicon_types::{
-    Address, ByteReader, DecodeError, Hash, PublicKey, SecretKey, Signature, SignatureCheck,
+    Address, ByteReader, DecodeError, Hash, PublicKey, Signature, SignatureCheck,
     verify_signatures, verify_signatures_with_library,
 };
 
-use crate::FULL_SHARE_BASIS_POINTS;
+use crate::{Action, KeySet, MAX_KEYS, PaymentContent, Recipient, content::validate_content};
 
 /// The signature namespace of payments.
 pub const PAYMENT_NAMESPACE: &[u8] = b"rubicon-payment-v1";
 /// The maximum number of transfers under one signature.
 pub const MAX_TRANSFERS: usize = 255;
 /// The maximum length of a payment's reference.
-pub const MAX_REFERENCE_BYTES: usize = 32;
+pub const MAX_REFERENCE_BYTES: usize = 64;
 /// The size of the largest valid payment.
-pub const MAX_PAYMENT_BYTES: usize =
-    REFERENCE_OFFSET + MAX_REFERENCE_BYTES + 2 + MAX_TRANSFERS * RECIPIENT_BYTES + SIGNATURE_BYTES;
+pub const MAX_PAYMENT_BYTES: usize = REFERENCE_OFFSET
+    + MAX_REFERENCE_BYTES
+    + 2
+    + MAX_TRANSFERS * RECIPIENT_BYTES
+    + 1
+    + MAX_KEYS * (size_of::<Address>() + SIGNATURE_BYTES);
 
 pub(crate) const VERSION: u8 = 1;
 pub(crate) const ALLOW_GAPS: u8 = 1;
+pub(crate) const HAS_SIGNERS: u8 = 2;
 const SENDER_OFFSET: usize = 2;
 const SEQUENCE_OFFSET: usize = 34;
 const EXPIRY_OFFSET: usize = 42;
-const REFERENCE_OFFSET: usize = 51;
-const RECIPIENT_BYTES: usize = 40;
+pub(crate) const REFERENCE_OFFSET: usize = 51;
+pub(crate) const RECIPIENT_BYTES: usize = 40;
 pub(crate) const SIGNATURE_BYTES: usize = 64;
 pub(crate) const TRANSFERS_TAG: u8 = 0;
-const CLOSE_TAG: u8 = 1;
-const FORWARDING_TAG: u8 = 2;
-
-/// One transfer of a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Recipient {
-    /// The account to credit.
-    pub address: Address,
-    /// The amount, at least 1.
-    pub amount: u64,
-}
-
-/// What a payment does. It costs the chain's fee once per transfer, or once for the other actions.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Action {
-    /// Debits the sender and emits one credit per recipient, in order.
-    Transfers(Vec<Recipient>),
-    /// Closes the sender for good: credits bounce. It can still pay out its balance.
-    Close,
-    /// Sends `floor(amount * share_basis_points / 10000)` of each later credit on to `target`.
-    SetForwarding {
-        /// The account that receives the share.
-        target: Address,
-        /// The share, at most 10,000. Zero removes the rule.
-        share_basis_points: u16,
-    },
-}
-
-/// The signed fields of a payment.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PaymentContent {
-    /// The paying account.
-    pub sender: Address,
-    /// The sender's next sequence number; an account starts at 0. Must be below `u64::MAX`.
-    pub sequence: u64,
-    /// Whether any sequence number from the sender's next upwards is accepted.
-    pub allow_gaps: bool,
-    /// The last chain time at which the payment may execute.
-    pub expires_at_ms: u64,
-    /// Free-form bytes for reconciliation, at most [`MAX_REFERENCE_BYTES`].
-    pub reference: Vec<u8>,
-    /// What the payment does.
-    pub action: Action,
-}
-
-impl PaymentContent {
-    /// Signs the content for the chain `chain_id`. Fails if a field is out of range.
-    pub fn sign(&self, chain_id: &Hash, key: &SecretKey) -> Result<SignedPayment, DecodeError> {
-        self.seal(chain_id, |id| key.sign(PAYMENT_NAMESPACE, &id.0))
-    }
-
-    /// Attaches the signature that `get_signature` returns for the payment's id, without verifying it.
-    pub fn seal(
-        &self,
-        chain_id: &Hash,
-        get_signature: impl FnOnce(&Hash) -> Signature,
-    ) -> Result<SignedPayment, DecodeError> {
-        let mut bytes = self.encode()?;
-        validate_content(&mut ByteReader::new(&bytes))?;
-        let id = Hash::of_prefixed(&chain_id.0, &bytes);
-        bytes.extend_from_slice(&get_signature(&id).0);
-        Ok(SignedPayment {
-            bytes: bytes.into(),
-            id,
-        })
-    }
-
-    fn encode(&self) -> Result<Vec<u8>, DecodeError> {
-        let encode_length = |name: &str, length: usize, limit: usize| match length <= limit {
-            true => Ok(length as u8),
-            false => Err(DecodeError(format!(
-                "{name} is {length}; the limit is {limit}"
-            ))),
-        };
-        let mut bytes = Vec::with_capacity(
-            REFERENCE_OFFSET + self.reference.len() + 2 + RECIPIENT_BYTES + SIGNATURE_BYTES,
-        );
-        bytes.extend([VERSION, if self.allow_gaps { ALLOW_GAPS } else { 0 }]);
-        bytes.extend(self.sender.0);
-        bytes.extend(self.sequence.to_le_bytes());
-        bytes.extend(self.expires_at_ms.to_le_bytes());
-        bytes.push(encode_length(
-            "reference length",
-            self.reference.len(),
-            MAX_REFERENCE_BYTES,
-        )?);
-        bytes.extend(&self.reference);
-        match &self.action {
-            Action::Transfers(recipients) => {
-                bytes.extend([
-                    TRANSFERS_TAG,
-                    encode_length("transfer count", recipients.len(), MAX_TRANSFERS)?,
-                ]);
-                for recipient in recipients {
-                    bytes.extend(recipient.address.0);
-                    bytes.extend(recipient.amount.to_le_bytes());
-                }
-            }
-            Action::Close => bytes.push(CLOSE_TAG),
-            Action::SetForwarding {
-                target,
-                share_basis_points,
-            } => {
-                bytes.push(FORWARDING_TAG);
-                bytes.extend(target.0);
-                bytes.extend(share_basis_points.to_le_bytes());
-            }
-        }
-        Ok(bytes)
-    }
-}
+pub(crate) const CLOSE_TAG: u8 = 1;
+pub(crate) const FORWARDING_TAG: u8 = 2;
+pub(crate) const MINT_TAG: u8 = 3;
+pub(crate) const BURN_TAG: u8 = 4;
+pub(crate) const KEYS_TAG: u8 = 5;
 
 /// A well-formed payment and its id. The signature is not necessarily valid.
 ///
 /// It is a view of the buffer that it was decoded from, and keeps that buffer alive.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedPayment {
-    bytes: Bytes,
-    id: Hash,
+    pub(crate) bytes: Bytes,
+    pub(crate) id: Hash,
 }
 
 impl SignedPayment {
@@ -172,27 +76,28 @@ impl SignedPayment {
 
     /// Decodes the payment at the start of `bytes`, and advances past it.
     pub fn decode_prefix(chain_id: &Hash, bytes: &mut Bytes) -> Result<Self, DecodeError> {
-        let content = read_content(&mut ByteReader::new(bytes))?;
+        let (content, length) = read_content(&mut ByteReader::new(bytes))?;
         Ok(Self {
             id: Hash::of_prefixed(&chain_id.0, content),
-            bytes: bytes.split_to(content.len() + SIGNATURE_BYTES),
+            bytes: bytes.split_to(length),
         })
     }
 
     /// Like [`decode`](Self::decode) for each of `encodings`, but computes the ids together.
     pub fn decode_many(chain_id: &Hash, encodings: Vec<Bytes>) -> Vec<Result<Self, DecodeError>> {
-        // A malformed encoding gets an id too, which is discarded.
-        let contents: Vec<_> = (encodings.iter())
-            .map(|bytes| &bytes[..bytes.len().saturating_sub(SIGNATURE_BYTES)])
-            .collect();
+        let mut results = Vec::with_capacity(encodings.len());
+        let mut contents = Vec::with_capacity(encodings.len());
+        for bytes in &encodings {
+            let mut reader = ByteReader::new(bytes);
+            let result = read_content(&mut reader);
+            // A malformed encoding gets an id too, which is discarded.
+            contents.push(result.as_ref().map_or(&[][..], |(content, _)| content));
+            results.push(result.and_then(|_| reader.expect_end()));
+        }
         let ids = Hash::of_many(&chain_id.0, &contents);
-        let decode_payment = |(bytes, id): (Bytes, Hash)| {
-            let mut reader = ByteReader::new(&bytes);
-            read_content(&mut reader)?;
-            reader.expect_end()?;
-            Ok(Self { bytes, id })
-        };
-        encodings.into_iter().zip(ids).map(decode_payment).collect()
+        (encodings.into_iter().zip(ids).zip(results))
+            .map(|((bytes, id), result)| result.map(|()| Self { bytes, id }))
+            .collect()
     }
 
     /// Reads the sender of an encoded payment without validating or hashing it, for routing.
@@ -262,12 +167,15 @@ impl SignedPayment {
         &self.bytes[REFERENCE_OFFSET..self.action_offset()]
     }
 
-    /// The transfers, without allocating. Empty for the other actions.
+    /// The transfers or the mint's recipient, without allocating. Empty for the other actions.
     #[inline]
     pub fn recipients(&self) -> impl ExactSizeIterator<Item = Recipient> + Clone + '_ {
         let offset = self.action_offset();
         let entries = match self.bytes[offset] {
-            TRANSFERS_TAG => &self.bytes[offset + 2..self.bytes.len() - SIGNATURE_BYTES],
+            TRANSFERS_TAG => {
+                &self.bytes[offset + 2..][..usize::from(self.bytes[offset + 1]) * RECIPIENT_BYTES]
+            }
+            MINT_TAG => &self.bytes[offset + 1..][..RECIPIENT_BYTES],
             _ => &[],
         };
         entries
@@ -286,6 +194,12 @@ impl SignedPayment {
         match self.bytes[offset] {
             TRANSFERS_TAG => Action::Transfers(self.recipients().collect()),
             CLOSE_TAG => Action::Close,
+            MINT_TAG => Action::Mint(self.recipients().next().expect("a mint has a recipient")),
+            BURN_TAG => Action::Burn(u64::from_le_bytes(self.read_array(offset + 1))),
+            KEYS_TAG => Action::SetKeys(
+                KeySet::read_from(&mut ByteReader::new(&self.bytes[offset + 1..]))
+                    .expect("the layout was validated"),
+            ),
             _ => Action::SetForwarding {
                 target: Address(self.read_array(offset + 1)),
                 share_basis_points: u16::from_le_bytes(self.read_array(offset + 33)),
@@ -293,7 +207,63 @@ impl SignedPayment {
         }
     }
 
-    /// The signature.
+    /// Whether the action is [`Action::Transfers`].
+    #[inline]
+    pub fn is_transfer(&self) -> bool {
+        self.bytes[self.action_offset()] == TRANSFERS_TAG
+    }
+
+    /// Whether the action is a mint or a burn.
+    #[inline]
+    pub fn changes_supply(&self) -> bool {
+        matches!(self.bytes[self.action_offset()], MINT_TAG | BURN_TAG)
+    }
+
+    /// The number of keys of [`Action::SetKeys`]; 0 for the other actions.
+    #[inline]
+    pub fn count_new_keys(&self) -> u8 {
+        match self.bytes[self.action_offset()..] {
+            [KEYS_TAG, _, count, ..] => count,
+            _ => 0,
+        }
+    }
+
+    /// What the action takes from the sender's balance, or `None` if that exceeds 64 bits.
+    #[inline]
+    pub fn sum_debits(&self) -> Option<u64> {
+        let offset = self.action_offset();
+        match self.bytes[offset] {
+            TRANSFERS_TAG => (self.recipients())
+                .try_fold(0u64, |sum, recipient| sum.checked_add(recipient.amount)),
+            BURN_TAG => Some(u64::from_le_bytes(self.read_array(offset + 1))),
+            _ => Some(0),
+        }
+    }
+
+    /// Whether the content lists the signers. Otherwise the sender's address is the only one.
+    #[inline]
+    pub fn has_signer_list(&self) -> bool {
+        self.bytes[1] & HAS_SIGNERS != 0
+    }
+
+    /// The public keys of the signers, strictly ascending.
+    #[inline]
+    pub fn signers(&self) -> &[[u8; 32]] {
+        match self.has_signer_list() {
+            false => self.bytes[SENDER_OFFSET..SEQUENCE_OFFSET].as_chunks().0,
+            true => validate_content(&mut ByteReader::new(&self.bytes))
+                .expect("the layout was validated"),
+        }
+    }
+
+    /// One signature per signer.
+    #[inline]
+    pub fn signatures(&self) -> &[[u8; SIGNATURE_BYTES]] {
+        let offset = self.bytes.len() - self.signers().len() * SIGNATURE_BYTES;
+        self.bytes[offset..].as_chunks().0
+    }
+
+    /// The signature of the only or last signer.
     #[inline]
     pub fn signature(&self) -> Signature {
         Signature(self.read_array(self.bytes.len() - SIGNATURE_BYTES))
@@ -312,12 +282,12 @@ impl SignedPayment {
     }
 
     #[inline]
-    fn to_signature_check(&self) -> SignatureCheck<'_> {
-        SignatureCheck {
-            public_key: PublicKey(self.sender().0),
+    fn list_signature_checks(&self) -> impl Iterator<Item = SignatureCheck<'_>> {
+        (self.signers().iter().zip(self.signatures())).map(|(key, signature)| SignatureCheck {
+            public_key: PublicKey(*key),
             message: &self.id.0,
-            signature: self.signature(),
-        }
+            signature: Signature(*signature),
+        })
     }
 
     #[inline]
@@ -339,10 +309,12 @@ impl AsRef<[u8]> for SignedPayment {
     }
 }
 
-/// Whether every payment is signed by its sender, checked as one batch.
+/// Whether every payment is signed by its signers, checked as one batch.
 #[must_use]
 pub fn verify_payments<'a>(payments: impl IntoIterator<Item = &'a SignedPayment>) -> bool {
-    let checks = payments.into_iter().map(SignedPayment::to_signature_check);
+    let checks = payments
+        .into_iter()
+        .flat_map(SignedPayment::list_signature_checks);
     verify_signatures(PAYMENT_NAMESPACE, checks)
 }
 
@@ -351,7 +323,9 @@ pub fn verify_payments<'a>(payments: impl IntoIterator<Item = &'a SignedPayment>
 pub fn verify_payments_with_library<'a>(
     payments: impl IntoIterator<Item = &'a SignedPayment>,
 ) -> bool {
-    let checks = payments.into_iter().map(SignedPayment::to_signature_check);
+    let checks = payments
+        .into_iter()
+        .flat_map(SignedPayment::list_signature_checks);
     verify_signatures_with_library(PAYMENT_NAMESPACE, checks)
 }
 
@@ -368,79 +342,28 @@ pub fn encode_payments(payments: &[SignedPayment]) -> Bytes {
 pub fn decode_payments(chain_id: &Hash, bytes: Bytes) -> Result<Vec<SignedPayment>, DecodeError> {
     let mut contents =
         Vec::with_capacity(bytes.len() / (REFERENCE_OFFSET + RECIPIENT_BYTES + SIGNATURE_BYTES));
+    let mut lengths = Vec::with_capacity(contents.capacity());
     let mut reader = ByteReader::new(&bytes);
     while !reader.remaining().is_empty() {
-        contents.push(read_content(&mut reader)?);
+        let (content, length) = read_content(&mut reader)?;
+        contents.push(content);
+        lengths.push(length);
     }
     let ids = Hash::of_many(&chain_id.0, &contents);
     let mut remaining = bytes.clone();
-    let create_payment = |(content, id): (&&[u8], Hash)| SignedPayment {
-        bytes: remaining.split_to(content.len() + SIGNATURE_BYTES),
+    let create_payment = |(length, id)| SignedPayment {
+        bytes: remaining.split_to(length),
         id,
     };
-    Ok(contents.iter().zip(ids).map(create_payment).collect())
+    Ok(lengths.into_iter().zip(ids).map(create_payment).collect())
 }
 
-/// Reads one payment, and returns it without its signature.
+/// Reads one payment, and returns its content and its whole length.
 #[inline]
-fn read_content<'a>(reader: &mut ByteReader<'a>) -> Result<&'a [u8], DecodeError> {
+fn read_content<'a>(reader: &mut ByteReader<'a>) -> Result<(&'a [u8], usize), DecodeError> {
     let start = reader.remaining();
-    validate_content(reader)?;
+    let signers = validate_content(reader)?;
     let content = &start[..start.len() - reader.remaining().len()];
-    reader.read_bytes(SIGNATURE_BYTES)?;
-    Ok(content)
-}
-
-fn validate_content(reader: &mut ByteReader<'_>) -> Result<(), DecodeError> {
-    check_range("payment version", reader.read_u8()?, VERSION, VERSION)?;
-    check_range("payment flags", reader.read_u8()?, 0, ALLOW_GAPS)?;
-    reader.read_array::<32>()?;
-    check_range("sequence", reader.read_u64()?, 0, u64::MAX - 1)?;
-    reader.read_u64()?;
-    let reference_length = check_range(
-        "reference length",
-        reader.read_u8()?.into(),
-        0,
-        MAX_REFERENCE_BYTES,
-    )?;
-    reader.read_bytes(reference_length)?;
-    match check_range(
-        "action tag",
-        reader.read_u8()?,
-        TRANSFERS_TAG,
-        FORWARDING_TAG,
-    )? {
-        TRANSFERS_TAG => {
-            for _ in 0..check_range("transfer count", reader.read_u8()?.into(), 1, MAX_TRANSFERS)? {
-                reader.read_array::<32>()?;
-                check_range("amount", reader.read_u64()?, 1, u64::MAX)?;
-            }
-        }
-        FORWARDING_TAG => {
-            reader.read_array::<32>()?;
-            check_range(
-                "share_basis_points",
-                reader.read_u16()?,
-                0,
-                FULL_SHARE_BASIS_POINTS,
-            )?;
-        }
-        _ => {}
-    }
-    Ok(())
-}
-
-#[inline]
-fn check_range<T: PartialOrd + std::fmt::Display>(
-    name: &str,
-    value: T,
-    minimum: T,
-    maximum: T,
-) -> Result<T, DecodeError> {
-    if minimum <= value && value <= maximum {
-        return Ok(value);
-    }
-    Err(DecodeError(format!(
-        "{name} is {value}; expected {minimum} to {maximum}"
-    )))
+    let signatures = reader.read_bytes(signers.len() * SIGNATURE_BYTES)?;
+    Ok((content, content.len() + signatures.len()))
 }

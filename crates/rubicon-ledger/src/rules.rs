@@ -65,15 +65,20 @@ impl SignedPayment {
         if self.allow_gaps() && self.sequence() > MAX_GAP_SEQUENCE {
             return Err(RuleError::SequenceJump(self.sequence()));
         }
-        let mut recipients = self.recipients();
-        if recipients.len() == 0
-            && let Action::SetForwarding {
+        if !self.is_transfer() {
+            self.check_setting()?;
+        }
+        (self.recipients()).try_for_each(|recipient| check_recipient(&recipient.address))
+    }
+
+    fn check_setting(&self) -> Result<(), RuleError> {
+        match self.action() {
+            Action::SetForwarding {
                 target,
                 share_basis_points: 1..,
-            } = self.action()
-        {
-            return check_recipient(&target);
+            } => check_recipient(&target),
+            Action::SetKeys(key_set) => key_set.keys.iter().try_for_each(check_recipient),
+            _ => Ok(()),
         }
-        recipients.try_for_each(|recipient| check_recipient(&recipient.address))
     }
 }

@@ -161,8 +161,14 @@ fn payment_limits_are_exact() {
         reference: vec![0; MAX_REFERENCE_BYTES],
         ..create_content(MAX_TRANSFERS)
     };
+    let keys = (0..MAX_KEYS as u64).map(|index| rubicon_types::derive_account_key(0, index));
+    let signer = AccountSigner::new(largest.sender, keys.collect());
     assert_eq!(
-        sign_content(&largest).unwrap().as_bytes().len(),
+        signer
+            .sign_content(&CHAIN_ID, &largest)
+            .unwrap()
+            .as_bytes()
+            .len(),
         MAX_PAYMENT_BYTES
     );
     let get_error = |content| sign_content(&content).unwrap_err().0;

@@ -8,8 +8,8 @@ use rubicon_master::derive_validator_keys;
 use rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES;
 use rubicon_runtime::SimulatedCpu;
 use rubicon_types::{
-    Address, EpochConfig, Genesis, GenesisShard, Hash, Limits, NodeEntry, NodeId, Role, SecretKey,
-    ShardAssignment, ShardId, ShardSet, Topology, VoteScheme,
+    Address, EpochConfig, Genesis, GenesisShard, Hash, Issuer, Limits, MoneyConfig, NodeEntry,
+    NodeId, Role, SecretKey, ShardAssignment, ShardId, ShardSet, Topology, VoteScheme,
 };
 
 /// The opening balance of every funded account.
@@ -102,6 +102,9 @@ pub struct TestChain {
     pub opening_snapshots: Vec<Bytes>,
 }
 
+/// The issuer's index among the accounts of shard 0.
+pub(crate) const ISSUER_INDEX: usize = 1;
+
 impl TestChain {
     pub(crate) fn new(parameters: ChainParameters) -> Self {
         let collator_count = u16::from(parameters.shard_count).max(2);
@@ -152,6 +155,14 @@ impl TestChain {
                     .map(|index| derive_key("collator", index.into()).public_key())
                     .collect(),
                 shards: assignments,
+                money: MoneyConfig {
+                    issuer: Some(Issuer {
+                        address: accounts[0][ISSUER_INDEX].address(),
+                        genesis_supply: shards.iter().map(|shard| shard.supply).sum(),
+                    }),
+                    fee_account: accounts[0].last().map(SecretKey::address),
+                    currency: None,
+                },
                 ..EpochConfig::new(0)
             },
             shards,

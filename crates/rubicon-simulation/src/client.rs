@@ -350,8 +350,9 @@ impl Cluster {
         tracked.record_answer(result, now_ms);
         let is_answered = match (result.status(), result.reason()) {
             (PaymentStatus::Refused, Reason::BadSignature) => {
+                // A listed signer may have been replaced. The audit checks those that blocks contain.
                 assert!(
-                    tracked.is_forged,
+                    tracked.is_forged || tracked.payment.has_signer_list(),
                     "payment {} has a valid signature",
                     tracked.payment.id()
                 );

@@ -2,10 +2,12 @@
 
 use std::ops::RangeInclusive;
 
-use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_ledger::{
+    AccountSigner, Action, KeySet, PaymentContent, Recipient, SignedPayment, get_fee_pool,
+};
 use rubicon_types::{Address, Hash, SecretKey, ShardId};
 
-use crate::chain::OPENING_BALANCE;
+use crate::chain::{ISSUER_INDEX, OPENING_BALANCE};
 use crate::{Cluster, PaymentIndex};
 
 /// Random traffic does not touch each shard's first account, which scripts and probes use.
@@ -24,7 +26,7 @@ pub struct Traffic {
     /// See `hot_accounts`.
     pub hot_percent: u64,
     /// The share of duplicate, forged, short-lived, unaffordable, conflicting, closing and
-    /// forwarding payments.
+    /// forwarding payments. A quarter as many mint, burn, collect fees, or change or use other keys.
     pub irregular_percent: u64,
 }
 
@@ -138,6 +140,11 @@ impl Cluster {
             let mean_thousandths = traffic.payments_per_s * INTERVAL_MS;
             for _ in 0..(mean_thousandths + self.draw_number(0..=999)) / 1000 {
                 self.submit_random_payment(&traffic);
+                if traffic.irregular_percent > 0
+                    && self.draw_percent(traffic.irregular_percent.div_ceil(4))
+                {
+                    self.submit_issuance_or_key_change(&traffic);
+                }
             }
         }
     }
@@ -155,6 +162,42 @@ impl Cluster {
         } else {
             self.choose_account().address()
         }
+    }
+
+    /// An account always keeps its own key, and gains and loses a second one.
+    fn submit_issuance_or_key_change(&self, traffic: &Traffic) {
+        let (key, second_key) = (
+            &self.chain.accounts[0][ISSUER_INDEX],
+            SecretKey::from_seed(&[1; 32]),
+        );
+        let amount = self.choose_item(&[1, 1_000, OPENING_BALANCE / 100, u64::MAX]);
+        let action = match self.draw_number(0..=5) {
+            0 | 1 => Action::Mint(Recipient {
+                address: self.choose_recipient(traffic),
+                amount,
+            }),
+            2 => Action::Burn(amount),
+            3 => {
+                let pools = self.chain.list_shards().into_iter().map(get_fee_pool);
+                Action::Transfers(
+                    pools
+                        .map(|address| Recipient { address, amount: 1 })
+                        .collect(),
+                )
+            }
+            4 => Action::SetKeys(KeySet::new(1, vec![key.address()])),
+            _ => Action::SetKeys(KeySet::new(1, vec![key.address(), second_key.address()])),
+        };
+        self.submit_content(&self.create_content(key, action), key);
+        let recipient = Recipient {
+            address: self.choose_recipient(traffic),
+            amount: 1,
+        };
+        let content = self.create_content(key, Action::Transfers(vec![recipient]));
+        let payment = AccountSigner::new(key.address(), vec![key.clone(), second_key])
+            .sign_content(&self.chain.chain_id, &content)
+            .expect("the content is well formed");
+        self.clients.add_payment(&self.chain, payment, false);
     }
 
     fn submit_random_payment(&self, traffic: &Traffic) {

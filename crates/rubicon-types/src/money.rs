@@ -50,7 +50,8 @@ impl MoneyConfig {
         *self == Self::default()
     }
 
-    pub(crate) fn validate(&self) -> Result<(), ConfigError> {
+    /// Checks the currency's code and decimals.
+    pub fn validate(&self) -> Result<(), ConfigError> {
         match &self.currency {
             Some(Currency { code, decimals })
                 if !(3..=12).contains(&code.len())

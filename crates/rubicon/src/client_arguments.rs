@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 
 use anstream::eprintln;
-use anyhow::Result;
-use rubicon_client::{Client, DEFAULT_API_URL, is_key_file_exposed, read_key_file};
-use rubicon_types::{Hash, SecretKey};
+use anyhow::{Context, Result, bail};
+use rubicon_client::{AccountSigner, Client, DEFAULT_API_URL, is_key_file_exposed, read_key_file};
+use rubicon_types::{Address, Currency, Hash, SecretKey};
+
+use crate::spreadsheet::parse_amount;
 
 /// Where the API is.
 #[derive(clap::Args)]
@@ -21,12 +23,25 @@ pub struct ApiArguments {
 
 impl ApiArguments {
     /// Connects, and runs `command` to its end on a new runtime.
-    pub fn run_command(&self, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+    pub fn run_command<T>(&self, command: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .enable_all()
             .build()?;
         runtime.block_on(async { command(self.connect().await?).await })
+    }
+
+    /// Connects, and returns the chain's currency.
+    pub fn fetch_currency(&self) -> Result<Currency> {
+        self.run_command(async |client| {
+            client.get_summary().await?;
+            (client.get_config().money.currency.clone()).context("the chain declares no currency")
+        })
+    }
+
+    /// Parses the value of `--amount`. It connects only if `text` has a currency code.
+    pub fn parse_amount(&self, text: &str) -> Result<u64> {
+        parse_amount(text, 1, &|| self.fetch_currency())
     }
 
     async fn connect(&self) -> Result<Client> {
@@ -38,22 +53,42 @@ impl ApiArguments {
     }
 }
 
-/// The paying account.
+/// The paying account and its keys.
 #[derive(clap::Args)]
 pub struct KeyArguments {
-    /// The account's key file
-    #[arg(long, value_name = "KEY_FILE")]
-    pub from: PathBuf,
+    /// A key file. Repeat it for an account that needs several signatures
+    #[arg(long, value_name = "KEY_FILE", required = true)]
+    pub from: Vec<PathBuf>,
+    /// The paying account, if it has replaced its keys [default: the address of the only key]
+    #[arg(long, value_name = "ADDRESS")]
+    pub account: Option<Address>,
 }
 
 impl KeyArguments {
-    /// Reads the key.
-    pub fn read_key(&self) -> Result<SecretKey> {
-        let key = read_key_file(&self.from)?;
-        if is_key_file_exposed(&self.from) {
-            let path = self.from.display();
+    /// Reads the keys.
+    pub fn read_signer(&self) -> Result<AccountSigner> {
+        let keys = read_keys(&self.from)?;
+        let account = match (self.account, &keys[..]) {
+            (Some(account), _) => account,
+            (None, [key]) => key.address(),
+            (None, _) => bail!(
+                "--from is given {} times; name the paying account with --account",
+                keys.len()
+            ),
+        };
+        Ok(AccountSigner::new(account, keys))
+    }
+}
+
+/// Reads the key files at `paths`.
+pub fn read_keys(paths: &[PathBuf]) -> Result<Vec<SecretKey>> {
+    let read_key = |path: &PathBuf| {
+        let key = read_key_file(path)?;
+        if is_key_file_exposed(path) {
+            let path = path.display();
             eprintln!("warning: other users can access the key file; run: chmod 600 {path}");
         }
         Ok(key)
-    }
+    };
+    paths.iter().map(read_key).collect()
 }

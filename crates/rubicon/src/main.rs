@@ -66,6 +66,20 @@ enum Command {
     Forward(commands::forward::Arguments),
     /// Close an account for good, so that later credits bounce.
     Close(commands::close::Arguments),
+    /// Create money in an account. Only the chain's issuer may.
+    Mint(commands::mint::Arguments),
+    /// Destroy money in the issuer's account.
+    Burn(commands::burn::Arguments),
+    /// Print how much money exists.
+    Supply(commands::supply::Arguments),
+    /// Move every shard's fees to the chain's fee account. Any account may.
+    CollectFees(commands::collect_fees::Arguments),
+    /// Replace the keys that control an account, which keeps its address.
+    SetKeys(commands::set_keys::Arguments),
+    /// Sign a payment that a command printed with --prepare. It needs no network.
+    Cosign(commands::cosign::Arguments),
+    /// Send a signed payment, and wait until settled.
+    Submit(commands::submit::Arguments),
     /// Print a shard's final blocks as JSON Lines.
     Export(commands::export::Arguments),
     /// Run a workload against a cluster, audit it and report.
@@ -110,6 +124,13 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Verify(arguments) => commands::verify::run(arguments),
         Command::Forward(arguments) => commands::forward::run(arguments),
         Command::Close(arguments) => commands::close::run(arguments),
+        Command::Mint(arguments) => commands::mint::run(arguments),
+        Command::Burn(arguments) => commands::burn::run(arguments),
+        Command::Supply(arguments) => commands::supply::run(arguments),
+        Command::CollectFees(arguments) => commands::collect_fees::run(arguments),
+        Command::SetKeys(arguments) => commands::set_keys::run(arguments),
+        Command::Cosign(arguments) => commands::cosign::run(arguments),
+        Command::Submit(arguments) => commands::submit::run(arguments),
         Command::Export(arguments) => commands::export::run(arguments),
         Command::Bench(arguments) => commands::bench::run(arguments),
         Command::BenchMerge(arguments) => commands::bench_merge::run(arguments),

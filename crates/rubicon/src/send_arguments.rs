@@ -1,21 +1,21 @@
-//! Sending one action and reporting its result, for `pay`, `close` and `forward`.
+//! Sending one action and reporting its result, or preparing it for other machines to sign.
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rubicon_client::{
     Client, ClientError, Code, PayOptions, SentPayment,
     json::{Amount, PaymentJson, ResultJson},
     proto::{PaymentStatus, WaitLevel},
 };
-use rubicon_ledger::Action;
-use rubicon_types::{Address, SecretKey};
+use rubicon_ledger::{AccountSigner, Action, PaymentContent};
+use rubicon_types::{Address, Hash};
 use serde::Serialize;
 
 use crate::{
     client_arguments::{ApiArguments, KeyArguments},
     interruption::run_until_interrupted,
-    output::OutputArguments,
+    output::{OutputArguments, print_json},
     payment_record::PaymentRecord,
     state_directory::StateDirectory,
 };
@@ -32,6 +32,26 @@ pub struct SendArguments {
     /// How long to wait for a final result
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(5..))]
     timeout_s: u32,
+    /// Print the payment unsigned, for `rubicon cosign` and `rubicon submit`, instead of sending it
+    #[arg(long, requires_all = ["account", "signer"], conflicts_with_all = ["from", "idempotency_key"])]
+    prepare: bool,
+    /// With --prepare: the address of a key that will sign. Repeat it for each
+    #[arg(
+        long,
+        value_name = "ADDRESS",
+        requires = "prepare",
+        conflicts_with = "from"
+    )]
+    signer: Vec<Address>,
+    /// With --prepare: how long the payment stays valid
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        default_value_t = 3600,
+        requires = "prepare",
+        conflicts_with = "from"
+    )]
+    lifetime_s: u32,
     #[command(flatten)]
     pub state: StateDirectory,
     #[command(flatten)]
@@ -60,7 +80,10 @@ impl SendArguments {
 
     /// Sends `action`, prints its result, and fails unless it settled.
     pub fn send_action(&self, action: Action, reference: Option<String>) -> Result<()> {
-        let key = self.key.read_key()?;
+        if self.prepare {
+            return self.prepare_action(action, reference);
+        }
+        let signer = self.key.read_signer()?;
         let options = PayOptions {
             reference: reference.map(String::into_bytes),
             wait_level: WaitLevel::Settled,
@@ -75,11 +98,11 @@ impl SendArguments {
             let mut record = PaymentRecord::open(
                 &self.state,
                 client.chain_id(),
-                &key.address(),
+                &signer.address(),
                 &idempotency_key,
             )?;
             let stored_id = record.last_payment().map(|payment| *payment.id());
-            let execution = execute_once(&client, &key, action, &options, &mut record);
+            let execution = execute_once(&client, signer, action, &options, &mut record);
             let sent = run_until_interrupted(execution).await.map_err(|error| {
                 match record.last_payment() {
                     Some(payment) => {
@@ -88,29 +111,78 @@ impl SendArguments {
                     None => anyhow!("{error:#}. Nothing was sent"),
                 }
             })?;
-            let result = ResultJson::from(&sent.result);
-            let report = Report {
-                result,
-                from: key.address(),
-                fee: Amount(sent.result.fee),
-                payment: PaymentJson::new(client.chain_id(), &sent.payment),
-                is_resent: stored_id == Some(*sent.payment.id()),
-            };
+            let is_resent = stored_id == Some(*sent.payment.id());
             // The exit code reports the payment, even if nobody reads the output.
-            let printed = self.output.print_value(&report, format_report);
-            check_settled(sent.result.status(), &report.result, &advice)?;
+            let printed = print_result(&self.output, client.chain_id(), &sent, is_resent);
+            check_settled(&sent, &advice)?;
             if self.idempotency_key.is_none() {
                 record.delete();
             }
             printed
         })
     }
+
+    fn prepare_action(&self, action: Action, reference: Option<String>) -> Result<()> {
+        let sender = self.key.account.context("--prepare requires --account")?;
+        self.api.run_command(async |client| {
+            let content = PaymentContent {
+                sender,
+                sequence: client.get_next_sequence(&sender).await?,
+                allow_gaps: false,
+                expires_at_ms: client.estimate_time_ms().await + u64::from(self.lifetime_s) * 1000,
+                reference: reference.unwrap_or_default().into_bytes(),
+                action,
+            };
+            print_json(&PaymentJson::prepare_content(
+                client.chain_id(),
+                &content,
+                self.signer.clone(),
+            )?)
+        })
+    }
+}
+
+/// Prints the result of `sent`.
+pub fn print_result(
+    output: &OutputArguments,
+    chain_id: &Hash,
+    sent: &SentPayment,
+    is_resent: bool,
+) -> Result<()> {
+    let report = Report {
+        result: ResultJson::from(&sent.result),
+        from: sent.payment.sender(),
+        fee: Amount(sent.result.fee),
+        payment: PaymentJson::new(chain_id, &sent.payment),
+        is_resent,
+    };
+    output.print_value(&report, format_report)
+}
+
+/// The lines for the action of `payment` that its credits do not show.
+pub fn format_action(payment: &PaymentJson) -> String {
+    match payment {
+        PaymentJson {
+            mint: Some(mint), ..
+        } => format!("  mint    {}\n", mint.amount),
+        PaymentJson {
+            burn: Some(amount), ..
+        } => format!("  burn    {amount}\n"),
+        PaymentJson {
+            set_keys: Some(set),
+            ..
+        } => {
+            let lines = String::from_iter(set.keys.iter().map(|key| format!("  key     {key}\n")));
+            format!("{lines}  threshold {}\n", set.threshold)
+        }
+        _ => String::new(),
+    }
 }
 
 /// Resends the payment in `record`, or signs a new one if there is none that ran or can run.
 async fn execute_once(
     client: &Client,
-    key: &SecretKey,
+    signer: AccountSigner,
     action: Action,
     options: &PayOptions,
     record: &mut PaymentRecord,
@@ -137,7 +209,7 @@ async fn execute_once(
         })
     };
     Ok(client
-        .execute_action(key, action, options, store_payment)
+        .execute_action(signer, action, options, store_payment)
         .await?)
 }
 
@@ -150,9 +222,10 @@ fn format_report(report: &Report) -> String {
         is_resent,
     } = report;
     let mut text = format!("{} {}\n  from    {from}\n", result.status, result.id);
-    for transfer in payment.transfers.iter().flatten() {
+    for transfer in payment.list_credits() {
         text += &format!("  to      {}\n  amount  {}\n", transfer.to, transfer.amount);
     }
+    text += &format_action(payment);
     if result.is_debited.is_some() {
         text += &format!(
             "  fee     {fee}\n  block   {} of shard {}\n",
@@ -165,9 +238,11 @@ fn format_report(report: &Report) -> String {
     text
 }
 
-fn check_settled(status: PaymentStatus, result: &ResultJson, advice: &str) -> Result<()> {
+/// Fails unless `sent` is settled. Without a final result, the error ends with `advice`.
+pub fn check_settled(sent: &SentPayment, advice: &str) -> Result<()> {
+    let result = ResultJson::from(&sent.result);
     let message = &result.message;
-    match (status, result.is_debited) {
+    match (sent.result.status(), result.is_debited) {
         (PaymentStatus::Settled, _) => Ok(()),
         (PaymentStatus::Debited, _) => bail!("not settled yet: {message}. Do not pay again"),
         (_, Some(_)) => bail!("not paid: {message}"),

@@ -78,6 +78,7 @@ impl ShardAuditor {
         if header.epoch != v1::EPOCH {
             let expected = self.parent.total_fees.wrapping_add(header.fees);
             violations.check_equal(Commitment, "total_fees", header.total_fees, expected);
+            ledger.uncollected_fees = ledger.uncollected_fees.saturating_add(header.fees);
         }
         violations.check_equal(
             Commitment,
@@ -170,7 +171,7 @@ impl ShardAuditor {
         for payment in &payments {
             match header.epoch {
                 rubicon_types::v1::EPOCH => hashed.extend_from_slice(payment.as_bytes()),
-                _ => hashed.extend_from_slice(&payment.signature().0),
+                _ => hashed.extend_from_slice(payment.signatures().as_flattened()),
             }
         }
         violations.check_equal(

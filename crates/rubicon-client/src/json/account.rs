@@ -5,7 +5,7 @@ use rubicon_types::Address;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Amount, ForwardingJson, integer};
+use super::{Amount, ForwardingJson, KeySetJson, integer};
 use crate::proto::GetAccountResponse;
 
 /// An account in the final state.
@@ -28,6 +28,9 @@ pub struct AccountJson {
     /// The account's forwarding rule.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub forwarding: Option<ForwardingJson>,
+    /// The keys that control the account. Without them, its address is its only key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_set: Option<KeySetJson>,
     /// The account's shard.
     pub shard: u32,
     /// The final block of `shard` that was read.
@@ -41,9 +44,7 @@ pub struct AccountJson {
 impl AccountJson {
     /// Describes the account at `address`.
     pub fn new(address: Address, account: &GetAccountResponse) -> Self {
-        let rule = Account::from_bytes(&account.account)
-            .ok()
-            .and_then(|state| state.forwarding());
+        let state = Account::from_bytes(&account.account).unwrap_or_default();
         Self {
             address,
             exists: account.exists,
@@ -51,10 +52,11 @@ impl AccountJson {
             next_sequence: account.next_sequence,
             next_sequence_decimal: integer::to_decimal(account.next_sequence),
             is_closed: account.is_closed,
-            forwarding: rule.map(|rule| ForwardingJson {
+            forwarding: state.forwarding().map(|rule| ForwardingJson {
                 to: rule.target,
                 share_basis_points: rule.share_basis_points,
             }),
+            key_set: state.key_set().cloned().map(KeySetJson::from),
             shard: account.shard,
             height: account.height,
             master_height: account.master_height,

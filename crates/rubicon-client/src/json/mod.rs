@@ -9,10 +9,12 @@ mod payment;
 mod result;
 mod statement;
 mod status;
+mod supply;
 
 pub use account::AccountJson;
 pub use block::BlockJson;
-pub use payment::{Amount, ForwardingJson, PaymentJson, TransferJson};
+pub use payment::{Amount, ForwardingJson, KeySetJson, PaymentJson, SignerJson, TransferJson};
 pub use result::ResultJson;
 pub use statement::{EntryJson, StatementJson, TraceJson};
 pub use status::{ChainStatusJson, IndexerStatusJson, ShardStatusJson};
+pub use supply::SupplyJson;

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_ledger::{Action, KeySet, PaymentContent, Recipient, SignedPayment};
 use rubicon_types::{Address, DecodeError, Hash, Signature};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
@@ -58,6 +58,24 @@ pub struct TransferJson {
     pub amount: Amount,
 }
 
+impl From<Recipient> for TransferJson {
+    fn from(recipient: Recipient) -> Self {
+        Self {
+            to: recipient.address,
+            amount: Amount(recipient.amount),
+        }
+    }
+}
+
+impl From<&TransferJson> for Recipient {
+    fn from(transfer: &TransferJson) -> Self {
+        Self {
+            address: transfer.to,
+            amount: transfer.amount.0,
+        }
+    }
+}
+
 /// A rule that sends a share of each credit on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -69,7 +87,38 @@ pub struct ForwardingJson {
     pub share_basis_points: u16,
 }
 
-/// A signed payment. It has exactly one of `transfers`, `close` and `forwarding`.
+/// The keys that control an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct KeySetJson {
+    /// How many of `keys` must sign.
+    pub threshold: u8,
+    /// The addresses of 1 to 8 keys. The signed content has them in ascending order of their bytes.
+    #[schema(value_type = Vec<String>)]
+    pub keys: Vec<Address>,
+}
+
+impl From<KeySet> for KeySetJson {
+    fn from(KeySet { threshold, keys }: KeySet) -> Self {
+        Self { threshold, keys }
+    }
+}
+
+/// One signer of a payment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignerJson {
+    /// The address of the key.
+    #[schema(value_type = String)]
+    pub key: Address,
+    /// The Ed25519 signature. Only a payment that is still being signed lacks it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub signature: Option<Signature>,
+}
+
+/// A signed payment. It has exactly one of `transfers`, `close`, `forwarding`, `mint`, `burn` and
+/// `set_keys`, and one of `signature` and `signers`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PaymentJson {
@@ -98,7 +147,7 @@ pub struct PaymentJson {
     /// Like `sequence_decimal`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expires_at_ms_decimal: Option<Amount>,
-    /// The reference, if it is UTF-8 text; at most 32 bytes.
+    /// The reference, if it is UTF-8 text; at most 64 bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
     /// The reference, if it is not text.
@@ -113,9 +162,22 @@ pub struct PaymentJson {
     /// Sets the sender's forwarding rule.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forwarding: Option<ForwardingJson>,
-    /// The Ed25519 signature.
-    #[schema(value_type = String)]
-    pub signature: Signature,
+    /// Creates money. Only the issuer may.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mint: Option<TransferJson>,
+    /// Destroys this amount of the sender's balance. Only the issuer may.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub burn: Option<Amount>,
+    /// Replaces the keys that control the sender.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub set_keys: Option<KeySetJson>,
+    /// The Ed25519 signature of the key whose address is `from`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub signature: Option<Signature>,
+    /// 1 to 8 signers, in ascending order of their keys' bytes. The id covers their keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signers: Vec<SignerJson>,
 }
 
 impl PaymentJson {
@@ -136,17 +198,31 @@ impl PaymentJson {
             transfers: None,
             close: false,
             forwarding: None,
-            signature: payment.signature(),
+            mint: None,
+            burn: None,
+            set_keys: None,
+            signature: None,
+            signers: Vec::new(),
         };
+        let signers =
+            (payment.signers().iter().zip(payment.signatures())).map(|(key, signature)| {
+                SignerJson {
+                    key: Address(*key),
+                    signature: Some(Signature(*signature)),
+                }
+            });
+        match payment.has_signer_list() {
+            true => json.signers.extend(signers),
+            false => json.signature = Some(payment.signature()),
+        }
         match payment.action() {
             Action::Transfers(recipients) => {
-                let transfers = recipients.into_iter().map(|recipient| TransferJson {
-                    to: recipient.address,
-                    amount: Amount(recipient.amount),
-                });
-                json.transfers = Some(transfers.collect());
+                json.transfers = Some(recipients.into_iter().map(TransferJson::from).collect());
             }
             Action::Close => json.close = true,
+            Action::Mint(recipient) => json.mint = Some(recipient.into()),
+            Action::Burn(amount) => json.burn = Some(Amount(amount)),
+            Action::SetKeys(key_set) => json.set_keys = Some(key_set.into()),
             Action::SetForwarding {
                 target,
                 share_basis_points,
@@ -162,6 +238,53 @@ impl PaymentJson {
 
     /// Encodes the payment. Neither the signature nor `id` is checked.
     pub fn to_payment(&self) -> Result<SignedPayment, DecodeError> {
+        let get_signature = |signer: &SignerJson| {
+            (signer.signature)
+                .ok_or_else(|| DecodeError(format!("signer {} has not signed", signer.key)))
+        };
+        self.attach_signatures(match (self.signature, &self.signers[..]) {
+            (Some(signature), []) => vec![signature],
+            (None, [_, ..]) => self
+                .signers
+                .iter()
+                .map(get_signature)
+                .collect::<Result<_, _>>()?,
+            _ => {
+                return Err(DecodeError(
+                    "expected exactly one of signature and signers".to_owned(),
+                ));
+            }
+        })
+    }
+
+    /// The id that the fields give, whatever `id` says. It needs no signature.
+    pub fn compute_id(&self) -> Result<Hash, DecodeError> {
+        let placeholders = vec![Signature([0; 64]); self.signers.len().max(1)];
+        Ok(*self.attach_signatures(placeholders)?.id())
+    }
+
+    /// Describes `content` as a payment that each of `signers` has yet to sign.
+    pub fn prepare_content(
+        chain_id: &Hash,
+        content: &PaymentContent,
+        mut signers: Vec<Address>,
+    ) -> Result<Self, DecodeError> {
+        signers.sort_unstable();
+        let placeholders = vec![Signature([0; 64]); signers.len()];
+        let payment = content.seal_with_signers(chain_id, &signers, |_| placeholders)?;
+        let mut json = Self::new(chain_id, &payment);
+        json.signers
+            .iter_mut()
+            .for_each(|signer| signer.signature = None);
+        Ok(json)
+    }
+
+    /// The transfers, or the mint.
+    pub fn list_credits(&self) -> impl Iterator<Item = &TransferJson> {
+        self.transfers.iter().flatten().chain(&self.mint)
+    }
+
+    fn attach_signatures(&self, signatures: Vec<Signature>) -> Result<SignedPayment, DecodeError> {
         let content = PaymentContent {
             sender: self.from,
             sequence: integer::select_exact("sequence", self.sequence, self.sequence_decimal)?,
@@ -174,7 +297,8 @@ impl PaymentJson {
             reference: self.parse_reference()?,
             action: self.parse_action()?,
         };
-        content.seal(&self.chain_id, |_| self.signature)
+        let signers = Vec::from_iter(self.signers.iter().map(|signer| signer.key));
+        content.seal_with_signers(&self.chain_id, &signers, |_| signatures)
     }
 
     /// Restores the numbers that a JSON parser may have rounded, and adds their missing strings.
@@ -200,21 +324,26 @@ impl PaymentJson {
     }
 
     fn parse_action(&self) -> Result<Action, DecodeError> {
-        match (&self.transfers, self.close, &self.forwarding) {
-            (Some(transfers), false, None) => {
-                let recipients = transfers.iter().map(|transfer| Recipient {
-                    address: transfer.to,
-                    amount: transfer.amount.0,
-                });
-                Ok(Action::Transfers(recipients.collect()))
-            }
-            (None, true, None) => Ok(Action::Close),
-            (None, false, Some(rule)) => Ok(Action::SetForwarding {
+        let actions = [
+            (self.transfers.as_ref()).map(|transfers| {
+                Action::Transfers(transfers.iter().map(Recipient::from).collect())
+            }),
+            self.close.then_some(Action::Close),
+            self.forwarding.as_ref().map(|rule| Action::SetForwarding {
                 target: rule.to,
                 share_basis_points: rule.share_basis_points,
             }),
+            self.mint.as_ref().map(|mint| Action::Mint(mint.into())),
+            self.burn.map(|amount| Action::Burn(amount.0)),
+            (self.set_keys.clone())
+                .map(|set| Action::SetKeys(KeySet::new(set.threshold, set.keys))),
+        ];
+        let mut actions = actions.into_iter().flatten();
+        match (actions.next(), actions.next()) {
+            (Some(action), None) => Ok(action),
             _ => Err(DecodeError(
-                "expected exactly one of transfers, close and forwarding".to_owned(),
+                "expected exactly one of transfers, close, forwarding, mint, burn and set_keys"
+                    .to_owned(),
             )),
         }
     }

@@ -106,7 +106,9 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::UnsafeAddress => {
             "a recipient or the forwarding target is a key of small order, so anyone could take the money"
         }
-        Reason::BadSignature => "the signature does not match the sender and the signed fields",
+        Reason::BadSignature => {
+            "a signature does not match the signed fields, or the signers are not enough of the sender's current keys"
+        }
         Reason::UnknownSender => "the sender's account does not exist",
         Reason::LifetimeTooLong => "expires_at_ms is more than max_payment_lifetime_ms ahead",
         Reason::Expiring => {
@@ -120,7 +122,9 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::HistoryUnavailable => {
             "history unavailable: no recent block has the payment, and no indexer answered"
         }
-        Reason::InsufficientFunds => "the balance is below the amounts plus the fee",
+        Reason::InsufficientFunds => {
+            "the balance is below the amounts plus the fee, or the sender may not mint or burn the amount"
+        }
         Reason::SenderClosed => "the sender's account is closed",
         Reason::InvalidOperation => "the action is not allowed on this account",
     })

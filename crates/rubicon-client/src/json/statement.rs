@@ -12,7 +12,7 @@ use crate::proto::{LedgerEntry, PaymentTrace, StatementPage};
 pub struct EntryJson {
     /// Unique in the chain, and the same on every indexer.
     pub id: String,
-    /// `debit`, `credit`, `forward` or `bounce`.
+    /// `debit`, `credit`, `forward`, `bounce`, `mint` or `burn`.
     pub kind: String,
     /// The payment that caused the message.
     pub payment_id: String,

@@ -7,7 +7,7 @@ mod fetch;
 mod v1;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_ledger::{Account, SignedPayment, verify_payments};
+use rubicon_ledger::{Account, Issuance, SignedPayment, get_fee_pool, verify_payments};
 use rubicon_types::{Address, ApprovedEpochStart, Hash, decode, encode};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,7 +17,7 @@ use crate::{
         AccountEvidence, ClaimedBlock, CreditTracker, Evidence, ProofError, SettlementEvidence,
         Verifier, check_condition,
     },
-    json::{Amount, PaymentJson, integer},
+    json::{Amount, PaymentJson, SupplyJson, integer},
     proto::{PaymentResult, PaymentStatus, Receipt},
 };
 
@@ -77,6 +77,9 @@ pub enum Claim {
         next_sequence_decimal: Option<Amount>,
         /// Whether credits bounce.
         is_closed: bool,
+        /// The chain's supply, if the account is the issuer and has minted or burned.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        supply: Option<SupplyJson>,
     },
 }
 
@@ -254,6 +257,8 @@ impl Verifier {
         };
         let is_absent = proved.account.is_none();
         let account = proved.account.unwrap_or_default();
+        let fee_pool = get_fee_pool(proved.address.shard(self.genesis.shard_count()));
+        let is_issuer = account.issuance() != Issuance::default() && proved.address != fee_pool;
         let claim = Claim::Balance {
             address: proved.address,
             is_absent,
@@ -261,6 +266,7 @@ impl Verifier {
             next_sequence: account.next_sequence,
             next_sequence_decimal: integer::to_decimal(account.next_sequence),
             is_closed: account.is_closed(),
+            supply: is_issuer.then(|| SupplyJson::new(&self.genesis, account.issuance())),
         };
         Ok((claim, proved.block))
     }

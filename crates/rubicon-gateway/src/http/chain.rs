@@ -4,10 +4,10 @@ use axum::{Json, body::Body, extract::State, http::header::CONTENT_TYPE, respons
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_client::{
     Client, ClientError, Code,
-    json::{Amount, BlockJson, ChainStatusJson},
+    json::{Amount, BlockJson, ChainStatusJson, SupplyJson},
     proto::{ExportBlocksRequest, ExportedBlock},
 };
-use rubicon_types::Hash;
+use rubicon_types::{Hash, MoneyConfig};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
@@ -27,6 +27,9 @@ pub(super) struct ChainJson {
     shard_count: u8,
     /// The fee per transfer.
     fee: Amount,
+    /// `issuer` (`address`, `genesis_supply`), `fee_account` and `currency` (`code`, `decimals`). Each may be null.
+    #[schema(value_type = Object)]
+    money: MoneyConfig,
     /// How far `expires_at_ms` may be ahead of chain time.
     max_payment_lifetime_ms: u64,
     /// How long collators know outcomes by id. Older ones come from the indexer.
@@ -56,9 +59,21 @@ pub(super) async fn get_chain(State(gateway): State<Gateway>) -> Json<ChainJson>
         name: client.genesis().name.clone(),
         shard_count: client.shard_count(),
         fee: Amount(client.get_config().fee),
+        money: client.get_config().money.clone(),
         max_payment_lifetime_ms: client.get_config().max_payment_lifetime_ms,
         outcome_window_ms: client.chain_info().outcome_window_ms,
     })
+}
+
+/// Returns how much money exists
+#[utoipa::path(get, path = "/v1/supply", tag = "chain", responses(
+    (status = 200, description = "The supply. The issuer's balance proof shows it", body = SupplyJson),
+    (status = "default", body = ApiError),
+))]
+pub(super) async fn get_supply(
+    State(gateway): State<Gateway>,
+) -> Result<Json<SupplyJson>, ApiError> {
+    Ok(Json(gateway.0.client.get_supply().await?))
 }
 
 /// Returns the genesis file

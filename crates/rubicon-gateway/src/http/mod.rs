@@ -38,6 +38,7 @@ const MAX_BODY_BYTES: usize = 128 << 10;
         statements::watch_account,
         chain::get_chain,
         chain::get_genesis,
+        chain::get_supply,
         chain::get_chain_status,
         chain::get_activity,
         chain::export_blocks,
@@ -103,6 +104,7 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
         )
         .route("/v1/chain", get(chain::get_chain))
         .route("/v1/genesis", get(chain::get_genesis))
+        .route("/v1/supply", get(chain::get_supply))
         .route("/v1/status", get(chain::get_chain_status))
         .route("/v1/activity", get(chain::get_activity))
         .route("/v1/shards/{shard}/blocks", get(chain::export_blocks))

@@ -87,6 +87,8 @@ const COSTLY: Shape = Shape {
 
 fn create_engine(shard_count: u8, execution_rounds: u32, limits: Limits) -> PaymentsEngine {
     let executor = Payments {
+        issuer: None,
+        fee_account: None,
         opening_rule: rubicon_ledger::OpeningRule::UNLIMITED,
         fee: 1,
         max_payment_lifetime_ms: u64::MAX,

@@ -17,7 +17,11 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt};
 use rubicon_types::{Address, ByteReader, DecodeError, varint};
 
-use super::{check_expanded_size, fields::FieldCodec, read_entry, read_number};
+use super::{
+    check_expanded_size,
+    fields::{FieldCodec, has_compact_fields},
+    read_entry, read_number,
+};
 use crate::{SignedPayment, encode_payments, payment::SIGNATURE_BYTES};
 
 /// Version 2. No payment starts with this byte.
@@ -30,7 +34,7 @@ const PLAIN_ROW: u8 = 0x80;
 pub(crate) fn compress_batch(payments: &[SignedPayment], sender_indexes: &[Option<u32>]) -> Bytes {
     const TYPICAL_ROW_BYTES: usize = 110;
     let rows = (payments.iter().zip(sender_indexes))
-        .map(|(payment, index)| (payment, index.filter(|_| payment.recipients().len() > 0)));
+        .map(|(payment, index)| (payment, index.filter(|_| has_compact_fields(payment))));
     let indexes: Vec<u32> = rows.clone().filter_map(|(_, index)| index).collect();
     let mut writer = RowWriter {
         output: Vec::with_capacity(payments.len() * TYPICAL_ROW_BYTES + 32),

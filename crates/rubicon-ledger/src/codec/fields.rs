@@ -18,6 +18,12 @@ use crate::{
 const HAS_SEQUENCE_DELTA: u8 = 2;
 const HAS_REFERENCE: u8 = 4;
 
+/// Whether [`FieldCodec`] restores `payment`: it writes no other action, and no signers.
+#[inline]
+pub(super) fn has_compact_fields(payment: &SignedPayment) -> bool {
+    payment.is_transfer() && !payment.has_signer_list()
+}
+
 /// The values from which the next row's deltas are taken.
 #[derive(Default)]
 pub(super) struct FieldCodec {

@@ -17,7 +17,11 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use rubicon_types::{Address, ByteReader, DecodeError, Hash, Message, Slice, varint};
 
-use super::{check_expanded_size, fields::FieldCodec, read_entry};
+use super::{
+    check_expanded_size,
+    fields::{FieldCodec, has_compact_fields},
+    read_entry,
+};
 use crate::{PaymentsBlock, Recipient, SignedPayment, Transfer, TransferKind};
 
 const HAS_DESTINATION: u8 = 8;
@@ -74,7 +78,8 @@ fn is_sole_credit(payment: &SignedPayment, destination: Address, transfer: &Tran
         address: destination,
         amount: transfer.amount,
     };
-    payment.recipients().eq([recipient])
+    has_compact_fields(payment)
+        && payment.recipients().eq([recipient])
         && *transfer == create_credit(*payment.id(), payment.sender(), transfer.amount)
 }
 

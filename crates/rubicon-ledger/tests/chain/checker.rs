@@ -39,7 +39,8 @@ impl Checker {
         self.in_flight.values().map(VecDeque::len).sum()
     }
 
-    pub fn check_supply(&self, balance_sum: u64) {
+    /// `balance_sum` is less what the accounts have minted, plus what they have burned.
+    pub fn check_supply(&self, balance_sum: i128) {
         let in_flight: u64 = self
             .in_flight
             .values()
@@ -47,8 +48,8 @@ impl Checker {
             .map(|message| message.transfer.amount)
             .sum();
         assert_eq!(
-            balance_sum + in_flight + self.fees,
-            self.supply,
+            balance_sum + i128::from(in_flight) + i128::from(self.fees),
+            self.supply.into(),
             "P7: money is conserved"
         );
     }

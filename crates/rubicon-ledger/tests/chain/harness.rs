@@ -19,6 +19,8 @@ pub const EXECUTOR: Payments = Payments {
     fee: 2,
     max_payment_lifetime_ms: 1_000_000,
     execution_rounds: 0,
+    issuer: None,
+    fee_account: None,
     opening_rule: OpeningRule::UNLIMITED,
 };
 
@@ -290,12 +292,13 @@ impl Chain {
                 .queue
                 .insert(self.master_height, Arc::new(Segment { slices }));
         }
-        let sum_balances = |shard: &Shard| -> u64 {
+        let sum_balances = |shard: &Shard| -> i128 {
             shard
                 .state
                 .capture_snapshot()
                 .accounts()
-                .map(|(_, account)| account.balance)
+                .map(|(_, account)| (i128::from(account.balance), account.issuance()))
+                .map(|(balance, totals)| balance + totals.burned as i128 - totals.minted as i128)
                 .sum()
         };
         self.checker

@@ -4,6 +4,8 @@ mod checker;
 mod codecs;
 mod formats;
 mod harness;
+mod keys;
+mod money;
 mod payments;
 mod pieces;
 mod planner;

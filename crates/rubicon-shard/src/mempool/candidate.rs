@@ -28,7 +28,8 @@ pub enum Rejection {
     Overloaded,
     /// Its sequence number leaves a gap that it does not allow.
     SequenceGap,
-    /// Another external of the sender with this or a higher sequence number is pending.
+    /// Another external of the sender with this or a higher sequence number is pending, or an earlier
+    /// one has just replaced the keys against which this one was checked.
     SequencePending,
     /// The sender's balance does not cover its fee.
     Unfunded,
@@ -78,6 +79,8 @@ pub struct Candidate<X> {
     pub size: Size,
     /// The number of messages that it may emit.
     pub emitted_count: u8,
+    /// See [`Application::changes_keys`](rubicon_engine::Application::changes_keys).
+    pub changes_keys: bool,
     /// Who waits for its result.
     pub submission: SubmissionId,
     /// The connection whose share it uses. Before it is queued, 0 means that of its session.
@@ -105,6 +108,7 @@ impl<X> Candidate<X> {
             summary,
             size,
             emitted_count: 1,
+            changes_keys: false,
             submission,
             connection: 0,
             min_next_sequence: 0,

@@ -22,6 +22,10 @@ pub struct BatchIdentity {
     /// `None` only in a dry run, which does not connect.
     pub chain_id: Option<Hash>,
     pub sender: Address,
+    /// Covers the signers, if the payments name them. With other signers, a rerun would compute other
+    /// ids, find them superseded by the first run's payments, and pay again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signers_hash: Option<Hash>,
     pub rows_hash: Hash,
     pub row_count: usize,
     pub notes_hash: Option<Hash>,
@@ -233,6 +237,7 @@ impl BatchState {
         let difference = match recorded {
             _ if differ(recorded.chain_id, expected.chain_id) => "on another chain",
             _ if recorded.sender != expected.sender => "from another account",
+            _ if recorded.signers_hash != expected.signers_hash => "with other keys",
             _ if recorded.rows_hash != expected.rows_hash => "with other rows",
             _ if differ(recorded.notes_hash, expected.notes_hash) => {
                 "with other text in its titles or extra columns"
@@ -241,7 +246,7 @@ impl BatchState {
         };
         bail!(
             "this file was already paid, fully or in part, {difference}. To finish that run, restore \
-             the file. To pay new rows, save only those under a new file name"
+             the file and the arguments. To pay new rows, save only those under a new file name"
         )
     }
 }
@@ -253,6 +258,7 @@ mod tests {
     const IDENTITY: BatchIdentity = BatchIdentity {
         chain_id: Some(Hash([1; 32])),
         sender: Address([2; 32]),
+        signers_hash: None,
         rows_hash: Hash([3; 32]),
         row_count: 3,
         notes_hash: Some(Hash([4; 32])),

@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rubicon_client::proto::PaymentStatus;
-use rubicon_types::{Address, Hash};
+use rubicon_ledger::AccountSigner;
+use rubicon_types::Hash;
 use serde::Serialize;
 
 use self::{
@@ -20,6 +21,7 @@ use self::{
     results::{check_results_path, is_results_file, write_results},
 };
 use crate::{
+    client_arguments::ApiArguments,
     interruption::run_until_interrupted,
     output::{format_table, format_time},
     send_arguments::SendArguments,
@@ -66,8 +68,8 @@ struct Preview {
 
 impl Batch {
     /// Reads and checks the file at `path`.
-    pub fn read(path: &Path, is_repeat: bool) -> Result<Self> {
-        let sheet = read_sheet(path, &PAYOUTS)?;
+    pub fn read(path: &Path, is_repeat: bool, api: &ApiArguments) -> Result<Self> {
+        let sheet = read_sheet(path, &PAYOUTS, &|| api.fetch_currency())?;
         ensure!(
             is_repeat || !is_results_file(&sheet),
             "{} has the results of a batch that was already run. To pay its rows again, add --repeat",
@@ -82,10 +84,11 @@ impl Batch {
 
     /// Prints the rows, and what is known of earlier runs. Connects to nothing and writes nothing.
     pub fn print_preview(&self, arguments: &SendArguments) -> Result<()> {
-        let (sender, rows) = (arguments.key.read_key()?.address(), &self.sheet.rows);
+        let signer = arguments.key.read_signer()?;
+        let (sender, rows) = (signer.address(), &self.sheet.rows);
         let state = BatchState::read(
             &self.get_journal_path(),
-            self.compute_identity(None, sender),
+            self.compute_identity(None, &signer),
         )
         .with_context(|| self.describe_journal())?;
         let other_file = History::read_last_signing(&arguments.state, &sender, rows)?
@@ -107,28 +110,30 @@ impl Batch {
 
     /// Pays the rows that the journal does not show as paid.
     pub fn pay_rows(&self, results_path: &Path, arguments: &SendArguments) -> Result<()> {
-        let (key, rows) = (arguments.key.read_key()?, &self.sheet.rows);
-        let (sender, journal_path) = (key.address(), self.get_journal_path());
+        let (signer, rows) = (arguments.key.read_signer()?, &self.sheet.rows);
+        let (sender, journal_path) = (signer.address(), self.get_journal_path());
         arguments.api.run_command(async |client| {
             let chain_id = *client.chain_id();
-            let journal =
-                Journal::open(&journal_path, self.compute_identity(Some(chain_id), sender))
-                    .with_context(|| self.describe_journal())?;
+            let journal = Journal::open(
+                &journal_path,
+                self.compute_identity(Some(chain_id), &signer),
+            )
+            .with_context(|| self.describe_journal())?;
             let history = History::open(&arguments.state, chain_id, &sender, rows, &self.path)?;
             history.check_journal(journal.state(), self.is_repeat)?;
             let earlier_runs = EarlierRuns::summarize(journal.state());
             // The journal exists by now, so its path can be resolved.
-            check_results_path(
-                results_path,
-                &[&self.path, &journal_path, &arguments.key.from],
-            )?;
+            let inputs = [&self.path, &journal_path]
+                .into_iter()
+                .chain(&arguments.key.from);
+            check_results_path(results_path, &Vec::from_iter(inputs.map(PathBuf::as_path)))?;
             // Finds an unwritable path before any money moves, and leaves no stale results after a kill.
-            write_results(results_path, &chain_id, sender, rows, journal.attempts())?;
+            write_results(results_path, &chain_id, &signer, rows, journal.attempts())?;
             let style =
                 ProgressStyle::with_template("{wide_bar} {pos}/{len} rows settled, {elapsed}")?;
             let mut payer = Payer {
                 client: &client,
-                key: &key,
+                signer: &signer,
                 rows,
                 journal,
                 history,
@@ -138,7 +143,7 @@ impl Batch {
             let outcome = run_until_interrupted(payer.pay_rows()).await;
             payer.progress.finish_and_clear();
             let state = payer.journal.state();
-            write_results(results_path, &chain_id, sender, rows, &state.attempts)?;
+            write_results(results_path, &chain_id, &signer, rows, &state.attempts)?;
             let summary = Summary::new(rows, state, results_path, earlier_runs);
             let printed = arguments.output.print_value(&summary, format_summary);
             outcome.map_err(|error| anyhow!("{error:#}. {RERUN_ADVICE}"))?;
@@ -154,10 +159,13 @@ impl Batch {
         format!("journal {}", self.get_journal_path().display())
     }
 
-    fn compute_identity(&self, chain_id: Option<Hash>, sender: Address) -> BatchIdentity {
+    fn compute_identity(&self, chain_id: Option<Hash>, signer: &AccountSigner) -> BatchIdentity {
+        let signers = signer.list_signers();
         BatchIdentity {
             chain_id,
-            sender,
+            sender: signer.address(),
+            signers_hash: (!signers.is_empty())
+                .then(|| Hash::of_value("rubicon/batch-signers", &signers)),
             rows_hash: Hash::of_value("rubicon/batch-rows", &list_payouts(&self.sheet.rows)),
             row_count: self.sheet.rows.len(),
             notes_hash: Some(self.sheet.notes_hash),

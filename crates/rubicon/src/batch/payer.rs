@@ -9,8 +9,8 @@ use rubicon_client::{
     json::ResultJson,
     proto::{PaymentResult, PaymentStatus},
 };
-use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
-use rubicon_types::{Address, SecretKey};
+use rubicon_ledger::{AccountSigner, Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_types::Address;
 use tokio::time::Instant;
 
 use super::{
@@ -27,7 +27,7 @@ const MIN_ROUND_DELAY_MS: u32 = 50;
 
 pub struct Payer<'a> {
     pub client: &'a Client,
-    pub key: &'a SecretKey,
+    pub signer: &'a AccountSigner,
     pub rows: &'a [Row],
     pub journal: Journal,
     pub history: History,
@@ -99,7 +99,7 @@ impl Payer<'_> {
         if indexes.is_empty() {
             return Ok(());
         }
-        let (sender, config) = (self.key.address(), self.client.get_config());
+        let (sender, config) = (self.signer.address(), self.client.get_config());
         let account = self.client.get_account(&sender).await?;
         let get_cost =
             |&index: &usize| u128::from(self.rows[index].amount) + u128::from(config.fee);
@@ -130,7 +130,7 @@ impl Payer<'_> {
             max_unanswered_bytes: MAX_UNANSWERED_BYTES,
             ..StreamOptions::default()
         });
-        let (client, key, rows) = (self.client, self.key, self.rows);
+        let (client, signer, rows) = (self.client, self.signer, self.rows);
         let attempts = self.journal.attempts().to_vec();
         let send_all = async move {
             for chunk in indexes.chunks(PAYMENTS_PER_REQUEST) {
@@ -138,7 +138,7 @@ impl Payer<'_> {
                     let attempt = attempts[index].expect("a selected row has an attempt");
                     Ok(Submission::new(
                         index as u64,
-                        &sign_row(client, key, &rows[index], &attempt)?,
+                        &sign_row(client, signer, &rows[index], &attempt)?,
                     ))
                 });
                 sender.send(submissions.collect::<Result<_>>()?).await?;
@@ -205,9 +205,12 @@ pub fn create_content(sender: Address, row: &Row, attempt: &Attempt) -> PaymentC
 
 fn sign_row(
     client: &Client,
-    key: &SecretKey,
+    signer: &AccountSigner,
     row: &Row,
     attempt: &Attempt,
 ) -> Result<SignedPayment> {
-    Ok(create_content(key.address(), row, attempt).sign(client.chain_id(), key)?)
+    Ok(signer.sign_content(
+        client.chain_id(),
+        &create_content(signer.address(), row, attempt),
+    )?)
 }

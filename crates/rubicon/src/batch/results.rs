@@ -3,7 +3,8 @@
 use std::{borrow::Cow, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use rubicon_types::{Address, Hash, Signature};
+use rubicon_ledger::AccountSigner;
+use rubicon_types::{Hash, Signature};
 
 use super::{journal::Attempt, payer::create_content};
 use crate::spreadsheet::{Row, Sheet};
@@ -39,10 +40,12 @@ pub fn check_results_path(results_path: &Path, input_paths: &[&Path]) -> Result<
 pub fn write_results(
     path: &Path,
     chain_id: &Hash,
-    sender: Address,
+    signer: &AccountSigner,
     rows: &[Row],
     attempts: &[Option<Attempt>],
 ) -> Result<()> {
+    let signers = signer.list_signers();
+    let placeholders = std::iter::repeat_n(Signature([0; 64]), signers.len().max(1));
     let write = || -> Result<()> {
         let mut writer = csv::Writer::from_path(path)?;
         writer.write_record(COLUMN_NAMES)?;
@@ -50,8 +53,9 @@ pub fn write_results(
             let (status, id) = match attempt {
                 None => ("unsent".to_owned(), None),
                 Some(attempt) => {
-                    let content = create_content(sender, row, attempt);
-                    let unsigned = content.seal(chain_id, |_| Signature([0; 64]))?;
+                    let content = create_content(signer.address(), row, attempt);
+                    let unsigned =
+                        content.seal_with_signers(chain_id, &signers, |_| placeholders.clone())?;
                     (attempt.status.to_name(), Some(unsigned.id().to_string()))
                 }
             };

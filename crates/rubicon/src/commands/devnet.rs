@@ -10,7 +10,7 @@ use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_client::{Client, proto::PaymentStatus};
 use rubicon_deploy::{ChainSpec, Deployment, LocalCluster, LocalOptions, SupervisorEvent};
-use rubicon_types::{Genesis, SecretKey, derive_account_key};
+use rubicon_types::{Currency, Genesis, SecretKey, derive_account_key};
 
 use super::host::register_stop_signals;
 
@@ -21,6 +21,8 @@ const DEFAULT_API_PORT: u16 = 7700;
 /// The accounts with a key file, and their balance.
 const KEY_FILE_COUNT: u64 = 16;
 const KEY_FILE_BALANCE: u64 = 1_000_000_000_000;
+/// Derives the key of the issuer, which is also the fee account.
+const ISSUER_KEY_INDEX: u64 = u64::MAX;
 
 /// The accounts that `rubicon bench --api` can use.
 const TEST_ACCOUNT_COUNT: u64 = 10_000;
@@ -57,6 +59,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let supervisor = &cluster.supervisor;
     let deployment = supervisor.deployment();
     let keys = deployment.create_account_keys(KEY_FILE_COUNT)?;
+    let issuer_key_path = deployment.create_issuer_key(ISSUER_KEY_INDEX)?;
     let url = deployment
         .get_gateway_url()
         .context("the topology has no gateway")?;
@@ -82,6 +85,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     deployment,
                     url,
                     &keys,
+                    issuer_key_path.as_deref(),
                     arguments.api_port == DEFAULT_API_PORT,
                 );
                 if arguments.demo {
@@ -107,7 +111,7 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
     // A random seed gives each devnet its own chain id, so two on one machine reject each other.
     let seed = u64::from(rand::random::<u32>());
     let fund_account = |index| (derive_account_key(seed, index).address(), KEY_FILE_BALANCE);
-    let spec = ChainSpec {
+    let mut spec = ChainSpec {
         name: "devnet".into(),
         indexer_count: u16::from(!arguments.no_indexer),
         test_account_count: TEST_ACCOUNT_COUNT,
@@ -118,6 +122,14 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
             arguments.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT),
         )
     };
+    let issuer = derive_account_key(seed, ISSUER_KEY_INDEX).address();
+    spec.opening_balances.push(fund_account(ISSUER_KEY_INDEX));
+    spec.set_issuer(issuer);
+    spec.money.fee_account = Some(issuer);
+    spec.money.currency = Some(Currency {
+        code: "USD".into(),
+        decimals: 2,
+    });
     LocalCluster::create(&spec, directory, options)
 }
 
@@ -135,7 +147,13 @@ fn check_resumed_chain(arguments: &Arguments, directory: &Path, genesis: &Genesi
     Ok(())
 }
 
-fn print_usage(deployment: &Deployment, url: &str, keys: &[SecretKey], is_default_url: bool) {
+fn print_usage(
+    deployment: &Deployment,
+    url: &str,
+    keys: &[SecretKey],
+    issuer_key_path: Option<&Path>,
+    is_default_url: bool,
+) {
     let api_flag = if is_default_url {
         String::new()
     } else {
@@ -144,10 +162,13 @@ fn print_usage(deployment: &Deployment, url: &str, keys: &[SecretKey], is_defaul
     let key_path = deployment.get_account_key_path(0);
     let program = std::env::args().next().unwrap_or_else(|| "rubicon".into());
     let recipient = keys[1].address();
+    let issuer_line =
+        issuer_key_path.map_or_else(String::new, |path| format!("Issuer: {}\n", path.display()));
     println!(
         "ready\n\n\
          API:   {url}\n\
          Keys:  {key_path} to {last_index}.key, each funded with {KEY_FILE_BALANCE} at genesis\n\
+         {issuer_line}\
          Logs:  {logs}\n\n\
          In another terminal:\n  \
          {program} pay --from {key_path} --to {recipient} --amount 100{api_flag}\n  \

@@ -13,20 +13,20 @@ pub struct Arguments {
     /// The recipient
     #[arg(long, value_name = "ADDRESS", required_unless_present = "batch")]
     to: Option<Address>,
-    /// The amount, in the smallest unit
-    #[arg(long, value_name = "N", required_unless_present = "batch", value_parser = clap::value_parser!(u64).range(1..=u64::MAX))]
-    amount: Option<u64>,
-    /// Up to 32 bytes of text for both statements [default: random]
+    /// The amount: smallest units, such as 1500, or currency units with their code, such as "15.00 USD"
+    #[arg(long, value_name = "N", required_unless_present = "batch")]
+    amount: Option<String>,
+    /// Up to 64 bytes of text for both statements [default: random]
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
     /// Pay every row of a file with the columns to, amount and optionally reference. A rerun
     /// resumes from CSV_FILE.journal and pays nobody twice
-    #[arg(long, value_name = "CSV_FILE", conflicts_with_all = ["to", "amount", "reference", "idempotency_key"])]
+    #[arg(long, value_name = "CSV_FILE", conflicts_with_all = ["to", "amount", "reference", "idempotency_key", "prepare"])]
     batch: Option<PathBuf>,
     /// Where to write each row's result [default: CSV_FILE with the extension .results.csv]
     #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount"])]
     results: Option<PathBuf>,
-    /// Check the batch and print its rows and total, without connecting or paying
+    /// Check the batch and print its rows and total, without paying. It connects only to resolve a currency code
     #[arg(long, conflicts_with_all = ["to", "amount"])]
     dry_run: bool,
     /// Pay the batch although another file has paid the same rows
@@ -40,7 +40,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match (arguments.batch, arguments.to.zip(arguments.amount)) {
         (Some(path), _) => {
-            let batch = Batch::read(&path, arguments.repeat)?;
+            let batch = Batch::read(&path, arguments.repeat, &arguments.send.api)?;
             let results_path =
                 (arguments.results).unwrap_or_else(|| path.with_extension("results.csv"));
             match arguments.dry_run {
@@ -49,6 +49,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             }
         }
         (None, Some((address, amount))) => {
+            let amount = arguments.send.api.parse_amount(&amount)?;
             let action = Action::Transfers(vec![Recipient { address, amount }]);
             arguments.send.send_action(action, arguments.reference)
         }

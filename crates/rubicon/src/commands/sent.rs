@@ -65,7 +65,7 @@ pub async fn get_stored_result(
 }
 
 fn format_row(report: &Report) -> [String; 5] {
-    let transfers: Vec<_> = (report.payment.transfers.iter().flatten())
+    let transfers: Vec<_> = (report.payment.list_credits())
         .map(|transfer| format!("{} to {}", transfer.amount, transfer.to))
         .collect();
     [

@@ -15,9 +15,9 @@ pub struct Arguments {
     /// The recipient
     #[arg(long, value_name = "ADDRESS")]
     to: Address,
-    /// The amount, in the smallest unit
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=u64::MAX))]
-    amount: u64,
+    /// The amount: smallest units, such as 1500, or currency units with their code, such as "15.00 USD"
+    #[arg(long, value_name = "N")]
+    amount: String,
     /// The sender's next sequence number, as `rubicon balance --json` shows it
     #[arg(long, value_name = "N")]
     sequence: u64,
@@ -27,7 +27,7 @@ pub struct Arguments {
     /// Also accept a sequence number above the sender's next
     #[arg(long)]
     allow_gaps: bool,
-    /// Up to 32 bytes of text for both statements
+    /// Up to 64 bytes of text for both statements
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
     #[command(flatten)]
@@ -36,20 +36,24 @@ pub struct Arguments {
 
 /// Prints the body for `POST /v1/payments`.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let key = arguments.key.read_key()?;
+    let signer = arguments.key.read_signer()?;
     let content = PaymentContent {
-        sender: key.address(),
+        sender: signer.address(),
         sequence: arguments.sequence,
         allow_gaps: arguments.allow_gaps,
         expires_at_ms: arguments.expires_at_ms,
         reference: arguments.reference.unwrap_or_default().into_bytes(),
         action: Action::Transfers(vec![Recipient {
             address: arguments.to,
-            amount: arguments.amount,
+            amount: arguments.api.parse_amount(&arguments.amount)?,
         }]),
     };
-    let print_signed =
-        |chain_id: &Hash| print_json(&PaymentJson::new(chain_id, &content.sign(chain_id, &key)?));
+    let print_signed = |chain_id: &Hash| {
+        print_json(&PaymentJson::new(
+            chain_id,
+            &signer.sign_content(chain_id, &content)?,
+        ))
+    };
     match &arguments.api.chain_id {
         Some(chain_id) => print_signed(chain_id),
         None => arguments

@@ -6,7 +6,7 @@ use anyhow::Context;
 use rubicon_client::{Claim, Proof, Verifier};
 use rubicon_types::Genesis;
 
-use crate::output::OutputArguments;
+use crate::{output::OutputArguments, send_arguments::format_action};
 
 /// The arguments of `rubicon verify`.
 #[derive(clap::Args)]
@@ -49,9 +49,18 @@ fn format_proof(proof: &Proof) -> String {
             ..
         } => format!("valid: {address} did not exist after {block}"),
         Claim::Balance {
-            address, balance, ..
+            address,
+            balance,
+            supply,
+            ..
         } => {
-            format!("valid: {address} had the balance {balance} after {block}")
+            let note = supply
+                .as_ref()
+                .map(|totals| format!(", and the supply was {}", totals.supply));
+            format!(
+                "valid: {address} had the balance {balance} after {block}{}",
+                note.unwrap_or_default()
+            )
         }
         Claim::Receipt {
             status,
@@ -64,7 +73,7 @@ fn format_proof(proof: &Proof) -> String {
                 "valid: payment {id} is {status} ({block})\n  from {}\n",
                 payment.from
             );
-            for (index, transfer) in (0..).zip(payment.transfers.iter().flatten()) {
+            for (index, transfer) in (0..).zip(payment.list_credits()) {
                 let note = if bounced_transfers.contains(&index) {
                     "  bounced"
                 } else {
@@ -72,6 +81,7 @@ fn format_proof(proof: &Proof) -> String {
                 };
                 text += &format!("  to   {}  {}{note}\n", transfer.to, transfer.amount);
             }
+            text += &format_action(payment);
             if *is_credit_unproved {
                 text += "  the credit's outcome is unproved: under protocol version 1, it may have bounced\n";
             }

@@ -1,51 +1,99 @@
-//! Amounts as spreadsheets format them.
+//! Amounts as people and spreadsheets format them.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use rubicon_types::Currency;
 
-/// Accepts a zero fraction and digit grouping, except where the separator could be either.
-pub fn parse_amount(text: &str, min_amount: u64) -> Result<u64> {
-    let (whole, decimal_mark) = match text.rsplit_once(['.', ',']) {
-        Some((whole, "0" | "00")) => (whole, text[whole.len()..].chars().next()),
-        _ => (text, None),
-    };
-    let separator = whole
-        .chars()
-        .find(|character| ".,' \u{a0}\u{202f}\u{2019}".contains(*character));
-    let groups: Vec<_> = whole
-        .split(|character| Some(character) == separator)
-        .collect();
-    let is_grouping_valid = separator.is_none()
-        || (separator != decimal_mark
-            && (1..=3).contains(&groups[0].len())
-            && groups[1..].iter().all(|group| group.len() == 3));
-    let digits = groups.concat();
+const GROUP_SEPARATORS: [char; 7] = ['.', ',', '\'', ' ', '\u{a0}', '\u{202f}', '\u{2019}'];
+
+/// Returns the chain's currency. It is called only for an amount that has a currency code.
+pub type CurrencySource<'a> = &'a dyn Fn() -> Result<Currency>;
+
+/// Returns `text` in smallest units. A plain number is in those; with a currency code before or after
+/// it, it is in currency units. Digits may be grouped, except where the separator could be a decimal mark.
+pub fn parse_amount(text: &str, min_amount: u64, get_currency: CurrencySource<'_>) -> Result<u64> {
     if text.contains(['e', 'E']) && text.parse::<f64>().is_ok() {
         bail!(
             "amount {text:?} may have been rounded; format the column as a number and save it again"
         );
     }
-    if matches!(
-        (separator, decimal_mark, groups.len()),
-        (Some('.' | ','), None, 2)
-    ) && is_grouping_valid
-    {
-        bail!("amount {text:?} could be a fraction or {digits}; write it in digits only");
-    }
-    match digits.parse() {
-        Ok(amount) if amount >= min_amount && is_grouping_valid => Ok(amount),
-        _ => bail!(
-            "amount is {text:?}; expected a whole number of the smallest unit from {min_amount} to {}, in digits only",
+    let describe_range = || {
+        format!(
+            "amount is {text:?}; expected a whole number of the smallest unit from {min_amount} to {}, or a number with the currency's code",
             u64::MAX
+        )
+    };
+    let number = text.trim_matches(|character: char| character.is_ascii_alphabetic());
+    let code =
+        (text.strip_prefix(number).or(text.strip_suffix(number))).with_context(describe_range)?;
+    let number = number.trim();
+    let (whole, fraction) = match (remove_grouping(number), split_fraction(number)) {
+        (Some(digits), Some(_)) => bail!(
+            "amount {text:?} could be a fraction or {digits}; write it in digits only, or end the fraction with another 0"
         ),
+        (Some(digits), None) => (digits, ""),
+        (None, parts) => parts.with_context(describe_range)?,
+    };
+    let mut decimals = 0;
+    if code.is_empty() {
+        ensure!(
+            fraction.is_empty(),
+            "amount {text:?} could be in currency units or smallest units; expected a whole number without a decimal mark, or the currency's code after it"
+        );
+    } else {
+        let currency = get_currency()?;
+        ensure!(
+            code.eq_ignore_ascii_case(&currency.code),
+            "amount {text:?} is in {code}; the chain's currency is {}",
+            currency.code
+        );
+        decimals = currency.decimals.into();
     }
+    let fraction = fraction.trim_end_matches('0');
+    ensure!(
+        fraction.len() <= decimals,
+        "amount {text:?} has more than {decimals} decimals"
+    );
+    let amount = format!("{whole}{fraction:0<decimals$}").parse().ok();
+    amount
+        .filter(|amount| *amount >= min_amount)
+        .with_context(describe_range)
 }
 
-/// Whether `left,right` can also be read as one number, such as `1,500.00` or `12,50`.
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// The digits of `text`, if it is a whole number with or without groups of three.
+fn remove_grouping(text: &str) -> Option<String> {
+    let separator = text
+        .chars()
+        .find(|character| GROUP_SEPARATORS.contains(character));
+    let groups = Vec::from_iter(text.split(|character| Some(character) == separator));
+    let is_valid = groups.iter().all(|group| is_digits(group))
+        && (separator.is_none() || groups[0].len() <= 3)
+        && groups[1..].iter().all(|group| group.len() == 3);
+    is_valid.then(|| groups.concat())
+}
+
+/// The digits before and after the decimal mark, if `text` can be read as having one.
+fn split_fraction(text: &str) -> Option<(String, &str)> {
+    let (whole, fraction) = text
+        .rsplit_once(['.', ','])
+        .filter(|(_, fraction)| is_digits(fraction))?;
+    let decimal_mark = &text[whole.len()..][..1];
+    let digits = remove_grouping(whole).filter(|_| !whole.contains(decimal_mark))?;
+    Some((digits, fraction))
+}
+
+/// Whether `left,right` can also be read as one number, such as `1,500.00`, `12,50` or `12,5 EUR`.
 pub fn is_split_number(left: &str, right: &str) -> bool {
     let suffix = right.trim_start_matches(|character: char| character.is_ascii_digit());
+    let code = suffix.trim_start();
+    let is_code = code.len() >= 3 && code.bytes().all(|byte| byte.is_ascii_uppercase());
+    let left = left.trim_start_matches(|character: char| !character.is_ascii_digit());
     match right.len() - suffix.len() {
-        2 => suffix.is_empty(),
+        2 => suffix.is_empty() || is_code,
         3 => left.len() <= 3 && !suffix.starts_with(['-', '/']),
-        _ => false,
+        digit_count => digit_count > 0 && is_code,
     }
 }

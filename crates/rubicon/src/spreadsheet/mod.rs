@@ -10,15 +10,16 @@ mod records;
 #[cfg(test)]
 mod tests;
 
-use std::path::Path;
+use std::{cell::LazyCell, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use rubicon_ledger::{MAX_REFERENCE_BYTES, check_recipient};
 use rubicon_types::{Address, Hash};
 
+pub use self::amount::parse_amount;
 use self::{
-    amount::{is_split_number, parse_amount},
+    amount::{CurrencySource, is_split_number},
     records::{DELIMITERS, Record, read_records, remove_comments},
 };
 
@@ -98,12 +99,23 @@ impl Columns {
 }
 
 /// Reads and checks a whole file. The error lists the invalid rows.
-pub fn read_sheet(path: &Path, schema: &Schema) -> Result<Sheet> {
-    let read = || parse_sheet(&std::fs::read(path)?, schema);
+pub fn read_sheet(
+    path: &Path,
+    schema: &Schema,
+    fetch_currency: CurrencySource<'_>,
+) -> Result<Sheet> {
+    let currency = LazyCell::new(fetch_currency);
+    let get_currency = || {
+        currency
+            .as_ref()
+            .cloned()
+            .map_err(|error| anyhow!("{error:#}"))
+    };
+    let read = || parse_sheet(&std::fs::read(path)?, schema, &get_currency);
     read().with_context(|| path.display().to_string())
 }
 
-fn parse_sheet(bytes: &[u8], schema: &Schema) -> Result<Sheet> {
+fn parse_sheet(bytes: &[u8], schema: &Schema, get_currency: CurrencySource<'_>) -> Result<Sheet> {
     let (mut text, _, _) = encoding_rs::UTF_8.decode(bytes);
     if schema.has_comments {
         text = remove_comments(&text).into();
@@ -122,7 +134,7 @@ fn parse_sheet(bytes: &[u8], schema: &Schema) -> Result<Sheet> {
     let header = headings.last().into_iter().flat_map(|record| &record.cells);
     Ok(Sheet {
         column_names: header.map(str::to_owned).collect(),
-        rows: parse_rows(records, &columns, schema)?,
+        rows: parse_rows(records, &columns, schema, get_currency)?,
         notes_hash: Hash::of_value("rubicon/sheet-notes", &notes),
     })
 }
@@ -185,12 +197,17 @@ fn parse_header(record: &StringRecord, schema: &Schema) -> Result<Option<Columns
     }))
 }
 
-fn parse_rows(records: &[Record], columns: &Columns, schema: &Schema) -> Result<Vec<Row>> {
+fn parse_rows(
+    records: &[Record],
+    columns: &Columns,
+    schema: &Schema,
+    get_currency: CurrencySource<'_>,
+) -> Result<Vec<Row>> {
     let is_next_column_numeric = is_next_column_numeric(records, columns.amount);
     let (mut rows, mut errors) = (Vec::with_capacity(records.len()), Vec::new());
     for record in records {
         let row = check_cells(record, columns, is_next_column_numeric)
-            .and_then(|()| parse_row(record, columns, schema));
+            .and_then(|()| parse_row(record, columns, schema, get_currency));
         match row {
             Ok(row) => rows.push(row),
             Err(error) => errors.push(format!("\n  row {}: {error}", record.number)),
@@ -247,7 +264,12 @@ fn check_cells(record: &Record, columns: &Columns, is_next_column_numeric: bool)
     Ok(())
 }
 
-fn parse_row(record: &Record, columns: &Columns, schema: &Schema) -> Result<Row> {
+fn parse_row(
+    record: &Record,
+    columns: &Columns,
+    schema: &Schema,
+    get_currency: CurrencySource<'_>,
+) -> Result<Row> {
     let reference = columns.reference.map_or("", |index| record.get_cell(index));
     if reference.contains(char::REPLACEMENT_CHARACTER) {
         bail!("reference {reference:?} is not UTF-8; save the file as \"CSV UTF-8\"");
@@ -261,7 +283,11 @@ fn parse_row(record: &Record, columns: &Columns, schema: &Schema) -> Result<Row>
     Ok(Row {
         number: record.number,
         recipient: parse_recipient(record.get_cell(columns.recipient))?,
-        amount: parse_amount(record.get_cell(columns.amount), schema.min_amount)?,
+        amount: parse_amount(
+            record.get_cell(columns.amount),
+            schema.min_amount,
+            get_currency,
+        )?,
         reference: reference.to_owned(),
     })
 }

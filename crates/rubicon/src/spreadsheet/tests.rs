@@ -2,6 +2,13 @@ use super::*;
 
 const RECIPIENT: Address = Address([9; 32]);
 
+fn get_currency() -> Result<rubicon_types::Currency> {
+    Ok(rubicon_types::Currency {
+        code: "EUR".into(),
+        decimals: 2,
+    })
+}
+
 fn parse_template(template: &str) -> Result<Vec<(usize, u64, String)>> {
     parse_with_schema(template, &PAYOUTS)
 }
@@ -10,6 +17,7 @@ fn parse_with_schema(template: &str, schema: &Schema) -> Result<Vec<(usize, u64,
     let rows = parse_sheet(
         template.replace('@', &RECIPIENT.to_string()).as_bytes(),
         schema,
+        &get_currency,
     )?
     .rows;
     assert!(rows.iter().all(|row| row.recipient == RECIPIENT));
@@ -24,7 +32,7 @@ fn spreadsheet_layouts_give_the_same_payout() {
     for (template, number) in [
         ("to,amount,reference\n@,1500,May", 2),
         (
-            "\u{feff}Address;Amount;Memo;;\r\n@;1.500,00;May;;\r\n;;;;\r\n",
+            "\u{feff}Address;Amount;Memo;;\r\n@;15,00 EUR;May;;\r\n;;;;\r\n",
             2,
         ),
         (
@@ -32,7 +40,7 @@ fn spreadsheet_layouts_give_the_same_payout() {
             6,
         ),
         ("name,to,amount,reference\n\"Ada\nLovelace\",@,1500,May", 2),
-        ("to,amount,reference\r\r\"@\",\"1,500.00\",\"May\"\r", 3),
+        ("to,amount,reference\r\r\"@\",\"EUR 15.00\",\"May\"\r", 3),
     ] {
         let expected = [(number, 1500, "May".to_owned())];
         assert_eq!(parse_template(template).unwrap(), expected, "{template:?}");
@@ -82,7 +90,7 @@ fn utf16_with_byte_order_mark_is_decoded() {
     let text = format!("\u{feff}to\tamount\treference\r\n{RECIPIENT}\t9\tZoë\r\n");
     let bytes: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
     assert_eq!(
-        parse_sheet(&bytes, &PAYOUTS).unwrap().rows[0].reference,
+        parse_sheet(&bytes, &PAYOUTS, &get_currency).unwrap().rows[0].reference,
         "Zoë"
     );
 }
@@ -94,6 +102,12 @@ fn ambiguous_or_invalid_files_name_the_cause() {
             "to,amount\n@,5\n@,\"1,234\"",
             "row 3: amount \"1,234\" could be a fraction",
         ),
+        (
+            "to,amount\n@,\"1,500.00\"",
+            "currency units or smallest units",
+        ),
+        ("to,amount,note\n@,12,50 EUR", "could be one"),
+        ("to,amount,note\n@,EUR 1,500", "could be one"),
         ("to,amount\n@,1.000", "could be a fraction"),
         ("to,amount\n@,12.50", "expected a whole number"),
         ("to,amount\n@,1.2E+15", "may have been rounded"),
@@ -163,7 +177,9 @@ fn numeric_references_are_read_when_they_cannot_be_part_of_the_amounts() {
 fn notes_hash_covers_titles_and_other_columns_but_not_formatting() {
     let hash_notes = |template: &str| {
         let text = template.replace('@', &RECIPIENT.to_string());
-        parse_sheet(text.as_bytes(), &PAYOUTS).unwrap().notes_hash
+        parse_sheet(text.as_bytes(), &PAYOUTS, &get_currency)
+            .unwrap()
+            .notes_hash
     };
     let original = hash_notes("2027\nperiod,to,amount\nMay,@,1000");
     assert_eq!(
@@ -179,5 +195,33 @@ fn recipient_that_anyone_can_sign_for_is_refused() {
     for schema in [&PAYOUTS, &BALANCES] {
         let error = parse_with_schema(&format!("@,5\n{},5", Address([0; 32])), schema).unwrap_err();
         assert!(error.to_string().contains("row 2"), "{error}");
+    }
+}
+
+#[test]
+fn amounts_are_in_currency_units_only_with_the_code() {
+    for (text, expected) in [
+        ("1500", Ok(1500)),
+        ("1,500,000", Ok(1_500_000)),
+        ("15 EUR", Ok(1500)),
+        ("0.5eur", Ok(50)),
+        ("1,500.00 EUR", Ok(150_000)),
+        ("EUR 1.500,25", Ok(150_025)),
+        ("184467440737095516.15 EUR", Ok(u64::MAX)),
+        ("184467440737095516.16 EUR", Err("expected a whole number")),
+        ("1500.0", Err("currency units or smallest units")),
+        ("1,500 EUR", Err("could be a fraction")),
+        ("1.2345 EUR", Err("more than 2 decimals")),
+        ("15 USD", Err("the chain's currency is EUR")),
+        ("0.00 EUR", Err("expected a whole number")),
+        ("-1 EUR", Err("expected a whole number")),
+        ("1.2.3 EUR", Err("expected a whole number")),
+        ("EUR 5 EUR", Err("expected a whole number")),
+        ("EUR", Err("expected a whole number")),
+    ] {
+        match (parse_amount(text, 1, &get_currency), expected) {
+            (Err(error), Err(cause)) => assert!(error.to_string().contains(cause), "{error}"),
+            (actual, _) => assert_eq!(actual.ok(), expected.ok(), "{text}"),
+        }
     }
 }

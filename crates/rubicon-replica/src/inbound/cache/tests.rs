@@ -15,6 +15,8 @@ const SLICE_LENGTH: u32 = 400;
 /// Less than one slice.
 const LIMIT_BYTES: usize = 32 << 10;
 const EXECUTOR: Payments = Payments {
+    issuer: None,
+    fee_account: None,
     opening_rule: rubicon_ledger::OpeningRule::UNLIMITED,
     fee: 1,
     max_payment_lifetime_ms: 1,

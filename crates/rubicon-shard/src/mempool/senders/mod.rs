@@ -5,7 +5,7 @@
 //! - briefly while its sequence number leaves a gap, because a copy that is resent on a faster
 //!   connection would otherwise supersede its own predecessors;
 //! - while its sender has used up its work for the tick;
-//! - until an [unsecured](Coverage::Unsecured) predecessor is final;
+//! - until an [unsecured](Coverage::Unsecured) predecessor, or one that changes the keys, is final;
 //! - while it is *deferred*: the block whose space it reserved has passed, and it needs new space.
 
 #[cfg(test)]
@@ -36,6 +36,7 @@ struct Pending {
     submission: SubmissionId,
     copies: Vec<SubmissionId>,
     reservation: Reservation,
+    changes_keys: bool,
 }
 
 struct Held<X> {
@@ -51,7 +52,7 @@ struct Held<X> {
 enum Wait {
     NextTick,
     BlockSpace,
-    UnsecuredOutcome,
+    PredecessorOutcome,
 }
 
 #[derive_where(Default)]
@@ -173,6 +174,7 @@ impl<X> Senders<X> {
         vacant.insert(Pending {
             submission: candidate.submission,
             copies: Vec::new(),
+            changes_keys: candidate.changes_keys,
             reservation,
         });
         sender.pending_count += 1;
@@ -324,7 +326,8 @@ impl<X> Senders<X> {
         let pending = self.totals.pending.remove(&summary.id)?;
         let sender =
             (self.senders.get_mut(&summary.sender)).expect("a pending external has a sender");
-        let mut was_blocking = pending.reservation.coverage == Coverage::Unsecured;
+        let mut was_blocking =
+            pending.changes_keys || pending.reservation.coverage == Coverage::Unsecured;
         sender.funds.settle_reservation(pending.reservation);
         // A block from before a restart can contain an external that is held now.
         if let Ok(index) = sender.find_held(summary.sequence)
@@ -341,6 +344,11 @@ impl<X> Senders<X> {
             OutcomeClass::Skipped => sender.next_sequence,
             _ => sender.next_sequence.max(summary.sequence.saturating_add(1)),
         };
+        if pending.changes_keys && outcome == OutcomeClass::Succeeded {
+            while !sender.held.is_empty() {
+                sender.reject_held(0, Rejection::SequencePending, &mut self.totals);
+            }
+        }
         let submissions = sender.forget_pending(pending, &mut self.totals);
         let needs_balance =
             was_blocking && outcome == OutcomeClass::Succeeded && sender.pending_count > 0;
@@ -375,7 +383,7 @@ impl<X> Senders<X> {
                 _ => index += 1,
             }
         }
-        self.end_wait(address, Wait::UnsecuredOutcome);
+        self.end_wait(address, Wait::PredecessorOutcome);
     }
 }
 
@@ -455,7 +463,7 @@ impl<X> Sender<X> {
             .next_sequence
             .max(candidate.summary.sequence.saturating_add(1));
         self.tick_work += candidate.size.declared_work;
-        self.wait = is_unsecured.then_some(Wait::UnsecuredOutcome);
+        self.wait = (is_unsecured || candidate.changes_keys).then_some(Wait::PredecessorOutcome);
         (candidate.external, candidate.size)
     }
 }

@@ -168,3 +168,29 @@ fn successors_of_an_unsecured_external_enter_a_block_only_if_their_fees_remain_c
         assert_eq!(take_rejections(&mut senders), Vec::from_iter(expected));
     }
 }
+
+#[test]
+fn externals_checked_against_replaced_keys_enter_no_block_and_hold_no_number() {
+    for (outcome, expected) in [
+        (OutcomeClass::Succeeded, vec![]),
+        (OutcomeClass::Failed, vec![1, 1 << 62]),
+    ] {
+        let mut senders = Senders::new(100);
+        add_external(
+            &mut senders,
+            Candidate {
+                changes_keys: true,
+                ..create_external(0)
+            },
+        );
+        for sequence in [1, 1 << 62] {
+            add_external(&mut senders, create_external(sequence));
+        }
+        senders.release_gaps(1);
+        assert_eq!(take_sequences(&mut senders), [0]);
+        senders.remove_external(&create_external(0).summary, outcome);
+        assert_eq!(take_sequences(&mut senders), expected);
+        let result = add_debit(&mut senders, create_strict(1, 7), FEE);
+        assert_eq!(result.is_ok(), expected.is_empty());
+    }
+}

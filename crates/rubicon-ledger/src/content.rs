@@ -1,0 +1,231 @@
+//! The signed fields of a payment: their encoding and its validation. `payment.rs` has the layout.
+
+use rubicon_types::{Address, ByteReader, DecodeError, Hash, SecretKey, Signature};
+
+use crate::{
+    FULL_SHARE_BASIS_POINTS, KeySet, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
+    SignedPayment,
+    keys::{read_keys, write_keys},
+    payment::{
+        ALLOW_GAPS, BURN_TAG, CLOSE_TAG, FORWARDING_TAG, HAS_SIGNERS, KEYS_TAG, MINT_TAG,
+        RECIPIENT_BYTES, REFERENCE_OFFSET, SIGNATURE_BYTES, TRANSFERS_TAG, VERSION,
+    },
+};
+
+/// One transfer of a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recipient {
+    /// The account to credit.
+    pub address: Address,
+    /// The amount, at least 1.
+    pub amount: u64,
+}
+
+/// What a payment does. It costs the chain's fee once per transfer, or once for the other actions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Debits the sender and emits one credit per recipient, in order.
+    Transfers(Vec<Recipient>),
+    /// Closes the sender for good: credits bounce. It can still pay out its balance.
+    Close,
+    /// Sends `floor(amount * share_basis_points / 10000)` of each later credit on to `target`.
+    SetForwarding {
+        /// The account that receives the share.
+        target: Address,
+        /// The share, at most 10,000. Zero removes the rule.
+        share_basis_points: u16,
+    },
+    /// Emits a credit of new money. It is free for the issuer, and fails for any other sender.
+    Mint(Recipient),
+    /// Destroys this amount of the sender's balance. It is free for the issuer, and fails for any
+    /// other sender.
+    Burn(u64),
+    /// Replaces the keys that control the sender.
+    SetKeys(KeySet),
+}
+
+/// The signed fields of a payment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentContent {
+    /// The paying account.
+    pub sender: Address,
+    /// The sender's next sequence number; an account starts at 0. Must be below `u64::MAX`.
+    pub sequence: u64,
+    /// Whether any sequence number from the sender's next upwards is accepted.
+    pub allow_gaps: bool,
+    /// The last chain time at which the payment may execute.
+    pub expires_at_ms: u64,
+    /// Free-form bytes for reconciliation, at most [`MAX_REFERENCE_BYTES`].
+    pub reference: Vec<u8>,
+    /// What the payment does.
+    pub action: Action,
+}
+
+impl PaymentContent {
+    /// Signs the content for the chain `chain_id`. Fails if a field is out of range.
+    pub fn sign(&self, chain_id: &Hash, key: &SecretKey) -> Result<SignedPayment, DecodeError> {
+        self.seal(chain_id, |id| key.sign(PAYMENT_NAMESPACE, &id.0))
+    }
+
+    /// Attaches the signature that `get_signature` returns for the payment's id, without verifying it.
+    pub fn seal(
+        &self,
+        chain_id: &Hash,
+        get_signature: impl FnOnce(&Hash) -> Signature,
+    ) -> Result<SignedPayment, DecodeError> {
+        self.seal_with_signers(chain_id, &[], |id| [get_signature(id)])
+    }
+
+    /// Like [`seal`](Self::seal), with one signature for each of `signers`, which must be strictly
+    /// ascending. Without `signers`, the sender's address is the only key.
+    pub fn seal_with_signers<S: IntoIterator<Item = Signature>>(
+        &self,
+        chain_id: &Hash,
+        signers: &[Address],
+        get_signatures: impl FnOnce(&Hash) -> S,
+    ) -> Result<SignedPayment, DecodeError> {
+        let mut bytes = self.encode()?;
+        if !signers.is_empty() {
+            bytes[1] |= HAS_SIGNERS;
+            write_keys(signers, &mut bytes);
+        }
+        validate_content(&mut ByteReader::new(&bytes))?;
+        let id = Hash::of_prefixed(&chain_id.0, &bytes);
+        let content_length = bytes.len();
+        for signature in get_signatures(&id) {
+            bytes.extend_from_slice(&signature.0);
+        }
+        let (count, expected) = (
+            (bytes.len() - content_length) / SIGNATURE_BYTES,
+            signers.len().max(1),
+        );
+        check_range("signature count", count, expected, expected)?;
+        Ok(SignedPayment {
+            bytes: bytes.into(),
+            id,
+        })
+    }
+
+    fn encode(&self) -> Result<Vec<u8>, DecodeError> {
+        let encode_length = |name: &str, length: usize, limit: usize| match length <= limit {
+            true => Ok(length as u8),
+            false => Err(DecodeError(format!(
+                "{name} is {length}; the limit is {limit}"
+            ))),
+        };
+        let mut bytes = Vec::with_capacity(
+            REFERENCE_OFFSET + self.reference.len() + 2 + RECIPIENT_BYTES + SIGNATURE_BYTES,
+        );
+        bytes.extend([VERSION, if self.allow_gaps { ALLOW_GAPS } else { 0 }]);
+        bytes.extend(self.sender.0);
+        bytes.extend(self.sequence.to_le_bytes());
+        bytes.extend(self.expires_at_ms.to_le_bytes());
+        bytes.push(encode_length(
+            "reference length",
+            self.reference.len(),
+            MAX_REFERENCE_BYTES,
+        )?);
+        bytes.extend(&self.reference);
+        match &self.action {
+            Action::Transfers(recipients) => {
+                bytes.extend([
+                    TRANSFERS_TAG,
+                    encode_length("transfer count", recipients.len(), MAX_TRANSFERS)?,
+                ]);
+                for recipient in recipients {
+                    bytes.extend(recipient.address.0);
+                    bytes.extend(recipient.amount.to_le_bytes());
+                }
+            }
+            Action::Close => bytes.push(CLOSE_TAG),
+            Action::SetForwarding {
+                target,
+                share_basis_points,
+            } => {
+                bytes.push(FORWARDING_TAG);
+                bytes.extend(target.0);
+                bytes.extend(share_basis_points.to_le_bytes());
+            }
+            Action::Mint(recipient) => {
+                bytes.push(MINT_TAG);
+                bytes.extend(recipient.address.0);
+                bytes.extend(recipient.amount.to_le_bytes());
+            }
+            Action::Burn(amount) => {
+                bytes.push(BURN_TAG);
+                bytes.extend(amount.to_le_bytes());
+            }
+            Action::SetKeys(key_set) => {
+                bytes.push(KEYS_TAG);
+                key_set.write_to(&mut bytes);
+            }
+        }
+        Ok(bytes)
+    }
+}
+
+/// Reads a payment's content, and returns its signers.
+pub(crate) fn validate_content<'a>(
+    reader: &mut ByteReader<'a>,
+) -> Result<&'a [[u8; 32]], DecodeError> {
+    check_range("payment version", reader.read_u8()?, VERSION, VERSION)?;
+    let flags = check_range(
+        "payment flags",
+        reader.read_u8()?,
+        0,
+        ALLOW_GAPS | HAS_SIGNERS,
+    )?;
+    let sender = reader.read_array::<32>()?;
+    check_range("sequence", reader.read_u64()?, 0, u64::MAX - 1)?;
+    reader.read_u64()?;
+    let reference_length = check_range(
+        "reference length",
+        reader.read_u8()?.into(),
+        0,
+        MAX_REFERENCE_BYTES,
+    )?;
+    reader.read_bytes(reference_length)?;
+    match check_range("action tag", reader.read_u8()?, TRANSFERS_TAG, KEYS_TAG)? {
+        TRANSFERS_TAG => {
+            for _ in 0..check_range("transfer count", reader.read_u8()?.into(), 1, MAX_TRANSFERS)? {
+                reader.read_array::<32>()?;
+                check_range("amount", reader.read_u64()?, 1, u64::MAX)?;
+            }
+        }
+        FORWARDING_TAG => {
+            reader.read_array::<32>()?;
+            check_range(
+                "share_basis_points",
+                reader.read_u16()?,
+                0,
+                FULL_SHARE_BASIS_POINTS,
+            )?;
+        }
+        MINT_TAG => {
+            reader.read_array::<32>()?;
+            check_range("amount", reader.read_u64()?, 1, u64::MAX)?;
+        }
+        BURN_TAG => _ = check_range("amount", reader.read_u64()?, 1, u64::MAX)?,
+        KEYS_TAG => _ = KeySet::read_from(reader)?,
+        _ => {}
+    }
+    match flags & HAS_SIGNERS {
+        0 => Ok(std::slice::from_ref(sender)),
+        _ => read_keys(reader, "signer count"),
+    }
+}
+
+#[inline]
+pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(
+    name: &str,
+    value: T,
+    minimum: T,
+    maximum: T,
+) -> Result<T, DecodeError> {
+    if minimum <= value && value <= maximum {
+        return Ok(value);
+    }
+    Err(DecodeError(format!(
+        "{name} is {value}; expected {minimum} to {maximum}"
+    )))
+}

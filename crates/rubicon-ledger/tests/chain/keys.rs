@@ -1,0 +1,121 @@
+//! Replaced keys, and accounts that need several.
+
+use rubicon_engine::{Application, Executor};
+use rubicon_ledger::{
+    Account, AccountSigner, Action, KeySet, Outcome, Payments, PaymentsApplication, SignedPayment,
+    decode_payments, encode_payments, verify_payments, verify_payments_with_library,
+};
+use rubicon_types::{
+    AccountState, Address, ByteReader, Hash, Limits, Signature, derive_account_key,
+};
+
+use crate::harness::{Chain, EXECUTOR, create_transfers, get_address};
+
+fn list_keys(indexes: &[u32]) -> Vec<Address> {
+    indexes.iter().copied().map(get_address).collect()
+}
+
+fn create_rotation(threshold: u8, keys: &[u32]) -> Action {
+    Action::SetKeys(KeySet::new(threshold, list_keys(keys)))
+}
+
+#[test]
+fn only_enough_current_keys_change_an_account() {
+    let executor = Payments {
+        execution_rounds: 1,
+        ..EXECUTOR
+    };
+    let mut chain = Chain::new(1, 2, executor, &Limits::default());
+    let transfer = || create_transfers([(1, 5)]);
+    let unsafe_keys = Action::SetKeys(KeySet::new(1, vec![Address([0; 32])]));
+    for (signers, action, expected) in [
+        (&[5][..], transfer(), Outcome::Unauthorized),
+        (&[0, 5], transfer(), Outcome::Unauthorized),
+        (&[0], transfer(), Outcome::Executed),
+        (&[], unsafe_keys, Outcome::Invalid),
+        (&[], create_rotation(2, &[5, 6, 7]), Outcome::Executed),
+        (&[], transfer(), Outcome::Unauthorized),
+        (&[5], create_rotation(1, &[5]), Outcome::Unauthorized),
+        (&[0, 5], transfer(), Outcome::Unauthorized),
+        (&[5, 7], transfer(), Outcome::Executed),
+        (&[5, 6, 7], create_rotation(1, &[0]), Outcome::Executed),
+        (&[5, 7], transfer(), Outcome::Unauthorized),
+        (&[], transfer(), Outcome::Executed),
+    ] {
+        let old = chain.get_account(0).unwrap().clone();
+        let signatures = vec![Signature([0; 64]); signers.len().max(1)];
+        let payment = (chain.create_content(0, action)).seal_with_signers(
+            &Hash::ZERO,
+            &list_keys(signers),
+            |_| signatures,
+        );
+        chain.shards[0].pool.push(payment.unwrap());
+        assert_eq!(
+            chain.run_tick()[0].outcomes,
+            [u8::from(expected)],
+            "{signers:?}"
+        );
+        let new = chain.get_account(0).unwrap();
+        assert_eq!(*new != old, expected == Outcome::Executed);
+
+        let mut change = Vec::new();
+        new.write_change(&old, &mut change);
+        assert_eq!(
+            Account::read_change(&old, &mut ByteReader::new(&change)).as_ref(),
+            Ok(new)
+        );
+        assert_eq!(Account::from_bytes(&new.to_bytes()).as_ref(), Ok(new));
+    }
+}
+
+#[test]
+fn unusable_key_sets_and_repeated_signers_are_malformed() {
+    let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
+    for (signers, action) in [
+        (&[1][..], create_rotation(0, &[1])),
+        (&[1], create_rotation(2, &[1])),
+        (&[1], create_rotation(2, &[1, 1])),
+        (&[1], create_rotation(1, &[])),
+        (&[1], create_rotation(1, &[1, 2, 3, 4, 5, 6, 7, 8, 9])),
+        (&[1, 1], Action::Close),
+        (&[2, 1], Action::Close),
+    ] {
+        let signatures = vec![Signature([0; 64]); signers.len()];
+        (chain.create_content(0, action))
+            .seal_with_signers(&Hash::ZERO, &list_keys(signers), |_| signatures)
+            .unwrap_err();
+    }
+}
+
+#[test]
+fn id_covers_the_signers_and_every_signature_is_checked_and_committed() {
+    let content = Chain::new(1, 1, EXECUTOR, &Limits::default())
+        .create_content(0, create_transfers([(1, 5)]));
+    let payments = [[1, 2], [1, 3]].map(|indexes| {
+        let keys = indexes.map(|index| derive_account_key(0, index));
+        AccountSigner::new(content.sender, keys.into())
+            .sign_content(&Hash::ZERO, &content)
+            .unwrap()
+    });
+    assert_ne!(payments[0].id(), payments[1].id());
+    assert!(verify_payments(&payments) && verify_payments_with_library(&payments));
+    let batch = PaymentsApplication::compress_batch(&payments, &[Some(0); 2]);
+    assert_eq!(batch, encode_payments(&payments));
+    assert_eq!(decode_payments(&Hash::ZERO, batch).unwrap(), payments);
+
+    let bytes = payments[0].as_bytes();
+    assert_eq!(
+        Payments::get_witness(&payments[0]),
+        &bytes[bytes.len() - 128..]
+    );
+    for offset in 0..bytes.len() {
+        let mut altered = bytes.to_vec();
+        altered[offset] ^= 1;
+        if let Ok(payment) = SignedPayment::decode(&Hash::ZERO, altered.into()) {
+            assert!(
+                !verify_payments([&payment]) && !verify_payments_with_library([&payment]),
+                "offset {offset}"
+            );
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! `rubicon cosign`: signs a prepared payment, without any network access.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rubicon_client::json::PaymentJson;
+use rubicon_ledger::PAYMENT_NAMESPACE;
+use rubicon_types::Hash;
+
+use crate::{client_arguments::read_keys, output::print_json};
+
+/// The arguments of `rubicon cosign`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The output of a command with --prepare, or of `rubicon cosign`. Read it before you sign
+    payment_file: PathBuf,
+    /// The key file of one of the payment's signers. It can be repeated
+    #[arg(long, value_name = "KEY_FILE", required = true)]
+    from: Vec<PathBuf>,
+}
+
+/// Prints the payment with the further signatures.
+pub fn run(arguments: Arguments) -> Result<()> {
+    let (mut payment, id) = read_payment_file(&arguments.payment_file)?;
+    for key in read_keys(&arguments.from)? {
+        let signer = (payment.signers.iter_mut())
+            .find(|signer| signer.key == key.address())
+            .with_context(|| {
+                format!("key {} is not one of the payment's signers", key.address())
+            })?;
+        signer.signature = Some(key.sign(PAYMENT_NAMESPACE, &id.0));
+    }
+    print_json(&payment)
+}
+
+/// Returns the payment at `path`, and the id that its fields give.
+pub fn read_payment_file(path: &Path) -> Result<(PaymentJson, Hash)> {
+    let read_payment = || {
+        let payment: PaymentJson = serde_json::from_slice(&std::fs::read(path)?)?;
+        let id = payment.compute_id()?;
+        let stated_id = payment.id.unwrap_or(id);
+        ensure!(
+            stated_id == id,
+            "id is {stated_id}, but the other fields give {id}"
+        );
+        Ok((payment, id))
+    };
+    read_payment().with_context(|| path.display().to_string())
+}

@@ -1,0 +1,133 @@
+//! Issuance, fees and account keys through the command line, against a devnet.
+
+mod common;
+
+use std::{fs, path::Path, thread};
+
+use common::{Devnet, create_address, parse_json, run_command, wait_until};
+use serde_json::Value;
+
+const ISSUER: &str = "--from chain/accounts/issuer.key";
+const UNAUTHORIZED: &str = "current keys";
+
+#[test]
+fn issuance_and_key_scenarios_pass() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = temporary.path();
+    let devnet = Devnet::start(directory, "--shards 2");
+    thread::scope(|scope| {
+        scope.spawn(|| check_issuer_changes_supply_and_collects_fees(&devnet, directory));
+        scope.spawn(|| check_only_two_of_three_keys_pay(&devnet, directory));
+    });
+}
+
+fn parse_integer(value: &Value) -> i128 {
+    value.as_str().unwrap().parse().unwrap()
+}
+
+fn check_issuer_changes_supply_and_collects_fees(devnet: &Devnet, directory: &Path) {
+    let run_json = |arguments: &str| parse_json(&devnet.run_client(&format!("{arguments} --json")));
+    let issuer = run_command(directory, "address chain/accounts/issuer.key");
+    let get_balance = || parse_integer(&run_json(&format!("balance {issuer}"))["balance"]);
+    let (recipient, opening_balance) = (create_address(1), get_balance());
+    devnet.run_client(&format!("mint {ISSUER} --to {recipient} --amount 1,500.00USD --reference 123e4567-e89b-12d3-a456-426614174000"));
+    devnet.run_client(&format!("burn {ISSUER} --amount 400"));
+    for (arguments, expected_error) in [
+        ("--from chain/accounts/0.key --amount 5", "may not mint"),
+        (&format!("{ISSUER} --amount {}", u64::MAX), "may not mint"),
+        (&format!("{ISSUER} --amount 15.00"), "currency units or"),
+    ] {
+        devnet.run_failing_client(
+            &format!("mint {arguments} --to {recipient}"),
+            expected_error,
+        );
+    }
+    assert_eq!(devnet.get_balance(&recipient), "150000");
+
+    let supply = run_json("supply");
+    let growth = parse_integer(&supply["supply"]) - parse_integer(&supply["genesis_supply"]);
+    assert_eq!(growth, 149_600);
+    let proof = devnet.run_client(&format!("balance {issuer} --proof"));
+    fs::write(directory.join("supply.json"), proof).unwrap();
+    let verdict = run_command(
+        directory,
+        "verify supply.json --genesis chain/genesis.json --json",
+    );
+    assert_eq!(parse_json(&verdict)["claim"]["supply"], supply);
+
+    // The fee account gets one unit per shard, and at least the failed mint's fee.
+    devnet.run_client("collect-fees --from chain/accounts/0.key");
+    let mut entries = Vec::new();
+    wait_until("the statement has both pools' payouts", || {
+        entries = run_json(&format!("statement {issuer}"))["entries"]
+            .as_array()
+            .unwrap()
+            .clone();
+        entries.len() == 5
+    });
+    let change: i128 = entries
+        .iter()
+        .map(|entry| parse_integer(&entry["change"]))
+        .sum();
+    assert_eq!(opening_balance + change, get_balance());
+    assert!(change >= -400 + 3, "{change}");
+}
+
+fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
+    let [first, second, third] = [0, 1, 2].map(|index| {
+        run_command(directory, &format!("keygen --output {index}.key"));
+        run_command(directory, &format!("address {index}.key"))
+    });
+    let (account, recipient) = (
+        run_command(directory, "address chain/accounts/1.key"),
+        create_address(2),
+    );
+    // The second run learns the result, although its key has been replaced.
+    for _ in 0..2 {
+        devnet.run_client(&format!("set-keys --from chain/accounts/1.key --key {first} {second} --key {third} --threshold 2 --idempotency-key rotation"));
+    }
+    let pay = format!("pay --account {account} --to {recipient} --amount 7");
+    for keys in [
+        "chain/accounts/1.key",
+        "0.key",
+        "0.key --from chain/accounts/1.key",
+    ] {
+        devnet.run_failing_client(&format!("{pay} --from {keys}"), UNAUTHORIZED);
+    }
+    devnet.run_failing_client(&format!("{pay} --from 0.key --from 0.key"), "distinct");
+    let result = parse_json(&devnet.run_client(&format!("{pay} --from 2.key --from 0.key --json")));
+    assert_eq!(result["payment"]["sequence"], 1);
+    let write_file = |name: &str, text: String| fs::write(directory.join(name), text).unwrap();
+    write_file(
+        "receipt.json",
+        devnet.run_client(&format!("receipt {}", result["id"].as_str().unwrap())),
+    );
+    run_command(
+        directory,
+        "verify receipt.json --genesis chain/genesis.json",
+    );
+
+    write_file(
+        "prepared.json",
+        devnet.run_client(&format!(
+            "{pay} --prepare --signer {first} --signer {second}"
+        )),
+    );
+    for index in 0..2 {
+        let signed = run_command(
+            directory,
+            &format!("cosign prepared.json --from {index}.key"),
+        );
+        write_file(&format!("{index}.json"), signed);
+    }
+    devnet.run_failing_client("submit 0.json", "has not signed");
+    for _ in 0..2 {
+        devnet.run_client("submit 0.json 1.json");
+    }
+
+    write_file("payouts.csv", format!("to,amount\n{recipient},1.00 USD"));
+    let batch = format!("pay --account {account} --batch payouts.csv --from 0.key");
+    devnet.run_client(&format!("{batch} --from 1.key"));
+    devnet.run_failing_client(&format!("{batch} --from 2.key"), "with other keys");
+    assert_eq!(devnet.get_balance(&recipient), "114");
+}
