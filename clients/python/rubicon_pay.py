@@ -1,5 +1,6 @@
 """A client of the Rubicon Pay HTTP API. `docs/api.md` specifies the signing format."""
 
+import functools
 import json
 import math
 import secrets
@@ -53,48 +54,111 @@ def read_key_file(path: Path) -> Ed25519PrivateKey:
     return Ed25519PrivateKey.from_private_bytes(seed)
 
 
+def _encode_keys(addresses: Sequence[str]) -> bytes:
+    return bytes([len(addresses)]) + b"".join(sorted(map(decode_address, addresses)))
+
+
+@dataclass(frozen=True)
+class Mint:
+    """Creates `amount` in the account `to`. Only the chain's issuer may."""
+
+    to: str
+    amount: int
+
+
+@dataclass(frozen=True)
+class Burn:
+    """Destroys `amount` of the issuer's balance."""
+
+    amount: int
+
+
+@dataclass(frozen=True)
+class SetKeys:
+    """Lets any `threshold` of `keys`, which are addresses, control the account."""
+
+    keys: Sequence[str]
+    threshold: int
+
+
+# Each transfer is an (address, amount) pair.
+Action = Sequence[tuple[str, int]] | Mint | Burn | SetKeys
+
+
+def _encode_action(action: Action) -> tuple[bytes, JsonObject]:
+    """Return the signed bytes of `action`, and its field in a body."""
+    match action:
+        case Mint(to, amount):
+            content = struct.pack("<B32sQ", 3, decode_address(to), amount)
+            return content, {"mint": {"to": to, "amount": str(amount)}}
+        case Burn(amount):
+            return struct.pack("<BQ", 4, amount), {"burn": str(amount)}
+        case SetKeys(keys, threshold):
+            content = bytes([5, threshold]) + _encode_keys(keys)
+            return content, {"set_keys": {"threshold": threshold, "keys": list(keys)}}
+    content = bytes([0, len(action)])
+    content += b"".join(struct.pack("<32sQ", decode_address(to), amount) for to, amount in action)
+    return content, {"transfers": [{"to": to, "amount": str(amount)} for to, amount in action]}
+
+
+def _sign_id(payment_id: str, key: Ed25519PrivateKey) -> str:
+    return key.sign(bytes([len(NAMESPACE)]) + NAMESPACE + bytes.fromhex(payment_id)).hex()
+
+
 @dataclass(frozen=True)
 class Payment:
-    """The signed fields of a payment. Each transfer is an (address, amount) pair."""
+    """The signed fields of a payment. `transfers` can also be a Mint, a Burn or a SetKeys."""
 
-    transfers: Sequence[tuple[str, int]]
+    transfers: Action
     sequence: int
     expires_at_ms: int
     reference: str = ""
     allow_gaps: bool = False
 
-    def encode(self, sender: bytes) -> bytes:
+    def encode(self, sender: bytes, signers: Sequence[str] = ()) -> bytes:
         """Return the content that the payment id covers."""
         reference = self.reference.encode()
         content = struct.pack(
             "<BB32sQQB",
             1,
-            self.allow_gaps,
+            self.allow_gaps | bool(signers) << 1,
             sender,
             self.sequence,
             self.expires_at_ms,
             len(reference),
         )
-        content += reference + bytes([0, len(self.transfers)])
-        for address, amount in self.transfers:
-            content += struct.pack("<32sQ", decode_address(address), amount)
-        return content
+        content += reference + _encode_action(self.transfers)[0]
+        return content + _encode_keys(signers) if signers else content
 
     def sign(self, chain_id: str, key: Ed25519PrivateKey) -> JsonObject:
-        """Return the body for `POST /v1/payments`."""
-        content = self.encode(key.public_key().public_bytes_raw())
-        payment_id = blake3(bytes.fromhex(chain_id) + content).digest()
+        """Return the body for `POST /v1/payments`, from the account whose address is `key`'s."""
+        body = self._create_body(chain_id, get_address(key), [])
+        return body | {"signature": _sign_id(body["id"], key)}
+
+    def prepare(self, chain_id: str, account: str, signers: Sequence[str]) -> JsonObject:
+        """Return a body from `account` that each of `signers` has yet to `cosign`."""
+        entries = [{"key": address} for address in sorted(signers, key=decode_address)]
+        return self._create_body(chain_id, account, signers) | {"signers": entries}
+
+    def cosign(self, body: JsonObject, key: Ed25519PrivateKey) -> JsonObject:
+        """Return `body` with the signature of `key`. It signs this payment's own fields."""
+        signers = [entry["key"] for entry in body["signers"]]
+        payment_id = self._create_body(body["chain_id"], body["from"], signers)["id"]
+        entries = [dict(entry) for entry in body["signers"]]
+        entries[signers.index(get_address(key))]["signature"] = _sign_id(payment_id, key)
+        return body | {"signers": entries}
+
+    def _create_body(self, chain_id: str, account: str, signers: Sequence[str]) -> JsonObject:
+        content = self.encode(decode_address(account), signers)
         return {
             "chain_id": chain_id,
-            "id": payment_id.hex(),
-            "from": get_address(key),
+            "id": blake3(bytes.fromhex(chain_id) + content).hexdigest(),
+            "from": account,
             "sequence": self.sequence,
             "allow_gaps": self.allow_gaps,
             "expires_at_ms": self.expires_at_ms,
             "reference": self.reference,
-            "transfers": [{"to": to, "amount": str(amount)} for to, amount in self.transfers],
-            "signature": key.sign(bytes([len(NAMESPACE)]) + NAMESPACE + payment_id).hex(),
-        }
+        } | _encode_action(self.transfers)[1]
 
 
 class Client:
@@ -110,6 +174,10 @@ class Client:
     def get_account(self, address: str) -> JsonObject:
         """Return the account's final `balance` (a decimal string) and `next_sequence`."""
         return self._send_request(f"/v1/accounts/{address}")
+
+    def get_supply(self) -> JsonObject:
+        """Return `supply`, `genesis_supply`, `minted` and `burned`, as decimal strings."""
+        return self._send_request("/v1/supply")
 
     def get_status(self, payment_id: str) -> JsonObject:
         """Return what is known about a payment now."""
@@ -134,14 +202,24 @@ class Client:
 
     def send_payment(self, key: Ed25519PrivateKey, to: str, amount: int) -> JsonObject:
         """Pay with the account's next sequence number, and return the result."""
+        return self.send_action(get_address(key), [key], [(to, amount)])
+
+    def send_action(
+        self, account: str, keys: Sequence[Ed25519PrivateKey], action: Action
+    ) -> JsonObject:
+        """Like `send_payment`, for any action of an account that `keys` control."""
         payment = Payment(
-            transfers=[(to, amount)],
-            sequence=self.get_account(get_address(key))["next_sequence"],
+            transfers=action,
+            sequence=self.get_account(account)["next_sequence"],
             expires_at_ms=self._send_request("/v1/status")["time_ms"] + 30_000,
             # Without it, two equal concurrent payments could share one id.
             reference=secrets.token_hex(8),
         )
-        return self.submit_payment(payment.sign(self.chain_id, key))
+        signers = [get_address(key) for key in keys]
+        if signers == [account]:
+            return self.submit_payment(payment.sign(self.chain_id, keys[0]))
+        body = payment.prepare(self.chain_id, account, signers)
+        return self.submit_payment(functools.reduce(payment.cosign, keys, body))
 
     def _send_request(self, path: str, body: JsonObject | None = None) -> JsonObject:
         data = None if body is None else json.dumps(body).encode()

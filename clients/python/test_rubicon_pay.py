@@ -11,7 +11,17 @@ from pathlib import Path
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rubicon_pay import ApiError, Client, Payment, decode_address, get_address, read_key_file
+from rubicon_pay import (
+    ApiError,
+    Burn,
+    Client,
+    Mint,
+    Payment,
+    SetKeys,
+    decode_address,
+    get_address,
+    read_key_file,
+)
 
 VECTORS = json.loads((Path(__file__).parents[2] / "docs/signing-vectors.json").read_text())
 
@@ -66,6 +76,23 @@ def test_resent_payment_pays_once(devnet: tuple[Client, Path]) -> None:
         ("settled", results[0]["height"])
     }
     assert client.get_account(recipient)["balance"] == "250"
+
+
+def test_issuer_mints_and_burns_with_two_of_its_new_keys(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    old_key = read_key_file(accounts / "issuer.key")
+    keys = [Ed25519PrivateKey.generate() for _ in range(3)]
+    issuer, recipient = get_address(old_key), get_address(keys[0])
+    results = [
+        client.send_action(issuer, [old_key], SetKeys([get_address(key) for key in keys], 2)),
+        client.send_action(issuer, [old_key], Mint(recipient, 1)),
+        client.send_action(issuer, keys[:2], Mint(recipient, 900)),
+        client.send_action(issuer, keys[1:], Burn(200)),
+    ]
+    assert [result["status"] for result in results] == ["settled", "refused", "settled", "settled"]
+    assert client.get_account(recipient)["balance"] == "900"
+    supply = client.get_supply()
+    assert int(supply["supply"]) - int(supply["genesis_supply"]) == 700
 
 
 def test_pinned_client_refuses_another_chain(devnet: tuple[Client, Path]) -> None:

@@ -31,7 +31,7 @@ fn signing_matches_the_published_vectors() {
         assert_eq!(PaymentJson::new(&expected.chain_id, &payment), expected);
         assert_eq!(
             hex::encode(payment.as_bytes()),
-            content + &hex::encode(expected.signature.0)
+            content + &hex::encode(expected.signature.unwrap().0)
         );
     }
 }

@@ -182,10 +182,10 @@ fn payment_limits_are_exact() {
     );
     assert_eq!(
         get_error(PaymentContent {
-            reference: vec![0; 33],
+            reference: vec![0; 65],
             ..largest
         }),
-        "reference length is 33; the limit is 32"
+        "reference length is 65; the limit is 64"
     );
 }
 

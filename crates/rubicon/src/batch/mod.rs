@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::AccountSigner;
-use rubicon_types::Hash;
+use rubicon_types::{Address, Hash};
 use serde::Serialize;
 
 use self::{
