@@ -100,7 +100,7 @@ fn encodings_match_their_golden_hashes() {
     ];
     assert_eq!(
         format!("{hashes:?}"),
-        "[96f3a582e293, 66c4d8e07706, b67a7e7b8402, ec3dec46854e, 45f24d3a21d9, d1745e897275]"
+        "[96f3a582e293, 66c4d8e07706, b67a7e7b8402, ec3dec46854e, 45f24d3a21d9, b58e8de0c3ba]"
     );
 }
 

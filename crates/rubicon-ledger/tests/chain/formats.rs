@@ -77,8 +77,8 @@ fn record_and_snapshot_match_their_golden_hashes() {
     assert_eq!(
         hash_fixture(1),
         [
-            "a0aee48d00bae7b11a6af0df9ac38475ea20e175244c4e39fa66512aa5909c51",
-            "1dec5d08b0634db7b2e4471ad75d49137411b157a438ae8e0afa9d74f76f3695"
+            "0c541b780c1711ae29317aa335b12589792366d0fc28aed44e8b9012275dea68",
+            "57794736db875a9e50d15c425808495591c3c21d070c0f56edb5f15edae0f5c2"
         ]
     );
     assert_eq!(

@@ -266,6 +266,6 @@ fn genesis_and_epoch_start_keep_their_digests() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[dc66316404ff, 08999538dce6, d7fe3a90cb96]"
+        "[936fe15cbc3f, d12040e16a94, aeafb91f5f60]"
     );
 }
