@@ -259,6 +259,19 @@ async fn damaged_marker_and_last_object_do_not_stop_a_writer() {
     assert!(append_blocks(&reader, 1, &entries).await.is_err());
 }
 
+/// Four idle blocks, of which the last is a checkpoint.
+fn encode_master_object() -> Bytes {
+    let reader = create_reader();
+    let mut entries = extend_chain(
+        reader.verifier(),
+        &MasterState::genesis(reader.genesis()),
+        600,
+        4,
+    );
+    entries[..3].iter_mut().for_each(|entry| entry.state = None);
+    encode_object(&MasterObject::pack_entries(&entries))
+}
+
 #[test]
 fn objects_match_golden_bytes() {
     let golden: Vec<_> = include_str!("golden_v1.txt")
@@ -268,7 +281,12 @@ fn objects_match_golden_bytes() {
     assert_eq!(decode_object(&golden[0]), Ok(create_progress(2)));
     let blocks = ShardObject::unpack_entries(decode_object(&golden[1]).unwrap());
     assert_eq!(blocks.get_entry(7).unwrap(), "ab");
-    let master = MasterObject::unpack_entries(decode_object(&golden[2]).unwrap());
+    let master = MasterObject::unpack_entries(decode_object(&golden[2]).unwrap_or_else(|error| {
+        panic!(
+            "{error}; the current encoding is {}",
+            hex::encode(encode_master_object())
+        )
+    }));
     let [reduced, full, checkpoint] = [2, 3, 4].map(|height| master.get_block(height).unwrap());
     assert_eq!(
         (reduced.full, reduced.summary.hash()),
