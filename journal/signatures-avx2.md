@@ -1,5 +1,7 @@
 # Signatures without AVX-512
 
+[One kernel for AVX2 and AVX-512](signature-kernel.md) has since replaced this one.
+
 ## Problem
 
 On a quiet 32-core Zen 3, `standard.toml` saturated every core and refused a quarter or more of the
