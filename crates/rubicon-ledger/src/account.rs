@@ -165,6 +165,7 @@ impl Account {
 }
 
 impl Extension {
+    #[inline(never)]
     fn write_to(&self, flags: u8, output: &mut Vec<u8>) {
         if let Some(rule) = self.forwarding {
             output.extend_from_slice(&rule.target.0);

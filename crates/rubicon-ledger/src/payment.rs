@@ -168,7 +168,7 @@ impl SignedPayment {
     }
 
     /// The transfers or the mint's recipient, without allocating. Empty for the other actions.
-    #[inline]
+    #[inline(always)]
     pub fn recipients(&self) -> impl ExactSizeIterator<Item = Recipient> + Clone + '_ {
         let offset = self.action_offset();
         let entries = match self.bytes[offset] {
@@ -251,9 +251,13 @@ impl SignedPayment {
     pub fn signers(&self) -> &[[u8; 32]] {
         match self.has_signer_list() {
             false => self.bytes[SENDER_OFFSET..SEQUENCE_OFFSET].as_chunks().0,
-            true => validate_content(&mut ByteReader::new(&self.bytes))
-                .expect("the layout was validated"),
+            true => self.read_signer_list(),
         }
+    }
+
+    #[cold]
+    fn read_signer_list(&self) -> &[[u8; 32]] {
+        validate_content(&mut ByteReader::new(&self.bytes)).expect("the layout was validated")
     }
 
     /// One signature per signer.

@@ -71,6 +71,7 @@ impl SignedPayment {
         (self.recipients()).try_for_each(|recipient| check_recipient(&recipient.address))
     }
 
+    #[cold]
     fn check_setting(&self) -> Result<(), RuleError> {
         match self.action() {
             Action::SetForwarding {

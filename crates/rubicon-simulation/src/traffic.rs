@@ -100,6 +100,14 @@ impl Cluster {
         )
     }
 
+    /// Signs `content` with each of `keys` and submits it. It gets no answer if they are refused.
+    pub fn submit_with_keys(&self, content: &PaymentContent, keys: Vec<SecretKey>) -> PaymentIndex {
+        let payment = AccountSigner::new(content.sender, keys)
+            .sign_content(&self.chain.chain_id, content)
+            .expect("the content is well formed");
+        self.clients.add_payment(&self.chain, payment, false)
+    }
+
     /// Submits a payment of `amount` to each of `addresses`, from the reserved account of `shard`.
     pub fn submit_payment(
         &self,
@@ -194,10 +202,7 @@ impl Cluster {
             amount: 1,
         };
         let content = self.create_content(key, Action::Transfers(vec![recipient]));
-        let payment = AccountSigner::new(key.address(), vec![key.clone(), second_key])
-            .sign_content(&self.chain.chain_id, &content)
-            .expect("the content is well formed");
-        self.clients.add_payment(&self.chain, payment, false);
+        self.submit_with_keys(&content, vec![key.clone(), second_key]);
     }
 
     fn submit_random_payment(&self, traffic: &Traffic) {

@@ -2,8 +2,8 @@
 
 use rubicon_engine::{Application, Executor};
 use rubicon_ledger::{
-    Account, AccountSigner, Action, KeySet, Outcome, Payments, PaymentsApplication, SignedPayment,
-    decode_payments, encode_payments, verify_payments, verify_payments_with_library,
+    Account, AccountSigner, Action, KeySet, Outcome, Payments, PaymentsApplication, Recipient,
+    SignedPayment, decode_payments, encode_payments, verify_payments, verify_payments_with_library,
 };
 use rubicon_types::{
     AccountState, Address, ByteReader, Hash, Limits, Signature, derive_account_key,
@@ -118,4 +118,34 @@ fn id_covers_the_signers_and_every_signature_is_checked_and_committed() {
             );
         }
     }
+}
+
+#[test]
+fn signers_issuance_and_key_sets_keep_their_encodings() {
+    let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
+    let (address, amount) = (Address([7; 32]), 9u64);
+    let (key, integer) = (&address.0[..], &amount.to_le_bytes()[..]);
+    for (action, expected) in [
+        (
+            Action::Mint(Recipient { address, amount }),
+            [&[3], key, integer].concat(),
+        ),
+        (Action::Burn(amount), [&[4], integer].concat()),
+        (
+            Action::SetKeys(KeySet::new(1, vec![address])),
+            [&[5, 1, 1], key].concat(),
+        ),
+    ] {
+        let content = chain.create_content(0, action);
+        let payment = content.seal_with_signers(&Hash::ZERO, &[address], |_| [Signature([8; 64])]);
+        let bytes = payment.unwrap().as_bytes().clone();
+        assert_eq!(bytes[..2], [1, 3]);
+        assert_eq!(bytes[51..], [&expected[..], &[1], key, &[8; 64]].concat());
+    }
+    let totals = [5, 2].map(u128::to_le_bytes).concat();
+    let bytes = [&[96], integer, integer, &totals, &[1, 1], key].concat();
+    let account = Account::from_bytes(&bytes).unwrap();
+    assert_eq!(account.issuance().compute_supply(10), Some(13));
+    assert_eq!(account.key_set(), Some(&KeySet::new(1, vec![address])));
+    assert_eq!(account.to_bytes(), bytes);
 }

@@ -9,6 +9,7 @@ mod clocks;
 mod crashes;
 mod evidence;
 mod failover;
+mod keys;
 mod mock_collator;
 mod providers;
 mod queues;
