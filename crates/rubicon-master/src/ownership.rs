@@ -12,7 +12,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::TICK_MS;
 
-use crate::{LiveClock, Readiness, ShardEntry};
+use crate::{LiveClock, Readiness, ShardEntry, live_time::MAX_AGE_MS};
 
 /// How much later in its tick than its parent a block may become final without counting as missed.
 const FINALITY_JITTER_MS: u64 = 150;
@@ -166,10 +166,14 @@ impl ShardEntry {
         } = *context;
         let is_stale = |master_height| clock.is_older_than(master_height, STALE_MASTER_REF_MS);
         let is_caught_up = self.header.height.saturating_sub(height) <= MAX_READINESS_LAG_BLOCKS;
+        // The owner chooses `chain_time_ms`, so it can appear late forever.
+        let ignores_queue = clock.is_older_than(self.header.master_ref, MAX_AGE_MS)
+            && !clock.is_older_than(self.finalized_at, TICK_MS);
         // A late shard's `master_ref` is always old. Taking it over would bypass the back-off, and
         // discard an attempt that only needs longer.
-        let is_late =
-            epoch != v1::EPOCH && time_ms.saturating_sub(self.header.chain_time_ms) >= 2 * TICK_MS;
+        let is_late = epoch != v1::EPOCH
+            && !ignores_queue
+            && time_ms.saturating_sub(self.header.chain_time_ms) >= 2 * TICK_MS;
         if collator == self.owner
             || !collators.contains(&collator)
             || !is_caught_up

@@ -181,6 +181,26 @@ fn stale_master_ref_moves_the_shard_only_to_a_standby_with_newer_data() {
 }
 
 #[test]
+fn owner_with_old_chain_times_keeps_the_shard_only_if_it_reads_its_queue() {
+    for does_owner_read in [true, false] {
+        let mut chain = Chain::new(1);
+        let mut master_heights = vec![0; 3];
+        for index in 0..20 {
+            chain.submit_readiness(1);
+            master_heights.push(chain.state.height);
+            chain.run_ticks(1, |owner, header| {
+                if owner == 0 {
+                    header.chain_time_ms -= 3 * TICK_MS;
+                    header.master_ref = master_heights[index] * u64::from(does_owner_read);
+                }
+                true
+            });
+        }
+        assert_eq!(chain.get_ownership().0, u16::from(!does_owner_read));
+    }
+}
+
+#[test]
 fn standby_cannot_take_a_healthy_shard() {
     let mut chain = Chain::start(1);
     for _ in 0..30 {
