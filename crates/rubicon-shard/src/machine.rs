@@ -256,11 +256,10 @@ impl<B: BatchSummary> ShardMachine<B> {
 
     fn handle_flush(&mut self, flush: Flush<B>) {
         if let Role::Owner(owner) = &mut self.role
-            && let Some(proposal) = owner.handle_flush(&mut self.context, &flush)
+            && let Some((proposal, batches)) = owner.handle_flush(&mut self.context, flush)
         {
             self.handle_proposal(self.context.config.local_id, proposal);
-            flush
-                .batches
+            batches
                 .into_iter()
                 .for_each(|batch| self.handle_batch(batch));
         }

@@ -105,12 +105,18 @@ impl<B: BatchSummary> Owner<B> {
         }
     }
 
-    /// Sends the flush. Returns the proposal, which the owner builds like any other replica.
-    pub fn handle_flush(&mut self, context: &mut Context<B>, flush: &Flush<B>) -> Option<Proposal> {
+    /// Sends the flush. Returns the proposal, which the owner builds like any other replica, with its
+    /// new batches. A sealed one has all of them, because replicas ignore a tick's second draft.
+    pub fn handle_flush(
+        &mut self,
+        context: &mut Context<B>,
+        flush: Flush<B>,
+    ) -> Option<(Proposal, Vec<Arc<B>>)> {
         let draft = self.draft.as_mut()?;
-        draft.handle_flush(context, flush);
-        let proposal = draft.proposal.clone();
+        draft.handle_flush(context, &flush);
+        let (proposal, mut batches) = (draft.proposal.clone(), flush.batches);
         if let Some(sealed) = self.draft.take_if(|_| proposal.is_sealed) {
+            batches.clone_from(&sealed.batches);
             self.sealed_tick_ms = proposal.chain_time_ms;
             self.attempts
                 .push_back(Attempt::new(sealed, context.now.monotonic_ms));
@@ -119,7 +125,7 @@ impl<B: BatchSummary> Owner<B> {
                 self.log_abort(context, proposal.height, "missing_slice", &missing);
             }
         }
-        Some(proposal)
+        Some((proposal, batches))
     }
 
     /// Handles the end of a job for the sealed proposal `id`.

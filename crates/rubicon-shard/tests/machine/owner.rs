@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rubicon_shard::{Event, Flush, window::FLUSH_OFFSETS_MS};
-use rubicon_types::TICK_MS;
+use rubicon_types::{Header, TICK_MS};
 
 use crate::fixture::{OWNER, Replica, START_MS, TestBatch, create_header, create_tip};
 
@@ -139,5 +139,33 @@ fn draft_returns_its_batches_when_an_earlier_owners_block_takes_its_height() {
     assert_eq!(
         replica.handle_event(Event::StateReplaced(Some(create_tip(2)))),
         "ReturnExternals[1]"
+    );
+}
+
+#[test]
+fn draft_that_restarts_within_its_tick_is_built_without_a_fetch() {
+    let mut replica = Replica::start(OWNER);
+    assert_eq!(replica.resume_at(TICK_MS), "TakeExternals");
+    supply_batches(&mut replica, &[]);
+    let losing_header = Header {
+        fees: 1,
+        ..create_header(2)
+    };
+    replica.handle_event(Event::BuildEnded(Ok(Some(Arc::new(losing_header)))));
+    assert_eq!(replica.handle_event(Event::ExternalsReady), "TakeExternals");
+    supply_batches(&mut replica, &[1]);
+    replica.end_job();
+    replica.finalize_in_master(&[0], 2);
+    replica.list_final_block(2);
+    assert_eq!(
+        replica.handle_event(Event::StateReplaced(Some(create_tip(2)))),
+        "ReturnExternals[1]"
+    );
+    assert_eq!(replica.handle_event(Event::ExternalsReady), "TakeExternals");
+    supply_batches(&mut replica, &[2]);
+    assert_eq!(replica.resume_at(2 * TICK_MS), "TakeExternals");
+    assert_eq!(
+        supply_batches(&mut replica, &[3]),
+        "MulticastBatch, Build(start@0 2 3 queue finish)"
     );
 }
