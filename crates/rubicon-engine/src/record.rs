@@ -205,6 +205,11 @@ impl Record {
     }
 }
 
+/// Returns the header of an untrusted commit record, if the rest of the record matches it.
+pub fn decode_record_header(record: &Bytes) -> Result<Header, BlockError> {
+    Ok(Record::decode(record)?.header)
+}
+
 /// Reads the version, header and position with which records and snapshots start.
 pub(crate) fn read_prefix(
     reader: &mut ByteReader<'_>,

@@ -128,15 +128,34 @@ impl Archive {
         let (body, batches) = self.read_block(height, hash).await?;
         let finality_key = (FINALITY_KIND, height, hash);
         let finality = self.read_payload(finality_key).await;
+        self.store_encoded_block(height, hash, body, batches);
+        if let Some(finality) = finality {
+            self.append_once(finality_key, || finality);
+        }
+        Some(())
+    }
+
+    /// Like [`Self::store_block`], for `batches` that have not been decoded.
+    pub fn store_encoded_block(
+        &self,
+        height: u64,
+        hash: Hash,
+        body: BlockBody,
+        batches: Vec<Bytes>,
+    ) {
         for (hash, bytes) in body.batch_hashes.iter().zip(batches) {
             self.append_once((BATCH_KIND, 0, *hash), || bytes);
         }
         self.append_once((BLOCK_KIND, height, hash), || encode(&body).into());
-        if let Some(finality) = finality {
-            self.append_once(finality_key, || finality);
-        }
         self.track_block(height, hash, body.batch_hashes.into_iter());
-        Some(())
+    }
+
+    /// Stores the block in place of an unreadable copy. That may list other batches, because a
+    /// header does not commit to them.
+    pub fn replace_block(&self, prepared: &PreparedBlock<impl Application>) {
+        let key = (BLOCK_KIND, prepared.block.header.height, prepared.hash);
+        self.index.lock().locations.remove(&key);
+        self.store_block(prepared);
     }
 
     fn track_block(&self, height: u64, hash: Hash, batch_hashes: impl Iterator<Item = Hash>) {

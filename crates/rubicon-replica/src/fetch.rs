@@ -2,7 +2,9 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use rubicon_engine::Application;
+use bytes::Bytes;
+use rubicon_engine::{Application, decode_record_header};
+use rubicon_runtime::Priority;
 use rubicon_shard::{FinalBlockId, FinalTip};
 use rubicon_types::{Hash, NodeId};
 
@@ -13,6 +15,7 @@ use crate::{
     chain::SharedChain,
     context::ShardContext,
     peers::HEDGE_DELAY,
+    protocol::{BlockBody, BlockResponse, MAX_BLOCK_BATCHES, Request},
 };
 
 /// Fetches batches that `owner` has listed in a proposal.
@@ -29,6 +32,54 @@ pub(crate) async fn fetch_batches<A: Application>(
     providers.truncate(3);
     let fetch = |peer| shard.collect_batches(hashes, &[], peer);
     peers.fetch_hedged(providers, HEDGE_DELAY, fetch).await
+}
+
+/// Fetches the hash, body and encoded batches of the final block at `height` from `peer`.
+///
+/// The record is verified against the master chain. The batches may name accounts that the local
+/// state lacks, so only [`apply_final_block`] verifies that they hold the block's externals.
+pub(crate) async fn fetch_encoded_block(
+    shard: &BlockStore<impl Application>,
+    peer: NodeId,
+    height: u64,
+) -> Option<(Hash, BlockBody, Vec<Bytes>)> {
+    let process = &shard.process;
+    let request = Request::Block {
+        shard: shard.id,
+        height,
+    };
+    let BlockResponse {
+        master_height,
+        body,
+    } = process.peers.request_from(peer, &request).await?;
+    let header = shard.find_final_header(master_height, height).await?.header;
+    let record = Bytes::from(body.record.clone());
+    let decode = move || decode_record_header(&record).ok();
+    if process
+        .runtime
+        .compute(Priority::Background, decode)
+        .await?
+        != header
+        || body.batch_hashes.len() > MAX_BLOCK_BATCHES
+    {
+        return None;
+    }
+    let request = Request::Batches {
+        shard: shard.id,
+        hashes: body.batch_hashes.clone(),
+    };
+    let batches: Vec<Vec<u8>> = process.peers.request_from(peer, &request).await?;
+    let byte_count: u64 = batches.iter().map(|batch| batch.len() as u64).sum();
+    let hashes = batches.iter().map(|batch| Hash::of(batch));
+    (byte_count <= process.epoch.config.limits.max_external_bytes
+        && hashes.eq(body.batch_hashes.iter().copied()))
+    .then(|| {
+        (
+            header.hash(),
+            body,
+            batches.into_iter().map(Bytes::from).collect(),
+        )
+    })
 }
 
 /// The shard's blocks above `final_height` in the first of `master_heights` that has any.
@@ -85,7 +136,11 @@ pub(crate) async fn apply_final_block<A: Application>(
         .await
     {
         Some(prepared) => prepared,
-        None => shard.fetch_from_providers(fetch).await?.0,
+        None => {
+            let (prepared, _) = shard.fetch_from_providers(fetch).await?;
+            shard.archive.replace_block(&prepared);
+            prepared
+        }
     };
     wait_for_disk(shard).await;
     Some(chain.apply_block(prepared, finality).await)

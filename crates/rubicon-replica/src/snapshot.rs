@@ -16,9 +16,10 @@ use rubicon_types::{ByteReader, NodeId};
 use tokio::sync::Notify;
 
 use crate::{
-    blocks::BlockStore,
+    blocks::{BLOCK_HEDGE_DELAY, BlockStore},
     chain::{Chain, SharedChain},
     context::ShardContext,
+    fetch::fetch_encoded_block,
     protocol::{Request, SnapshotChunk},
 };
 
@@ -46,7 +47,7 @@ pub(crate) struct Snapshots<A: Application> {
     served: tokio::sync::Mutex<Option<ServedSnapshot>>,
     write_lock: tokio::sync::Mutex<()>,
     /// Rotated past each peer that served one, because a Byzantine peer could otherwise serve one
-    /// outdated snapshot after another.
+    /// outdated snapshot after another, or false batches during every download.
     providers: Mutex<Vec<NodeId>>,
 }
 
@@ -201,11 +202,16 @@ async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible
         shard
             .wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)
             .await;
-        if let Some((prepared, _)) = shard
-            .fetch_from_providers(|peer| shard.fetch_block_from(peer, height, None, &[]))
+        let peers = &shard.process.peers;
+        let providers = peers.rank_providers(&snapshots.providers.lock());
+        let fetch = |peer| fetch_encoded_block(shard, peer, height);
+        if let Some((hash, body, batches)) = peers
+            .fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch)
             .await
         {
-            shard.archive.store_block(&prepared);
+            shard
+                .archive
+                .store_encoded_block(height, hash, body, batches);
         }
         height += 1;
     }

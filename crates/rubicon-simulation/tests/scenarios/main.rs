@@ -7,6 +7,7 @@ mod byzantine;
 mod capacity;
 mod clocks;
 mod crashes;
+mod downloads;
 mod evidence;
 mod failover;
 mod keys;
