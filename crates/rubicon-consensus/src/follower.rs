@@ -151,6 +151,7 @@ async fn fetch_update(chain: Arc<Chain>, provider: u16, is_subscribing: bool) ->
     }
     if let Some(checkpoint) = update.checkpoint
         && checkpoint.state.is_result_of(&checkpoint.block.block)
+        && checkpoint.state.has_epoch_config(&node.finality)
         && accept_block(&chain, &checkpoint.block, Priority::Consensus).await
     {
         skip_ahead(&chain, checkpoint, common_height == Some(height));

@@ -52,13 +52,17 @@ impl StateProof {
             return Err(FinalityError::WrongState { block_hash });
         }
         verifier.verify_proof(&self.summary, &self.finality)?;
-        // The state hash of epoch 0 does not cover the configuration.
-        if verifier
-            .get_epoch(self.summary.epoch)
-            .is_none_or(|epoch| epoch.config != self.state.config)
-        {
+        if !self.state.has_epoch_config(verifier) {
             return Err(FinalityError::WrongState { block_hash });
         }
         Ok(self.state)
+    }
+}
+
+impl MasterState {
+    /// Whether `config` is that of its epoch. A state from a peer needs this check, because the
+    /// state hash of epoch 0 does not cover the configuration.
+    pub fn has_epoch_config(&self, verifier: &FinalityVerifier) -> bool {
+        (verifier.get_epoch(self.config.epoch)).is_some_and(|epoch| epoch.config == self.config)
     }
 }
