@@ -66,17 +66,8 @@ impl VoteCollector {
     }
 
     /// The number of votes held, excluding those known to be invalid.
-    pub fn vote_count(&self) -> usize {
+    fn vote_count(&self) -> usize {
         self.verified.len() + self.unverified.len()
-    }
-
-    /// The validator indexes of the committee members from which no vote has arrived.
-    pub fn list_missing_validators(&self) -> Vec<u16> {
-        let members = self.committees.get_members(self.shard).iter().enumerate();
-        members
-            .filter(|(index, _)| !self.voters.contains(index))
-            .map(|(_, &validator)| validator)
-            .collect()
     }
 
     fn parse_vote(&self, vote: Vote) -> Option<ParsedVote> {
