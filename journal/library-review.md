@@ -148,3 +148,36 @@ Left as it is:
   a retry executes the later groups again.
 - A slice response that its provider closes at 8 MiB makes that provider a suspect for 3 s. That also moves the requester away from one that sends a slice at a time.
 - `build_benchmark` reads its own resident memory. The shared function is in `rubicon-deploy`, which depends on `rubicon-payments`.
+
+## Second reading of protocol version 2: consensus, the shard and the store
+
+| Crate | Read | Not read |
+|---|---|---|
+| `rubicon-master`, `rubicon-consensus`, `rubicon-replica` | Every source file but those at right | `validator/mod.rs` of consensus; unit tests |
+| `rubicon-shard` | The machine, the owner, the window, and the mempool's `pool`, `funds`, `flush`, `candidate` and `queue/schedule` | `mempool/queue/mod.rs`, `mempool/senders/` |
+| `rubicon-engine` | `builder/`, `state/`, `engine`, `execution`, `block`, `record`, `diff`, `hashing`, and the planner's `mod`, `groups` and `buffers` | The rest of the planner, `state/nodes`, `application`, `queue`, `trace`, `workers`, `v1`, most of `executor` |
+| `rubicon-store` | The changes since 0.3.0 | `disk/memory.rs` |
+| Others | The ledger's batch and slice codecs; `epoch.rs` and `header.rs` of `rubicon-types` | |
+
+The reading is of commit 9b69c40, before minting and changes of the fee and limits. The libraries' sources were not read again.
+The first three findings were reproduced by their tests before the fixes.
+
+| Finding | Fix | Test |
+|---|---|---|
+| A Byzantine owner could stop its shard's credits forever. Statements had no effect while the last block was two ticks old, and the owner chooses its chain times, up to 2 s back. Its unread queue would also have kept every shard from dropping its slices | Lateness does not protect a block that has just become final with a `master_ref` that is 3.6 s old | `owner_with_old_chain_times_keeps_the_shard_only_if_it_reads_its_queue` |
+| During a snapshot download, a replica logs new blocks because its peers may prune them. It decoded them with its old accounts, so any sender that was created later made it fetch the block from every peer and keep nothing. A download longer than the retention never caught up | It verifies the record, and logs the batches undecoded. They are verified when the block is applied, and replaced if false | `snapshot_catches_up_through_pruned_blocks_that_name_new_accounts`, `block_with_false_batches_is_replaced_in_the_log` |
+| After losing a height to an earlier block, an owner starts a second draft in the same tick. Replicas ignore it, and so did the owner's own builder. No log then had its batches, and the attempt timed out | The sealed proposal gives the owner's builder and log all batches. Verifiers fetch those that they ignored | `draft_that_restarts_within_its_tick_is_built_without_a_fetch` |
+| The state hash of epoch 0 does not cover the configuration. `StateProof` checked it, but a checkpoint from a provider was stored and used with any | Both call `has_epoch_config` | None for the checkpoint |
+
+No way was found for a verifier to vote without execution, signatures and a synced log, for an unfinalized block to be read or
+served, or for the division into pieces to change a block.
+
+Left as it is, all by reading:
+
+- A driver decodes every batch of the current owner on its async thread, even for a refused proposal. Only the network limits that work.
+- A Byzantine provider can serve false batches during one download, which may then have to be repeated. The next one starts with another provider.
+- An attempt that was never submitted is logged as `abandoned`. A Byzantine leader that has built its header can still finalize it with
+  the tick votes. The owner then applies it like any other final block, so only the log line is wrong.
+- `retire_files` moves one file at a time. After a crash, the remaining files may lack the epoch start that made them obsolete,
+  until a peer supplies it again.
+- A Byzantine owner can still keep its `master_ref` just under 3.6 s old, and give the queue only the minimum budget.
