@@ -159,6 +159,9 @@ fn unsynced_shard_keeps_the_slices_that_a_stopped_destination_needs() {
             cluster
                 .get_node(id)
                 .is_some_and(|node| node.store.first_segment() > last_segment)
+                // Until a download has started, pruning copies the whole block forward.
+                && (list_records(cluster, id, BLOCK_KIND, SOURCE).iter())
+                    .all(|key| key.height != height)
         };
         cluster
             .wait_until("the block is pruned", 200_000, has_pruned)
