@@ -125,6 +125,13 @@ fn admission_stops_before_a_quorum_fills_and_resumes_with_the_archiver() {
             crate::admission::submit_and_wait(cluster, 1, 1).await,
             (PaymentStatus::Refused, Reason::Overloaded)
         );
+        let owner = cluster.get_replica(cluster.get_owner(SOURCE), SOURCE);
+        let mempool = owner.unwrap().get_mempool().unwrap();
+        let is_drained = || {
+            assert!(is_storage_full(cluster));
+            mempool.lock().0.pending_count() == 0
+        };
+        (cluster.wait_until("the accepted payments are final", 10_000, is_drained)).await;
         for _ in 0..20 {
             cluster.wait_for_blocks(1, 10_000).await;
             assert_eq!(crate::get_header(cluster, SOURCE).external_count, 0);
