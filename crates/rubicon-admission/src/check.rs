@@ -86,8 +86,9 @@ pub(crate) async fn check_batch<A: Application>(
         }
     };
     let state_block = read_final_state(&context.shard, read_senders).await;
+    let engine = context.shard.get_latest_engine();
     for check in &mut checks {
-        check.debit = A::compute_debit(context.shard.executor(), &check.candidate.external);
+        check.debit = A::compute_debit(engine.executor(), &check.candidate.external);
         check.candidate.changes_keys = A::changes_keys(&check.candidate.external);
         check.refusal = check.refusal.or(match check.sender {
             Some(sender) if !sender.is_authorized => Some(BAD_SIGNATURE),

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use rubicon_api::proto::{Reason, SubmitRequest};
-use rubicon_engine::{Application, Executor, ExternalOf, ExternalSummary};
+use rubicon_engine::{Application, EngineOf, Executor, ExternalOf, ExternalSummary};
 use rubicon_shard::{
     mempool::{Candidate, Chunk, FullFlag, SessionId, SubmissionId},
     window::Size,
@@ -105,12 +105,14 @@ impl<A: Application> SessionSender<A> {
             candidates: VecDeque::with_capacity(payments.len()),
             byte_count: buffer.len(),
         };
+        let engine = self.context.shard.get_latest_engine();
         let mut refused = Vec::new();
         let encodings = payments.iter().map(|bytes| buffer.split_to(bytes.len()));
         let externals = A::decode_many(&self.context.chain_id, encodings.collect());
         for (external, submission) in externals.into_iter().zip(submissions) {
             let external = external.map_err(|_| MALFORMED);
-            match external.and_then(|external| self.create_candidate(external, submission)) {
+            match external.and_then(|external| self.create_candidate(&engine, external, submission))
+            {
                 Ok(candidate) => chunk.candidates.push_back(candidate),
                 Err(refusal) => refused.push((submission, refusal)),
             }
@@ -120,6 +122,7 @@ impl<A: Application> SessionSender<A> {
 
     fn create_candidate(
         &self,
+        engine: &EngineOf<A>,
         external: ExternalOf<A>,
         submission: SubmissionId,
     ) -> Result<Candidate<ExternalOf<A>>, Refusal> {
@@ -128,9 +131,9 @@ impl<A: Application> SessionSender<A> {
         if summary.sender.shard(config.shard_count()) != shard.shard() {
             return Err(Refusal::new(Reason::WrongShard, 0));
         }
-        let size = Size::measure_external::<A>(shard.executor(), &config.limits, &external);
+        let size = Size::measure_external::<A>(engine.executor(), engine.limits(), &external);
         Ok(Candidate {
-            emitted_count: shard.executor().declare_external(&external).max_emitted,
+            emitted_count: engine.executor().declare_external(&external).max_emitted,
             ..Candidate::new(external, summary, size, submission)
         })
     }

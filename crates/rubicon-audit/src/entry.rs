@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rubicon_ledger::SignedPayment;
-use rubicon_types::{Address, Hash};
+use rubicon_types::{Address, Hash, Revisions};
 
 /// One observation about a shard.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,8 @@ pub enum Entry {
     Answers(Vec<ClientAnswer>),
     /// Balances that a server reported for the state after the latest block.
     Balances(Vec<(Address, u64)>),
+    /// The chain's revisions so far. Each must precede the first block that uses it.
+    Revisions(Revisions),
 }
 
 /// What a client knows for certain about a payment. Refusals are not final, and are not recorded.

@@ -8,7 +8,9 @@ use rubicon_ledger::{
     Action, FULL_SHARE_BASIS_POINTS, Issuance, KeySet, MAX_FORWARD_HOPS, Outcome, SignedPayment,
     Transfer, TransferKind, get_fee_pool,
 };
-use rubicon_types::{Address, Charge, Genesis, Hash, MoneyConfig, ShardId, merkle, state_tree, v1};
+use rubicon_types::{
+    Address, Charge, Genesis, Hash, MoneyConfig, Revision, ShardId, merkle, state_tree, v1,
+};
 
 use crate::state_root::compute_state_root;
 
@@ -110,6 +112,10 @@ impl Ledger {
             fees: 0,
             emitted: Vec::new(),
         }
+    }
+
+    pub fn apply_revision(&mut self, revision: &Revision) {
+        (self.fee, self.money) = (revision.fee, revision.money.clone());
     }
 
     /// Selects the rules of the next block, which is in `epoch`.

@@ -201,6 +201,11 @@ impl Client {
         })
     }
 
+    /// The newest master state that this client has verified.
+    pub(crate) fn get_cached_state(&self) -> Option<Arc<MasterState>> {
+        self.0.routing.get_state()
+    }
+
     /// Waits without limit for a master state at or after `position`.
     pub(crate) async fn wait_for_state(&self, position: MasterPosition) -> Arc<MasterState> {
         let is_current = |state: &MasterState| MasterPosition::from(state) >= position;

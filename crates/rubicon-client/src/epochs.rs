@@ -13,7 +13,8 @@ use crate::{
 };
 
 impl Client {
-    /// The configuration of the newest epoch that this client has verified.
+    /// The configuration of the newest epoch that this client has verified. Revisions may have
+    /// replaced its `fee`, `limits` and `money`; see [`fetch_config`](Self::fetch_config).
     pub fn get_config(&self) -> &Arc<EpochConfig> {
         &self.verifier().finality().latest_epoch().config
     }

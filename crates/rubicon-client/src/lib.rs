@@ -26,6 +26,7 @@ pub mod json;
 mod pay;
 mod proof;
 mod reads;
+mod revisions;
 mod routing;
 mod server;
 mod settlement;

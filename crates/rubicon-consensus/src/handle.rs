@@ -6,11 +6,16 @@ use rubicon_master::{
     CertifiedHeader, FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, OwnerEvent,
     Readiness, StateProof, VoteSigner,
 };
-use rubicon_types::Epoch;
+use rubicon_types::{ConfigError, Epoch, SignedConfigChange};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Certifier, Voter, chain::Chain, history, refresh::Refresher, submission::Submitter,
+    Certifier, Voter,
+    chain::Chain,
+    history,
+    message::{SUBMISSION_CHANNEL, Submission},
+    refresh::Refresher,
+    submission::Submitter,
     validator::Validator,
 };
 
@@ -166,6 +171,18 @@ impl MasterChain {
     /// Sends `readiness` to the leader once.
     pub fn submit_readiness(&self, readiness: Readiness) {
         self.submitter.submit_readiness(readiness);
+    }
+
+    /// Sends `signed` to every validator once, if it is approved and follows the latest final state.
+    pub fn submit_config_change(&self, signed: SignedConfigChange) -> Result<(), ConfigError> {
+        signed.verify(
+            &self.chain.node.genesis,
+            self.epoch(),
+            &self.get_state().revisions,
+        )?;
+        let submission = Submission::ConfigChange(Arc::new(signed));
+        self.chain.node.broadcast(SUBMISSION_CHANNEL, &submission);
+        Ok(())
     }
 
     /// Returns the validator index of the leader after the latest final block, once synced.

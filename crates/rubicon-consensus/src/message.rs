@@ -8,7 +8,7 @@ use rubicon_master::{
     QuorumCertificate, Readiness, TickVote, VoteSubject,
 };
 use rubicon_network::{Channel, Lane};
-use rubicon_types::{Hash, Header, ShardId, Signature, decode};
+use rubicon_types::{Hash, Header, ShardId, Signature, SignedConfigChange, decode};
 
 const fn declare_channel(id: u8) -> Channel {
     Channel {
@@ -143,6 +143,7 @@ pub(crate) struct PeerReport {
 pub(crate) enum Submission {
     Certificates(Vec<CertifiedHeader>),
     Readiness(Readiness),
+    ConfigChange(Arc<SignedConfigChange>),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

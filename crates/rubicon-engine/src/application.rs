@@ -23,7 +23,9 @@ pub trait Application: Clone + Send + Sync + 'static {
     /// An upper bound on the encoding of an account. It limits the size of a snapshot download.
     const MAX_ACCOUNT_BYTES: u64;
 
-    /// Creates the executor of the epoch with `config`.
+    /// Creates the executor of the blocks under `config`. A revision can change `fee`, `limits` and
+    /// `money` while externals wait, and commit records are decoded without it. So only execution may read
+    /// those three, and not declared costs or the messages that an external emits.
     fn create_executor(&self, config: &EpochConfig) -> Self::Executor;
 
     /// Decodes the external at the start of `bytes`, and advances past it. Its `as_ref` must return

@@ -98,6 +98,17 @@ impl Rubicon for Gateway {
         }))
     }
 
+    async fn submit_config_change(
+        &self,
+        request: Request<proto::SubmitConfigChangeRequest>,
+    ) -> Reply<proto::SubmitConfigChangeResponse> {
+        self.0
+            .client
+            .submit_config_change(request.get_ref())
+            .await?;
+        Ok(Response::new(proto::SubmitConfigChangeResponse {}))
+    }
+
     async fn get_receipt(&self, request: Request<GetReceiptRequest>) -> Reply<Receipt> {
         let locator = request.into_inner().locator.unwrap_or_default();
         Ok(Response::new(self.0.client.get_receipt(&locator).await?))

@@ -193,6 +193,9 @@ impl Inbound {
             .verifier()
             .get_epoch(block.header.epoch)
             .expect("its master block was verified");
+        // The header commits to all that a revision can change in a plan. So the known revisions
+        // are tried first, and newer ones are read only after a mismatch.
+        let (mut state, master_ref) = (history.get_revision_state(), parent.header.master_ref);
         loop {
             let mut queue = InboundQueue::new();
             for (&master_height, segment) in &self.segments {
@@ -200,8 +203,10 @@ impl Inbound {
                     queue.insert(master_height, segment.slices.clone());
                 }
             }
-            let engine =
-                PaymentsEngine::new(Payments::new(&epoch.config), self.shard, &epoch.config);
+            let revised = (state.as_ref())
+                .map(|state| state.revisions.revise_config(&epoch.config, master_ref));
+            let config = revised.as_ref().unwrap_or(&epoch.config);
+            let engine = PaymentsEngine::new(Payments::new(config), self.shard, config);
             let (parent, block) = (parent.clone(), block.clone());
             let trace = move || {
                 Ok(BlockTrace::decode(engine.trace_block(
@@ -217,6 +222,9 @@ impl Inbound {
                     if !self.load_segment(history, input.get_master_height()).await {
                         return Ok(None);
                     }
+                }
+                Err(_) if state.as_ref().is_none_or(|state| state.height < master_ref) => {
+                    state = Some(history.load_revision_state(master_ref).await);
                 }
                 Err(error) => return Err(IndexerError::new_invalid_block(error)),
             }

@@ -1,9 +1,9 @@
 //! Master blocks, and proofs that one contains a shard header.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{Hash, Header, ShardId, merkle, v1};
+use rubicon_types::{Hash, Header, ShardId, SignedConfigChange, merkle, v1};
 
 use crate::{CertifiedHeader, Readiness, TickVoteBundle};
 
@@ -27,6 +27,8 @@ pub struct MasterBlock {
     /// The signatures of each [`Certificate::TickVotes`](crate::Certificate::TickVotes). In epoch 0
     /// it is empty, and neither encoded nor hashed.
     pub tick_votes: TickVoteBundle,
+    /// The change that this block makes the chain's next revision. Epoch 0 has none.
+    pub config_change: Option<Arc<SignedConfigChange>>,
 }
 
 impl BorshSerialize for MasterBlock {
@@ -40,12 +42,13 @@ impl BorshSerialize for MasterBlock {
             readiness,
             state_hash,
             tick_votes,
+            config_change,
         } = self;
         (epoch, height, parent_hash, time_ms).serialize(writer)?;
         (headers, readiness, state_hash).serialize(writer)?;
         match *epoch {
             v1::EPOCH => Ok(()),
-            _ => tick_votes.serialize(writer),
+            _ => (tick_votes, config_change).serialize(writer),
         }
     }
 }
@@ -54,9 +57,9 @@ impl BorshDeserialize for MasterBlock {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (epoch, height, parent_hash, time_ms) = BorshDeserialize::deserialize_reader(reader)?;
         let (headers, readiness, state_hash) = BorshDeserialize::deserialize_reader(reader)?;
-        let tick_votes = match epoch {
-            v1::EPOCH => TickVoteBundle::default(),
-            _ => TickVoteBundle::deserialize_reader(reader)?,
+        let (tick_votes, config_change) = match epoch {
+            v1::EPOCH => Default::default(),
+            _ => BorshDeserialize::deserialize_reader(reader)?,
         };
         Ok(Self {
             epoch,
@@ -67,6 +70,7 @@ impl BorshDeserialize for MasterBlock {
             readiness,
             state_hash,
             tick_votes,
+            config_change,
         })
     }
 }
@@ -86,7 +90,8 @@ pub struct BlockSummary {
     pub header_count: u32,
     /// The Merkle root of the headers' hashes.
     pub headers_root: Hash,
-    /// The hash of the certificates, their times, the readiness statements and the tick votes.
+    /// The hash of the certificates, their times, the readiness statements, the tick votes and
+    /// any configuration change.
     pub evidence_hash: Hash,
     /// [`MasterBlock::state_hash`].
     pub state_hash: Hash,
@@ -171,9 +176,11 @@ impl MasterBlock {
             .iter()
             .map(|entry| (&entry.certificate, entry.certified_at_ms))
             .collect();
-        match self.epoch {
-            v1::EPOCH => Hash::of_value(DOMAIN, &(certificates, &self.readiness)),
-            _ => Hash::of_value(DOMAIN, &(certificates, &self.readiness, &self.tick_votes)),
+        let evidence = (certificates, &self.readiness);
+        match (self.epoch, &self.config_change) {
+            (v1::EPOCH, _) => Hash::of_value(DOMAIN, &evidence),
+            (_, None) => Hash::of_value(DOMAIN, &(evidence, &self.tick_votes)),
+            (_, Some(change)) => Hash::of_value(DOMAIN, &(evidence, &self.tick_votes, change)),
         }
     }
 

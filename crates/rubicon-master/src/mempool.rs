@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rubicon_types::{
-    EpochConfig, Genesis, Hash, Header, ShardId, ShardSet, TICK_MS, compute_quorum,
+    EpochConfig, Genesis, Hash, Header, ShardId, ShardSet, SignedConfigChange, TICK_MS,
+    compute_quorum,
 };
 
 use crate::{
@@ -42,6 +43,7 @@ const MAX_PENDING_PER_SHARD: usize = 32;
 pub struct Mempool {
     shards: Vec<PendingShard>,
     tick_votes: TickVotePool,
+    config_change: Option<Arc<SignedConfigChange>>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,6 +81,7 @@ impl Mempool {
         Self {
             shards: shards.iter().map(create_shard).collect(),
             tick_votes: TickVotePool::default(),
+            config_change: None,
         }
     }
 
@@ -171,8 +174,15 @@ impl Mempool {
         }
     }
 
+    /// Holds a verified change in place of any other.
+    pub fn insert_config_change(&mut self, signed: Arc<SignedConfigChange>) {
+        self.config_change = Some(signed);
+    }
+
     /// Drops what `final_state` has made obsolete.
     pub fn prune(&mut self, final_state: &MasterState) {
+        (self.config_change)
+            .take_if(|signed| signed.change.revision <= final_state.revisions.count());
         for (shard, entry) in self.shards.iter_mut().zip(&final_state.shards) {
             (shard.final_height, shard.final_hash) = (entry.header.height, entry.header_hash);
             shard.certificates.retain(|_, pending| {
@@ -258,8 +268,14 @@ impl Mempool {
                 *signers = bundle.list_signers(shard, &config.shards[shard.index()].committee);
             }
         }
+        let config_change = (self.config_change.clone()).filter(|signed| {
+            signed
+                .change
+                .validate_after(config, &parent.revisions)
+                .is_ok()
+        });
         parent
-            .build_block_with_votes(config, now_ms, headers, readiness, bundle)
+            .build_block_with_votes(config, now_ms, headers, readiness, bundle, config_change)
             .expect("select_chain applies the transition's checks")
     }
 

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{Address, EpochConfig, Genesis, Hash, Header, ShardId, ShardSet};
+use rubicon_types::{
+    Address, EpochConfig, Genesis, Hash, Header, Revisions, ShardId, ShardSet, SignedConfigChange,
+};
 
 use crate::{
     CertifiedHeader, Failover, LiveClock, MasterBlock, Outages, Readiness, TickVoteBundle,
@@ -50,6 +52,8 @@ pub struct MasterState {
     pub outages: Outages,
     /// The configuration of the last block's epoch.
     pub config: Arc<EpochConfig>,
+    /// The later changes of `fee`, `limits` and `money` in that configuration.
+    pub revisions: Revisions,
 }
 
 /// A master block does not follow from a state.
@@ -101,6 +105,7 @@ impl MasterState {
             congested_forwarders: BTreeMap::new(),
             outages: Outages::default(),
             config: Arc::new(genesis.config.clone()),
+            revisions: Revisions::default(),
         }
     }
 
@@ -116,9 +121,14 @@ impl MasterState {
             congested_forwarders,
             outages,
             config,
+            revisions,
         } = self;
         let fields = (height, time_ms, clock, shards, congested_forwarders);
         match config.epoch {
+            _ if revisions.count() > 0 => Hash::of_value(
+                "rubicon/master-state",
+                &(fields, outages, config, revisions),
+            ),
             // Protocol version 1 commits to its configuration only through the chain id.
             0 if *outages == Outages::default() => Hash::of_value("rubicon/master-state", &fields),
             _ => Hash::of_value("rubicon/master-state", &(fields, outages, config)),
@@ -146,7 +156,7 @@ impl MasterState {
 
     /// Returns the state after `block`, whose epoch has `config`. It verifies no signature and reads
     /// no clock: a voter also checks the signatures with
-    /// [`Committees`](crate::Committees), and `time_ms`.
+    /// [`Committees`](crate::Committees) and [`SignedConfigChange::verify`], and `time_ms`.
     pub fn apply(
         &self,
         config: &Arc<EpochConfig>,
@@ -178,6 +188,7 @@ impl MasterState {
             headers,
             readiness,
             TickVoteBundle::default(),
+            None,
         )
     }
 
@@ -188,6 +199,7 @@ impl MasterState {
         headers: Vec<CertifiedHeader>,
         readiness: Vec<Readiness>,
         tick_votes: TickVoteBundle,
+        config_change: Option<Arc<SignedConfigChange>>,
     ) -> Result<(MasterBlock, Self), TransitionError> {
         let mut block = MasterBlock {
             epoch: config.epoch,
@@ -198,6 +210,7 @@ impl MasterState {
             readiness,
             state_hash: Hash::ZERO,
             tick_votes,
+            config_change,
         };
         let mut next = self.compute_transition(config, &block)?;
         block.state_hash = next.hash();
@@ -245,6 +258,9 @@ impl MasterState {
             ..self.clone()
         };
         next.clock.advance(block.height, gap_ms);
+        if let Some(signed) = &block.config_change {
+            next.revisions.record_change(block.height, &signed.change);
+        }
         if gap_ms >= OUTAGE_GAP_MS && config.epoch > 0 {
             next.outages.record_resumption(block.height, block.time_ms);
         }
@@ -303,6 +319,9 @@ impl MasterState {
                 "time_ms {time_ms} is not above the parent's {}",
                 self.time_ms
             ));
+        }
+        if let Some(signed) = &block.config_change {
+            (signed.change.validate_after(config, &self.revisions)).map_err(|error| error.0)?;
         }
         if let Some(entry) = headers.iter().find(|entry| entry.header.epoch != *epoch) {
             return Err(format!(

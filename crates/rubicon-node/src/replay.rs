@@ -7,7 +7,7 @@ use rubicon_engine::{Application, SlotPool};
 use rubicon_master::FinalityVerifier;
 use rubicon_replica::{ReplayReport, StoredChain};
 use rubicon_store::{FileDisk, Store};
-use rubicon_types::ShardId;
+use rubicon_types::{Revisions, ShardId};
 
 use crate::{NodeConfig, RoleKind, read_genesis};
 
@@ -39,6 +39,7 @@ pub async fn replay_block(
         application,
         finality: FinalityVerifier::new(&genesis),
         genesis,
+        revisions: Revisions::default(),
         stores: Vec::new(),
         master_blocks: BTreeMap::new(),
         load_genesis_state: first_config.create_genesis_loader(),
@@ -59,7 +60,19 @@ pub async fn replay_block(
             .append(&mut rubicon_consensus::read_stored_blocks(&store, &records).await);
         let epochs = rubicon_consensus::read_epoch_starts(&store, &records, &chain.genesis).await;
         (chain.finality).add_epoch_starts(&epochs.finality.list_epoch_starts())?;
+        for (_, state) in
+            rubicon_consensus::read_stored_checkpoints(&store, &records, &chain.genesis).await
+        {
+            if state.revisions.count() > chain.revisions.count() {
+                chain.revisions = state.revisions.clone();
+            }
+        }
         chain.stores.push((store, records));
+    }
+    for (&master_height, final_block) in &chain.master_blocks {
+        if let Some(signed) = &final_block.block.config_change {
+            chain.revisions.record_change(master_height, &signed.change);
+        }
     }
     Ok(chain
         .replay_block(shard, height, Some(&SlotPool::new(thread_count, || {})?))

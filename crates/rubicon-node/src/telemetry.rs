@@ -60,6 +60,7 @@ pub(crate) fn update_process_gauges(admin: &Admin, status: &NodeStatus) {
 pub(crate) fn update_shard_gauges(node: &Node<impl Application>, now_ms: u64) {
     let state = node.master.get_state();
     gauge!("rubicon_master_height").set(state.height as f64);
+    gauge!("rubicon_master_revision").set(state.revisions.count());
     gauge!("rubicon_master_age_seconds").set(compute_age_s(state.time_ms, now_ms));
     for shard in node.replicas.handles() {
         let (status, missing) = (

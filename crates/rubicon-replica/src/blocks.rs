@@ -15,7 +15,7 @@ use rubicon_master::{CertifiedHeader, compute_quorum};
 use rubicon_runtime::Priority;
 use rubicon_shard::{BatchSummary, Finality, MAX_BLOCK_BATCHES};
 use rubicon_store::{Location, RecordKey};
-use rubicon_types::{Hash, NodeId, ShardId};
+use rubicon_types::{Hash, NodeId, Revisions, ShardId};
 
 use crate::{
     archive::Archive,
@@ -81,7 +81,11 @@ pub enum ReadError {
 /// One shard's blocks.
 pub(crate) struct BlockStore<A: Application> {
     context: ShardContext,
-    pub engine: EngineOf<A>,
+    application: A,
+    /// Decodes and applies commit records, which depends on no revision.
+    pub record_engine: Arc<EngineOf<A>>,
+    /// The last engine that was used, with the master height of its revision.
+    cached_engine: Mutex<(Option<u64>, Arc<EngineOf<A>>)>,
     pub archive: Archive,
     pub codec: BatchCodec,
     recent: Mutex<VecDeque<Arc<FinalBlock<A>>>>,
@@ -131,14 +135,47 @@ impl<A: Application> BlockStore<A> {
             true => AccountDirectory::default(),
             false => AccountDirectory::with_index(),
         };
+        let engine = Arc::new(Engine::new(application.create_executor(config), id, config));
         Self {
-            engine: Engine::new(application.create_executor(config), id, config),
+            application: application.clone(),
+            record_engine: engine.clone(),
+            cached_engine: Mutex::new((None, engine)),
             archive: Archive::new(process.store.clone(), id, records),
             codec: BatchCodec::new(process.chain_id, directory),
             recent: Mutex::default(),
             decoded: Default::default(),
             context: ShardContext::new(process, id),
         }
+    }
+
+    /// The engine that plans and executes a block whose parent has `parent_master_ref`. `None`
+    /// while the local master chain is below that height, because a revision may be unknown.
+    pub fn get_engine(&self, parent_master_ref: u64) -> Option<Arc<EngineOf<A>>> {
+        let master = self.process.master.get_state();
+        (parent_master_ref <= master.height)
+            .then(|| self.select_engine(&master.revisions, parent_master_ref))
+    }
+
+    /// The engine of the latest known revision.
+    pub fn get_latest_engine(&self) -> Arc<EngineOf<A>> {
+        self.select_engine(&self.process.master.get_state().revisions, u64::MAX)
+    }
+
+    fn select_engine(&self, revisions: &Revisions, master_height: u64) -> Arc<EngineOf<A>> {
+        let key = (revisions.find_revision(master_height)).map(|revision| revision.master_height);
+        let mut cached = self.cached_engine.lock();
+        if cached.0 != key {
+            let config = revisions.revise_config(&self.process.epoch.config, master_height);
+            let executor = self.application.create_executor(&config);
+            *cached = (key, Arc::new(Engine::new(executor, self.id, &config)));
+        }
+        cached.1.clone()
+    }
+
+    /// An upper bound on the size of a block's externals, under any known revision.
+    pub fn get_max_external_bytes(&self) -> u64 {
+        let (master, config) = (self.process.master.get_state(), &self.process.epoch.config);
+        (master.revisions).find_max_limit(&config.limits, |limits| limits.max_external_bytes)
     }
 
     pub fn cache_recent_block(&self, block: Arc<FinalBlock<A>>) {
@@ -339,7 +376,7 @@ impl<A: Application> BlockStore<A> {
             return None;
         }
         let decode_batch = |bytes| self.codec.decode_batch(bytes).ok();
-        let mut remaining_bytes = self.process.epoch.config.limits.max_external_bytes;
+        let mut remaining_bytes = self.get_max_external_bytes();
         let (mut batches, mut missing) = (Vec::new(), Vec::new());
         for hash in hashes {
             let batch = match known.iter().find(|batch| batch.hash == *hash) {
@@ -385,7 +422,7 @@ impl<A: Application> BlockStore<A> {
         peer: Option<NodeId>,
     ) -> Option<PreparedBlock<A>> {
         let shard = self.clone();
-        let decode = move || PreparedBlock::decode(&shard.engine, hash, record, batches);
+        let decode = move || PreparedBlock::decode(&shard.record_engine, hash, record, batches);
         let result = self.process.runtime.compute(priority, decode).await;
         result
             .inspect_err(

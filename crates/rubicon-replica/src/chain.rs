@@ -118,10 +118,16 @@ impl<A: Application> SharedChain<A> {
         job: BuildJob<Batch<A>>,
         work: &mut u64,
     ) -> Result<Option<Arc<Header>>, BuildError> {
-        let (engine, process) = (&self.blocks.engine, &self.blocks.process);
+        let process = &self.blocks.process;
         let (pool, started_at_us) = (process.slot_pool.as_deref(), process.runtime.monotonic_us());
         if let Some(start) = job.start {
             chain.truncate(start.depth);
+        }
+        let parent_master_ref = chain.state.tip_header().master_ref;
+        let engine = (self.blocks.get_engine(parent_master_ref)).ok_or(BuildError::CallOrder(
+            "the master chain is below the parent's master_ref",
+        ))?;
+        if let Some(start) = job.start {
             engine.start_block(&mut chain.state, start.chain_time_ms)?;
         }
         let initial_work = get_executed_work(chain);
@@ -165,12 +171,10 @@ impl<A: Application> SharedChain<A> {
         });
     }
 
-    pub fn measure_external(&self, external: &ExternalOf<A>) -> Size {
-        Size::measure_external::<A>(
-            self.blocks.engine.executor(),
-            self.blocks.engine.limits(),
-            external,
-        )
+    /// Returns a function that measures externals under the latest revision.
+    pub fn create_external_meter(&self) -> impl Fn(&ExternalOf<A>) -> Size + use<A> {
+        let engine = self.blocks.get_latest_engine();
+        move |external| Size::measure_external::<A>(engine.executor(), engine.limits(), external)
     }
 
     /// Makes the oldest unfinalized block final. That executes nothing, so it needs no compute thread.
@@ -190,7 +194,7 @@ impl<A: Application> SharedChain<A> {
         self.update_chain(move |shared, chain| {
             let chain = get_loaded(chain);
             chain.truncate(0);
-            if let Err(error) = (shared.blocks.engine).apply_block(&mut chain.state, &prepared.block) {
+            if let Err(error) = (shared.blocks.record_engine).apply_block(&mut chain.state, &prepared.block) {
                 let header = &prepared.block.header;
                 tracing::warn!(shard = header.shard.0, height = header.height, %error, "refused a block record");
                 return shared.publish_final_state(chain);

@@ -195,7 +195,7 @@ impl<A: Application> Driver<A> {
                     && Some(batch.hash) == listed_hash
                 {
                     size = (batch.externals.iter())
-                        .map(|external| self.snapshots.chain.measure_external(external))
+                        .map(self.snapshots.chain.create_external_meter())
                         .sum();
                     self.handle_event(Event::BatchReceived(batch));
                 }

@@ -79,9 +79,9 @@ impl<A: Application> ShardHandle<A> {
             .map(|chain| read(&chain.state, chain.final_master_height))
     }
 
-    /// The executor of the current epoch.
-    pub fn executor(&self) -> &A::Executor {
-        self.chain.blocks.engine.executor()
+    /// The executor and limits of the latest revision.
+    pub fn get_latest_engine(&self) -> Arc<Engine<A::Executor>> {
+        self.chain.blocks.get_latest_engine()
     }
 
     /// The mempool of the current term, while this process owns the shard. It changes before the status does.

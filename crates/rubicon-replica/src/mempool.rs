@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use rubicon_engine::{Application, ExternalOf};
+use rubicon_engine::{Application, ExternalOf, ExternalSummary};
 use rubicon_shard::{
     BlockSpace, Flush, Now,
     mempool::Mempool,
@@ -48,7 +48,7 @@ impl<A: Application> SharedMempool<A> {
                 .collect(),
             mempool: Mutex::new(Mempool::new(
                 now,
-                &config.limits,
+                chain.blocks.get_latest_engine().limits(),
                 config.shard_count(),
                 stalled_shard_count,
             )),
@@ -84,6 +84,10 @@ impl<A: Application> SharedMempool<A> {
             ..Size::MAX
         };
         let (shard, (mut mempool, _)) = (&self.chain.blocks, self.lock());
+        if let Some(engine) = shard.get_engine(space.parent_master_ref) {
+            mempool.set_limits(engine.limits());
+            mempool.reject_oversized(ExternalSummary::new::<A>);
+        }
         let batches: Vec<_> =
             std::iter::from_fn(|| mempool.take_batch(space.chain_time_ms, max_size))
                 .take(space.batch_count)
@@ -112,8 +116,9 @@ impl<A: Application> SharedMempool<A> {
     pub(crate) fn restore_batches(&self, batches: &[Arc<Batch<A>>], is_timeout: bool) {
         let (shard, (mut mempool, now)) = (&self.chain.blocks, self.lock());
         let externals = batches.iter().flat_map(|batch| &batch.externals);
+        let measure_external = self.chain.create_external_meter();
         mempool.restore_externals(
-            externals.map(|external| (external.clone(), self.chain.measure_external(external))),
+            externals.map(|external| (external.clone(), measure_external(external))),
         );
         let is_master_live = !is_stalled(now, shard.process.master.get_state().time_ms);
         mempool.window.abandon_blocks(is_timeout && is_master_live);

@@ -102,7 +102,7 @@ async fn apply_next_record<A: Application>(
     let (task_shard, shared) = (shard.clone(), shared.clone());
     let apply = move || {
         let result = task_shard
-            .engine
+            .record_engine
             .apply_record(&mut chain.state, &record.into());
         match &result {
             Ok(()) => shared.finalize_oldest(&mut chain, &finality),

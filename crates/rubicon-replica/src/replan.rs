@@ -43,23 +43,18 @@ pub(crate) async fn replan_block<A: Application, T: Send + 'static>(
     });
     let final_block = shard.read_final_block(height).await?;
     let runtime = &shard.process.runtime;
+    let engine = (shard.get_engine(parent.0.master_ref)).ok_or(ReadError::Unavailable)?;
     let mut queue = inbound.get_view().queue;
     loop {
         let arguments = (
-            shard.clone(),
+            engine.clone(),
             parent.clone(),
             final_block.clone(),
             queue.clone(),
         );
         let job = move || {
-            let (shard, parent, final_block, queue) = arguments;
-            replan(
-                &shard.engine,
-                &parent.0,
-                &parent.1,
-                &final_block.block,
-                &queue,
-            )
+            let (engine, parent, final_block, queue) = arguments;
+            replan(&engine, &parent.0, &parent.1, &final_block.block, &queue)
         };
         let error = match runtime.compute(priority, job).await {
             Ok(value) => return Ok((final_block, value)),

@@ -11,7 +11,7 @@ use rubicon_engine::{
 };
 use rubicon_master::{FinalMasterBlock, FinalityVerifier};
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::{EpochConfig, Genesis, Hash, Header, ShardId, ShardSet, Slice};
+use rubicon_types::{EpochConfig, Genesis, Hash, Header, Revisions, ShardId, ShardSet, Slice};
 
 use crate::{
     config::GenesisStateLoader, offline::ShardStore, prepared_block::PreparedBlock,
@@ -70,6 +70,8 @@ pub struct StoredChain<A> {
     pub genesis: Arc<Genesis>,
     /// The epochs that the stores know.
     pub finality: FinalityVerifier,
+    /// The revisions that the stores know.
+    pub revisions: Revisions,
     /// Each store with the records that opening it returned.
     pub stores: Vec<(Store, Vec<(RecordKey, Location)>)>,
     /// The stored master blocks by height.
@@ -100,6 +102,11 @@ impl<A: Application> StoredChain<A> {
                 .map_err(|error| ReplayError::Invalid(error.to_string()))?;
             state.finalize_oldest();
         }
+        let parent_master_ref = state.final_header().master_ref;
+        let config = self
+            .revisions
+            .revise_config(&epoch.config, parent_master_ref);
+        let engine = self.create_engine(&config, shard);
         let inputs = BlockInputs::from_header(header, stored.block.externals.to_vec());
         let mut queue = InboundQueue::default();
         let rebuilt = loop {

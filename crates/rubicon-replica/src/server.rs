@@ -107,7 +107,7 @@ async fn read_batches(
         return None;
     }
     // They are not decoded: the requester checks them, and a catch-up asks for millions of payments.
-    let (mut batches, mut remaining_bytes) = (Vec::new(), shard.engine.limits().max_external_bytes);
+    let (mut batches, mut remaining_bytes) = (Vec::new(), shard.get_max_external_bytes());
     for hash in hashes {
         let bytes = shard.archive.read_encoded_batch(hash).await?;
         remaining_bytes = remaining_bytes.checked_sub(bytes.len() as u64)?;

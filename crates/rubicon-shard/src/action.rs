@@ -120,6 +120,8 @@ pub enum BuildStep<B> {
 /// The block for which an owner takes externals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockSpace {
+    /// The `master_ref` of the block's parent, which selects the block's limits.
+    pub parent_master_ref: u64,
     /// The block's tick. Externals that were admitted later must wait for the next block.
     pub chain_time_ms: u64,
     /// Whether the block is sealed after this flush.

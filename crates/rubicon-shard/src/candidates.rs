@@ -96,7 +96,10 @@ impl<B: BatchSummary> Candidate<B> {
 
     /// Adds `batch` if the proposal lists it and it is new. Returns whether it did.
     fn insert_batch(&mut self, context: &Context<B>, batch: &Arc<B>) -> bool {
-        let (hash, max_bytes) = (batch.hash(), context.config.limits.max_external_bytes);
+        let (hash, revisions) = (batch.hash(), &context.master.revisions);
+        // This bounds the memory. The build enforces the limit of the block's own revision.
+        let max_bytes =
+            revisions.find_max_limit(&context.config.limits, |limits| limits.max_external_bytes);
         if self.stage != Stage::Building
             || self.batches.contains_key(&hash)
             || !self.proposal.batch_hashes.contains(&hash)

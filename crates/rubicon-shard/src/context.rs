@@ -37,7 +37,7 @@ pub struct ShardConfig {
     pub collators: Vec<(NodeId, u16)>,
     /// The validator of each of the shard's verifier processes.
     pub verifiers: BTreeMap<NodeId, u16>,
-    /// The block limits.
+    /// The block limits before the first revision.
     pub limits: Limits,
 }
 
@@ -74,6 +74,12 @@ impl<B> Context<B> {
     /// The shard's entry in the final master state.
     pub fn get_entry(&self) -> &ShardEntry {
         &self.master.shards[self.config.shard.index()]
+    }
+
+    /// The limits of a block whose parent has `parent_master_ref`.
+    pub fn get_limits(&self, parent_master_ref: u64) -> &Limits {
+        let revision = self.master.revisions.find_revision(parent_master_ref);
+        revision.map_or(&self.config.limits, |revision| &revision.limits)
     }
 
     pub fn is_owner(&self, node: NodeId) -> bool {

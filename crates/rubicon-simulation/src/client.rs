@@ -358,7 +358,10 @@ impl Cluster {
                 );
                 true
             }
-            (PaymentStatus::Refused, _) => false,
+            (PaymentStatus::Refused, reason) => {
+                tracing::info!(?reason, "payment refused");
+                false
+            }
             (status, _) => match tracked.derive_result(result, facts) {
                 Some(proved) if status == PaymentStatus::Debited => {
                     tracked.record_answer(&proved, now_ms);

@@ -228,7 +228,8 @@ pub(crate) async fn check_safety(cluster: &Cluster) -> AuditReport {
                 .map(|address| (*address, OPENING_BALANCE))
                 .collect(),
         ));
-        replay_shard(cluster, shard, &blocks, master.height)
+        add_entry(Entry::Revisions(master.revisions.clone()));
+        replay_shard(cluster, shard, &blocks, &master)
             .into_iter()
             .for_each(add_entry);
         add_entry(Entry::Answers(cluster.clients.list_answers(shard)));
@@ -276,13 +277,11 @@ fn replay_shard(
     cluster: &Cluster,
     shard: ShardId,
     blocks: &[Arc<FinalBlock<PaymentsApplication>>],
-    last_master_height: u64,
+    master: &MasterState,
 ) -> Vec<Entry> {
-    let genesis = &cluster.chain.genesis;
-    let engine = PaymentsEngine::new(Payments::new(&genesis.config), shard, &genesis.config);
     let mut state = PaymentsState::from_snapshot(&cluster.chain.opening_snapshots[shard.index()])
         .expect("the opening snapshot is valid");
-    let queue = build_queue(shard, blocks, last_master_height);
+    let queue = build_queue(shard, blocks, master.height);
     let replay_block = |final_block: &Arc<FinalBlock<PaymentsApplication>>| {
         let (expected, master_height) = (&final_block.block, final_block.finality.master_height);
         let header = &expected.header;
@@ -291,6 +290,9 @@ fn replay_shard(
             header.master_ref < master_height,
             "{name} refers to a later master block"
         );
+        let config =
+            (master.revisions).revise_config(&master.config, state.final_header().master_ref);
+        let engine = PaymentsEngine::new(Payments::new(&config), shard, &config);
         let trace = engine.trace_block(
             state.final_header(),
             state.final_position(),

@@ -17,6 +17,7 @@ mod liveness;
 mod message_faults;
 mod monitor;
 mod random_scenario;
+mod reconfiguration;
 mod settlement;
 mod traffic;
 

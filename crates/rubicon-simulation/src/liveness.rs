@@ -194,12 +194,8 @@ fn compute_forwarding_time_ms(cluster: &Cluster) -> u64 {
         .map(|entry| entry.header.progress.backlog_count)
         .sum();
     let work = backlog_count * u64::from(MAX_FORWARD_HOPS) * CREDIT_WORK;
-    work / cluster
-        .chain
-        .genesis
-        .config
-        .limits
-        .max_account_work
-        .max(CREDIT_WORK)
-        * TICK_MS
+    let config = master
+        .revisions
+        .revise_config(&master.config, master.height);
+    work / config.limits.max_account_work.max(CREDIT_WORK) * TICK_MS
 }

@@ -32,7 +32,10 @@ pub fn run_seed(seed: u64) -> Report {
         }
         let faulty_validators = draw_faulty_validators(cluster);
         draw_message_faults(cluster, &faulty_validators).install(cluster);
-        inject_random_faults(cluster, &faulty_validators).await;
+        futures::join!(
+            inject_random_faults(cluster, &faulty_validators),
+            change_config_randomly(cluster)
+        );
         cluster.clear_filter();
         if cluster.draw_percent(50) {
             check_progress_without(cluster, &faulty_validators).await;
@@ -122,6 +125,35 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         parameters.execution_rounds = 25;
     }
     parameters
+}
+
+/// In half of the seeds, changes the fee and limits, with crashes just before or after each change
+/// becomes final.
+async fn change_config_randomly(cluster: &Cluster) {
+    for _ in 0..cluster.choose_item(&[0, 0, 1, 3]) {
+        cluster.sleep_ms(cluster.draw_number(0..=8_000)).await;
+        let signed = cluster.sign_config_change(|config| {
+            config.fee = cluster.draw_number(0..=5);
+            config.money.fee_account = Some(cluster.choose_account().address());
+            let is_tiny = config.execution_rounds == 0 && cluster.draw_percent(70);
+            config.limits = Limits {
+                max_open_ranges: cluster.draw_number(1..=4) as u32,
+                max_group_slots: config.limits.max_group_slots,
+                max_slot_work: config.limits.max_slot_work,
+                ..match is_tiny {
+                    true => ChainParameters::create_tiny_limits(),
+                    false => Limits::default(),
+                }
+            };
+        });
+        let crash_nodes = async {
+            cluster.sleep_ms(cluster.draw_number(0..=2_000)).await;
+            let crash = cluster.choose_item(&[Fault::Kill, Fault::PowerLoss]);
+            let (nodes, duration_ms) = (draw_targets(cluster), cluster.draw_number(1..=1_000));
+            cluster.inject_fault(&nodes, crash, duration_ms).await;
+        };
+        futures::join!(cluster.commit_config_change(&signed, 5_000), crash_nodes);
+    }
 }
 
 fn draw_signed(cluster: &Cluster, max_magnitude: u64) -> i64 {

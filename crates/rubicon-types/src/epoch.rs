@@ -71,15 +71,15 @@ pub struct EpochStart {
     pub dropped_blocks: Vec<Hash>,
 }
 
-/// One validator's signature of an [`EpochStart`].
+/// One validator's signature of an [`EpochStart`] or a [`ConfigChange`](crate::ConfigChange).
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(deny_unknown_fields)]
 pub struct Approval {
-    /// The index into the validators of the epoch that ends.
+    /// The index into the validators of the approving epoch.
     pub validator: u16,
-    /// The signature of [`EpochStart::hash`].
+    /// The signature of the start's or the change's hash.
     pub signature: Signature,
 }
 

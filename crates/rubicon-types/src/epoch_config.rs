@@ -56,7 +56,7 @@ pub struct EpochConfig {
     pub epoch: u32,
     /// Selects the formats and rules of the epoch's blocks.
     pub protocol_version: u32,
-    /// The fee per transfer.
+    /// The fee per transfer, until a [`Revision`](crate::Revision) replaces it.
     #[serde(with = "crate::exact_u64")]
     pub fee: u64,
     /// How far `expires_at_ms` may be ahead of chain time.
@@ -71,7 +71,7 @@ pub struct EpochConfig {
     pub min_opening_amount: u64,
     /// Chained BLAKE3 calls per message, standing in for a contract VM.
     pub execution_rounds: u32,
-    /// The limits on a shard block.
+    /// The limits on a shard block, until a [`Revision`](crate::Revision) replaces them.
     pub limits: Limits,
     /// The scheme of shard certificates.
     pub vote_scheme: VoteScheme,

@@ -22,6 +22,7 @@ pub mod merkle;
 mod money;
 mod outcome_leaf;
 mod position;
+mod revision;
 mod settlement;
 mod shard;
 mod slice;
@@ -58,6 +59,7 @@ pub use outcome_leaf::{
 pub use position::{
     CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey,
 };
+pub use revision::{ConfigChange, MAX_REVISIONS, Revision, Revisions, SignedConfigChange};
 pub use settlement::{
     CreditSet, SearchStep, SettlementBlock, SettlementError, SettlementProof, SettlementSearch,
     SourceBlock,

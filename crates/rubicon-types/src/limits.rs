@@ -1,4 +1,4 @@
-//! Block limits, fixed for an epoch.
+//! Block limits.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

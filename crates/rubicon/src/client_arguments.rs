@@ -34,8 +34,7 @@ impl ApiArguments {
     /// Connects, and returns the chain's currency.
     pub fn fetch_currency(&self) -> Result<Currency> {
         self.run_command(async |client| {
-            client.get_summary().await?;
-            (client.get_config().money.currency.clone()).context("the chain declares no currency")
+            (client.fetch_config().await?.money.currency).context("the chain declares no currency")
         })
     }
 

@@ -38,6 +38,8 @@ enum Command {
     Host(commands::host::Arguments),
     /// Confirm that a host's validators have their newest data and the right time.
     ConfirmStart(commands::confirm_start::Arguments),
+    /// Change a running chain's fee, limits or issuer, with the approval of a quorum of validators.
+    Reconfigure(commands::reconfigure::Arguments),
     /// Resume a halted or forked chain, or revive a lost shard, in a new epoch.
     Recover(commands::recover::Arguments),
     /// Create an account key.
@@ -110,6 +112,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::AddArchiver(arguments) => commands::add_archiver::run(arguments),
         Command::Host(arguments) => commands::host::run(arguments),
         Command::ConfirmStart(arguments) => commands::confirm_start::run(arguments),
+        Command::Reconfigure(arguments) => commands::reconfigure::run(arguments),
         Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Keygen(arguments) => commands::keygen::run(arguments),
         Command::Address(arguments) => commands::address::run(arguments),

@@ -167,6 +167,22 @@ impl Fixture {
         }
     }
 
+    fn check_new_issuer(&self) {
+        let payer = self.get_address("payer");
+        self.run_client(&format!(
+            "reconfigure --deployment chain --issuer {payer} --fee-account {payer} --currency USD --decimals 2"
+        ));
+        let payee = self.get_address("payee");
+        self.run_client(&format!(
+            "mint --from keys/payer.key --to {payee} --amount 250"
+        ));
+        assert_eq!(
+            parse_json(&self.run_client("supply --json"))["minted"],
+            "250"
+        );
+        self.run_client("collect-fees --from keys/payer.key");
+    }
+
     fn check_new_payment(&self, expected_balance: &str) {
         let payee = self.get_address("payee");
         self.run_client(&format!(
@@ -212,6 +228,7 @@ fn devnet_migrates_with_every_balance_statement_block_and_receipt() {
 
     let devnet = Devnet::start(fixture.directory(), "");
     fixture.check_new_payment("1006014");
+    fixture.check_new_issuer();
     assert!(devnet.stop(Signal::TERM));
 }
 

@@ -262,6 +262,17 @@ impl<A: Application> Rubicon for CollatorService<A> {
         Ok(Response::new(proto::GetEpochStartsResponse { starts }))
     }
 
+    async fn submit_config_change(
+        &self,
+        request: Request<proto::SubmitConfigChangeRequest>,
+    ) -> Reply<proto::SubmitConfigChangeResponse> {
+        let signed = rubicon_types::decode(&request.get_ref().change)
+            .map_err(|error| Status::invalid_argument(format!("change is malformed: {error}")))?;
+        (self.master.submit_config_change(signed))
+            .map_err(|error| Status::invalid_argument(error.0))?;
+        Ok(Response::new(proto::SubmitConfigChangeResponse {}))
+    }
+
     async fn watch_routing(
         &self,
         request: Request<proto::WatchRoutingRequest>,

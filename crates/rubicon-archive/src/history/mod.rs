@@ -21,7 +21,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Block};
-use rubicon_master::FinalityVerifier;
+use rubicon_master::{FinalityVerifier, MasterState};
 use rubicon_network::Network;
 use rubicon_runtime::{Priority, Runtime};
 use rubicon_types::{Genesis, Header, Topology};
@@ -57,6 +57,8 @@ struct Shared<A> {
     peers: Peers,
     /// The blocks of the last response from a replica.
     master_blocks: Mutex<BTreeMap<u64, Arc<ArchivedMasterBlock>>>,
+    /// The last master state that was read for its revisions.
+    revision_state: Mutex<Option<Arc<MasterState>>>,
     /// The last range of master heights that the replicas were found to lack.
     unheld_heights: Mutex<Range<u64>>,
     /// Whether the last master block came from the archive, which is then asked first.
@@ -102,6 +104,7 @@ impl<A: Application> History<A> {
             topology,
             reader,
             master_blocks: Mutex::default(),
+            revision_state: Mutex::default(),
             unheld_heights: Mutex::default(),
             is_master_archived: AtomicBool::new(false),
             is_shard_archived,

@@ -8,7 +8,7 @@ use rubicon_master::{MasterState, StateProof};
 use rubicon_runtime::Priority;
 use rubicon_types::{Header, NodeId};
 
-use super::History;
+use super::{History, RETRY_DELAY};
 use crate::protocol::{Answer, HistoryRequest, SnapshotChunk, compute_max_snapshot_bytes};
 
 /// How long a snapshot's master block may take, since a Byzantine replica can name a future one.
@@ -45,6 +45,31 @@ impl<A: Application> History<A> {
             peers.demote_peer(peer);
         }
         state
+    }
+
+    /// The state that [`load_revision_state`](Self::load_revision_state) has read, unless a later
+    /// epoch start has dropped it.
+    pub fn get_revision_state(&self) -> Option<Arc<MasterState>> {
+        let state = self.0.revision_state.lock().clone()?;
+        let next_epoch = self.verifier().get_epoch(state.config.epoch + 1);
+        (next_epoch.is_none_or(|epoch| epoch.parent_hash == state.block_hash)).then_some(state)
+    }
+
+    /// Reads a master state that lists every revision up to `min_height`, from a validator or the
+    /// archive. It retries until it has one.
+    pub async fn load_revision_state(&self, min_height: u64) -> Arc<MasterState> {
+        let state = loop {
+            if let Some(state) = self.fetch_master_state(min_height).await {
+                break state;
+            }
+            match self.reader().read_checkpoint(u64::MAX).await {
+                Ok(Some((_, state))) if state.height >= min_height => break state,
+                Ok(_) => {}
+                Err(error) => error.report_failure(),
+            }
+            self.0.runtime.sleep(RETRY_DELAY).await;
+        };
+        self.0.revision_state.lock().insert(state).clone()
     }
 
     /// A snapshot at or after the block with the final `header`. Asks each replica once.

@@ -102,7 +102,8 @@ impl ShardAuditor {
         check!(
             violations,
             Limit,
-            range_count <= limit as usize,
+            // Ranges that opened under a higher limit stay open.
+            range_count <= self.parent_range_count.max(limit as usize),
             "{range_count} ranges are open; max_open_ranges is {limit}"
         );
         self.fees += u128::from(header.fees);

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use rubicon_ledger::{Outcome, SignedPayment, Transfer, TransferKind, create_outcome_leaf};
 use rubicon_types::{
     Address, BlockTrace, Bounce, DecodeError, Genesis, GenesisShard, Hash, Header, Limits, Message,
-    OutcomeLeaf, QueueKey, ShardId, TraceEvent, TracedMessage, TracedSource, v1,
+    OutcomeLeaf, QueueKey, Revisions, ShardId, TraceEvent, TracedMessage, TracedSource, v1,
 };
 
 use crate::{
@@ -39,10 +39,12 @@ pub(crate) struct ShardAuditor {
     first_epoch: u32,
     opening: GenesisShard,
     limits: Limits,
+    revisions: Revisions,
     has_execution_digests: bool,
     /// The last block's header, and the master block that finalized it.
     parent: Header,
     parent_master_height: u64,
+    parent_range_count: usize,
     ledger: Ledger,
     schedule: ScheduleChecker,
     position: PositionChecker,
@@ -80,6 +82,8 @@ impl ShardAuditor {
             has_execution_digests: genesis.config.execution_rounds > 0,
             parent: genesis.get_header(shard),
             parent_master_height: 0,
+            parent_range_count: 0,
+            revisions: Revisions::default(),
             ledger: Ledger::new(genesis, shard),
             schedule: ScheduleChecker::default(),
             position: PositionChecker::default(),
@@ -108,6 +112,7 @@ impl ShardAuditor {
                     .violations
                     .add(Malformed, format_args!("next trace: {error}")),
             },
+            Entry::Revisions(revisions) => self.revisions = revisions,
             Entry::Answers(answers) => {
                 for answer in &answers {
                     self.check_membership(Malformed, &answer.sender);
@@ -185,6 +190,10 @@ impl ShardAuditor {
         self.answers
             .start_block(master_height, header.chain_time_ms, &mut self.violations);
         self.ledger.start_block(header.epoch);
+        if let Some(revision) = self.revisions.find_revision(self.parent.master_ref) {
+            self.ledger.apply_revision(revision);
+            self.limits = revision.limits.clone();
+        }
         let mut replay = BlockReplay {
             trace: &trace,
             externals: Vec::new(),
@@ -204,6 +213,7 @@ impl ShardAuditor {
         self.check_totals(&replay);
         self.check_bounces(&replay);
         self.check_externals(header, replay.externals);
+        self.parent_range_count = trace.position.open_ranges.len();
         let (shard, height, position) = (self.shard, header.height, trace.position);
         self.positions.update_position(ShardPosition {
             shard,

@@ -227,6 +227,7 @@ impl ShardAuditor {
             ..Default::default()
         };
         let mut blocks = self.client.export_blocks(request);
+        let (mut parent_master_height, mut revision_count) = (0, 0);
         loop {
             let block = (blocks.recv().await)
                 .with_context(|| {
@@ -241,6 +242,15 @@ impl ShardAuditor {
             if block.master_height > cut.master_height {
                 return self.add_entries(entries, None).await;
             }
+            let state = self
+                .client
+                .wait_for_master_state(parent_master_height)
+                .await;
+            if state.revisions.count() > revision_count {
+                revision_count = state.revisions.count();
+                entries.push(Entry::Revisions(state.revisions.clone()));
+            }
+            parent_master_height = block.master_height;
             entries.push(Entry::Block {
                 master_height: block.master_height,
                 trace: block.trace.clone(),

@@ -38,10 +38,8 @@ impl SupplyJson {
 impl Client {
     /// The supply, from a proof of the issuer's account.
     pub async fn get_supply(&self) -> Result<SupplyJson, ClientError> {
-        // The newest master block may be of an epoch that names the first issuer.
-        self.get_summary().await?;
         let mut issuance = Issuance::default();
-        if let Some(issuer) = self.get_config().money.issuer {
+        if let Some(issuer) = self.fetch_config().await?.money.issuer {
             let account = self.get_account(&issuer.address).await?;
             if account.exists {
                 issuance = Account::from_bytes(&account.account)?.issuance();

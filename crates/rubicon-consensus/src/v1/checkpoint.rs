@@ -1,16 +1,17 @@
 //! Checkpoint records of format version 1.
 
 use rubicon_master::Outages;
-use rubicon_types::{DecodeError, EpochConfig, decode, encode};
+use rubicon_types::{DecodeError, EpochConfig, Revisions, decode, encode};
 
 use crate::message::Checkpoint;
 
-/// Such a record ends before the last two fields of the master state. `config` is that of epoch 0.
+/// Such a record ends before the last three fields of the master state. `config` is that of epoch 0.
 pub(crate) fn decode_checkpoint(
     content: &[u8],
     config: &EpochConfig,
 ) -> Result<Checkpoint, DecodeError> {
-    decode(&[content, &encode(&(Outages::default(), config))].concat())
+    let suffix = encode(&(Outages::default(), config, Revisions::default()));
+    decode(&[content, &suffix].concat())
 }
 
 #[cfg(test)]

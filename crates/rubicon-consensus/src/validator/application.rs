@@ -133,6 +133,10 @@ impl Validator {
         }
         let state =
             (parent.apply(&node.epoch.config, &block)).map_err(|error| error.to_string())?;
+        if let Some(signed) = &block.config_change {
+            (signed.verify(&node.genesis, &node.epoch, &parent.revisions))
+                .map_err(|error| error.0)?;
+        }
         let result = self.verify_signatures(&block).await.map(|()| state);
         (node.runtime)
             .sleep_until_ms(time_ms.saturating_sub(MAX_TIME_LEAD_MS))

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures::FutureExt;
 use rubicon_master::{CertifiedHeader, Readiness};
 use rubicon_network::Inbox;
-use rubicon_types::{Hash, decode};
+use rubicon_types::{Hash, SignedConfigChange, decode};
 
 use super::Validator;
 use crate::message::{SUBMISSION_CHANNEL, Submission};
@@ -53,12 +53,22 @@ async fn receive_submissions(validator: Arc<Validator>, mut inbox: Inbox) {
                     batch.certificates.extend(needed);
                 }
                 Ok(Submission::Readiness(readiness)) => batch.readiness.push(readiness),
+                Ok(Submission::ConfigChange(signed)) => insert_config_change(&validator, signed),
                 Err(error) => tracing::warn!(%origin, %error, "submission refused"),
             }
         }
         if !batch.certificates.is_empty() || !batch.readiness.is_empty() {
             insert_batch(&validator, batch).await;
         }
+    }
+}
+
+fn insert_config_change(validator: &Validator, signed: Arc<SignedConfigChange>) {
+    let (node, state) = (validator.node(), validator.chain.get_head().state);
+    match signed.verify(&node.genesis, &node.epoch, &state.revisions) {
+        Ok(()) => validator.mempool.lock().insert_config_change(signed),
+        // A resubmission often arrives after the change has become final.
+        Err(error) => tracing::debug!(%error, "configuration change refused"),
     }
 }
 

@@ -54,13 +54,14 @@ pub(super) struct ExportQuery {
 #[utoipa::path(get, path = "/v1/chain", tag = "chain", responses((status = 200, description = "The parameters", body = ChainJson)))]
 pub(super) async fn get_chain(State(gateway): State<Gateway>) -> Json<ChainJson> {
     let client = &gateway.0.client;
+    let config = client.get_revised_config();
     Json(ChainJson {
         chain_id: *client.chain_id(),
         name: client.genesis().name.clone(),
         shard_count: client.shard_count(),
-        fee: Amount(client.get_config().fee),
-        money: client.get_config().money.clone(),
-        max_payment_lifetime_ms: client.get_config().max_payment_lifetime_ms,
+        fee: Amount(config.fee),
+        money: config.money,
+        max_payment_lifetime_ms: config.max_payment_lifetime_ms,
         outcome_window_ms: client.chain_info().outcome_window_ms,
     })
 }

@@ -8,5 +8,6 @@ mod fixture;
 mod forks;
 mod mempool;
 mod ownership;
+mod revisions;
 mod tick_votes;
 mod transition;

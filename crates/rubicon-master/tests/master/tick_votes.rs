@@ -195,5 +195,5 @@ fn block_with_tick_votes_keeps_its_digests() {
     (block.tick_votes.default_hashes.values_mut()).for_each(|hash| *hash = Hash([1; 32]));
     (block.tick_votes.votes.iter_mut()).for_each(|vote| vote.signature.0 = [2; 64]);
     let digests = [Hash::of(&encode(&block)), block.hash()];
-    assert_eq!(format!("{digests:?}"), "[169e93ab123d, 72e217feaee9]");
+    assert_eq!(format!("{digests:?}"), "[6f49cf3349e7, 72e217feaee9]");
 }

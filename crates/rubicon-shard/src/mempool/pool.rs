@@ -92,6 +92,41 @@ impl<X> Mempool<X> {
         }
     }
 
+    /// Sets the limits of the unfinished block and of those after it.
+    pub fn set_limits(&mut self, limits: &Limits) {
+        self.window.set_limits(limits);
+        self.senders.max_sender_work = limits.max_account_work.max(1);
+        self.full_batch.total_work = limits.max_block_work.div_ceil(FULL_BATCH_WORK_DIVISOR);
+    }
+
+    /// Whether an external of `size` fits in an empty block.
+    fn fits_in_block(&self, size: Size) -> bool {
+        size.fits_in(Size {
+            total_work: u64::MAX,
+            ..self.window.get_limit()
+        })
+    }
+
+    /// If the next ready external exceeds the limits, which were lowered after it was accepted,
+    /// rejects every such external. It would otherwise block all those behind it.
+    pub fn reject_oversized(&mut self, summarize_external: impl Fn(&X) -> ExternalSummary) {
+        if (self.ready.front()).is_none_or(|next| self.fits_in_block(next.size)) {
+            return;
+        }
+        for entry in std::mem::take(&mut self.ready) {
+            if self.fits_in_block(entry.size) {
+                self.ready.push_back(entry);
+                continue;
+            }
+            self.ready_size -= entry.size;
+            let summary = summarize_external(&entry.external);
+            if let Some((submissions, _)) = self.remove_external(&summary, OutcomeClass::Skipped) {
+                let rejections = submissions.map(|submission| (submission, Rejection::TooLarge));
+                self.senders.totals.rejected.extend(rejections);
+            }
+        }
+    }
+
     /// Forgets every submission and outstanding check, after their sessions were closed. Ready externals stay.
     pub fn forget_submissions(&mut self, now: Now) {
         self.queue.clear();
@@ -308,10 +343,7 @@ impl<X> Mempool<X> {
             ..
         } = candidate;
         self.checking_size -= size;
-        let result = match size.fits_in(Size {
-            total_work: u64::MAX,
-            ..self.window.get_limit()
-        }) {
+        let result = match self.fits_in_block(size) {
             true => self
                 .senders
                 .add_external(candidate, final_next_sequence, funding),

@@ -69,6 +69,7 @@ impl<B: BatchSummary> Draft<B> {
             context.push_action(Action::TakeExternals(BlockSpace {
                 chain_time_ms,
                 is_last_flush,
+                parent_master_ref: self.parent_master_ref,
                 batch_count: MAX_BLOCK_BATCHES - self.batches.len(),
             }));
         }
@@ -118,7 +119,7 @@ impl<B: BatchSummary> Draft<B> {
     /// A new announcement, which puts the queue after the batches so far. It is made once no further
     /// credits are expected before the tick, and replaced if some arrive nevertheless.
     fn choose_queue(&self, context: &Context<B>, work_budget: u64) -> Option<QueueAnnouncement> {
-        let limits = &context.config.limits;
+        let limits = context.get_limits(self.parent_master_ref);
         if (self.proposal.queue).is_some_and(|queue| !has_messages_above(context, queue.master_ref))
         {
             return None;

@@ -124,6 +124,16 @@ impl Window {
         }
     }
 
+    /// Replaces the block limits, and keeps what the window has measured.
+    pub fn set_limits(&mut self, limits: &Limits) {
+        Self {
+            block_limit: self.block_limit,
+            min_work: self.min_work,
+            min_inbound_work: self.min_inbound_work,
+            ..
+        } = Self::new(limits, 0, 0);
+    }
+
     /// Sets the current grants of the owner's process and of the quorum.
     pub fn set_grants(&mut self, owner_grant: Grant, quorum_grant: Grant) {
         (self.owner_grant, self.quorum_grant) = (owner_grant, quorum_grant);

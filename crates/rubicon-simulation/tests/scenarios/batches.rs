@@ -19,6 +19,7 @@ async fn open_stored_chain(cluster: &Cluster, id: NodeId) -> StoredChain<Payment
     let epochs = rubicon_consensus::read_epoch_starts(&store, &records, &genesis).await;
     let snapshots = cluster.chain.opening_snapshots.clone();
     StoredChain {
+        revisions: cluster.get_master_state().revisions.clone(),
         application: PaymentsApplication,
         genesis,
         finality: epochs.finality,

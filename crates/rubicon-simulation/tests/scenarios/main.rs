@@ -14,6 +14,7 @@ mod keys;
 mod mock_collator;
 mod providers;
 mod queues;
+mod reconfiguration;
 mod resources;
 mod restores;
 mod seeds;

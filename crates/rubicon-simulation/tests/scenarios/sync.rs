@@ -195,7 +195,7 @@ pub(crate) async fn execute_largest_payments(cluster: &Cluster, payment_count: u
         get_header(cluster, DESTINATION).account_count + (payment_count * MAX_TRANSFERS) as u64;
     let payments = (0..payment_count).map(create_payment).map(|payment| {
         let size = Size::measure_external::<PaymentsApplication>(
-            owner.executor(),
+            owner.get_latest_engine().executor(),
             &Limits::default(),
             &payment,
         );

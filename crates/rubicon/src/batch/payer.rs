@@ -99,8 +99,9 @@ impl Payer<'_> {
         if indexes.is_empty() {
             return Ok(());
         }
-        let (sender, config) = (self.signer.address(), self.client.get_config());
+        let sender = self.signer.address();
         let account = self.client.get_account(&sender).await?;
+        let config = self.client.fetch_config().await?;
         let get_cost =
             |&index: &usize| u128::from(self.rows[index].amount) + u128::from(config.fee);
         let cost: u128 = indexes.iter().map(get_cost).sum();

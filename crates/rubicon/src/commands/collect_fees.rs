@@ -16,9 +16,8 @@ pub struct Arguments {
 /// Pays one smallest unit to each shard's fee pool, which forwards it together with the fees.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let shards = arguments.send.api.run_command(async |client| {
-        client.get_summary().await?;
         ensure!(
-            client.get_config().money.fee_account.is_some(),
+            client.fetch_config().await?.money.fee_account.is_some(),
             "the chain names no fee account"
         );
         Ok(ShardSet::all(client.shard_count()))

@@ -21,6 +21,7 @@ pub mod node;
 pub mod node_key;
 pub mod pay;
 pub mod receipt;
+pub mod reconfigure;
 pub mod recover;
 pub mod replay;
 pub mod sent;

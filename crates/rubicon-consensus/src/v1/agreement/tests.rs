@@ -75,6 +75,7 @@ impl Cluster {
             shards: Vec::new(),
             congested_forwarders: BTreeMap::new(),
             outages: Default::default(),
+            revisions: Default::default(),
             config,
         };
         let mut cluster = Self {

@@ -91,7 +91,7 @@ pub(super) struct Totals<X> {
 #[derive_where(Default)]
 pub(super) struct Senders<X> {
     pub totals: Totals<X>,
-    max_sender_work: u64,
+    pub max_sender_work: u64,
     senders: HashMap<Address, Sender<X>>,
     /// The senders of externals that were held for a gap, by arrival time.
     gaps: BTreeMap<u64, Vec<Address>>,

@@ -1,0 +1,93 @@
+//! Reads and changes the configuration of a running chain.
+
+use std::sync::Arc;
+
+use rubicon_master::MasterState;
+use rubicon_types::{ConfigChange, EpochConfig, SignedConfigChange, encode};
+
+use crate::{Client, ClientError, Code, hedging::call_any, proto::SubmitConfigChangeRequest};
+
+impl Client {
+    /// The configuration in force, as of the newest master state that this client has verified.
+    pub fn get_revised_config(&self) -> EpochConfig {
+        match self.get_cached_state() {
+            Some(state) => state.revisions.revise_config(self.get_config(), u64::MAX),
+            None => EpochConfig::clone(self.get_config()),
+        }
+    }
+
+    /// Like [`get_revised_config`](Self::get_revised_config), after reading a master state.
+    pub async fn fetch_config(&self) -> Result<EpochConfig, ClientError> {
+        self.get_summary().await.map(|_| self.get_revised_config())
+    }
+
+    /// Waits without limit for a verified master state at `min_height` or above.
+    pub async fn wait_for_master_state(&self, min_height: u64) -> Arc<MasterState> {
+        let is_reached = |state: &MasterState| state.height >= min_height;
+        self.watch_states().wait_for_state(is_reached).await
+    }
+
+    /// Returns the chain's next change, with no difference yet.
+    pub async fn create_config_change(&self) -> Result<ConfigChange, ClientError> {
+        let state = self.get_state().await?;
+        let epoch = self.verifier().finality().latest_epoch();
+        Ok(ConfigChange::new(epoch, &state.revisions))
+    }
+
+    /// Sends a change to the validators once. Success does not mean that it will be included.
+    pub async fn submit_config_change(
+        &self,
+        request: &SubmitConfigChangeRequest,
+    ) -> Result<(), ClientError> {
+        call_any(self.list_master_sources(), |mut stub| async move {
+            stub.submit_config_change(request.clone()).await
+        })
+        .await
+        .map(drop)
+    }
+
+    /// Submits `signed` until a final master block includes it, and returns that block's height.
+    ///
+    /// It waits without limit, so call it under a timeout.
+    pub async fn commit_config_change(
+        &self,
+        signed: &SignedConfigChange,
+    ) -> Result<u64, ClientError> {
+        let mut states = self.watch_states();
+        let (change, state) = (&signed.change, self.get_state().await?);
+        signed
+            .verify(
+                self.genesis(),
+                self.verifier().finality().latest_epoch(),
+                &state.revisions,
+            )
+            .map_err(|error| ClientError::new(Code::InvalidArgument, error.0))?;
+        let request = SubmitConfigChangeRequest {
+            change: encode(signed).into(),
+        };
+        loop {
+            // A server that is behind, or that already has the revision, refuses a valid change.
+            if let Err(error) = self.submit_config_change(&request).await {
+                tracing::debug!(%error, "configuration change not submitted");
+            }
+            let state = states.receive_state().await;
+            let Some(revision) = state.revisions.get_revision(change.revision) else {
+                continue;
+            };
+            if *revision != change.to_revision(revision.master_height) {
+                let message = format!("another change became revision {}", change.revision);
+                return Err(ClientError::new(Code::InvalidArgument, message));
+            }
+            return Ok(revision.master_height);
+        }
+    }
+
+    /// Waits without limit until every shard's further blocks use the revision at `master_height`,
+    /// or a later one.
+    pub async fn wait_for_revision(&self, master_height: u64) {
+        let is_in_force = |state: &MasterState| {
+            (state.shards.iter()).all(|entry| entry.header.master_ref >= master_height)
+        };
+        self.watch_states().wait_for_state(is_in_force).await;
+    }
+}

@@ -1,0 +1,280 @@
+//! Changes of the fee, the block limits and the monetary configuration within an epoch.
+//!
+//! A quorum approves a [`ConfigChange`], a master block includes it, and the master state keeps it
+//! as a [`Revision`]. A shard block uses the last revision at or below its parent's `master_ref`.
+//! The parent thus fixes the rules before the block starts, and no change invalidates a built block.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Approval, ConfigError, Epoch, EpochConfig, Genesis, Hash, Limits, MoneyConfig, SecretKey,
+    compute_quorum,
+};
+
+const APPROVAL_NAMESPACE: &[u8] = b"rubicon/config-change-approval";
+
+/// The maximum number of revisions of one chain. It bounds the size of the master state.
+pub const MAX_REVISIONS: u32 = 1024;
+
+/// The values that one master block has set.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Revision {
+    /// The height of that master block.
+    pub master_height: u64,
+    /// Replaces [`EpochConfig::fee`].
+    pub fee: u64,
+    /// Replaces [`EpochConfig::limits`].
+    pub limits: Limits,
+    /// Replaces [`EpochConfig::money`].
+    pub money: MoneyConfig,
+}
+
+/// Every revision of a chain, oldest first. They stay in force in later epochs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Revisions(Vec<Revision>);
+
+impl Revisions {
+    /// The number of revisions, which is also the number of the last one.
+    pub fn count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    /// The revision with `number`, counted from 1.
+    pub fn get_revision(&self, number: u32) -> Option<&Revision> {
+        self.0.get(number.checked_sub(1)? as usize)
+    }
+
+    /// The last revision at or below `master_height`.
+    pub fn find_revision(&self, master_height: u64) -> Option<&Revision> {
+        (self.0.iter()).rfind(|revision| revision.master_height <= master_height)
+    }
+
+    /// `config` with the values of the last revision at or below `master_height`.
+    pub fn revise_config(&self, config: &EpochConfig, master_height: u64) -> EpochConfig {
+        let mut config = config.clone();
+        if let Some(revision) = self.find_revision(master_height) {
+            (config.fee, config.limits) = (revision.fee, revision.limits.clone());
+            config.money = revision.money.clone();
+        }
+        config
+    }
+
+    /// The highest value that one limit has had, in `initial` or in any revision.
+    pub fn find_max_limit<T: Ord>(&self, initial: &Limits, get_limit: fn(&Limits) -> T) -> T {
+        let values = self.0.iter().map(|revision| get_limit(&revision.limits));
+        values.fold(get_limit(initial), T::max)
+    }
+
+    /// Adds the `change` in the master block at `master_height`, unless it is already here.
+    pub fn record_change(&mut self, master_height: u64, change: &ConfigChange) {
+        if change.revision > self.count() {
+            self.0.push(change.to_revision(master_height));
+        }
+    }
+}
+
+/// What validators sign to change the configuration of a running chain.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConfigChange {
+    /// The [`Epoch::id`] of the only epoch that can include the change.
+    pub epoch_id: Hash,
+    /// The number of the revision that the change creates.
+    pub revision: u32,
+    /// The configuration in force. The chain checks it, so an offline signer can trust the difference.
+    pub previous: EpochConfig,
+    /// The configuration that replaces it.
+    pub next: EpochConfig,
+}
+
+impl ConfigChange {
+    /// The change after `revisions` in `epoch`, with `next` still equal to `previous`.
+    pub fn new(epoch: &Epoch, revisions: &Revisions) -> Self {
+        let previous = revisions.revise_config(&epoch.config, u64::MAX);
+        Self {
+            epoch_id: epoch.id,
+            revision: revisions.count() + 1,
+            next: previous.clone(),
+            previous,
+        }
+    }
+
+    /// The revision that results if the master block at `master_height` includes this change.
+    pub fn to_revision(&self, master_height: u64) -> Revision {
+        Revision {
+            master_height,
+            fee: self.next.fee,
+            limits: self.next.limits.clone(),
+            money: self.next.money.clone(),
+        }
+    }
+
+    /// What an approval signs. It commits to every field.
+    pub fn hash(&self) -> Hash {
+        Hash::of_value("rubicon/config-change", self)
+    }
+
+    /// Checks that `next` is valid as a genesis would be, and that a running chain can adopt it.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        self.next.validate()?;
+        let (previous, next) = (&self.previous, &self.next);
+        next.money.validate_change(&previous.money)?;
+        let mut supported = EpochConfig {
+            fee: next.fee,
+            limits: next.limits.clone(),
+            money: next.money.clone(),
+            ..previous.clone()
+        };
+        // No header commits to the groups of externals, so an indexer could not detect these two.
+        supported.limits.max_group_slots = previous.limits.max_group_slots;
+        supported.limits.max_slot_work = previous.limits.max_slot_work;
+        let differences = [
+            ("validators", next.validators != previous.validators),
+            ("collators", next.collators != previous.collators),
+            ("shards or committees", next.shards != previous.shards),
+            (
+                "max_group_slots or max_slot_work",
+                next.limits != supported.limits,
+            ),
+            ("any field but fee, limits and money", *next != supported),
+        ];
+        match differences.iter().find(|(_, is_changed)| *is_changed) {
+            Some((name, _)) => Err(ConfigError(format!(
+                "this version cannot change {name} on a running chain"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks that the change is valid and directly follows `revisions`, in an epoch with `config`.
+    pub fn validate_after(
+        &self,
+        config: &EpochConfig,
+        revisions: &Revisions,
+    ) -> Result<(), ConfigError> {
+        let (revision, expected) = (self.revision, revisions.count() + 1);
+        if revision != expected {
+            return Err(ConfigError(format!(
+                "the change creates revision {revision}; the chain's next revision is {expected}"
+            )));
+        }
+        if revision > MAX_REVISIONS {
+            return Err(ConfigError(format!(
+                "the chain has reached the limit of {MAX_REVISIONS} revisions"
+            )));
+        }
+        if self.previous != revisions.revise_config(config, u64::MAX) {
+            return Err(ConfigError(
+                "the change's previous configuration is not the one in force".into(),
+            ));
+        }
+        self.validate()?;
+        // Ranges that opened under a higher limit stay in the commit record until they close.
+        let mut bound = self.next.clone();
+        let range_count = revisions.find_max_limit(&config.limits, |limits| limits.max_open_ranges);
+        bound.limits.max_open_ranges = range_count.max(bound.limits.max_open_ranges);
+        bound
+            .validate()
+            .map_err(|error| ConfigError(format!("with {range_count} ranges still open, {error}")))
+    }
+}
+
+/// A [`ConfigChange`] with the approvals so far.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedConfigChange {
+    /// What was approved.
+    pub change: ConfigChange,
+    /// The approvals, in strictly ascending validator order.
+    pub approvals: Vec<Approval>,
+}
+
+impl From<ConfigChange> for SignedConfigChange {
+    fn from(change: ConfigChange) -> Self {
+        let approvals = Vec::new();
+        Self { change, approvals }
+    }
+}
+
+impl SignedConfigChange {
+    /// The number of approvals that the change needs.
+    pub fn quorum(&self) -> usize {
+        compute_quorum(self.change.previous.validators.len())
+    }
+
+    /// Adds the approval of the validator that has `key`.
+    pub fn sign_with_key(&mut self, key: &SecretKey) -> Result<(), ConfigError> {
+        let (public_key, validators) = (key.public_key(), &self.change.previous.validators);
+        let index = (validators.iter()).position(|keys| keys.signing_key == public_key);
+        let index = index.ok_or_else(|| {
+            ConfigError(format!("the key {public_key:?} is not that of a validator"))
+        })?;
+        self.add_approval(Approval {
+            validator: index as u16,
+            signature: key.sign(APPROVAL_NAMESPACE, &self.change.hash().0),
+        });
+        Ok(())
+    }
+
+    /// Adds `approval` without verifying it, in place of any other of its validator.
+    pub fn add_approval(&mut self, approval: Approval) {
+        match (self.approvals).binary_search_by_key(&approval.validator, |held| held.validator) {
+            Ok(index) => self.approvals[index] = approval,
+            Err(index) => self.approvals.insert(index, approval),
+        }
+    }
+
+    /// Checks that the approvals are valid signatures of distinct validators, however few.
+    pub fn verify_signatures(&self) -> Result<(), ConfigError> {
+        if !(self.approvals).is_sorted_by(|left, right| left.validator < right.validator) {
+            return Err(ConfigError(
+                "approvals must be in strictly ascending validator order".into(),
+            ));
+        }
+        let (hash, validators) = (self.change.hash(), &self.change.previous.validators);
+        let is_invalid = |approval: &&Approval| {
+            (validators.get(usize::from(approval.validator))).is_none_or(|keys| {
+                !(keys.signing_key).verify(APPROVAL_NAMESPACE, &hash.0, &approval.signature)
+            })
+        };
+        match self.approvals.iter().find(is_invalid) {
+            Some(Approval { validator, .. }) => Err(ConfigError(format!(
+                "the approval of validator {validator} is not a signature of this change"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks that a quorum of `epoch` has approved the change, and that it may follow `revisions`.
+    pub fn verify(
+        &self,
+        genesis: &Genesis,
+        epoch: &Epoch,
+        revisions: &Revisions,
+    ) -> Result<(), ConfigError> {
+        if self.change.epoch_id != epoch.id {
+            return Err(ConfigError(format!(
+                "the change is for another chain or epoch: epoch_id is {}; expected {}",
+                self.change.epoch_id, epoch.id
+            )));
+        }
+        // This also shows that `previous` lists the epoch's validators.
+        self.change.validate_after(&epoch.config, revisions)?;
+        if let Some((issuer, supply)) = self.change.next.money.issuer.zip(genesis.sum_supply())
+            && issuer.genesis_supply != supply
+        {
+            return Err(ConfigError(format!(
+                "money.issuer.genesis_supply is {}; expected {supply}",
+                issuer.genesis_supply
+            )));
+        }
+        let (approval_count, quorum) = (self.approvals.len(), self.quorum());
+        if approval_count < quorum {
+            return Err(ConfigError(format!(
+                "the change has {approval_count} approvals; it needs {quorum}"
+            )));
+        }
+        self.verify_signatures()
+    }
+}
