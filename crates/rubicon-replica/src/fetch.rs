@@ -71,15 +71,14 @@ pub(crate) async fn fetch_encoded_block(
     let batches: Vec<Vec<u8>> = process.peers.request_from(peer, &request).await?;
     let byte_count: u64 = batches.iter().map(|batch| batch.len() as u64).sum();
     let hashes = batches.iter().map(|batch| Hash::of(batch));
-    (byte_count <= process.epoch.config.limits.max_external_bytes
-        && hashes.eq(body.batch_hashes.iter().copied()))
-    .then(|| {
-        (
-            header.hash(),
-            body,
-            batches.into_iter().map(Bytes::from).collect(),
-        )
-    })
+    (byte_count <= shard.get_max_external_bytes() && hashes.eq(body.batch_hashes.iter().copied()))
+        .then(|| {
+            (
+                header.hash(),
+                body,
+                batches.into_iter().map(Bytes::from).collect(),
+            )
+        })
 }
 
 /// The shard's blocks above `final_height` in the first of `master_heights` that has any.
