@@ -7,8 +7,9 @@ import secrets
 import struct
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from http.client import HTTPException
 from pathlib import Path
@@ -183,6 +184,28 @@ class Client:
         """Return what is known about a payment now."""
         return self._send_request(f"/v1/payments/{payment_id}")
 
+    def get_receipt(self, payment_id: str) -> JsonObject:
+        """Return the proof of a payment's result, which `rubicon verify` checks offline."""
+        return self._send_request(f"/v1/payments/{payment_id}/receipt")
+
+    def get_statement(self, address: str, **parameters: str | int) -> JsonObject:
+        """Return one page. `parameters` are the endpoint's, such as `cursor` or `reference`."""
+        query = urllib.parse.urlencode(parameters)
+        return self._send_request(f"/v1/accounts/{address}/statement?{query}")
+
+    def watch_account(self, address: str, cursor: str = "") -> Iterator[JsonObject]:
+        """Yield statement pages as they arise. After an ApiError, resume from `next_cursor`."""
+        url = f"{self.url}/v1/accounts/{address}/events?cursor={cursor}"
+        try:
+            with urllib.request.urlopen(url, timeout=REQUEST_TIMEOUT_S) as response:
+                for page in (json.loads(line[5:]) for line in response if line[:5] == b"data:"):
+                    if "error" in page:
+                        raise ApiError(f"{url}: {page['message']}")
+                    yield page
+        except (OSError, HTTPException) as error:
+            raise ApiError(f"{url}: {error}") from error
+        raise ApiError(f"{url}: the stream ended")
+
     def submit_payment(self, body: JsonObject, timeout_s: float = 60) -> JsonObject:
         """Resend a signed payment until it has a result that a resend cannot change.
 
@@ -200,20 +223,23 @@ class Client:
                 return result
             time.sleep(delay_s)
 
-    def send_payment(self, key: Ed25519PrivateKey, to: str, amount: int) -> JsonObject:
+    def send_payment(
+        self, key: Ed25519PrivateKey, to: str, amount: int, reference: str = ""
+    ) -> JsonObject:
         """Pay with the account's next sequence number, and return the result."""
-        return self.send_action(get_address(key), [key], [(to, amount)])
+        return self.send_action(get_address(key), [key], [(to, amount)], reference)
 
     def send_action(
-        self, account: str, keys: Sequence[Ed25519PrivateKey], action: Action
+        self, account: str, keys: Sequence[Ed25519PrivateKey], action: Action, reference: str = ""
     ) -> JsonObject:
         """Like `send_payment`, for any action of an account that `keys` control."""
+        # Without the random parts, two equal concurrent payments could share one id.
+        lifetime_ms = 30_000 + secrets.randbelow(20_000)
         payment = Payment(
             transfers=action,
             sequence=self.get_account(account)["next_sequence"],
-            expires_at_ms=self._send_request("/v1/status")["time_ms"] + 30_000,
-            # Without it, two equal concurrent payments could share one id.
-            reference=secrets.token_hex(8),
+            expires_at_ms=self._send_request("/v1/status")["time_ms"] + lifetime_ms,
+            reference=reference or secrets.token_hex(8),
         )
         signers = [get_address(key) for key in keys]
         if signers == [account]:

@@ -1,15 +1,12 @@
 """Checks the client against the signing vectors and a devnet. Run it through `check.sh`."""
 
 import json
-import os
-import socket
-import subprocess
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from openapi_spec_validator import validate_url
 
 from rubicon_pay import (
     ApiError,
@@ -24,23 +21,6 @@ from rubicon_pay import (
 )
 
 VECTORS = json.loads((Path(__file__).parents[2] / "docs/signing-vectors.json").read_text())
-
-
-@pytest.fixture(scope="module")
-def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Client, Path]]:
-    """Yield a client of a new devnet, and the directory of its funded keys."""
-    directory = tmp_path_factory.mktemp("devnet")
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
-    command = [os.environ["RUBICON"], "devnet", f"--data-dir={directory}", f"--api-port={port}"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout
-            assert any(line.startswith("ready") for line in process.stdout)
-            yield Client(f"http://127.0.0.1:{port}"), directory / "accounts"
-        finally:
-            process.terminate()
-            process.communicate()
 
 
 def test_signing_matches_the_transfer_vectors() -> None:
@@ -100,6 +80,22 @@ def test_pinned_client_refuses_another_chain(devnet: tuple[Client, Path]) -> Non
     assert Client(client.url, client.chain_id).chain_id == client.chain_id
     with pytest.raises(ApiError, match="chain_id"):
         Client(client.url, "00" * 32)
+
+
+def test_reference_appears_in_events_statement_and_receipt(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    recipient, reference = get_address(Ed25519PrivateKey.generate()), "order 1&2"
+    result = client.send_payment(read_key_file(accounts / "7.key"), recipient, 5, reference)
+    pages = (page for page in client.watch_account(recipient) if page["entries"])
+    for page in next(pages), client.get_statement(recipient, reference=reference):
+        assert [entry["payment_id"] for entry in page["entries"]] == [result["id"]]
+    assert client.get_receipt(result["id"])["claim"]["payment"]["reference"] == reference
+    with pytest.raises(ApiError, match="unknown field"):
+        client.get_account(f"{recipient}?height=1")
+
+
+def test_openapi_document_is_valid(devnet: tuple[Client, Path]) -> None:
+    validate_url(f"{devnet[0].url}/openapi.json")
 
 
 def test_errors_say_whether_money_moved(devnet: tuple[Client, Path]) -> None:

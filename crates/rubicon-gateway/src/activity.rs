@@ -108,7 +108,8 @@ impl Activity {
     }
 }
 
-/// A summary shows only each shard's newest block; a skipped block is counted as equal to it.
+/// A summary shows only each shard's newest block; one skipped block is counted as equal to it.
+/// More, as after a pause of this process, belong to earlier intervals.
 fn add_blocks(
     samples: &mut VecDeque<Sample>,
     previous: &MasterSummary,
@@ -134,7 +135,10 @@ fn add_blocks(
             );
         }
         let sample = &mut samples[index];
-        let weight = (shard.height - before.height) as f64 * 1000.0 / SAMPLE_INTERVAL_MS as f64;
+        let weight = (shard.height - before.height)
+            .min(1 + (shard.chain_time_ms - time_ms) / TICK_MS) as f64
+            * 1000.0
+            / SAMPLE_INTERVAL_MS as f64;
         let payment_count = f64::from(shard.external_count);
         sample.payments_per_s += weight * payment_count;
         sample.messages_per_s += weight * (payment_count + f64::from(shard.internal_count));

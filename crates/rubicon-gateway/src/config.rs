@@ -29,6 +29,8 @@ pub struct GatewayConfig {
     pub submit_timeout_ms: u64,
     /// How long a busy `Submit` stream collects payments for one shard before forwarding them.
     pub forward_interval_ms: u16,
+    /// The origins of the web pages that may call the HTTP API, or `"*"` for all.
+    pub allowed_origins: Vec<String>,
     /// Serve HTTPS instead of HTTP.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsConfig>,
@@ -50,6 +52,7 @@ impl Default for GatewayConfig {
             max_exports: 256,
             submit_timeout_ms: 20_000,
             forward_interval_ms: 20,
+            allowed_origins: Vec::new(),
             tls: None,
             peers: None,
         }

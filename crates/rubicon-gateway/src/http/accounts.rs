@@ -4,17 +4,23 @@ use axum::{Json, extract::State};
 use rubicon_client::{Proof, json::AccountJson};
 use rubicon_types::Address;
 
-use super::{ApiError, Path};
+use super::{ApiError, Path, Query};
 use crate::Gateway;
+
+/// Refuses a parameter such as `height`, since the answer is always about the newest block.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct EmptyQuery {}
 
 /// Reads an account from the final state
 #[utoipa::path(get, path = "/v1/accounts/{address}", tag = "accounts", params(("address" = String, Path)), responses(
     (status = 200, description = "The account, also if it does not exist", body = AccountJson),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_account(
     State(gateway): State<Gateway>,
     Path(address): Path<Address>,
+    Query(EmptyQuery {}): Query<EmptyQuery>,
 ) -> Result<Json<AccountJson>, ApiError> {
     let account = gateway.0.client.get_account(&address).await?;
     Ok(Json(AccountJson::new(address, &account)))
@@ -23,11 +29,12 @@ pub(super) async fn get_account(
 /// Returns a proof of an account's balance, for `rubicon verify`
 #[utoipa::path(get, path = "/v1/accounts/{address}/proof", tag = "accounts", params(("address" = String, Path)), responses(
     (status = 200, description = "The proof", body = Proof),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_balance_proof(
     State(gateway): State<Gateway>,
     Path(address): Path<Address>,
+    Query(EmptyQuery {}): Query<EmptyQuery>,
 ) -> Result<Json<Proof>, ApiError> {
     Ok(Json(gateway.0.client.prove_balance(&address).await?))
 }

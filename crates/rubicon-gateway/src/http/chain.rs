@@ -69,7 +69,7 @@ pub(super) async fn get_chain(State(gateway): State<Gateway>) -> Json<ChainJson>
 /// Returns how much money exists
 #[utoipa::path(get, path = "/v1/supply", tag = "chain", responses(
     (status = 200, description = "The supply. The issuer's balance proof shows it", body = SupplyJson),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_supply(
     State(gateway): State<Gateway>,
@@ -87,7 +87,7 @@ pub(super) async fn get_genesis(State(gateway): State<Gateway>) -> impl IntoResp
 /// Returns each shard's height, owner and backlog
 #[utoipa::path(get, path = "/v1/status", tag = "chain", responses(
     (status = 200, description = "The newest final master state", body = ChainStatusJson),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_chain_status(
     State(gateway): State<Gateway>,
@@ -121,7 +121,7 @@ pub(super) async fn check_readiness(
 /// Streams a shard's final blocks as JSON Lines, without gaps
 #[utoipa::path(get, path = "/v1/shards/{shard}/blocks", tag = "chain", params(("shard" = u32, Path), ExportQuery), responses(
     (status = 200, description = "One block per line. A failure aborts the response; resume by height", content_type = "application/jsonl", body = BlockJson),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn export_blocks(
     State(gateway): State<Gateway>,

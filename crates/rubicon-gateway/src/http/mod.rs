@@ -3,16 +3,18 @@
 mod accounts;
 mod chain;
 mod error;
+mod explorer;
 mod payments;
 mod statements;
 
 use axum::{
     Json, Router,
     extract::{DefaultBodyLimit, FromRequestParts},
-    http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE},
-    routing::{MethodRouter, get, post},
+    http::header::{CONTENT_TYPE, RETRY_AFTER},
+    routing::{get, post},
 };
 use rubicon_client::{ClientError, Code};
+use tower_http::cors::{AllowOrigin, CorsLayer};
 use utoipa::OpenApi;
 
 pub(crate) use self::error::ApiError;
@@ -57,31 +59,18 @@ struct Path<T>(T);
 #[from_request(via(axum::extract::Query), rejection(ApiError))]
 struct Query<T>(T);
 
-fn serve_asset(content_type: &'static str, contents: &'static str) -> MethodRouter<Gateway> {
-    let policy = "default-src 'self'; img-src data:";
-    get((
-        [
-            (CONTENT_TYPE, content_type),
-            (CONTENT_SECURITY_POLICY, policy),
-        ],
-        contents,
-    ))
-}
-
 pub(crate) fn create_router(gateway: Gateway) -> Router {
+    let origins = gateway.0.config.allowed_origins.clone();
+    let cors = CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(move |origin, _| {
+            origins
+                .iter()
+                .any(|allowed| allowed == "*" || allowed == origin)
+        }))
+        .allow_headers([CONTENT_TYPE])
+        .expose_headers([RETRY_AFTER]);
     Router::new()
-        .route(
-            "/",
-            serve_asset("text/html; charset=utf-8", include_str!("dashboard.html")),
-        )
-        .route(
-            "/dashboard.css",
-            serve_asset("text/css", include_str!("dashboard.css")),
-        )
-        .route(
-            "/dashboard.js",
-            serve_asset("text/javascript", include_str!("dashboard.js")),
-        )
+        .merge(explorer::create_router())
         .route("/openapi.json", get(async || Json(Document::openapi())))
         .route("/health", get("ok\n"))
         .route("/ready", get(chain::check_readiness))
@@ -113,5 +102,6 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
             ApiError::from(ClientError::new(Code::NotFound, message))
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(cors)
         .with_state(gateway)
 }

@@ -59,7 +59,7 @@ pub(super) struct SenderQuery {
     (status = 422, description = "Final, and not paid in full: bounced, failed, expired or superseded", body = ResultJson),
     (status = 429, description = "Refused for load; resend after `retry_after_ms`", body = ResultJson),
     (status = 504, description = "No proved result reached the wait level in time; resend", body = ResultJson),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn submit_payment(
     State(gateway): State<Gateway>,
@@ -144,7 +144,7 @@ fn select_status_code(result: &PaymentResult, wait_level: WaitLevel) -> StatusCo
 /// Returns what is known about a payment now
 #[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments", params(("id" = String, Path), SenderQuery), responses(
     (status = 200, description = "The status, which may be `unknown`", body = ResultJson),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_status(
     State(gateway): State<Gateway>,
@@ -158,7 +158,7 @@ pub(super) async fn get_status(
 /// Follows a payment through every credit, forward and bounce
 #[utoipa::path(get, path = "/v1/payments/{id}/trace", tag = "payments", params(("id" = String, Path)), responses(
     (status = 200, description = "The trace so far", body = TraceJson),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_trace(
     State(gateway): State<Gateway>,
@@ -174,7 +174,7 @@ pub(super) async fn get_trace(
 /// Returns a proof of a payment's result, for `rubicon verify`
 #[utoipa::path(get, path = "/v1/payments/{id}/receipt", tag = "payments", params(("id" = String, Path), SenderQuery), responses(
     (status = 200, description = "The proof", body = Proof),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_receipt(
     State(gateway): State<Gateway>,

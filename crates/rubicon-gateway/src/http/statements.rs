@@ -53,7 +53,7 @@ pub(super) struct CursorQuery {
 /// Returns one page of an account's statement
 #[utoipa::path(get, path = "/v1/accounts/{address}/statement", tag = "accounts", params(("address" = String, Path), StatementQuery), responses(
     (status = 200, description = "The page", body = StatementJson),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_statement(
     State(gateway): State<Gateway>,
@@ -89,7 +89,7 @@ pub(super) async fn get_statement(
 /// Streams an account's statement from a cursor, without gaps
 #[utoipa::path(get, path = "/v1/accounts/{address}/events", tag = "accounts", params(("address" = String, Path), CursorQuery), responses(
     (status = 200, description = "Server-sent events, each a page whose cursor is the event id", content_type = "text/event-stream", body = StatementJson),
-    (status = "default", body = ApiError),
+    (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn watch_account(
     State(gateway): State<Gateway>,
@@ -114,7 +114,11 @@ pub(super) async fn watch_account(
             .event("error")
             .json_data(ApiError::from(error)),
     });
-    Ok(Sse::new(permit.attach(events)).keep_alive(KeepAlive::default()))
+    // Without the header, nginx holds the events back in its buffer.
+    Ok((
+        [("x-accel-buffering", "no")],
+        Sse::new(permit.attach(events)).keep_alive(KeepAlive::default()),
+    ))
 }
 
 fn parse_hex(name: &str, digits: &[u8]) -> Result<Bytes, ApiError> {
