@@ -2,7 +2,7 @@
 
 use rubicon_types::{Address, ByteReader, DecodeError, Hash, SecretKey};
 
-use crate::{PAYMENT_NAMESPACE, PaymentContent, SignedPayment, content::check_range};
+use crate::{Account, PAYMENT_NAMESPACE, PaymentContent, SignedPayment, content::check_range};
 
 /// The maximum number of an account's keys, and of a payment's signers.
 pub const MAX_KEYS: usize = 8;
@@ -75,6 +75,7 @@ impl AccountSigner {
     /// Signs for `account` with every one of `keys`.
     pub fn new(account: Address, mut keys: Vec<SecretKey>) -> Self {
         keys.sort_by_cached_key(SecretKey::address);
+        keys.dedup_by_key(|key| key.address());
         Self { account, keys }
     }
 
@@ -90,6 +91,15 @@ impl AccountSigner {
             Vec::new()
         } else {
             signers
+        }
+    }
+
+    /// Whether its keys are authorized if the account has the state `account`.
+    pub fn can_sign_for(&self, account: &Account) -> bool {
+        let signers = Vec::from_iter(self.keys.iter().map(|key| key.address().0));
+        match account.key_set() {
+            None => signers == [self.account.0],
+            Some(key_set) => key_set.accepts_signers(&signers),
         }
     }
 

@@ -162,9 +162,7 @@ pub fn print_result(
 /// The lines for the action of `payment` that its credits do not show.
 pub fn format_action(payment: &PaymentJson) -> String {
     match payment {
-        PaymentJson {
-            mint: Some(mint), ..
-        } => format!("  mint    {}\n", mint.amount),
+        PaymentJson { mint: Some(_), .. } => "  action  mint\n".to_owned(),
         PaymentJson {
             burn: Some(amount), ..
         } => format!("  burn    {amount}\n"),

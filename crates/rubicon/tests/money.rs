@@ -94,7 +94,7 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
     ] {
         devnet.run_failing_client(&format!("{pay} --from {keys}"), UNAUTHORIZED);
     }
-    devnet.run_failing_client(&format!("{pay} --from 0.key --from 0.key"), "distinct");
+    devnet.run_failing_client(&format!("{pay} --from 0.key --from 0.key"), UNAUTHORIZED);
     let result = parse_json(&devnet.run_client(&format!("{pay} --from 2.key --from 0.key --json")));
     assert_eq!(result["payment"]["sequence"], 1);
     let write_file = |name: &str, text: String| fs::write(directory.join(name), text).unwrap();
@@ -127,6 +127,7 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
 
     write_file("payouts.csv", format!("to,amount\n{recipient},1.00 USD"));
     let batch = format!("pay --account {account} --batch payouts.csv --from 0.key");
+    devnet.run_failing_client(&batch, UNAUTHORIZED);
     devnet.run_client(&format!("{batch} --from 1.key"));
     devnet.run_failing_client(&format!("{batch} --from 2.key"), "with other keys");
     assert_eq!(devnet.get_balance(&recipient), "114");

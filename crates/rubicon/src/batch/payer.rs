@@ -9,7 +9,7 @@ use rubicon_client::{
     json::ResultJson,
     proto::{PaymentResult, PaymentStatus},
 };
-use rubicon_ledger::{AccountSigner, Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_ledger::{Account, AccountSigner, Action, PaymentContent, Recipient, SignedPayment};
 use rubicon_types::Address;
 use tokio::time::Instant;
 
@@ -102,6 +102,14 @@ impl Payer<'_> {
         let sender = self.signer.address();
         let account = self.client.get_account(&sender).await?;
         let config = self.client.fetch_config().await?;
+        // The journal binds the batch to its signers, so wrong keys must fail before it is written.
+        ensure!(
+            !account.exists
+                || self
+                    .signer
+                    .can_sign_for(&Account::from_bytes(&account.account)?),
+            "the keys of --from are not enough of the current keys of {sender}"
+        );
         let get_cost =
             |&index: &usize| u128::from(self.rows[index].amount) + u128::from(config.fee);
         let cost: u128 = indexes.iter().map(get_cost).sum();

@@ -162,8 +162,9 @@ fn print_usage(
     let key_path = deployment.get_account_key_path(0);
     let program = std::env::args().next().unwrap_or_else(|| "rubicon".into());
     let recipient = keys[1].address();
-    let issuer_line =
-        issuer_key_path.map_or_else(String::new, |path| format!("Issuer: {}\n", path.display()));
+    let issuer_line = issuer_key_path.map_or_else(String::new, |path| {
+        format!("       {} can also mint\n", path.display())
+    });
     println!(
         "ready\n\n\
          API:   {url}\n\
