@@ -34,6 +34,8 @@ const BATCH_KIND: u8 = 16;
 const BLOCK_KIND: u8 = 17;
 const FINALITY_KIND: u8 = 18;
 const SLICE_KIND: u8 = 19;
+/// An empty record of the whole process: it gave up unarchived blocks at the key's master height.
+pub(crate) const RELEASE_KIND: u8 = 20;
 
 /// Kind, height and hash.
 type Key = (u8, u64, Hash);

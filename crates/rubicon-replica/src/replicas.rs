@@ -64,7 +64,7 @@ impl<A: Application> Replicas<A> {
         };
         let snapshots: ShardMap<_> = Arc::new(shards.iter().map(create_snapshots).collect());
         server::start(&process, &snapshots);
-        archival::start(&process, &stores, &snapshots);
+        archival::start(&process, &stores, &snapshots, records);
         let runtime = &process.runtime;
         let (vote_path, owner_events) = match &process.role {
             ReplicaRole::Verifier { signer } => (

@@ -14,13 +14,16 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use rubicon_archive::protocol::{ACKNOWLEDGEMENT_CHANNEL, ArchiveProgress};
 use rubicon_consensus::MasterChain;
 use rubicon_engine::Application;
 use rubicon_master::compute_quorum;
-use rubicon_types::{NodeId, decode, encode};
+use rubicon_store::{Location, RecordKey};
+use rubicon_types::{Hash, NodeId, decode, encode};
 
 use crate::{
+    archive::RELEASE_KIND,
     blocks::BlockStore,
     context::{ShardContext, ShardMap},
     process::Process,
@@ -37,16 +40,19 @@ pub(crate) fn start<A: Application>(
     process: &Arc<Process>,
     shards: &ShardMap<BlockStore<A>>,
     snapshots: &ShardMap<Snapshots<A>>,
+    records: &[(RecordKey, Location)],
 ) {
     server::start(process, snapshots);
     if !process.topology.list_archivers().is_empty() {
         shards
             .values()
             .for_each(|shard| shard.archive.track_unarchived_blocks());
+        let releases = records.iter().filter(|(key, _)| key.kind == RELEASE_KIND);
+        let released_height = releases.map(|(key, _)| key.height).max().unwrap_or(0);
         let keeper = HistoryKeeper {
             process: process.clone(),
             shards: shards.clone(),
-            policy: RetentionPolicy::default(),
+            policy: RetentionPolicy::new(released_height),
             acknowledgements: BTreeMap::new(),
             reports: BTreeMap::new(),
             is_full: false,
@@ -152,7 +158,14 @@ impl<A: Application> HistoryKeeper<A> {
             self.shards
                 .values()
                 .for_each(|shard| shard.archive.release_blocks(shard.final_height()));
-            store.retain_segments(store.current_segment());
+            // Pruning syncs the log first, and keeps this record until the blocks are archived.
+            let key = RecordKey {
+                kind: RELEASE_KIND,
+                shard: u8::MAX,
+                height: self.policy.released_height(),
+                hash: Hash::ZERO,
+            };
+            store.retain_segments(store.append(key, Bytes::new()).segment);
         } else {
             store.retain_segments(needed_segment);
         }

@@ -34,6 +34,18 @@ pub(super) struct RetentionPolicy {
 }
 
 impl RetentionPolicy {
+    /// The policy of a process that last gave up unarchived blocks at `released_height`, or 0.
+    pub fn new(released_height: u64) -> Self {
+        Self {
+            released_height,
+            ..Self::default()
+        }
+    }
+
+    pub fn released_height(&self) -> u64 {
+        self.released_height
+    }
+
     /// Returns the oldest segment that the archive needs.
     pub fn handle_observation(&mut self, observation: Observation) -> u64 {
         (self.master_height, self.archived_height) =
@@ -70,7 +82,7 @@ impl RetentionPolicy {
     pub fn decide_release(&mut self, usage: DiskUsage, is_kept_elsewhere: bool) -> bool {
         let should_release = is_kept_elsewhere && usage.is_short_of(usage.budget_bytes);
         if should_release {
-            self.released_height = self.master_height;
+            self.released_height = self.released_height.max(self.master_height);
         }
         should_release
     }

@@ -106,6 +106,37 @@ fn one_full_verifier_prunes_and_does_not_stop_admission() {
 }
 
 #[test]
+fn verifier_that_pruned_unarchived_blocks_is_still_full_after_a_restart() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(2, create_large_parameters(), async |cluster| {
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let set_capacity = |index: usize, bytes| {
+            cluster.get_disk(verifiers[index]).set_capacity_bytes(bytes);
+        };
+        set_capacity(0, Some(CAPACITY_BYTES));
+        start_traffic(cluster).await;
+        let first_segment = get_first_segment(cluster, verifiers[0]);
+        let has_pruned = || get_first_segment(cluster, verifiers[0]) > first_segment;
+        (cluster.wait_until("the full verifier prunes", 300_000, has_pruned)).await;
+        set_capacity(0, None);
+        cluster.start_node(verifiers[0]);
+        cluster.wait_for_blocks(4, 10_000).await;
+
+        let release_count = cluster.get_event_count(RELEASE_EVENT);
+        set_capacity(
+            1,
+            Some(get_log_bytes(cluster, verifiers[1]) + LARGE_BUDGET_BYTES),
+        );
+        cluster.wait_for_blocks(5, 10_000).await;
+        assert_eq!(cluster.get_event_count(RELEASE_EVENT), release_count);
+        assert!(is_storage_full(cluster));
+        set_capacity(1, None);
+        directory.start_archiver(cluster, 0);
+        directory.assert_complete(cluster).await;
+    });
+}
+
+#[test]
 fn admission_stops_before_a_quorum_fills_and_resumes_with_the_archiver() {
     let directory = ArchiveDirectory::new();
     run_scenario(3, create_large_parameters(), async |cluster| {
