@@ -90,11 +90,13 @@ pub(crate) async fn check_batch<A: Application>(
     for check in &mut checks {
         check.debit = A::compute_debit(engine.executor(), &check.candidate.external);
         check.candidate.changes_keys = A::changes_keys(&check.candidate.external);
-        check.refusal = check.refusal.or(match check.sender {
+        check.refusal = match check.sender {
+            // Anyone can name any sender. After a temporary refusal, a gateway would resend the
+            // external, and hold that sender's own ones behind it.
             Some(sender) if !sender.is_authorized => Some(BAD_SIGNATURE),
-            Some(sender) if sender.balance < check.debit.fee => Some(UNFUNDED),
-            _ => None,
-        });
+            Some(sender) if sender.balance < check.debit.fee => check.refusal.or(Some(UNFUNDED)),
+            _ => check.refusal,
+        };
     }
     let signature_count = checks
         .iter()

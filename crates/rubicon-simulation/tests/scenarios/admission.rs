@@ -6,7 +6,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_admission::{Admission, PaymentQuery, SessionSender};
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
-use rubicon_ledger::{Action, PaymentContent, PaymentsApplication, Recipient, SignedPayment};
+use rubicon_ledger::{
+    AccountSigner, Action, PaymentContent, PaymentsApplication, Recipient, SignedPayment,
+};
 use rubicon_master::Congestion;
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
 use rubicon_types::{Address, Limits, ShardId, TICK_MS};
@@ -177,6 +179,30 @@ fn forged_copy_neither_displaces_nor_answers_for_the_genuine_payment() {
         ];
         assert_eq!(list_statuses(&results), expected.repeat(3));
         assert!(results[1].height == results[3].height && results[1].height == results[5].height);
+    });
+}
+
+#[test]
+fn unauthorized_signer_gets_no_temporary_refusal() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let mut session = Session::open(cluster, 100).await;
+        let content = PaymentContent {
+            expires_at_ms: cluster.runtime.now_ms() - 1,
+            ..create_content(cluster, 1, 0, 5)
+        };
+        let chain_id = cluster.chain.genesis.compute_chain_id();
+        let payments = [1, 2].map(|index| {
+            let key = cluster.chain.accounts[SOURCE.index()][index].clone();
+            let signer = AccountSigner::new(content.sender, vec![key]);
+            let payment = signer.sign_content(&chain_id, &content).unwrap();
+            payment.as_bytes().clone()
+        });
+        session.submit_payments(payments).await;
+        assert_eq!(
+            list_statuses(&session.wait_for_results(cluster).await),
+            [Reason::Expiring, Reason::BadSignature].map(|reason| (PaymentStatus::Refused, reason))
+        );
     });
 }
 
