@@ -85,15 +85,25 @@ fn split_fraction(text: &str) -> Option<(String, &str)> {
     Some((digits, fraction))
 }
 
+/// Whether `text` looks like a currency's code or symbol. A word such as `May` or `months` does not.
+fn is_currency_name(text: &str) -> bool {
+    let is_symbol = |character| matches!(character, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}');
+    text.ends_with(is_symbol)
+        || (text.len() >= 3 && text.bytes().all(|byte| byte.is_ascii_uppercase()))
+        || (text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_lowercase()))
+}
+
 /// Whether `left,right` can also be read as one number, such as `1,500.00`, `12,50` or `12,5 EUR`.
 pub fn is_split_number(left: &str, right: &str) -> bool {
     let suffix = right.trim_start_matches(|character: char| character.is_ascii_digit());
-    let code = suffix.trim_start();
-    let is_code = code.len() >= 3 && code.bytes().all(|byte| byte.is_ascii_uppercase());
-    let left = left.trim_start_matches(|character: char| !character.is_ascii_digit());
+    let whole = left.trim_start_matches(|character: char| !character.is_ascii_digit());
+    let has_prefix = whole.len() < left.len();
     match right.len() - suffix.len() {
-        2 => suffix.is_empty() || is_code,
-        3 => left.len() <= 3 && !suffix.starts_with(['-', '/']),
-        digit_count => digit_count > 0 && is_code,
+        0 => false,
+        // In currency units, a fraction can have any number of digits.
+        _ if is_currency_name(suffix.trim_start()) || (has_prefix && suffix.is_empty()) => true,
+        2 => suffix.is_empty(),
+        3 => whole.len() <= 3 && !suffix.starts_with(['-', '/']),
+        _ => false,
     }
 }

@@ -108,6 +108,12 @@ fn ambiguous_or_invalid_files_name_the_cause() {
         ),
         ("to,amount,note\n@,12,50 EUR", "could be one"),
         ("to,amount,note\n@,EUR 1,500", "could be one"),
+        ("to,amount,note\n@,EUR 12,5", "could be one"),
+        ("to,amount,note\n@,EUR 1,0015", "could be one"),
+        ("to,amount,note\n@,1000,500 EUR", "could be one"),
+        ("to,amount,note\n@,12,50 eur", "could be one"),
+        ("to,amount,note\n@,12,50 €", "could be one"),
+        ("to,amount,note\n@,12,5$", "could be one"),
         ("to,amount\n@,1.000", "could be a fraction"),
         ("to,amount\n@,12.50", "expected a whole number"),
         ("to,amount\n@,1.2E+15", "may have been rounded"),
@@ -170,6 +176,14 @@ fn numeric_references_are_read_when_they_cannot_be_part_of_the_amounts() {
     ] {
         let rows = parse_template(template).unwrap();
         assert_eq!(rows[0], (2, 250, "101".to_owned()), "{template:?}");
+    }
+}
+
+#[test]
+fn text_references_may_start_with_digits() {
+    for reference in ["12 May", "5 months", "2027-05", "2027/17", "15th", "12月"] {
+        let rows = parse_template(&format!("to,amount,reference\n@,250,{reference}")).unwrap();
+        assert_eq!(rows, [(2, 250, reference.to_owned())]);
     }
 }
 
