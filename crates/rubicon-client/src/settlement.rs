@@ -16,7 +16,7 @@ use crate::{
     Client, ClientError,
     evidence::{CreditQuery, CreditTracker, SettlementEvidence},
     hedging::call_for_evidence,
-    proto::{GetSettlementRequest, GetSettlementResponse, PaymentResult, PaymentStatus},
+    proto::{GetSettlementRequest, GetSettlementResponse, PaymentResult, PaymentStatus, Reason},
     routing::StateWatch,
     server::Backoff,
 };
@@ -144,11 +144,12 @@ impl Client {
     }
 
     /// Returns `decided`, or its settlement if it is a debit whose credits the master state shows as
-    /// executed. Behind a gateway, it first waits for the state at `reported_height`.
+    /// executed. Behind a gateway, it first waits for the state at `reported_height`. A debit has the
+    /// reason `UNAVAILABLE` if no server proves the outcome of an executed credit.
     pub(crate) async fn check_settlement(
         &self,
         payment: &SignedPayment,
-        decided: PaymentResult,
+        mut decided: PaymentResult,
         reported_height: u64,
     ) -> PaymentResult {
         if decided.status() != PaymentStatus::Debited {
@@ -160,7 +161,9 @@ impl Client {
         }
         let mut settler = Settler::new(self.clone());
         settler.add_debit((), payment, decided.clone());
-        if let Ok(state) = timeout(STATE_TIMEOUT, self.wait_for_state(position)).await {
+        // If the servers withhold that state, an older one may still show the credits.
+        let _ = timeout(STATE_TIMEOUT, self.wait_for_state(position)).await;
+        if let Some(state) = self.routing().get_state() {
             settler.apply_state(&state);
         }
         let answer_queries = async {
@@ -168,7 +171,9 @@ impl Client {
                 settler.apply_answer(answer);
             }
         };
-        let _ = timeout(PROOF_TIMEOUT, answer_queries).await;
+        if timeout(PROOF_TIMEOUT, answer_queries).await.is_err() {
+            decided.set_reason(Reason::Unavailable);
+        }
         settler
             .tracker
             .take_results()

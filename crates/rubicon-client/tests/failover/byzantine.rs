@@ -6,11 +6,11 @@ use rubicon_client::{
     Client, Code, PayOptions,
     proto::{
         GetAccountResponse, GetMasterBlockResponse, MasterSummary, PaymentLocator, PaymentResult,
-        PaymentStatus::*, ShardSummary,
+        PaymentStatus::*, Reason, ShardSummary,
     },
 };
 use rubicon_ledger::{Action, Outcome, SignedPayment};
-use rubicon_types::{SecretKey, encode};
+use rubicon_types::{QueueKey, SecretKey, decode, encode};
 use tonic::Status;
 
 use crate::{
@@ -244,5 +244,47 @@ async fn conflicting_finalizations_end_all_final_answers() {
             .unwrap_err()
             .code,
         Code::DataLoss
+    );
+}
+
+/// A client whose newest state, at `master_height`, shows the credit of `payment` as executed.
+async fn connect_after_credit(
+    payment: &SignedPayment,
+    master_height: u64,
+    last_bounce_master_height: u64,
+) -> Client {
+    let (client, owner) = connect_with_statuses(&[prove_outcome(payment, Outcome::Executed)]);
+    let mut state = create_state(master_height, 0, 0);
+    let header = &mut state.shards[0].header;
+    (header.epoch, header.last_bounce_master_height) = (1, last_bounce_master_height);
+    header.progress.executed_to = QueueKey::start_of(master_height);
+    let block = finalize_state(&state, &get_validator_key());
+    owner.summary.send_replace(create_summary(state, &block));
+    wait_for_height(&client, master_height).await;
+    client
+}
+
+#[tokio::test]
+async fn withheld_master_state_does_not_turn_settled_into_debited() {
+    let payment = create_transfers(0, 1);
+    let client = connect_after_credit(&payment, LATER_MASTER_HEIGHT, 0).await;
+    let locator = PaymentLocator::from_payment(&payment);
+    assert_eq!(client.get_status(&locator).await.unwrap().status(), Settled);
+    // No server sends the state of this later master block.
+    let later = prove_outcome(&create_payment(LATER_MASTER_HEIGHT), Outcome::Executed);
+    let evidence = decode(&later.evidence).unwrap();
+    client.verifier().verify_evidence(&evidence).unwrap();
+    assert_eq!(client.get_status(&locator).await.unwrap().status(), Settled);
+}
+
+#[tokio::test]
+async fn withheld_settlement_proof_is_not_reported_as_a_credit_in_flight() {
+    let payment = create_transfers(0, 1);
+    let client = connect_after_credit(&payment, LATER_MASTER_HEIGHT, LATER_MASTER_HEIGHT).await;
+    let locator = PaymentLocator::from_payment(&payment);
+    let result = client.get_status(&locator).await.unwrap();
+    assert_eq!(
+        (result.status(), result.reason()),
+        (Debited, Reason::Unavailable)
     );
 }
