@@ -239,11 +239,49 @@ fn format_report(report: &Report) -> String {
 /// Fails unless `sent` is settled. Without a final result, the error ends with `advice`.
 pub fn check_settled(sent: &SentPayment, advice: &str) -> Result<()> {
     let result = ResultJson::from(&sent.result);
-    let message = &result.message;
+    let (message, bounced) = (&result.message, &result.bounced_transfers);
     match (sent.result.status(), result.is_debited) {
         (PaymentStatus::Settled, _) => Ok(()),
         (PaymentStatus::Debited, _) => bail!("not settled yet: {message}. Do not pay again"),
+        (PaymentStatus::Bounced, _) if bounced.len() < sent.payment.recipients().len() => bail!(
+            "paid in part: the transfers with the indexes {bounced:?} (from 0) bounced, and the others are settled. Do not pay those again"
+        ),
         (_, Some(_)) => bail!("not paid: {message}"),
         (_, None) => bail!("no final result: {message}. {advice}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_client::proto::PaymentResult;
+    use rubicon_ledger::Recipient;
+    use rubicon_types::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn partly_bounced_payment_is_not_reported_as_unpaid() {
+        let key = SecretKey::from_seed(&[1; 32]);
+        let (address, amount) = (key.address(), 1);
+        let content = PaymentContent {
+            sender: address,
+            sequence: 0,
+            allow_gaps: false,
+            expires_at_ms: 0,
+            reference: Vec::new(),
+            action: Action::Transfers(vec![Recipient { address, amount }; 2]),
+        };
+        for (bounced_transfers, expected) in [(vec![1], "paid in part"), (vec![0, 1], "not paid")] {
+            let sent = SentPayment {
+                payment: content.sign(&Hash::ZERO, &key).unwrap(),
+                result: PaymentResult {
+                    status: PaymentStatus::Bounced.into(),
+                    bounced_transfers,
+                    ..PaymentResult::default()
+                },
+            };
+            let error = check_settled(&sent, "").unwrap_err().to_string();
+            assert!(error.starts_with(expected), "{error}");
+        }
     }
 }
