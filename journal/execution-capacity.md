@@ -1,5 +1,7 @@
 # Sharing a process's cores among its shards
 
+[One window](one-window.md) has since replaced these controllers.
+
 ## Problem
 
 The [independent check](independent-check.md) offered 20,000 payments/s at 400 execution rounds to 2-core servers, and a shard

@@ -1,5 +1,7 @@
 # Overload control
 
+[One window](one-window.md) has since replaced these controllers.
+
 ## Problem
 
 At five times capacity the cluster should keep its cadence and goodput, yet refuse nothing of a burst

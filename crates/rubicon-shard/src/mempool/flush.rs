@@ -117,6 +117,12 @@ mod tests {
             schedule.record_checks_finished(step_ms + 13);
             step_ms
         });
-        assert_eq!(steps, [190, 370, 510, 590, 600, 780, 960, 1_100, 1_180]);
+        let list_steps = |tick_ms, lead_ms| {
+            [0, 1, 2, 3].map(|index| tick_ms + get_flush_offset_ms(index) - lead_ms)
+        };
+        assert_eq!(
+            steps[..],
+            [&list_steps(0, 10)[..], &[TICK_MS], &list_steps(TICK_MS, 20)].concat()
+        );
     }
 }
