@@ -142,6 +142,8 @@ async fn later_payment_never_supersedes_a_delayed_one() {
         let transfer_counts = [MAX_TRANSFERS, 1].repeat(2);
         let after_failover = async {
             wait_for_summary(&client, |summary| summary.shards[1].owner != owner_index).await;
+            // A call fails until the new owner has started its term, and its payments are then resent, never refused.
+            control.settle_payments(&[1]).await;
             tokio::join!(
                 resending.settle_payments(&transfer_counts),
                 control.settle_payments(&transfer_counts)
