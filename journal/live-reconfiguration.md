@@ -11,8 +11,12 @@ every shard's state and empties its mempools. The target was no refused payment 
 | A revision selected by the block's own `master_ref` | Externals execute before `master_ref` is announced, so they would have to execute again | Rejected |
 | A revision selected by the **parent's** `master_ref` | Nothing. A replica that has the parent has that master block | Chosen |
 
-In the simulation, every shard's blocks stay exactly 600 ms apart across a fee change, no term ends, and no payment is refused. It has
-not been measured under load on a cluster. The cost of the choice is that each shard makes a block or two under the old values after
+In the simulation, every shard's blocks stay exactly 600 ms apart across a fee change, no term ends, and no payment is refused. On a
+4-shard devnet (a debug build on a busy machine, one run) at 4,000 payments/s, a fee change took 1.3 s. Across it and two changes of limits, the longest
+block interval was 728 ms and the audit was clean. Lowering `max_account_work` to 400 congested the hottest recipients, so 571 of 70,541 payments were refused
+as `destination_congested`, and none for another reason. It has not been measured on a cluster.
+
+The cost of the choice is that each shard makes a block or two under the old values after
 the master block. That is harmless only because the signers are the same, so revisions must never change members.
 
 **Consensus orders the changes.** Treating a quorum's approval as final, as a recovery does, would need each key to remember what it has
@@ -31,3 +35,6 @@ allow a record too large to send.
 
 **A wrong guess.** A build whose master chain lagged behind its parent first returned "missing segment". The builder takes that to mean
 that the leading externals have executed, so it is now an ordinary build error.
+
+**What a change of members still needs.** A master block that ends its epoch; epoch starts proved by that block's finality; a consensus engine
+and committees that switch in place; peers identified by key and learned at run time; and readiness statements from new members.

@@ -173,7 +173,7 @@ impl Chain {
     }
 
     /// Returns the standard output, whatever the exit status.
-    fn run_client(&self, arguments: &str) -> String {
+    pub fn run_client(&self, arguments: &str) -> String {
         let arguments = format!(
             "{arguments} --api {}",
             self.deployment().get_gateway_url().unwrap()

@@ -193,6 +193,10 @@ fn shard_without_replicas_is_revived_from_the_archive() {
             find_source(&chain.inspect_sources(), "archive")["tip"]["height"].as_u64() >= height
         });
     };
+    let directory = chain.deployment().directory.display();
+    let change_fee =
+        |fee: u64| chain.run_client(&format!("reconfigure --deployment {directory} --fee {fee}"));
+    change_fee(3);
     chain.settle_payment(payer, payee, 1);
     // Without its committee, the payee's shard leaves the next credit in flight.
     let mut committee = chain.list_nodes(RoleKind::Verifier);
@@ -219,6 +223,7 @@ fn shard_without_replicas_is_revived_from_the_archive() {
     // The shard is lost again with a payment that the archive lacks, so every shard goes back.
     chain.kill_nodes(&chain.list_nodes(RoleKind::Archiver));
     chain.settle_payment(payer, payee, 4_000);
+    change_fee(4);
     chain.assert_credits(payee, &[1, 20, 300, 4_000]);
     chain.kill_replicas();
     chain.wipe_disks(&lost);
@@ -227,6 +232,11 @@ fn shard_without_replicas_is_revived_from_the_archive() {
     chain.start_all();
     let id = chain.settle_payment(payer, payee, 50_000);
     chain.assert_credits(payee, &[1, 20, 300, 50_000]);
+    // The first revision has survived two recoveries, and the second was dropped with its block.
+    assert_eq!(
+        chain.send_payment(payer, payee, 1, common::TIMEOUT)["fee"],
+        "3"
+    );
     chain.verify_receipt(&chain.fetch_receipt(&id));
     wait_for_archive(&id);
 }
