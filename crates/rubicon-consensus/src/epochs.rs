@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use rubicon_master::FinalityVerifier;
 use rubicon_network::{Channel, Lane, Requests};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
-use rubicon_types::{ApprovedEpochStart, Genesis, StartReason, decode, encode};
+use rubicon_types::{ApprovedEpochStart, Genesis, PROTOCOL_VERSION, StartReason, decode, encode};
 
 use crate::{
     chain::Chain,
@@ -78,6 +78,18 @@ pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochS
         tracing::error!(%error, "epoch start refused");
     }
     let latest = node.known_epochs.latest_epoch();
+    if let Some(approved) = starts
+        .iter()
+        .find(|approved| approved.start.previous_id == latest.id)
+        && approved.requires_upgrade(latest)
+    {
+        let config = &approved.start.config;
+        node.upgrade_reason.send_replace(Some(format!(
+            "this program is too old: epoch {} uses protocol version {}, and it supports up to \
+             {PROTOCOL_VERSION}; start a newer version on the same data directory",
+            config.epoch, config.protocol_version
+        )));
+    }
     if latest.id == node.epoch.id || *node.has_epoch_ended.borrow() {
         return;
     }

@@ -50,6 +50,14 @@ impl MasterChain {
         drop(receiver.wait_for(|has_ended| *has_ended).await);
     }
 
+    /// Returns the reason once a quorum has started an epoch with a newer protocol version than this
+    /// program supports. The caller must stop the process.
+    pub async fn wait_for_unsupported_version(&self) -> String {
+        let mut receiver = self.chain.node.upgrade_reason.subscribe();
+        let reason = receiver.wait_for(Option::is_some).await;
+        (reason.expect("self holds the sender").clone()).unwrap_or_default()
+    }
+
     /// Knows every epoch up to [`epoch`](Self::epoch).
     pub fn finality(&self) -> &FinalityVerifier {
         &self.chain.node.finality

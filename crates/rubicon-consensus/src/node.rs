@@ -30,6 +30,8 @@ pub(crate) struct Node {
     pub known_epochs: FinalityVerifier,
     /// Set once the start of a later epoch is durable.
     pub has_epoch_ended: watch::Sender<bool>,
+    /// Why this program cannot run the next epoch, once a quorum has approved such a one.
+    pub upgrade_reason: watch::Sender<Option<String>>,
     pub schedule: Schedule,
     /// The consensus process of each validator, by validator index.
     pub validator_nodes: Vec<NodeId>,
@@ -73,6 +75,7 @@ impl Node {
             finality,
             known_epochs,
             has_epoch_ended: watch::Sender::new(false),
+            upgrade_reason: watch::Sender::new(None),
         }
     }
 

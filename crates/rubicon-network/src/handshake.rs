@@ -1,10 +1,11 @@
 //! Mutual authentication with commonware's signed key exchange (SAKE).
 //!
-//! The dialer first sends a [`Hello`] in clear. The exchange's transcript covers it and the chain
-//! id, and yields one AES-256-GCM key per direction.
+//! The dialer first sends a [`Hello`] in clear, and the listener answers with the version to use.
+//! The exchange's transcript covers the hello and the chain id. With the version, it yields one
+//! AES-256-GCM key per direction, so two sides that disagree on the version cannot communicate.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use aws_lc_rs::aead::{AES_256_GCM, LessSafeKey, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,8 +21,8 @@ use tokio::net::TcpStream;
 use crate::transport::create_invalid_data_error;
 use crate::{Identity, Lane};
 
-/// Covers the handshake, record and frame formats, and every channel's messages.
-const PROTOCOL_VERSION: u16 = 2;
+/// A version covers the record and frame formats, and every channel's messages.
+const SUPPORTED_VERSIONS: RangeInclusive<u16> = 2..=2;
 const HELLO_BYTES: usize = 5;
 /// The final confirmation proves freshness, so connecting does not depend on clocks.
 const ACCEPTED_TIMESTAMPS: Range<u64> = 0..1;
@@ -30,12 +31,15 @@ const LISTENER_KEY_LABEL: &[u8] = b"listener_key";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
-    version: u16,
+    /// The dialer's highest version.
+    max_version: u16,
     pub(crate) dialer: NodeId,
     pub(crate) lane: Lane,
 }
 
 pub(crate) struct SessionKeys {
+    /// The highest version that both sides support.
+    pub(crate) version: u16,
     pub(crate) send_key: LessSafeKey,
     pub(crate) receive_key: LessSafeKey,
 }
@@ -45,6 +49,7 @@ pub(crate) struct Authenticator {
     local_id: NodeId,
     signing_key: SigningKey,
     public_keys: Vec<PublicKey>,
+    versions: RangeInclusive<u16>,
 }
 
 impl Authenticator {
@@ -59,6 +64,7 @@ impl Authenticator {
             local_id,
             signing_key: decode_value(&identity.secret_key.to_seed())?,
             public_keys,
+            versions: SUPPORTED_VERSIONS,
         })
     }
 
@@ -69,7 +75,7 @@ impl Authenticator {
         lane: Lane,
     ) -> io::Result<SessionKeys> {
         let hello = Hello {
-            version: PROTOCOL_VERSION,
+            max_version: *self.versions.end(),
             dialer: self.local_id,
             lane,
         };
@@ -77,13 +83,16 @@ impl Authenticator {
         socket
             .write_all(&[&rubicon_types::encode(&hello)[..], &syn.encode()].concat())
             .await?;
+        let version = socket.read_u16_le().await?;
+        self.check_version(peer, version)?;
         let syn_ack = read_value(socket).await?;
         let (ack, transcript) =
             sake::dial_end(state, syn_ack).map_err(create_invalid_data_error)?;
         socket.write_all(&ack.encode()).await?;
         Ok(SessionKeys {
-            send_key: derive_key(&transcript, DIALER_KEY_LABEL),
-            receive_key: derive_key(&transcript, LISTENER_KEY_LABEL),
+            version,
+            send_key: derive_key(&transcript, DIALER_KEY_LABEL, version),
+            receive_key: derive_key(&transcript, LISTENER_KEY_LABEL, version),
         })
     }
 
@@ -94,24 +103,34 @@ impl Authenticator {
         let mut hello_bytes = [0; HELLO_BYTES];
         socket.read_exact(&mut hello_bytes).await?;
         let hello = Hello::try_from_slice(&hello_bytes)?;
-        if hello.version != PROTOCOL_VERSION {
-            return Err(create_invalid_data_error(format!(
-                "protocol version is {}, expected {PROTOCOL_VERSION}",
-                hello.version
-            )));
-        }
+        let version = hello.max_version.min(*self.versions.end());
+        self.check_version(hello.dialer, version)?;
         let context = self.create_context(hello, hello.dialer)?;
         let syn = read_value(socket).await?;
         let (state, syn_ack) =
             sake::listen_start(rand::rng(), context, syn).map_err(create_invalid_data_error)?;
-        socket.write_all(&syn_ack.encode()).await?;
+        socket
+            .write_all(&[&version.to_le_bytes()[..], &syn_ack.encode()].concat())
+            .await?;
         let ack = read_value(socket).await?;
         let transcript = sake::listen_end(state, ack).map_err(create_invalid_data_error)?;
         let keys = SessionKeys {
-            send_key: derive_key(&transcript, LISTENER_KEY_LABEL),
-            receive_key: derive_key(&transcript, DIALER_KEY_LABEL),
+            version,
+            send_key: derive_key(&transcript, LISTENER_KEY_LABEL, version),
+            receive_key: derive_key(&transcript, DIALER_KEY_LABEL, version),
         };
         Ok((hello, keys))
+    }
+
+    /// `version` is the lower of the two sides' highest versions.
+    fn check_version(&self, peer: NodeId, version: u16) -> io::Result<()> {
+        if self.versions.contains(&version) {
+            return Ok(());
+        }
+        Err(create_invalid_data_error(format!(
+            "node {peer} offers network protocol version {version}; this process supports {:?}",
+            self.versions
+        )))
     }
 
     fn create_context(
@@ -135,9 +154,10 @@ impl Authenticator {
     }
 }
 
-fn derive_key(transcript: &Transcript, label: &'static [u8]) -> LessSafeKey {
+fn derive_key(transcript: &Transcript, label: &'static [u8], version: u16) -> LessSafeKey {
     let mut key = [0; 32];
     transcript.noise(label).fill_bytes(&mut key);
+    let key = Hash::of_value("rubicon/session-key", &(key, version)).0;
     LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).expect("an AES-256 key has 32 bytes"))
 }
 
@@ -149,4 +169,67 @@ async fn read_value<T: DecodeExt<()> + FixedSize>(socket: &mut TcpStream) -> io:
 
 fn decode_value<T: DecodeExt<()>>(bytes: &[u8]) -> io::Result<T> {
     T::decode(Copying(bytes)).map_err(create_invalid_data_error)
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::SecretKey;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    fn create_authenticator(index: u8, versions: RangeInclusive<u16>) -> Authenticator {
+        let create_key = |index| SecretKey::from_seed(&[index; 32]);
+        let identity = Identity {
+            chain_id: Hash::ZERO,
+            local_id: NodeId(index.into()),
+            secret_key: create_key(index),
+        };
+        let public_keys = [0, 1].map(|index| create_key(index).public_key());
+        Authenticator {
+            versions,
+            ..Authenticator::new(&identity, public_keys.into()).unwrap()
+        }
+    }
+
+    /// Returns the version that the dialer and the listener each accept.
+    async fn negotiate_version(
+        dialer: RangeInclusive<u16>,
+        listener: RangeInclusive<u16>,
+    ) -> [Option<u16>; 2] {
+        let (dialer, listener) = (
+            create_authenticator(0, dialer),
+            create_authenticator(1, listener),
+        );
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dial = async {
+            let mut socket = TcpStream::connect(port.local_addr()?).await?;
+            dialer
+                .authenticate_as_dialer(&mut socket, NodeId(1), Lane::Control)
+                .await
+        };
+        let accept = async {
+            let (mut socket, _) = port.accept().await?;
+            io::Result::Ok(listener.authenticate_as_listener(&mut socket).await?.1)
+        };
+        <[_; 2]>::from(tokio::join!(dial, accept)).map(|keys| Some(keys.ok()?.version))
+    }
+
+    /// Version 3 exists only in this test.
+    #[tokio::test]
+    async fn peers_use_their_highest_common_version() {
+        for (first, second, expected) in [
+            (2..=2, 2..=3, Some(2)),
+            (2..=3, 2..=3, Some(3)),
+            (2..=3, 3..=3, Some(3)),
+            (2..=2, 3..=3, None),
+            (1..=1, SUPPORTED_VERSIONS, None),
+        ] {
+            assert_eq!(
+                negotiate_version(first.clone(), second.clone()).await,
+                [expected; 2]
+            );
+            assert_eq!(negotiate_version(second, first).await, [expected; 2]);
+        }
+    }
 }

@@ -198,6 +198,7 @@ async fn accept_connection(
 }
 
 fn create_stream(socket: TcpStream, keys: SessionKeys) -> RecordStream {
+    tracing::debug!(keys.version, "handshake completed");
     let (read_half, write_half) = socket.into_split();
     RecordStream {
         reader: Box::new(EncryptedHalf {

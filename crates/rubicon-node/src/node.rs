@@ -168,8 +168,8 @@ impl<A: Application> Node<A> {
         self.check_readiness().is_ok()
     }
 
-    /// Returns once the disk or an internal check has failed, or with [`EpochEnded`]. The caller
-    /// must stop the process.
+    /// Returns once the disk or an internal check has failed, the program is too old for the chain, or
+    /// with [`EpochEnded`]. The caller must stop the process.
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         let mut store_failure = self.store.watch_failure();
         let store_failed = async {
@@ -183,6 +183,7 @@ impl<A: Application> Node<A> {
             biased;
             Some(error) = store_failed => anyhow!(error).context("the store failed"),
             reason = self.replicas.wait_for_failure() => anyhow!(reason),
+            reason = self.master.wait_for_unsupported_version() => anyhow!(reason),
             () = self.master.wait_for_epoch_end() => {
                 (self.renew_confirmation().await.err()).unwrap_or_else(|| anyhow!(EpochEnded))
             }

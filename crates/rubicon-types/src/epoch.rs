@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{EpochConfig, Hash, SecretKey, Signature};
+use crate::{EpochConfig, Hash, PROTOCOL_VERSION, SecretKey, Signature};
 
 const APPROVAL_NAMESPACE: &[u8] = b"rubicon/epoch-approval";
 
@@ -187,6 +187,19 @@ impl EpochStart {
 impl ApprovedEpochStart {
     /// Returns the new epoch if it may follow `previous` and a quorum of that epoch approved it.
     pub fn verify(&self, previous: &Epoch) -> Result<Epoch, EpochError> {
+        self.verify_approvals(previous)?;
+        self.start.validate(previous)?;
+        Ok(self.start.to_epoch())
+    }
+
+    /// Whether a quorum of `previous` has ended it for a protocol version that this program lacks.
+    pub fn requires_upgrade(&self, previous: &Epoch) -> bool {
+        self.start.config.protocol_version > PROTOCOL_VERSION
+            && self.start.previous_id == previous.id
+            && self.verify_approvals(previous).is_ok()
+    }
+
+    fn verify_approvals(&self, previous: &Epoch) -> Result<(), EpochError> {
         let Self { start, approvals } = self;
         let quorum = compute_quorum(previous.config.validators.len());
         if approvals.len() < quorum
@@ -198,7 +211,6 @@ impl ApprovedEpochStart {
                 previous.number()
             )));
         }
-        start.validate(previous)?;
-        Ok(start.to_epoch())
+        Ok(())
     }
 }

@@ -8,3 +8,4 @@ mod forks;
 mod migration;
 mod recovery;
 mod tick_votes;
+mod versions;
