@@ -7,5 +7,6 @@ mod following;
 mod forks;
 mod migration;
 mod recovery;
+mod revisions;
 mod tick_votes;
 mod versions;
