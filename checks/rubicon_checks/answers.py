@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from .hashes import is_version_1
 from .ledger import Entry, Ledger
-from .payments import Json, get_invalid_reason, get_shard
+from .payments import Json, get_invalid_reason, get_shard, list_transfers
 from .record import DEBITED_STATUSES, FINAL_STATUSES, Record, Report
 from .statements import check_statement, list_entries
 from .timing import compute_max_slew_ms
@@ -85,7 +85,7 @@ class AnswerChecker:
         is_valid = event["request"] in GRPC_REQUESTS
         is_valid = is_valid or event["code"] == REFUSAL_CODES.get(answer["reason"])
         if answer["reason"] == "bad_signature":
-            is_valid &= event["is_forged"]
+            is_valid &= event["is_forged"] or not self.ledger.payments[event["id"]]["expected"]
         elif answer["reason"] != get_invalid_reason(self.ledger.payments[event["id"]]["payment"]):
             is_valid &= answer.get("retry_after_ms") is not None
         self.require(is_valid, "refusal", event)
@@ -117,7 +117,7 @@ class AnswerChecker:
         actual = [
             (entry.outcome, entry.block["height"], entry.block["master_height"])
             for entry in entries
-            if entry.kind == "debit"
+            if entry.kind in ("debit", "mint", "burn")
         ]
         expected = [(outcome, answer["height"], answer["master_height"])]
         if not self.require(actual == expected, "answer_false", payment_id, answer, actual):
@@ -125,7 +125,7 @@ class AnswerChecker:
         reported = entries[:1]
         if status in ("settled", "bounced"):
             reported += [entry for entry in entries if entry.kind == "credit"]
-            is_complete = len(reported) == 1 + len(payment.get("transfers", []))
+            is_complete = len(reported) == 1 + len(list_transfers(payment))
             self.require(is_complete, "settled_lost", payment_id, answer)
             self.check_bounced_transfers(answer, reported[0], reported[1:])
             last_height = max(entry.block["master_height"] for entry in reported)
@@ -171,6 +171,8 @@ class AnswerChecker:
         fields = claim["balance"], claim["next_sequence"], claim["is_closed"]
         is_equal = (claim.get("exists", not claim.get("is_absent")), *fields) == expected
         self.require(is_equal, "balance", claim, "expected", account)
+        if "key_set" in claim:
+            self.require(claim["key_set"] == account.key_set, "balance", claim, "expected", account)
         self.report.statistics["balances"] += 1
 
     def check_account(self, event: Json) -> None:
@@ -211,6 +213,8 @@ class AnswerChecker:
         opening = sum(self.ledger.get_account(address, 0).balance for address in balances)
         fees = sum(block["header"]["fees"] for blocks in self.ledger.blocks for block in blocks)
         total = self.ledger.supply - opening + sum(balances.values()) + fees
+        accounts = (history[-1][1] for history in self.ledger.history.values())
+        total -= sum(account.minted - account.burned for account in accounts)
         self.require(total == self.ledger.supply, "conservation", total, "!=", self.ledger.supply)
 
     def is_skipped_in_version_1(self, payment_id: str) -> bool:

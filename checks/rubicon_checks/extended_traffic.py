@@ -4,8 +4,9 @@ import time
 from collections.abc import Callable
 from itertools import pairwise
 
+from .execution import get_fee_pool
 from .grpc_client import GrpcClient
-from .payments import MAX_AMOUNT, UNSAFE_ADDRESSES, Json, Wallet
+from .payments import MAX_AMOUNT, UNSAFE_ADDRESSES, Json, Wallet, decode_address
 from .record import FINAL_STATUSES, get_time_ms
 from .traffic import RESULT_TIMEOUT_S, Shapes, SharedState, transfer_to
 
@@ -157,6 +158,41 @@ class ExtendedShapes(Shapes):
             self.wallet.next_sequence = sequence
         self.run_probe()
 
+    def run_issuance(self) -> None:
+        """Only the issuer can mint and burn, up to a supply of 2^64. Anyone can collect fees."""
+        mint = {"to": self.random.choice(self.shared.hot_accounts), "amount": "1000"}
+        actions: list[Json] = [{"mint": mint}, {"burn": "700"}]
+        payments = [self.sign_payment(action, "failed") for action in actions]
+        if issuer := self.shared.issuer:
+            payments += [self.sign_payment(action, "settled", issuer) for action in actions]
+            actions = [{"mint": {**mint, "amount": str(MAX_AMOUNT)}}, {"burn": str(MAX_AMOUNT)}]
+            payments += [self.sign_payment(action, "failed", issuer) for action in actions]
+            shards = self.random.choices(range(self.shared.shard_count), k=4)
+            action = transfer_to(*((get_fee_pool(shard), 1) for shard in shards))
+            payments.append(self.sign_payment(action, "settled"))
+        self.stream_until_final([*payments])
+
+    def run_key_change(self) -> None:
+        """Replaced keys and too few keys move nothing, even right behind the change."""
+        (fresh,) = self.create_funded_wallets(1, 1000)
+        action = transfer_to((self.wallet.address, 5))
+        for _ in range(2):
+            holders = [self.create_wallet() for _ in range(3)]
+            holders.sort(key=lambda wallet: decode_address(wallet.address))
+            key_set = {"threshold": 2, "keys": [wallet.address for wallet in holders]}
+            change = self.sign_payment({"set_keys": key_set}, "settled", fresh)
+            late = self.sign_payment(action, "", fresh)
+            self.grpc_client.submit_stream(
+                self.shared.chain_id, [change, late], "settled", False, {}
+            )
+            self.wait_for_result(change)
+            fresh.signers = holders[:1]
+            self.client.submit_payment(
+                self.sign_payment(action, "", fresh, sequence=late["sequence"])
+            )
+            fresh.signers, fresh.next_sequence = holders[1:], late["sequence"]
+            self.settle_action(action, fresh)
+
 
 EXTENDED_CLIENT_COUNTS: dict[Callable[[ExtendedShapes], None], int] = {
     ExtendedShapes.run_stream_with_gaps: 3,
@@ -166,6 +202,9 @@ EXTENDED_CLIENT_COUNTS: dict[Callable[[ExtendedShapes], None], int] = {
     ExtendedShapes.run_grpc_status: 2,
     ExtendedShapes.run_uncovered_fees: 2,
     ExtendedShapes.run_invalid: 1,
+    ExtendedShapes.run_key_change: 3,
+    # A second client would share the issuer's sequence numbers.
+    ExtendedShapes.run_issuance: 1,
     ExtendedShapes.run_moving_hot_account: 2,
     ExtendedShapes.run_forwarding_into_closed: 2,
     ExtendedShapes.run_extreme_amounts: 1,

@@ -11,7 +11,7 @@ from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
     ProtoReflectionDescriptorDatabase,
 )
 
-from .payments import Json, encode_content, has_valid_signature
+from .payments import Json, encode_content, encode_signatures, has_valid_signature
 from .record import EventWriter, get_time_ms
 
 CALL_TIMEOUT_S = 25
@@ -29,7 +29,7 @@ CHANNEL_OPTIONS = [
 
 def encode_payment(payment: Json | None) -> bytes:
     """Returns the signed payment, or malformed bytes for `None`."""
-    return encode_content(payment) + bytes.fromhex(payment["signature"]) if payment else b"\x01\x00"
+    return encode_content(payment) + encode_signatures(payment) if payment else b"\x01\x00"
 
 
 def convert_result(result: Any) -> Json:

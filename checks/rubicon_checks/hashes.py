@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
-from .payments import Json, decode_address, encode_address, encode_content
+from .payments import Json, decode_address, encode_address, encode_content, encode_signatures
 
 ZERO_HASH = bytes(32)
 OUTCOME_CODES = {
@@ -19,6 +19,7 @@ OUTCOME_CODES = {
     "stale_sequence": 5,
     "sequence_gap": 6,
     "invalid": 10,
+    "unauthorized": 11,
 }
 BUCKET_COUNT = 4096
 # A snapshot's entry for an account without an extension: address, flags, balance, next_sequence.
@@ -111,7 +112,7 @@ def compute_input_hashes(block: Json) -> dict[str, bytes]:
     externals_hasher = blake3()
     for _, payment in sorted(externals.items()):
         content = encode_content(payment) if is_version_1(block) else b""
-        externals_hasher.update(content + bytes.fromhex(payment["signature"]))
+        externals_hasher.update(content + encode_signatures(payment))
     return {"groups_hash": groups_hasher.digest(), "externals_hash": externals_hasher.digest()}
 
 

@@ -1,14 +1,20 @@
 """Replays the exported blocks by the rules of docs/protocol.md, and checks each message."""
 
-import struct
 from bisect import bisect_right
 from collections import defaultdict, deque
 from dataclasses import dataclass, replace
 from itertools import groupby
 
+from .execution import (
+    Account,
+    apply_payment,
+    apply_transfer,
+    collect_fees,
+    get_amount,
+    get_fee_pool,
+)
 from .hashes import (
     ZERO_HASH,
-    Effect,
     StateTree,
     compute_bounces_root,
     compute_diff_root,
@@ -25,7 +31,6 @@ from .payments import (
     Json,
     compute_id,
     decode_address,
-    get_invalid_reason,
     get_shard,
     has_valid_signature,
 )
@@ -33,25 +38,6 @@ from .phases import check_phases
 from .record import Record, Report
 
 QueueKey = tuple[int, int, int, int]
-Emission = tuple[str, Json]
-MAX_HOPS = 8
-
-
-@dataclass
-class Account:
-    exists: bool = False
-    balance: int = 0
-    next_sequence: int = 0
-    is_closed: bool = False
-    forwarding: Json | None = None
-    digest: bytes = b""
-
-    def encode(self) -> bytes:
-        flags = self.is_closed | bool(self.forwarding) << 1 | bool(self.digest) << 2
-        content = struct.pack("<BQQ", flags, self.balance, self.next_sequence)
-        if rule := self.forwarding:
-            content += decode_address(rule["to"]) + struct.pack("<H", rule["share_basis_points"])
-        return content + self.digest
 
 
 @dataclass
@@ -117,6 +103,8 @@ class Ledger:
         self.last_lts: dict[str, int] = {}
         self.version_1_skips: defaultdict[str, list[range]] = defaultdict(list)
         self.fees = 0
+        # By fee pool: the `total_fees` of its shard's last replayed block.
+        self.total_fees = {get_fee_pool(shard): 0 for shard in range(self.shard_count)}
         # The leaf hashes of the block that is being replayed, by input index.
         self.leaves: dict[int, bytes] = {}
         self.bounce_bounds = [0] * self.shard_count
@@ -199,6 +187,11 @@ class Ledger:
             parent = self.get_block(shard, block["height"] - 1)
             check_phases(block, parent["header"]["end_lt"] if parent else 0, self.report)
             self.check_bounces(block, bounces)
+            pool = get_fee_pool(shard)
+            self.total_fees[pool] += header["fees"]
+            self.report.require(
+                header["total_fees"] == self.total_fees[pool], "header_totals", header
+            )
             self.check_hashes(block, addresses_root=self.trees[shard].compute_addresses_root())
         for name in ("is_shard_congested", "congested_accounts", "forwarding_edges"):
             self.report.statistics[f"blocks_with_{name}"] += bool(header["progress"][name])
@@ -227,12 +220,17 @@ class Ledger:
         self.last_lts[address] = max([lt, *(emitted["lt"] for emitted in message["emitted"])])
         if source["type"] == "external":
             payment = source["payment"]
-            payment_id, kind = payment["id"], "debit"
-            amount = sum(int(transfer["amount"]) for transfer in payment.get("transfers", []))
+            payment_id, amount = payment["id"], get_amount(payment)
+            kind = next((action for action in ("mint", "burn") if action in payment), "debit")
+            content = bytes.fromhex(payment_id)
             is_authentic = (payment["from"], payment["chain_id"]) == (address, self.chain_id)
             is_authentic &= compute_id(payment) == payment_id and has_valid_signature(payment)
             self.report.require(is_authentic, "signature", context, payment)
-            effect, emissions = self.apply_payment(block, account, payment, amount)
+            effect, emissions = apply_payment(self.genesis, block, account, payment)
+            self.fees += effect.fee
+            if is_version_1(block):
+                skipped = range(effect.first_sequence, effect.next_sequence - 1)
+                self.version_1_skips[address].append(skipped)
             outcome, fee = effect.outcome, effect.fee
             self.leaves[source["input_index"]] = hash_leaf(block, payment, effect, lt)
         else:
@@ -241,17 +239,20 @@ class Ledger:
             kind = "forward" if transfer["kind"] == "credit" and transfer["hops"] else "credit"
             kind = "bounce" if transfer["kind"] == "bounce" else kind
             self.dequeue_message(block, address, source)
-            outcome, emissions = apply_transfer(address, account, transfer)
+            content = encode_transfer(transfer)
+            if address in self.total_fees:
+                outcome, emissions = collect_fees(
+                    self.genesis, address, account, transfer, self.total_fees[address]
+                )
+            else:
+                outcome, emissions = apply_transfer(address, account, transfer)
         actual = [(emitted["destination"], emitted["transfer"]) for emitted in message["emitted"]]
         violation = "expiry" if outcome == "expired" else "execution"
         is_equal = (outcome, emissions) == (message["outcome"], actual)
         self.report.require(is_equal, violation, context, "expected", outcome, emissions, message)
         self.report.statistics[f"outcome_{outcome}"] += 1
-        if kind != "debit" or outcome in ("executed", "insufficient_funds"):
+        if source["type"] == "internal" or outcome in ("executed", "insufficient_funds"):
             if rounds := self.genesis["execution_rounds"]:
-                content = (
-                    bytes.fromhex(payment_id) if kind == "debit" else encode_transfer(transfer)
-                )
                 account.digest = compute_digest(account.digest or ZERO_HASH, content, rounds)
             # A failed debit's total can exceed the 64 bits of an entry's amount.
             fields = address, payment_id, kind, min(amount, MAX_AMOUNT), outcome, lt, block
@@ -259,43 +260,6 @@ class Ledger:
             entry = Entry(*fields, source.get("emitted_lt", 0), fee, change, account.balance)
             self.by_account[address].append(entry)
             self.by_payment[payment_id].append(entry)
-
-    def apply_payment(
-        self, block: Json, account: Account, payment: Json, amount: int
-    ) -> tuple[Effect, list[Emission]]:
-        lifetime_ms = payment["expires_at_ms"] - block["header"]["chain_time_ms"]
-        gap = payment["sequence"] - account.next_sequence
-        for outcome, applies in [
-            ("invalid", not is_version_1(block) and get_invalid_reason(payment) is not None),
-            ("expired", lifetime_ms < 0),
-            ("lifetime_too_long", lifetime_ms > self.genesis["max_payment_lifetime_ms"]),
-            ("unknown_sender", not account.exists),
-            ("stale_sequence", gap < 0),
-            ("sequence_gap", gap > 0 and not payment["allow_gaps"]),
-        ]:
-            if applies:
-                return Effect(outcome), []
-        transfers = payment.get("transfers", [])
-        fee = self.genesis["fee"] * max(len(transfers), 1)
-        outcome = "executed"
-        if account.balance < amount + fee:
-            outcome = "insufficient_funds"
-            fee = 0 if is_version_1(block) else min(fee, account.balance)
-        effect = Effect(outcome, account.next_sequence, payment["sequence"] + 1, fee)
-        if gap and is_version_1(block):
-            skipped = range(account.next_sequence, payment["sequence"])
-            self.version_1_skips[payment["from"]].append(skipped)
-        account.next_sequence = effect.next_sequence
-        account.balance -= fee
-        self.fees += fee
-        if outcome != "executed":
-            return effect, []
-        account.balance -= amount
-        account.is_closed |= bool(payment.get("close"))
-        account.forwarding = payment.get("forwarding") or account.forwarding
-        credit = {"kind": "credit", "hops": 0, "payment_id": payment["id"]}
-        credit["sender"] = payment["from"]
-        return effect, [(t["to"], {**credit, "amount": t["amount"]}) for t in transfers]
 
     def enqueue_slices(self, block: Json, emitted: list[Json]) -> None:
         slices: list[list[Json]] = [[] for _ in self.blocks]
@@ -334,17 +298,3 @@ class Ledger:
         self.report.require(is_within_limit, "position", block["position"])
         self.report.track_maximum("max_open_ranges", len(ranges))
         self.report.track_maximum("max_backlog", sum(actual.values()))
-
-
-def apply_transfer(address: str, account: Account, transfer: Json) -> tuple[str, list[Emission]]:
-    amount, is_credit = int(transfer["amount"]), transfer["kind"] == "credit"
-    account.exists = True
-    if is_credit and account.is_closed:
-        return "bounced", [(transfer["sender"], {**transfer, "kind": "bounce", "sender": address})]
-    rule = account.forwarding if is_credit and transfer["hops"] < MAX_HOPS else None
-    share = amount * rule["share_basis_points"] // 10_000 if rule else 0
-    account.balance += amount - share
-    if not (rule and share):
-        return "credited", []
-    forward = {**transfer, "hops": transfer["hops"] + 1, "sender": address, "amount": str(share)}
-    return "forwarded", [(rule["to"], forward)]

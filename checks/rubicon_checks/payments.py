@@ -45,9 +45,30 @@ def get_shard(address: str, shard_count: int) -> int:
     return int.from_bytes(decode_address(address)[:4], "little") % shard_count
 
 
+def list_transfers(payment: Json) -> list[Json]:
+    """Returns the credits that `payment` emits if it is executed."""
+    return [payment["mint"]] if "mint" in payment else payment.get("transfers", [])
+
+
+def get_signatures(payment: Json) -> dict[str, str]:
+    """Returns the signatures by key, in the payment's order."""
+    signers = payment.get("signers") or [{"key": payment["from"], **payment}]
+    return {signer["key"]: signer.get("signature", "") for signer in signers}
+
+
+def encode_signatures(payment: Json) -> bytes:
+    return bytes.fromhex("".join(get_signatures(payment).values()))
+
+
+def encode_keys(addresses: list[str]) -> bytes:
+    return bytes([len(addresses)]) + b"".join(map(decode_address, addresses))
+
+
 def encode_content(payment: Json) -> bytes:
     reference: bytes = payment.get("reference", "").encode()
-    content = bytes([1, payment["allow_gaps"]]) + decode_address(payment["from"])
+    content = bytes([1, payment["allow_gaps"] | ("signers" in payment) << 1]) + decode_address(
+        payment["from"]
+    )
     content += struct.pack("<QQB", payment["sequence"], payment["expires_at_ms"], len(reference))
     content += reference
     if payment.get("close"):
@@ -55,11 +76,17 @@ def encode_content(payment: Json) -> bytes:
     elif rule := payment.get("forwarding"):
         content += b"\x02" + decode_address(rule["to"])
         content += struct.pack("<H", rule["share_basis_points"])
+    elif mint := payment.get("mint"):
+        content += b"\x03" + decode_address(mint["to"]) + struct.pack("<Q", int(mint["amount"]))
+    elif "burn" in payment:
+        content += struct.pack("<BQ", 4, int(payment["burn"]))
+    elif key_set := payment.get("set_keys"):
+        content += bytes([5, key_set["threshold"]]) + encode_keys(key_set["keys"])
     else:
         content += bytes([0, len(payment["transfers"])])
         for transfer in payment["transfers"]:
             content += decode_address(transfer["to"]) + struct.pack("<Q", int(transfer["amount"]))
-    return content
+    return content + (encode_keys(list(get_signatures(payment))) if "signers" in payment else b"")
 
 
 def compute_id(payment: Json) -> str:
@@ -69,8 +96,8 @@ def compute_id(payment: Json) -> str:
 def has_valid_signature(payment: Json) -> bool:
     message = SIGNATURE_PREFIX + bytes.fromhex(compute_id(payment))
     try:
-        key = VerifyKey(decode_address(payment["from"]))
-        key.verify(message, bytes.fromhex(payment["signature"]))
+        for key, signature in get_signatures(payment).items():
+            VerifyKey(decode_address(key)).verify(message, bytes.fromhex(signature))
     except BadSignatureError:
         return False
     return True
@@ -80,7 +107,8 @@ def get_invalid_reason(payment: Json) -> str | None:
     """Returns the reason for which protocol version 2 never executes `payment`, if it has one."""
     if payment["allow_gaps"] and payment["sequence"] >= 2**63:
         return "sequence_too_high"
-    targets = [transfer["to"] for transfer in payment.get("transfers", [])]
+    targets = [transfer["to"] for transfer in list_transfers(payment)]
+    targets += payment.get("set_keys", {}).get("keys", [])
     if (rule := payment.get("forwarding")) and rule["share_basis_points"]:
         targets.append(rule["to"])
     return "unsafe_address" if any(target in UNSAFE_ADDRESSES for target in targets) else None
@@ -93,11 +121,19 @@ class Wallet:
         self.key = SigningKey(blake3(f"checks/{seed}/{name}".encode()).digest())
         self.address = encode_address(bytes(self.key.verify_key))
         self.next_sequence = 0
+        # If not empty: the wallets that sign in place of `key`, in ascending key order.
+        self.signers: list[Wallet] = []
+
+    def sign_id(self, payment_id: str) -> str:
+        return self.key.sign(SIGNATURE_PREFIX + bytes.fromhex(payment_id)).signature.hex()
 
     def sign_payment(self, fields: Json) -> Json:
-        payment_id = compute_id(fields)
-        signature = self.key.sign(SIGNATURE_PREFIX + bytes.fromhex(payment_id)).signature
-        return {**fields, "id": payment_id, "signature": signature.hex()}
+        if not self.signers:
+            payment_id = compute_id(fields)
+            return {**fields, "id": payment_id, "signature": self.sign_id(payment_id)}
+        payment_id = compute_id({**fields, "signers": [{"key": w.address} for w in self.signers]})
+        signers = [{"key": w.address, "signature": w.sign_id(payment_id)} for w in self.signers]
+        return {**fields, "id": payment_id, "signers": signers}
 
 
 def derive_funded_wallets(seed: int) -> list[Wallet]:
@@ -106,3 +142,5 @@ def derive_funded_wallets(seed: int) -> list[Wallet]:
 
 
 OPENING_BALANCE = 10**12
+# Indexes into `derive_funded_wallets`.
+ISSUER_INDEX, FEE_ACCOUNT_INDEX = 400, 401

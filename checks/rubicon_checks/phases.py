@@ -1,6 +1,6 @@
 """Checks the order of a version 2 block: its three phases, and their logical times."""
 
-from .payments import Json
+from .payments import Json, list_transfers
 from .record import Report
 
 
@@ -17,5 +17,5 @@ def check_phases(block: Json, parent_end_lt: int, report: Report) -> None:
         for message in phase:
             report.require(message["lt"] == next_lt, "logical_time", "expected", next_lt, message)
             payment = message["source"].get("payment")
-            next_lt += 1 + (len(payment.get("transfers", [])) if payment else 1)
+            next_lt += 1 + (len(list_transfers(payment)) if payment else 1)
     report.require(header["end_lt"] == next_lt, "logical_time", "expected", next_lt, header)

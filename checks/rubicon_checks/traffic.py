@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from .client import RecordingClient
-from .payments import Json, Wallet, get_shard
+from .payments import ISSUER_INDEX, Json, Wallet, get_shard
 from .record import FINAL_STATUSES, get_time_ms
 
 LONG_LIFETIME_MS = 3_600_000
@@ -22,6 +22,8 @@ class SharedState:
         self.chain_id: str = chain["chain_id"]
         self.fee = int(chain["fee"])
         self.seed = seed
+        self.shard_count: int = chain["shard_count"]
+        self.issuer = wallets[ISSUER_INDEX] if (chain.get("money") or {}).get("issuer") else None
         self.recipients = [wallet.address for wallet in wallets]
         # All in one shard, so that they exceed its limit on open ranges.
         self.hot_accounts = [

@@ -1,0 +1,128 @@
+"""What one message does to its account, by the rules of docs/protocol.md and docs/money.md."""
+
+import struct
+from dataclasses import dataclass
+
+from .hashes import Effect, is_version_1
+from .payments import (
+    Json,
+    decode_address,
+    encode_address,
+    encode_keys,
+    get_invalid_reason,
+    get_signatures,
+    list_transfers,
+)
+
+Emission = tuple[str, Json]
+MAX_HOPS = 8
+
+
+@dataclass
+class Account:
+    exists: bool = False
+    balance: int = 0
+    next_sequence: int = 0
+    is_closed: bool = False
+    forwarding: Json | None = None
+    digest: bytes = b""
+    minted: int = 0
+    burned: int = 0
+    key_set: Json | None = None
+
+    def encode(self) -> bytes:
+        flags, extension = int(self.is_closed), b""
+        if rule := self.forwarding:
+            flags |= 2
+            extension += decode_address(rule["to"]) + struct.pack("<H", rule["share_basis_points"])
+        if self.digest:
+            flags |= 4
+            extension += self.digest
+        if self.minted or self.burned:
+            flags |= 32
+            extension += self.minted.to_bytes(16, "little") + self.burned.to_bytes(16, "little")
+        if self.key_set:
+            flags |= 64
+            extension += bytes([self.key_set["threshold"]]) + encode_keys(self.key_set["keys"])
+        return struct.pack("<BQQ", flags, self.balance, self.next_sequence) + extension
+
+
+def get_amount(payment: Json) -> int:
+    return int(payment.get("burn", 0)) + sum(int(t["amount"]) for t in list_transfers(payment))
+
+
+def get_free_outcome(genesis: Json, block: Json, account: Account, payment: Json) -> str | None:
+    """Returns the first outcome that applies among those that change nothing."""
+    lifetime_ms = payment["expires_at_ms"] - block["header"]["chain_time_ms"]
+    gap = payment["sequence"] - account.next_sequence
+    key_set = account.key_set or {"threshold": 1, "keys": [payment["from"]]}
+    signers = set(get_signatures(payment))
+    conditions = {
+        "invalid": not is_version_1(block) and get_invalid_reason(payment),
+        "expired": lifetime_ms < 0,
+        "lifetime_too_long": lifetime_ms > genesis["max_payment_lifetime_ms"],
+        "unknown_sender": not account.exists,
+        "unauthorized": len(signers) < key_set["threshold"] or signers - set(key_set["keys"]),
+        "stale_sequence": gap < 0,
+        "sequence_gap": gap > 0 and not payment["allow_gaps"],
+    }
+    return next((outcome for outcome, applies in conditions.items() if applies), None)
+
+
+def apply_payment(
+    genesis: Json, block: Json, account: Account, payment: Json
+) -> tuple[Effect, list[Emission]]:
+    if outcome := get_free_outcome(genesis, block, account, payment):
+        return Effect(outcome), []
+    sequences = account.next_sequence, payment["sequence"] + 1
+    account.next_sequence = payment["sequence"] + 1
+    transfers, amount = list_transfers(payment), get_amount(payment)
+    minted = amount if "mint" in payment else 0
+    fee, is_allowed = genesis["fee"] * max(len(transfers), 1), True
+    if "mint" in payment or "burn" in payment:
+        issuer = genesis.get("money", {}).get("issuer") or {}
+        if is_allowed := issuer.get("address") == payment["from"]:
+            supply = int(issuer["genesis_supply"]) + account.minted - account.burned
+            fee, is_allowed = 0, supply + minted < 2**64
+    debit = amount - minted + fee
+    if not is_allowed or account.balance < debit:
+        fee = 0 if is_version_1(block) else min(fee, account.balance)
+        account.balance -= fee
+        return Effect("insufficient_funds", *sequences, fee), []
+    account.balance -= debit
+    account.minted += minted
+    account.burned += int(payment.get("burn", 0))
+    account.is_closed |= bool(payment.get("close"))
+    account.forwarding = payment.get("forwarding") or account.forwarding
+    account.key_set = payment.get("set_keys") or account.key_set
+    credit = {"kind": "credit", "hops": 0, "payment_id": payment["id"], "sender": payment["from"]}
+    emissions = [(t["to"], {**credit, "amount": t["amount"]}) for t in transfers]
+    return Effect("executed", *sequences, fee), emissions
+
+
+def get_fee_pool(shard: int) -> str:
+    return encode_address(struct.pack("<I16s12x", shard, b"rubicon/fee-pool"))
+
+
+def collect_fees(
+    genesis: Json, address: str, pool: Account, transfer: Json, total_fees: int
+) -> tuple[str, list[Emission]]:
+    """Applies a direct credit to the fee pool at `address`. The traffic sends it nothing else."""
+    amount = int(transfer["amount"]) + total_fees - pool.minted
+    pool.exists, pool.minted = True, total_fees
+    forward = {**transfer, "hops": 1, "sender": address, "amount": str(amount)}
+    return "forwarded", [(genesis["money"]["fee_account"], forward)]
+
+
+def apply_transfer(address: str, account: Account, transfer: Json) -> tuple[str, list[Emission]]:
+    amount, is_credit = int(transfer["amount"]), transfer["kind"] == "credit"
+    account.exists = True
+    if is_credit and account.is_closed:
+        return "bounced", [(transfer["sender"], {**transfer, "kind": "bounce", "sender": address})]
+    rule = account.forwarding if is_credit and transfer["hops"] < MAX_HOPS else None
+    share = amount * rule["share_basis_points"] // 10_000 if rule else 0
+    account.balance += amount - share
+    if not (rule and share):
+        return "credited", []
+    forward = {**transfer, "hops": transfer["hops"] + 1, "sender": address, "amount": str(share)}
+    return "forwarded", [(rule["to"], forward)]
