@@ -244,6 +244,7 @@ class Ledger:
                 outcome, emissions = collect_fees(
                     self.genesis, address, account, transfer, self.total_fees[address]
                 )
+                amount = int(emissions[0][1]["amount"])
             else:
                 outcome, emissions = apply_transfer(address, account, transfer)
         actual = [(emitted["destination"], emitted["transfer"]) for emitted in message["emitted"]]
