@@ -7,11 +7,14 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from http.client import HTTPException
 from itertools import cycle, islice
 from pathlib import Path
 from types import MethodType
+
+import grpc
 
 from .client import RecordingClient, join_pages
 from .extended_traffic import EXTENDED_CLIENT_COUNTS, ExtendedShapes
@@ -147,6 +150,18 @@ class Recorder:
 
         wait_until(has_epoch, DRAIN_TIMEOUT_S, f"waiting for blocks of epoch {epoch}")
 
+    def connect_grpc(self, url: str) -> GrpcClient:
+        """Retries, because the first round of faults may already have stopped the gateway."""
+        clients = []
+
+        def is_connected() -> bool:
+            with suppress(grpc.RpcError):
+                clients.append(GrpcClient(url, self.writer))
+            return bool(clients)
+
+        wait_until(is_connected, 60, f"loading the gRPC types from {url}")
+        return clients[0]
+
     def run_traffic(self, parameters: RunParameters) -> None:
         deadline = time.monotonic() + parameters.duration_s
         probes = {get_shard(w.address, len(self.followers)): w for w in self.wallets}
@@ -171,7 +186,7 @@ class Recorder:
             if not parameters.extended_traffic:
                 return
             self.wait_for_epoch(1)
-            grpc_clients = cycle([GrpcClient(url, self.writer) for url in self.client.urls])
+            grpc_clients = cycle([self.connect_grpc(url) for url in self.client.urls])
             for extended_shape, count in EXTENDED_CLIENT_COUNTS.items():
                 for wallet in islice(others, 1 if parameters.is_short else count):
                     shapes = ExtendedShapes(self.shared, wallet, next(grpc_clients))
