@@ -270,6 +270,8 @@ Gaps are outside fault rounds. All runs had two gateways and one recovery, and a
 | 186c6ee, the new replica | 9502 | 1 | 44 | 14,545 | 1,166, 1,330 ms | Clean |
 | 95ca3cd | 9503 | 1 | 75 | 23,370 | 649, 1,208 ms | Mistake 2 |
 | 95ca3cd | 9504 | 1 | 57 | 16,450 | 775, 1,184 ms | Clean |
+| 3c322ad | 9505 | 1 | 51 | 21,104 | 1,624, 1,775 ms | Clean |
+| 5625daa, now with mints, burns, fee collection and key changes | 9506 | 1 | 67 | 18,981 | 1,836, 1,893 ms | Clean, after mistake 4 |
 
 **Findings.**
 
@@ -281,6 +283,7 @@ Gaps are outside fault rounds. All runs had two gateways and one recovery, and a
 3. **One payment that 0.3.0 had reported as `superseded` was later `pruned`.** It allowed gaps, and a version 1 leaf cannot prove that a number was
    skipped. That cause comes from reading the indexer; the record was not kept. The check had required only executed payments to keep their results.
    It now requires that of all, except for such skips.
+4. **A fee pool's entry in a trace includes the collected fees in its `amount`.** No document said so; `docs/money.md` and the replay now do.
 
 **The checker's mistakes.**
 
@@ -289,5 +292,6 @@ Gaps are outside fault rounds. All runs had two gateways and one recovery, and a
 2. 470 results seemed to precede their certificates, by up to 25 ms. Wall clocks had been 3 s ahead, and chain clocks approach such a clock by 1 ms
    per second. The comparison now allows exactly that drift. The rule on `settled_master_height`, which needs no clock, is unchanged.
 3. In a rehearsal of 9512, it expected `bounced` for payments that 0.3.0 had debited.
+4. It stopped if a gateway was killed before it had loaded the gRPC types. It now retries.
 
 It detects all 48 alterations. Resends of old settled payments, which need the indexer's evidence, ran at about 190 per second with the indexer on 2 cores.

@@ -64,6 +64,8 @@ def read_stale_account(record: Record) -> None:
 
 
 def stall_shard(record: Record) -> None:
+    """Includes 6 s before the traffic, because a short record has no long period without faults."""
+    record.events["traffic"][0]["at_ms"] -= 6000
     for block in record.blocks[0]:
         block["certified_at_ms"] = 1
 
@@ -75,7 +77,8 @@ def forget_result(record: Record) -> None:
 
 def refuse_genuine_payment(record: Record) -> None:
     refusals = (e for e in record.events["result"] if e["answer"].get("reason") == "bad_signature")
-    next(refusals)["is_forged"] = False
+    genuine = {event["payment"]["id"] for event in record.events["payment"] if event["expected"]}
+    next(event for event in refusals if event["id"] in genuine)["is_forged"] = False
 
 
 def find_stream(record: Record) -> Json:
