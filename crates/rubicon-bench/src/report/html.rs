@@ -15,17 +15,19 @@ const COLORS: [RGBColor; 3] = [
 /// A line's label, and its value in one second.
 type Series = (&'static str, fn(&SecondReport) -> Option<f64>);
 
-const PLOTS: [(&str, &[Series]); 6] = [
-    (
-        "Payments per second",
-        &[
-            ("scheduled", |second| Some(second.good as f64)),
-            ("settled", |second| Some(second.settled as f64)),
-            ("refused, expired or failed", |second| {
-                Some(second.unsuccessful as f64)
-            }),
-        ],
-    ),
+/// The shortest whole number of seconds that is also a whole number of blocks.
+const RATE_WINDOW_S: usize = 3;
+const _: () = assert!((RATE_WINDOW_S as u64 * 1000).is_multiple_of(rubicon_types::TICK_MS));
+
+const RATE_SERIES: &[Series] = &[
+    ("scheduled", |second| Some(second.good as f64)),
+    ("settled", |second| Some(second.settled as f64)),
+    ("refused, expired or failed", |second| {
+        Some(second.unsuccessful as f64)
+    }),
+];
+
+const PLOTS: [(&str, &[Series]); 5] = [
     (
         "Latency by scheduled time (ms)",
         &[
@@ -74,18 +76,18 @@ impl Report {
             "<!doctype html>\n<meta charset=\"utf-8\">\n<title>{name}</title>\n\
              <body style=\"font-family: sans-serif\">\n<h1>{name}</h1>\n<pre>{summary}</pre>\n"
         );
+        page += &format!(
+            "<h2>Payments per second, mean of {RATE_WINDOW_S} s</h2>\n{}\n",
+            self.render_plot(RATE_SERIES, RATE_WINDOW_S)?
+        );
         for (title, series) in PLOTS {
-            page += &format!("<h2>{title}</h2>\n{}\n", self.render_plot(series)?);
+            page += &format!("<h2>{title}</h2>\n{}\n", self.render_plot(series, 1)?);
         }
         Ok(page)
     }
 
-    fn render_plot(&self, series: &[Series]) -> Result<String> {
-        let list_points = |get_value: fn(&SecondReport) -> Option<f64>| {
-            (0..)
-                .zip(&self.seconds)
-                .filter_map(move |(index, second)| Some((f64::from(index), get_value(second)?)))
-        };
+    fn render_plot(&self, series: &[Series], window_s: usize) -> Result<String> {
+        let list_points = |get_value| list_means(&self.seconds, get_value, window_s);
         let points = series
             .iter()
             .flat_map(|(_, get_value)| list_points(*get_value));
@@ -108,18 +110,56 @@ impl Report {
                 chart.draw_series([Rectangle::new(corners, RED.mix(0.15).filled())])?;
                 chart.draw_series([Text::new(label, (fault.at_s, top), ("sans-serif", 11))])?;
             }
-            for ((label, get_value), color) in series.iter().zip(COLORS) {
-                (chart.draw_series(LineSeries::new(list_points(*get_value), color))?)
-                    .label(*label)
-                    .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], color));
+            for ((_, get_value), color) in series.iter().zip(COLORS) {
+                chart.draw_series(LineSeries::new(list_points(*get_value), color))?;
             }
-            (chart
-                .configure_series_labels()
-                .position(SeriesLabelPosition::MiddleRight))
-            .background_style(WHITE.mix(0.8))
-            .draw()?;
             area.present()?;
         }
-        Ok(svg)
+        Ok(render_legend(series) + &svg)
+    }
+}
+
+/// The moving average over `window_s` seconds, with each point at the middle of its window.
+fn list_means(
+    seconds: &[SecondReport],
+    get_value: fn(&SecondReport) -> Option<f64>,
+    window_s: usize,
+) -> impl Iterator<Item = (f64, f64)> {
+    seconds
+        .windows(window_s)
+        .enumerate()
+        .filter_map(move |(index, window)| {
+            let sum = window.iter().map(get_value).sum::<Option<f64>>()?;
+            Some((index as f64 + window_s as f64 / 2.0, sum / window_s as f64))
+        })
+}
+
+/// The legend is a paragraph above the plot, so it cannot cover data.
+fn render_legend(series: &[Series]) -> String {
+    let labels = series
+        .iter()
+        .zip(COLORS)
+        .map(|((label, _), RGBColor(red, green, blue))| {
+            format!("<b style=\"color: rgb({red}, {green}, {blue})\">━</b> {label}&emsp;")
+        });
+    format!("<p>{}</p>\n", String::from_iter(labels))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steady_load_has_a_constant_rate() {
+        let mut seconds = vec![SecondReport::default(); 12];
+        for time_ms in (250..12_000).step_by(600) {
+            seconds[time_ms / 1000].settled += 600;
+        }
+        let points = list_means(
+            &seconds,
+            |second| Some(second.settled as f64),
+            RATE_WINDOW_S,
+        );
+        assert_eq!(Vec::from_iter(points.map(|(_, rate)| rate)), [1000.0; 10]);
     }
 }
