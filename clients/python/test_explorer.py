@@ -3,13 +3,15 @@
 import os
 import shutil
 import signal
+import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, Route, expect, sync_playwright
 
 from rubicon_pay import Client, get_address, read_key_file
 
@@ -76,6 +78,34 @@ def test_pages_link_to_each_other_and_survive_a_reload(devnet: Devnet, page: Pag
     expect(answer).to_contain_text("64 hexadecimal digits")
 
 
+def test_failed_and_unknown_payments_are_explained(devnet: Devnet, page: Page) -> None:
+    key, recipient = read_key_file(devnet[1] / "3.key"), get_address(Ed25519PrivateKey.generate())
+    payment_id = devnet[0].send_payment(key, recipient, 2**63)["id"]
+    next(update for update in devnet[0].watch_account(get_address(key)) if update["entries"])
+    answer = page.locator("#answer")
+    look_up_text(page, payment_id)
+    expect(answer.locator(".stalled")).to_contain_text("failed")
+    expect(answer.locator("[data-column=counterparty]")).to_contain_text(recipient[-6:])
+    look_up_text(page, "ab" * 32)
+    expect(answer).to_contain_text("may be mistyped")
+    expect(answer).not_to_contain_text("Loading")
+    assert "History is unavailable" not in answer.inner_text()
+
+
+def test_tiles_fit_heights_of_eight_digits(page: Page) -> None:
+    def replace_heights(route: Route) -> None:
+        status = route.fetch().json()
+        for shard in status["shards"]:
+            shard |= {"height": 88_888_888, "state": "congested", "backlog_count": 888_000}
+        route.fulfill(json=status)
+
+    page.route("**/v1/status", replace_heights)
+    tile = page.locator(".shard").first
+    expect(tile).to_contain_text("88888888")
+    assert tile.evaluate("element => element.scrollWidth <= element.clientWidth")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_missing_data_looks_missing(devnet: Devnet, page: Page) -> None:
     with pause_processes(devnet, "indexer"):
         look_up_text(page, get_address(read_key_file(devnet[1] / "1.key")))
@@ -90,3 +120,23 @@ def test_missing_data_looks_missing(devnet: Devnet, page: Page) -> None:
         assert "Balance" not in page.inner_text("#answer")
         expect(page.locator("#health")).to_contain_text("No data")
         expect(page.locator(".shard")).to_have_count(0)
+
+
+def test_congested_shard_links_to_its_open_range(devnet: Devnet, page: Page) -> None:
+    client, accounts = devnet
+    command = [os.environ["RUBICON"], "reconfigure", f"--deployment={accounts.parent}"]
+    # One account then executes 20 credits per block.
+    limits = ["--limit=account_quota_work=40", "--limit=max_account_work=80"]
+    subprocess.run([*command, *limits, f"--api={client.url}"], check=True)
+    key, recipient = read_key_file(accounts / "4.key"), get_address(Ed25519PrivateKey.generate())
+    answer = page.locator("#answer")
+    with ThreadPoolExecutor() as executor:
+        transfers = [(recipient, 1000)] * 255
+        result = executor.submit(client.send_action, get_address(key), [key], transfers)
+        expect(page.locator("#health")).to_contain_text("1 of 4 shards congested")
+        page.locator(".shard.congested").click()
+        answer.locator(".congested a").click()
+        expect(answer.locator("[data-column='waiting messages']")).to_have_count(1)
+        answer.locator("[data-column=account] a").first.click()
+        expect(answer.locator("h3")).to_have_text(f"Account {recipient}")
+    assert result.result()["status"] == "settled"

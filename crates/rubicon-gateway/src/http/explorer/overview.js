@@ -83,8 +83,10 @@ function showChain(status, samples) {
   };
   Object.entries(texts).forEach(([id, text]) => (getElement(id).textContent = text));
   const indexerState = status.indexers.find(({ state }) => state !== "ok")?.state;
+  const congestedCount = status.shards.filter((shard) => shard.state === "congested").length;
   if (stalledCount > 0) showHealth("stalled", `${stalledCount} of ${status.shards.length} shards stalled`);
   else if (indexerState) showHealth("congested", `All shards are producing blocks; an indexer is ${indexerState}`);
+  else if (congestedCount > 0) showHealth("congested", `${congestedCount} of ${status.shards.length} shards congested`);
   else showHealth("ok", "All shards are producing blocks");
   getElement("shards").replaceChildren(...status.shards.map(createShardTile));
   drawChart(getElement("rate-chart"), samples, { secondary: "messages_per_s", primary: "payments_per_s" });

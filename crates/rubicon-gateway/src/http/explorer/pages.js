@@ -54,7 +54,10 @@ async function loadResult(id) {
 /** @param {string} id */
 async function loadTrace(id) {
   /** @type {Trace} */
-  const trace = await fetchJson(`v1/payments/${id}/trace`);
+  const trace = await fetchJson(`v1/payments/${id}/trace`).catch((error) => {
+    if (error.cause === "not_found") return { entries: [] };
+    throw error;
+  });
   if (trace.entries.length === 0) return [];
   return [createEntryTable(trace.entries, "account"), trace.is_complete ? "" : createLine("congested", "Further messages are in flight")];
 }
@@ -93,7 +96,11 @@ async function loadShard(shard) {
     formatTime(header.chain_time_ms),
     ...[header.external_count, header.internal_count].map(formatNumber),
   ]);
-  return [createTable(["block", "time", "payments", "internal messages"], rows)];
+  const summary = `: ${formatNumber(status.backlog_count)} queued messages and ${status.open_range_count} open ranges after `;
+  return [
+    createLine(status.state, status.state, summary, linkBlock(status)),
+    createTable(["block", "time", "payments", "internal messages"], rows),
+  ];
 }
 
 /** @param {string} shard @param {number} height */
