@@ -5,6 +5,8 @@ import json
 import math
 import secrets
 import struct
+import subprocess
+import tempfile
 import time
 import urllib.error
 import urllib.parse
@@ -28,6 +30,28 @@ MIN_RESEND_DELAY_MS = 100
 
 class ApiError(Exception):
     """A request got no answer. A payment in it may still execute."""
+
+
+class ProofError(Exception):
+    """A receipt does not prove its claim on the given chain."""
+
+
+def verify_receipt(
+    receipt: JsonObject, genesis_path: Path, executable: str = "rubicon"
+) -> JsonObject:
+    """Check `receipt` offline with `rubicon verify`, and return its claim, or raise ProofError.
+
+    A valid receipt can prove a failure or a bounce, so check the claim's `status` and `payment`.
+    """
+    with tempfile.TemporaryDirectory() as directory:
+        receipt_path = Path(directory) / "receipt.json"
+        receipt_path.write_text(json.dumps(receipt))
+        command = [executable, "verify", str(receipt_path), f"--genesis={genesis_path}", "--json"]
+        process = subprocess.run(command, capture_output=True, encoding="utf-8", check=False)
+    if process.returncode != 0:
+        raise ProofError(process.stderr.strip())
+    claim: JsonObject = json.loads(process.stdout)["claim"]
+    return claim
 
 
 def encode_address(public_key: bytes) -> str:
@@ -185,7 +209,7 @@ class Client:
         return self._send_request(f"/v1/payments/{payment_id}")
 
     def get_receipt(self, payment_id: str) -> JsonObject:
-        """Return the proof of a payment's result, which `rubicon verify` checks offline."""
+        """Return the proof of a payment's result, which `verify_receipt` checks offline."""
         return self._send_request(f"/v1/payments/{payment_id}/receipt")
 
     def get_statement(self, address: str, **parameters: str | int) -> JsonObject:

@@ -1,7 +1,11 @@
 """Checks the client against the signing vectors and a devnet. Run it through `check.sh`."""
 
+import csv
 import json
+import os
+import subprocess
 import time
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -14,10 +18,12 @@ from rubicon_pay import (
     Client,
     Mint,
     Payment,
+    ProofError,
     SetKeys,
     decode_address,
     get_address,
     read_key_file,
+    verify_receipt,
 )
 
 VECTORS = json.loads((Path(__file__).parents[2] / "docs/signing-vectors.json").read_text())
@@ -89,9 +95,27 @@ def test_reference_appears_in_events_statement_and_receipt(devnet: tuple[Client,
     pages = (page for page in client.watch_account(recipient) if page["entries"])
     for page in next(pages), client.get_statement(recipient, reference=reference):
         assert [entry["payment_id"] for entry in page["entries"]] == [result["id"]]
-    assert client.get_receipt(result["id"])["claim"]["payment"]["reference"] == reference
+    receipt, genesis_path = client.get_receipt(result["id"]), accounts.parent / "genesis.json"
+    claim = verify_receipt(receipt, genesis_path, os.environ["RUBICON"])
+    assert (claim["status"], claim["payment"]["reference"]) == ("settled", reference)
+    receipt["claim"]["payment"]["transfers"][0]["amount"] = "6"
+    with pytest.raises(ProofError):
+        verify_receipt(receipt, genesis_path, os.environ["RUBICON"])
     with pytest.raises(ApiError, match="unknown field"):
         client.get_account(f"{recipient}?height=1")
+
+
+def test_csv_statement_has_every_page_and_text_references(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    key, recipient = read_key_file(accounts / "8.key"), get_address(Ed25519PrivateKey.generate())
+    client.send_action(get_address(key), [key], [(recipient, 5)] * 3, "007")
+    next(page for page in client.watch_account(recipient) if page["entries"])
+    url = f"{client.url}/v1/accounts/{recipient}/statement.csv?limit=2"
+    with urllib.request.urlopen(url) as response:
+        text = response.read().decode()
+    assert [row["reference"] for row in csv.DictReader(text.splitlines())] == ["'007"] * 3
+    command = [os.environ["RUBICON"], "statement", recipient, "--csv", f"--api={client.url}"]
+    assert subprocess.check_output(command, text=True) == text
 
 
 def test_openapi_document_is_valid(devnet: tuple[Client, Path]) -> None:

@@ -30,6 +30,7 @@ mod revisions;
 mod routing;
 mod server;
 mod settlement;
+pub mod statement_text;
 mod status;
 mod stream;
 mod subscription;

@@ -11,10 +11,10 @@ use rubicon_types::{BlockTrace, Hash, Message, QueueKey, ShardId, ShardSet};
 use tokio::task::spawn_blocking;
 
 use crate::{
-    History, IndexerError,
+    IndexerError,
     error::Result,
     rows::BlockHead,
-    source::{LoadedBlock, LoadedMasterBlock},
+    source::{BlockSource, LoadedBlock, LoadedMasterBlock},
 };
 
 /// What one master block appends to one shard's queue. The slice of a lost block is unknown.
@@ -140,31 +140,35 @@ impl Inbound {
     }
 
     /// Loads the segment at `master_height`, and returns false if it was cached.
-    async fn load_segment(&mut self, history: &History, master_height: u64) -> bool {
+    async fn load_segment(
+        &mut self,
+        source: &impl BlockSource,
+        master_height: u64,
+    ) -> Result<bool> {
         if self.segments.contains_key(&master_height) {
-            return false;
+            return Ok(false);
         }
         let mut segment = None;
-        if let Some(master) = history.wait_for_master_block(master_height).await {
-            let loaded = LoadedMasterBlock::load(history, master).await;
-            let shard_count = history.reader().genesis().shard_count();
+        if let Some(master) = source.load_master_block(master_height).await? {
+            let loaded = LoadedMasterBlock::load(source, master).await?;
+            let shard_count = source.reader().genesis().shard_count();
             segment = split_segments(&loaded, ShardSet::from_iter([self.shard]), shard_count).pop();
         }
         self.segments.insert(master_height, segment.map(Arc::new));
-        true
+        Ok(true)
     }
 
     /// The trace of `block`, unless it depends on a lost block. Its segments are cached afterwards.
     pub async fn trace_block(
         &mut self,
-        history: &History,
+        source: &impl BlockSource,
         parent: Option<&Arc<BlockHead>>,
         block: &LoadedBlock,
     ) -> Result<Option<BlockTrace>> {
         match (block, parent) {
             (LoadedBlock::Imported(block), _) => {
                 for &master_height in &block.source_master_heights {
-                    self.load_segment(history, master_height).await;
+                    self.load_segment(source, master_height).await?;
                 }
                 Ok(Some(block.trace.clone()))
             }
@@ -177,7 +181,7 @@ impl Inbound {
                     .map_err(IndexerError::new_invalid_block)
             }
             (LoadedBlock::Full(block), Some(parent)) => {
-                self.replan_block(history, parent, block).await
+                self.replan_block(source, parent, block).await
             }
             (LoadedBlock::Full(_), None) => Ok(None),
         }
@@ -185,17 +189,18 @@ impl Inbound {
 
     async fn replan_block(
         &mut self,
-        history: &History,
+        source: &impl BlockSource,
         parent: &Arc<BlockHead>,
         block: &Arc<PaymentsBlock>,
     ) -> Result<Option<BlockTrace>> {
-        let epoch = history
+        let epoch = source
+            .reader()
             .verifier()
             .get_epoch(block.header.epoch)
             .expect("its master block was verified");
         // The header commits to all that a revision can change in a plan. So the known revisions
         // are tried first, and newer ones are read only after a mismatch.
-        let (mut state, master_ref) = (history.get_revision_state(), parent.header.master_ref);
+        let (mut state, master_ref) = (source.get_revision_state(), parent.header.master_ref);
         loop {
             let mut queue = InboundQueue::new();
             for (&master_height, segment) in &self.segments {
@@ -219,12 +224,12 @@ impl Inbound {
             match spawn_blocking(trace).await? {
                 Ok(trace) => return Ok(Some(trace)),
                 Err(BlockError::Plan(PlanError::Missing(input))) => {
-                    if !self.load_segment(history, input.get_master_height()).await {
+                    if !self.load_segment(source, input.get_master_height()).await? {
                         return Ok(None);
                     }
                 }
                 Err(_) if state.as_ref().is_none_or(|state| state.height < master_ref) => {
-                    state = Some(history.load_revision_state(master_ref).await);
+                    state = Some(source.load_revision_state(master_ref).await?);
                 }
                 Err(error) => return Err(IndexerError::new_invalid_block(error)),
             }

@@ -12,6 +12,7 @@
 //! | `fork`, `retention`, `balances` | Halt on a fork, expire old blocks, derive balances |
 //! | `database`, `checkpoints`, `keys`, `rows`, `tip` | Store rows |
 //! | `reader`, `evidence`, `statement`, `trace`, `export` | Answer queries |
+//! | `scan`, `message_rows` | List executed messages from the archive alone |
 //! | `service` | The gRPC calls |
 //! | `v1` | Moves the history of a 0.3.0 indexer to the archive |
 
@@ -27,10 +28,12 @@ mod inbound;
 mod indexer;
 mod ingest;
 mod keys;
+mod message_rows;
 mod prefetch;
 mod reader;
 mod retention;
 mod rows;
+mod scan;
 mod service;
 mod source;
 mod statement;
@@ -40,6 +43,8 @@ mod v1;
 
 pub use error::IndexerError;
 pub use indexer::{Indexer, IndexerConfig};
+pub use message_rows::{BlockMessages, MessageRow};
+pub use scan::ArchiveScanner;
 
 type ArchiveReader = rubicon_archive::ArchiveReader<rubicon_ledger::PaymentsApplication>;
 type History = rubicon_archive::History<rubicon_ledger::PaymentsApplication>;

@@ -110,7 +110,7 @@ async fn load_blocks(
     master: Arc<ArchivedMasterBlock>,
     permit: OwnedSemaphorePermit,
 ) -> Result<Prefetched> {
-    let loaded = LoadedMasterBlock::load(&history, master).await;
+    let loaded = LoadedMasterBlock::load(&history, master).await?;
     let split = move || Prefetched {
         segments: split_segments(&loaded, tip.list_shards(), tip.shard_count),
         loaded,

@@ -2,14 +2,57 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use rubicon_archive::ArchivedMasterBlock;
 use rubicon_ledger::{PaymentsBlock, SignedPayment};
+use rubicon_master::MasterState;
 use rubicon_types::{Header, QueueDiff};
 
-use crate::{History, rows::BlockHead, v1};
+use crate::{ArchiveReader, History, error::Result, rows::BlockHead, v1};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Supplies the inputs of a trace. A block is `None` if it is lost.
+pub(crate) trait BlockSource: Sync {
+    fn reader(&self) -> &ArchiveReader;
+    fn load_master_block(
+        &self,
+        height: u64,
+    ) -> impl Future<Output = Result<Option<Arc<ArchivedMasterBlock>>>> + Send;
+    fn load_block(
+        &self,
+        header: &Header,
+    ) -> impl Future<Output = Result<Option<LoadedBlock>>> + Send;
+    /// The cached master state, whose revisions may be incomplete.
+    fn get_revision_state(&self) -> Option<Arc<MasterState>>;
+    /// A master state that lists every revision up to `min_height`.
+    fn load_revision_state(
+        &self,
+        min_height: u64,
+    ) -> impl Future<Output = Result<Arc<MasterState>>> + Send;
+}
+
+impl BlockSource for History {
+    fn reader(&self) -> &ArchiveReader {
+        History::reader(self)
+    }
+
+    async fn load_master_block(&self, height: u64) -> Result<Option<Arc<ArchivedMasterBlock>>> {
+        Ok(self.wait_for_master_block(height).await)
+    }
+
+    async fn load_block(&self, header: &Header) -> Result<Option<LoadedBlock>> {
+        Ok(LoadedBlock::load(self, header).await)
+    }
+
+    fn get_revision_state(&self) -> Option<Arc<MasterState>> {
+        History::get_revision_state(self)
+    }
+
+    async fn load_revision_state(&self, min_height: u64) -> Result<Arc<MasterState>> {
+        Ok(History::load_revision_state(self, min_height).await)
+    }
+}
 
 /// A final shard block. Cheap to clone.
 #[derive(Clone)]
@@ -59,15 +102,15 @@ pub(crate) struct LoadedMasterBlock {
 }
 
 impl LoadedMasterBlock {
-    pub async fn load(history: &History, master: Arc<ArchivedMasterBlock>) -> Self {
-        let blocks = join_all(
+    pub async fn load(source: &impl BlockSource, master: Arc<ArchivedMasterBlock>) -> Result<Self> {
+        let blocks = try_join_all(
             master
                 .headers
                 .iter()
-                .map(|header| LoadedBlock::load(history, header)),
+                .map(|header| source.load_block(header)),
         )
-        .await;
-        Self { master, blocks }
+        .await?;
+        Ok(Self { master, blocks })
     }
 }
 

@@ -10,6 +10,7 @@ mod commands;
 mod interruption;
 mod json_log;
 mod output;
+mod parquet_export;
 mod payment_record;
 mod roles;
 mod send_arguments;
@@ -82,7 +83,7 @@ enum Command {
     Cosign(commands::cosign::Arguments),
     /// Send a signed payment, and wait until settled.
     Submit(commands::submit::Arguments),
-    /// Print a shard's final blocks as JSON Lines.
+    /// Print a shard's final blocks as JSON Lines, or write the archive's messages as Parquet.
     Export(commands::export::Arguments),
     /// Run a workload against a cluster, audit it and report.
     Bench(commands::bench::Arguments),

@@ -4,7 +4,10 @@ mod common;
 
 use std::{collections::HashSet, fs, path::Path, process::Stdio, thread};
 
-use common::{Devnet, create_address, create_command, parse_json, run_command, wait_until};
+use common::{
+    Devnet, create_address, create_command, parquet_rows::export_rows, parse_json, run_command,
+    wait_until,
+};
 use rubicon_client::{Proof, Verifier};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -21,6 +24,42 @@ fn integrator_scenarios_pass() {
         scope.spawn(|| check_altered_proofs_fail(&devnet, directory));
         scope.spawn(|| check_trace_follows_forward_and_bounce(&devnet, directory));
     });
+    check_parquet_export(devnet, directory);
+}
+
+/// Exports the other scenarios' payments, and one that is made after a change of the fee.
+fn check_parquet_export(devnet: Devnet, directory: &Path) {
+    let recipient = create_address(3 << 32);
+    devnet.run_client("reconfigure --deployment chain --fee 9");
+    devnet.run_client(&format!(
+        "pay --from chain/accounts/6.key --to {recipient} --amount 600 --reference 007"
+    ));
+    let columns = ["kind", "outcome", "amount", "fee", "reference"];
+    let export = |flags| export_rows(directory, flags, &columns);
+    wait_until("the last credit is archived", || {
+        export("").is_some_and(|rows| rows.contains(&"credit credited 600 0 007".to_owned()))
+    });
+    assert!(devnet.stop(rustix::process::Signal::TERM));
+    let rows = export("").unwrap();
+    for (prefix, expected_count) in [
+        ("debit executed 600 9 007", 1),
+        ("debit executed 400 1 order-9", 1),
+        ("credit forwarded 400 0 order-9", 1),
+        ("forward bounced 100 0 null", 1),
+        ("bounce credited 100 0 null", 1),
+        ("close executed 0 1 ", 1),
+        ("debit executed 7 ", 3000),
+        ("credit credited 7 0 ", 3000),
+    ] {
+        let row_count = rows.iter().filter(|row| row.starts_with(prefix)).count();
+        assert_eq!(row_count, expected_count, "{prefix}");
+    }
+    let parts = ["--shard 0", "--shard 1 --to 8", "--shard 1 --from 9"];
+    assert_eq!(
+        parts.map(|flags| export(flags).unwrap()).concat().len(),
+        rows.len()
+    );
+    assert_eq!(export("--shard 2"), None);
 }
 
 fn check_concurrent_equal_payments_all_pay(devnet: &Devnet) {

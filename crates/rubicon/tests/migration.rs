@@ -4,7 +4,10 @@ mod common;
 
 use std::{fs, path::Path, process::Command, time::Duration};
 
-use common::{Devnet, TIMEOUT, create_local_options, parse_json, run_command, wait_until};
+use common::{
+    Devnet, TIMEOUT, create_local_options, parquet_rows::export_rows, parse_json, run_command,
+    wait_until,
+};
 use rubicon_client::{
     Client,
     json::PaymentJson,
@@ -113,6 +116,22 @@ impl Fixture {
                 assert!(report.contains("identical"), "{report}");
             }
             assert_extends(&blocks[..expected.len()].into(), &expected.into(), "blocks");
+        }
+    }
+
+    /// The Parquet export has a row for every entry with one transfer in 0.3.0's statements.
+    fn check_parquet_export(&self) {
+        let columns = ["payment_id", "kind", "outcome", "amount", "fee"];
+        let rows = export_rows(self.directory(), "", &columns).unwrap();
+        let accounts = self.expected["accounts"].as_object().unwrap().values();
+        let entries = accounts.flat_map(|account| account["statement"].as_array().unwrap());
+        for entry in
+            entries.filter(|entry| entry["kind"] != "debit" || entry["counterparty"].is_string())
+        {
+            let expected = columns
+                .map(|column| entry[column].as_str().unwrap())
+                .join(" ");
+            assert!(rows.contains(&expected), "{expected}");
         }
     }
 
@@ -230,6 +249,7 @@ fn devnet_migrates_with_every_balance_statement_block_and_receipt() {
     fixture.check_new_payment("1006014");
     fixture.check_new_issuer();
     assert!(devnet.stop(Signal::TERM));
+    fixture.check_parquet_export();
 }
 
 #[test]

@@ -13,7 +13,9 @@ mod supply;
 
 pub use account::AccountJson;
 pub use block::BlockJson;
-pub use payment::{Amount, ForwardingJson, KeySetJson, PaymentJson, SignerJson, TransferJson};
+pub use payment::{
+    Amount, ForwardingJson, KeySetJson, PaymentJson, SignerJson, TransferJson, format_reference,
+};
 pub use result::ResultJson;
 pub use statement::{EntryJson, StatementJson, TraceJson};
 pub use status::{ChainStatusJson, IndexerStatusJson, ShardStatusJson};

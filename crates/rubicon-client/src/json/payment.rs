@@ -350,7 +350,7 @@ impl PaymentJson {
 }
 
 /// Returns the fields `reference` and `reference_hex`.
-pub(super) fn format_reference(reference: &[u8]) -> (Option<String>, Option<String>) {
+pub fn format_reference(reference: &[u8]) -> (Option<String>, Option<String>) {
     match std::str::from_utf8(reference) {
         Ok("") => (None, None),
         Ok(text) if !text.contains(char::is_control) => (Some(text.to_owned()), None),

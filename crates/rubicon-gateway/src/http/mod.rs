@@ -10,7 +10,10 @@ mod statements;
 use axum::{
     Json, Router,
     extract::{DefaultBodyLimit, FromRequestParts},
-    http::header::{CONTENT_TYPE, RETRY_AFTER},
+    http::{
+        Method,
+        header::{CONTENT_TYPE, RETRY_AFTER},
+    },
     routing::{get, post},
 };
 use rubicon_client::{ClientError, Code};
@@ -37,6 +40,7 @@ const MAX_BODY_BYTES: usize = 128 << 10;
         accounts::get_balance_proof,
         accounts::get_account,
         statements::get_statement,
+        statements::get_statement_csv,
         statements::watch_account,
         chain::get_chain,
         chain::get_genesis,
@@ -67,8 +71,9 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
                 .iter()
                 .any(|allowed| allowed == "*" || allowed == origin)
         }))
+        .allow_methods([Method::GET, Method::POST])
         .allow_headers([CONTENT_TYPE])
-        .expose_headers([RETRY_AFTER]);
+        .expose_headers([RETRY_AFTER, statements::GAPS_HEADER]);
     Router::new()
         .merge(explorer::create_router())
         .route("/openapi.json", get(async || Json(Document::openapi())))
@@ -90,6 +95,10 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
         .route(
             "/v1/accounts/{address}/events",
             get(statements::watch_account),
+        )
+        .route(
+            "/v1/accounts/{address}/statement.csv",
+            get(statements::get_statement_csv),
         )
         .route("/v1/chain", get(chain::get_chain))
         .route("/v1/genesis", get(chain::get_genesis))

@@ -2,18 +2,21 @@
 
 use axum::{
     Json,
+    body::Body,
     extract::State,
-    http::HeaderMap,
+    http::{HeaderMap, HeaderName, header::CONTENT_TYPE},
     response::{
         IntoResponse, Sse,
         sse::{Event, KeepAlive},
     },
 };
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture, stream};
 use rubicon_client::{
+    ClientError, Code,
     json::StatementJson,
     proto::{GetStatementRequest, WatchAccountRequest},
+    statement_text::{encode_csv, list_warnings},
 };
 use rubicon_types::Address;
 use serde::Deserialize;
@@ -21,6 +24,9 @@ use utoipa::IntoParams;
 
 use super::{ApiError, Path, Query};
 use crate::Gateway;
+
+/// Carries a statement's `gaps` beside its CSV form.
+pub(super) const GAPS_HEADER: HeaderName = HeaderName::from_static("rubicon-gaps");
 
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -60,6 +66,57 @@ pub(super) async fn get_statement(
     Path(address): Path<Address>,
     Query(query): Query<StatementQuery>,
 ) -> Result<Json<StatementJson>, ApiError> {
+    let request = create_request(&address, query)?;
+    Ok(Json(
+        (&gateway.0.client.get_statement(&request).await?).into(),
+    ))
+}
+
+/// Returns every page of an account's statement as CSV
+#[utoipa::path(get, path = "/v1/accounts/{address}/statement.csv", tag = "accounts", params(("address" = String, Path), StatementQuery), responses(
+    (status = 200, description = "All entries outside the master heights in the Rubicon-Gaps header. The response is aborted if a later page fails", content_type = "text/csv", body = String),
+    (status = "default", description = "No answer, or the indexer lags", body = ApiError),
+))]
+pub(super) async fn get_statement_csv(
+    State(gateway): State<Gateway>,
+    Path(address): Path<Address>,
+    Query(query): Query<StatementQuery>,
+) -> Result<impl IntoResponse, ApiError> {
+    let request = create_request(&address, query)?;
+    let permit = gateway.0.limits.subscriptions.acquire_subscription()?;
+    let (first_page, next_request) = fetch_page(gateway.clone(), request).await?;
+    let later_pages = stream::try_unfold(next_request, move |request| {
+        let page = request.map(|request| fetch_page(gateway.clone(), request));
+        OptionFuture::from(page).map(Option::transpose)
+    });
+    let chunks = stream::iter([Ok(encode_csv(&first_page, true))])
+        .chain(later_pages.map_ok(|page| encode_csv(&page, false)));
+    Ok((
+        [(CONTENT_TYPE, "text/csv; charset=utf-8")],
+        [(GAPS_HEADER, serde_json::json!(first_page.gaps).to_string())],
+        Body::from_stream(permit.attach(chunks.boxed())),
+    ))
+}
+
+/// Returns one page, and the request for the next. Fails if the indexer lags.
+async fn fetch_page(
+    gateway: Gateway,
+    mut request: GetStatementRequest,
+) -> Result<(StatementJson, Option<GetStatementRequest>), ClientError> {
+    let page = gateway.0.client.get_statement(&request).await?;
+    let json = StatementJson::from(&page);
+    if page.is_lagging {
+        let message = Vec::from_iter(list_warnings(&json)).join(" ");
+        return Err(ClientError::new(Code::Unavailable, message));
+    }
+    request.cursor = page.next_cursor;
+    Ok((json, page.has_more.then_some(request)))
+}
+
+fn create_request(
+    address: &Address,
+    query: StatementQuery,
+) -> Result<GetStatementRequest, ApiError> {
     let reference = match (query.reference, query.reference_hex) {
         (None, None) => Bytes::new(),
         (Some(text), None) if !text.is_empty() => text.into(),
@@ -72,7 +129,7 @@ pub(super) async fn get_statement(
             return Err(ApiError::from_invalid_request(message.to_owned()));
         }
     };
-    let request = GetStatementRequest {
+    Ok(GetStatementRequest {
         address: Bytes::copy_from_slice(&address.0),
         cursor: parse_hex("cursor", query.cursor.as_bytes())?,
         limit: query.limit,
@@ -80,10 +137,7 @@ pub(super) async fn get_statement(
         from_time_ms: query.from_time_ms,
         to_time_ms: query.to_time_ms,
         reference,
-    };
-    Ok(Json(
-        (&gateway.0.client.get_statement(&request).await?).into(),
-    ))
+    })
 }
 
 /// Streams an account's statement from a cursor, without gaps

@@ -36,17 +36,22 @@ async fn start_gateway(chain_info: &ChainInfo, config: GatewayConfig) -> SocketA
     address
 }
 
-async fn send_request(address: SocketAddr, target: &str, body: &str) -> (u16, Value) {
+async fn send_raw_request(address: SocketAddr, request: &str) -> String {
     let mut stream = TcpStream::connect(address).await.unwrap();
-    let request = format!(
-        "{target} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}",
-        body.len()
-    );
     stream.write_all(request.as_bytes()).await.unwrap();
     let mut response = String::new();
     wait_for(stream.read_to_string(&mut response))
         .await
         .unwrap();
+    response
+}
+
+async fn send_request(address: SocketAddr, target: &str, body: &str) -> (u16, Value) {
+    let request = format!(
+        "{target} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let response = send_raw_request(address, &request).await;
     let (head, body) = response.split_once("\r\n\r\n").unwrap();
     (head[9..12].parse().unwrap(), body.parse().unwrap())
 }
@@ -286,4 +291,43 @@ async fn reflection_describes_the_service() {
         panic!("expected a file descriptor");
     };
     assert!(String::from_utf8_lossy(&files.file_descriptor_proto[0]).contains("SubmitRequest"));
+}
+
+#[tokio::test]
+async fn cors_headers_name_only_allowed_origins() {
+    const ORIGIN: &str = "https://shop.example";
+    let (chain_info, _collators) = start_collators();
+    for (origins, is_allowed) in [
+        (vec![], false),
+        (vec!["https://other.example"], false),
+        (vec![ORIGIN], true),
+        (vec!["*"], true),
+    ] {
+        let config = GatewayConfig {
+            allowed_origins: origins.into_iter().map(str::to_owned).collect(),
+            ..GatewayConfig::default()
+        };
+        let address = start_gateway(&chain_info, config).await;
+        for method in ["OPTIONS", "POST"] {
+            let request = format!(
+                "{method} /v1/payments HTTP/1.0\r\norigin: {ORIGIN}\r\ncontent-length: 0\r\n\
+                 access-control-request-method: POST\r\n\
+                 access-control-request-headers: content-type\r\n\r\n"
+            );
+            let response = send_raw_request(address, &request).await;
+            let origin = response
+                .lines()
+                .find_map(|line| line.strip_prefix("access-control-allow-origin: "));
+            assert_eq!(origin, is_allowed.then_some(ORIGIN), "{response}");
+            if method == "OPTIONS" {
+                for expected in [
+                    "200 OK",
+                    "allow-methods: GET,POST",
+                    "allow-headers: content-type",
+                ] {
+                    assert!(response.contains(expected), "{response}");
+                }
+            }
+        }
+    }
 }

@@ -1,13 +1,14 @@
 //! `rubicon statement`: an account's debits and credits.
 
-use std::time::Duration;
+use std::{io::Write, time::Duration};
 
 use anyhow::{Context, ensure};
-use jiff::{Timestamp, civil::Date, tz::TimeZone};
+use jiff::{civil::Date, tz::TimeZone};
 use rubicon_client::{
     Client, ClientError,
-    json::{EntryJson, StatementJson},
+    json::StatementJson,
     proto::{GetStatementRequest, StatementPage, WatchAccountRequest},
+    statement_text::{encode_csv, format_optional, format_time, list_warnings},
 };
 use rubicon_types::Address;
 
@@ -158,47 +159,17 @@ fn format_page(page: &StatementJson) -> String {
     lines.join("\n")
 }
 
-/// Why entries may be missing from `page`.
-fn list_warnings(page: &StatementJson) -> impl Iterator<Item = String> + use<> {
-    let gaps = (!page.gaps.is_empty())
-        .then(|| format!("History is unavailable at master heights {:?}.", page.gaps));
-    let lag = page.is_lagging.then(|| {
-        let time = format_time(page.chain_time_ms);
-        format!("The indexer is behind the chain: entries after {time} are not listed yet.")
-    });
-    gaps.into_iter().chain(lag)
-}
-
 /// Writes every page as CSV. Fails afterwards if entries may be missing.
 async fn write_csv(
     client: &Client,
     address: &Address,
     mut request: GetStatementRequest,
 ) -> anyhow::Result<()> {
-    let mut writer = csv::Writer::from_writer(std::io::stdout());
-    writer.write_record([
-        "id",
-        "time",
-        "kind",
-        "outcome",
-        "amount",
-        "fee",
-        "emitted_amount",
-        "change",
-        "balance",
-        "reference",
-        "reference_hex",
-        "counterparty",
-        "transfers",
-        "payment_id",
-    ])?;
+    let mut has_header = true;
     let mut page = get_current_page(client, address, &request).await?;
     loop {
         let json = StatementJson::from(&page);
-        for entry in &json.entries {
-            writer.write_record(format_csv_record(entry))?;
-        }
-        writer.flush()?;
+        std::io::stdout().write_all(&encode_csv(&json, std::mem::take(&mut has_header)))?;
         if !page.has_more {
             let warnings = Vec::from_iter(list_warnings(&json));
             ensure!(warnings.is_empty(), "{}", warnings.join(" "));
@@ -207,47 +178,6 @@ async fn write_csv(
         request.cursor = page.next_cursor;
         page = client.get_statement(&request).await?;
     }
-}
-
-fn format_csv_record(entry: &EntryJson) -> [String; 14] {
-    // The payer chooses the reference, and a spreadsheet would run one that starts like a formula.
-    let (reference, reference_hex) = match &entry.reference {
-        Some(text) if text.trim_start().starts_with(['=', '+', '-', '@']) => {
-            (None, Some(hex::encode(text)))
-        }
-        text => (text.clone(), entry.reference_hex.clone()),
-    };
-    let transfers = entry
-        .transfers
-        .iter()
-        .map(|transfer| format!("{}:{}", transfer.to, transfer.amount));
-    [
-        entry.id.clone(),
-        format_time(entry.chain_time_ms),
-        entry.kind.clone(),
-        entry.outcome.clone(),
-        entry.amount.to_string(),
-        entry.fee.to_string(),
-        entry.emitted_amount.to_string(),
-        entry.change.clone(),
-        format_optional(entry.balance),
-        format_optional(reference),
-        format_optional(reference_hex),
-        format_optional(entry.counterparty),
-        Vec::from_iter(transfers).join(" "),
-        entry.payment_id.clone(),
-    ]
-}
-
-fn format_optional(value: Option<impl ToString>) -> String {
-    value.map(|value| value.to_string()).unwrap_or_default()
-}
-
-fn format_time(time_ms: u64) -> String {
-    let time = i64::try_from(time_ms)
-        .ok()
-        .and_then(|time_ms| Timestamp::from_millisecond(time_ms).ok());
-    time.map_or_else(|| time_ms.to_string(), |time| format!("{time:.3}"))
 }
 
 /// Parses an RFC 3339 time, or a date as its first instant in UTC, to Unix milliseconds.
@@ -294,14 +224,6 @@ mod tests {
             ["credit", "forwarded", "1000", "0", "250", "750", "760"]
         );
         assert!(text.contains("Opening balance 10, closing balance 760."));
-    }
-
-    #[test]
-    fn csv_writes_a_reference_that_starts_like_a_formula_in_hexadecimal() {
-        for (reference, expected) in [("inv-7", ["inv-7", ""]), ("=A1", ["", "3d4131"])] {
-            let record = format_csv_record(&(&create_forwarded_credit(reference)).into());
-            assert_eq!(record[9..11], expected);
-        }
     }
 
     #[test]

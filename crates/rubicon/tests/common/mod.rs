@@ -3,6 +3,8 @@
 // Each test binary uses a different part.
 #![allow(dead_code)]
 
+pub mod parquet_rows;
+
 use std::{
     io::{BufRead, BufReader},
     net::TcpStream,

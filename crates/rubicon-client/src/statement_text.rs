@@ -1,0 +1,138 @@
+//! Statements as CSV and text, shared by the gateway and the command line.
+
+use jiff::Timestamp;
+
+use crate::json::{EntryJson, StatementJson};
+
+const CSV_COLUMNS: [&str; 14] = [
+    "id",
+    "time",
+    "kind",
+    "outcome",
+    "amount",
+    "fee",
+    "emitted_amount",
+    "change",
+    "balance",
+    "reference",
+    "reference_hex",
+    "counterparty",
+    "transfers",
+    "payment_id",
+];
+/// A spreadsheet may parse a cell that starts with one of these, or its abbreviation, as a value.
+const VALUE_KEYWORDS: [&str; 14] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+    "true",
+    "false",
+];
+
+/// Why entries may be missing from `page`.
+pub fn list_warnings(page: &StatementJson) -> impl Iterator<Item = String> + use<> {
+    let gaps = (!page.gaps.is_empty())
+        .then(|| format!("History is unavailable at master heights {:?}.", page.gaps));
+    let lag = page.is_lagging.then(|| {
+        let time = format_time(page.chain_time_ms);
+        format!("The indexer is behind the chain: entries after {time} are not listed yet.")
+    });
+    gaps.into_iter().chain(lag)
+}
+
+/// Encodes the entries of `page` as CSV, after the column names if `has_header`.
+pub fn encode_csv(page: &StatementJson, has_header: bool) -> Vec<u8> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    let header = has_header.then(|| CSV_COLUMNS.map(str::to_owned));
+    for record in header
+        .into_iter()
+        .chain(page.entries.iter().map(format_csv_record))
+    {
+        writer
+            .write_record(record)
+            .expect("all records have the same length");
+    }
+    writer
+        .into_inner()
+        .expect("writing to a vector cannot fail")
+}
+
+/// Prefixes an apostrophe if a spreadsheet could parse `reference` as a formula, number, date or Boolean.
+fn escape_reference(reference: &str) -> String {
+    let prefix = String::from_iter(
+        reference
+            .chars()
+            .take_while(|character| character.is_alphabetic()),
+    )
+    .to_lowercase();
+    let is_keyword = prefix.len() >= 3
+        && VALUE_KEYWORDS
+            .iter()
+            .any(|keyword| keyword.starts_with(&prefix));
+    match prefix.is_empty() || is_keyword {
+        true => format!("'{reference}"),
+        false => reference.to_owned(),
+    }
+}
+
+fn format_csv_record(entry: &EntryJson) -> [String; 14] {
+    let transfers = entry
+        .transfers
+        .iter()
+        .map(|transfer| format!("{}:{}", transfer.to, transfer.amount));
+    [
+        entry.id.clone(),
+        format_time(entry.chain_time_ms),
+        entry.kind.clone(),
+        entry.outcome.clone(),
+        entry.amount.to_string(),
+        entry.fee.to_string(),
+        entry.emitted_amount.to_string(),
+        entry.change.clone(),
+        format_optional(entry.balance),
+        format_optional(entry.reference.as_deref().map(escape_reference)),
+        format_optional(entry.reference_hex.as_ref()),
+        format_optional(entry.counterparty),
+        Vec::from_iter(transfers).join(" "),
+        entry.payment_id.clone(),
+    ]
+}
+
+/// Formats `None` as the empty string.
+pub fn format_optional(value: Option<impl ToString>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
+
+/// Formats Unix milliseconds as an RFC 3339 time in UTC.
+pub fn format_time(time_ms: u64) -> String {
+    let time = i64::try_from(time_ms)
+        .ok()
+        .and_then(|time_ms| Timestamp::from_millisecond(time_ms).ok());
+    time.map_or_else(|| time_ms.to_string(), |time| format!("{time:.3}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reference_is_escaped_if_a_spreadsheet_could_parse_it() {
+        for reference in [
+            "=A1", " +1", "-1", "@A1", "007", "1E5", "3/4", "$5", "Mar-7", "TRUE", "'a",
+        ] {
+            assert_eq!(escape_reference(reference), format!("'{reference}"));
+        }
+        for reference in ["inv-7", "a1", "market 7"] {
+            assert_eq!(escape_reference(reference), reference);
+        }
+    }
+}
