@@ -254,6 +254,7 @@ impl<E: Executor> Engine<E> {
             queue,
             master_ref: header.master_ref,
             queue_work: self.get_queue_work(header.get_inbound_work_budget(), external_work),
+            reserved_range_work: limits.get_reserved_range_work(header.get_inbound_work_budget()),
             start_lt: leading.end_lt,
             externals: merged,
         })?;

@@ -56,6 +56,16 @@ impl Limits {
     pub fn get_min_inbound_work(&self) -> u64 {
         self.max_block_work / 200
     }
+
+    /// `reserved_range_work`, scaled by the part of `max_block_work` that `inbound_work_budget` is.
+    /// Unscaled, it would stop the reader at the first open range whenever the budget is smaller.
+    pub fn get_reserved_range_work(&self, inbound_work_budget: u64) -> u64 {
+        if inbound_work_budget >= self.max_block_work {
+            return self.reserved_range_work;
+        }
+        let product = u128::from(self.reserved_range_work) * u128::from(inbound_work_budget);
+        (product / u128::from(self.max_block_work)) as u64
+    }
 }
 
 impl Default for Limits {

@@ -213,6 +213,7 @@ impl<E: Executor> Engine<E> {
             queue,
             master_ref: inputs.master_ref,
             queue_work,
+            reserved_range_work: self.limits.get_reserved_range_work(inputs.work_budget),
             start_lt: block.header.end_lt,
             externals,
         })?;

@@ -37,6 +37,8 @@ pub(crate) struct PlanInputs<'a, E: Executor> {
     pub master_ref: u64,
     /// The work that the internal messages may use.
     pub queue_work: u64,
+    /// The part of `queue_work` that the reader leaves to the open ranges, if there are any.
+    pub reserved_range_work: u64,
     /// The lowest free logical time.
     pub start_lt: u64,
     /// Externals that follow the internal messages in their senders' slots. Only version 1 has any.

@@ -119,7 +119,7 @@ impl<E: Executor> Planner<'_, E> {
         let reserved_work = if self.ranges.is_empty() {
             0
         } else {
-            self.inputs.limits.reserved_range_work
+            self.inputs.reserved_range_work
         };
         self.used_work >= queue_work.saturating_sub(reserved_work).max(1)
     }

@@ -242,6 +242,25 @@ fn budget_limits_the_queue_and_the_queue_limits_trailing_externals() {
     assert_eq!((header.internal_count, header.external_count), (100, 1));
 }
 
+#[test]
+fn hot_account_does_not_stop_the_reader_under_a_budget_below_the_reserved_work() {
+    let limits = Limits {
+        account_quota_work: 40,
+        ..Limits::default()
+    };
+    let mut chain = Chain::new(1, 2, EXECUTOR, &limits);
+    chain.submit_transfers(0, 1, 100);
+    chain.submit_transfers(1, 0, 100);
+    chain.run_tick();
+    let inputs = BlockInputs {
+        inbound_work_budget: limits.reserved_range_work / 2,
+        ..chain.take_inputs(0)
+    };
+    let shard = &mut chain.shards[0];
+    let block = (shard.engine).build_block(&mut shard.state, &inputs, &shard.queue, None);
+    assert_eq!(block.unwrap().header.internal_count, 200);
+}
+
 /// So many accounts enter the address buckets before the block is finished.
 #[test]
 fn open_block_that_creates_600_accounts_is_invisible_and_can_be_undone() {
