@@ -11,7 +11,7 @@ and after 688 ms with a 60 ms round trip. Each validator signed 64 BLS votes and
 |---|---|---|---|---|
 | The owner's sealed proposal and last batch reach the verifiers | 2 | 2 (1 without a batch) | | |
 | The rest of the build, and a log sync | | | About 100 ms | Not changed here |
-| Vote | 1, to the owner | 1, to the leader | 64 signatures, 13 ms; 64 messages | 1 signature; 1 message; up to 15 ms per straggler |
+| Vote | 1, to the owner | 1, to the leader | 64 signatures, 13 ms; 64 messages | 1 signature; 1 message; up to 25 ms per straggler |
 | Certificate to the leader | 1 | 0 | 1.8 ms at the owner; 48 ms at the leader | 7.7 ms at the leader, as the votes arrive |
 | The leader waits for stragglers | | | 0, or 20 to 60 ms | The same rule. The shards now get their quorums together, which selects the 20 |
 | Master proposal | 2 | 1 | 48 ms at each validator | 1.4 ms |

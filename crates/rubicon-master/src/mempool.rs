@@ -204,11 +204,12 @@ impl Mempool {
         let latest_ms = now_ms.max(parent.time_ms);
         let tick_ms = latest_ms - latest_ms % TICK_MS;
         let (mut has_headers, mut arrivals_ms) = (false, Vec::new());
-        let (mut awaited_count, mut backlogged_count) = (0, 0);
+        let (mut awaited_count, mut backlogged_count, mut overdue_count) = (0, 0, 0);
         for (shard, entry) in self.shards.iter().zip(&parent.shards) {
             let pending_tip = shard.select_chain(entry, parent.height).pop();
             has_headers |= pending_tip.is_some();
             let tip = pending_tip.map_or(&entry.header, |pending| &pending.certified.header);
+            overdue_count += usize::from(pending_tip.is_some() && tip.chain_time_ms < tick_ms);
             if tip.chain_time_ms >= tick_ms {
                 arrivals_ms.push(pending_tip.map_or(0, |pending| pending.received_at_ms));
             } else if tip.chain_time_ms >= tick_ms.saturating_sub(2 * TICK_MS) {
@@ -225,6 +226,8 @@ impl Mempool {
             awaited_count += std::mem::take(&mut backlogged_count);
         }
         let scheduled_ms = match (has_headers, parent.time_ms < tick_ms) {
+            // Many blocks of an earlier tick must not also wait for this tick's.
+            _ if 4 * overdue_count > self.shards.len() => tick_ms,
             (true, true) if awaited_count == 0 => tick_ms,
             (true, false) if awaited_count + backlogged_count == 0 => tick_ms,
             (_, true) => compute_deadline_ms(tick_ms, parent.time_ms, awaited_count, arrivals_ms),

@@ -7,15 +7,18 @@ use rubicon_types::{Hash, Header, ShardId, TICK_MS};
 use crate::{BlockHashes, MasterState};
 
 /// Once three quarters of the running shards are stored, the vote waits this long for each next one.
-const STRAGGLER_TIMEOUT_MS: u64 = 15;
+/// Each further vote of a tick waits this much longer, because every vote costs the leader CPU time.
+const STRAGGLER_TIMEOUT_MS: u64 = 25;
 /// No stored block waits longer than this for its vote.
-const MAX_VOTE_DELAY_MS: u64 = 80;
+const MAX_VOTE_DELAY_MS: u64 = 150;
 
 /// The newest block that a process has verified and stored in each shard.
 #[derive(Debug, Default)]
 pub struct StoredBlocks {
     blocks: BTreeMap<ShardId, (Header, Hash)>,
     pending_vote: Option<PendingVote>,
+    /// The number of votes since every running shard was last stored.
+    partial_vote_count: u64,
 }
 
 #[derive(Debug)]
@@ -23,6 +26,7 @@ struct PendingVote {
     send_at_ms: u64,
     deadline_ms: u64,
     has_most_shards: bool,
+    is_complete: bool,
 }
 
 impl StoredBlocks {
@@ -46,11 +50,17 @@ impl StoredBlocks {
             send_at_ms: 0,
             deadline_ms: now_ms + MAX_VOTE_DELAY_MS,
             has_most_shards: false,
+            is_complete: false,
         });
         vote.has_most_shards |= stored_count >= running_count * 3 / 4;
-        vote.send_at_ms = match (stored_count == running_count, vote.has_most_shards) {
+        if stored_count == running_count {
+            self.partial_vote_count = 0;
+        }
+        let timeout_ms = STRAGGLER_TIMEOUT_MS * (1 + self.partial_vote_count);
+        vote.is_complete = stored_count == running_count;
+        vote.send_at_ms = match (vote.is_complete, vote.has_most_shards) {
             (true, _) => now_ms,
-            (false, true) => vote.deadline_ms.min(now_ms + STRAGGLER_TIMEOUT_MS),
+            (false, true) => vote.deadline_ms.min(now_ms + timeout_ms),
             (false, false) => vote.deadline_ms,
         };
     }
@@ -62,7 +72,11 @@ impl StoredBlocks {
 
     /// Returns the list of a vote that is sent now: the blocks above the heights of `final_state`.
     pub fn take_vote(&mut self, final_state: &MasterState) -> BlockHashes {
-        self.pending_vote = None;
+        let is_partial = self
+            .pending_vote
+            .take()
+            .is_some_and(|vote| !vote.is_complete);
+        self.partial_vote_count += u64::from(is_partial);
         (self.blocks.values())
             .filter(|(header, _)| !final_state.has_final_height(header.shard, header.height))
             .map(|(header, hash)| (header.shard, *hash))

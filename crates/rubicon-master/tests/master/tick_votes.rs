@@ -172,11 +172,21 @@ fn process_votes_at_once_with_all_shards_and_shortly_after_most() {
     store_shards(&mut stored, 1, 0..4);
     assert_eq!(stored.take_vote(&state).len(), 4);
     assert_eq!(store_shards(&mut stored, 1, 0..4), None);
-    assert_eq!(store_shards(&mut stored, 2, 0..2), Some(80));
-    assert_eq!(store_shards(&mut stored, 2, 2..3), Some(15));
+    assert_eq!(store_shards(&mut stored, 2, 0..2), Some(150));
+    assert_eq!(store_shards(&mut stored, 2, 2..3), Some(25));
     stored.take_vote(&state);
     // Shard 3 has missed a tick, and is no longer awaited.
     assert_eq!(store_shards(&mut stored, 3, 0..3), Some(0));
+}
+
+#[test]
+fn leader_proposes_the_blocks_of_an_earlier_tick_at_once() {
+    let mut leader = Leader::new(4, 1);
+    leader.add_vote(0, |_| {});
+    let Chain { mempool, state, .. } = &mut leader.chain;
+    let now_ms = START_MS + TICK_MS + 10;
+    state.time_ms = START_MS + 400;
+    assert!(mempool.get_proposal_time_ms(state, now_ms) <= now_ms);
 }
 
 #[test]
