@@ -36,6 +36,8 @@ const FINALITY_KIND: u8 = 18;
 const SLICE_KIND: u8 = 19;
 /// An empty record of the whole process: it gave up unarchived blocks at the key's master height.
 pub(crate) const RELEASE_KIND: u8 = 20;
+/// An empty record: every block of the key's chain up to its height was acknowledged or stored.
+pub(crate) const COVERAGE_KIND: u8 = 21;
 
 /// Kind, height and hash.
 type Key = (u8, u64, Hash);

@@ -23,7 +23,7 @@ pub const GRANT_CHANNEL: Channel = Channel {
     id: 21,
     lane: Lane::Control,
 };
-/// Whether a verifier's disk is filling with unarchived blocks, as a `bool`, to the other replicas.
+/// A verifier's `StorageReport` about its disk and its unarchived blocks, to the other replicas.
 pub const STORAGE_CHANNEL: Channel = Channel {
     id: 35,
     lane: Lane::Control,

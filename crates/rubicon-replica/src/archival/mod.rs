@@ -1,10 +1,12 @@
 //! Keeps every final block until an archiver has acknowledged it, beyond the disk budget.
 //!
 //! A verifier whose disk is filling tells the other replicas of its shards that it is *full*.
-//! Admission stops while the verifiers that are not full are short of a quorum. A full verifier
-//! prunes unarchived blocks only while a quorum answers that it is not full. A collator needs no
-//! such answer, since the verifiers have all of its blocks.
+//! The other verifiers then report too. One is *complete* if it is not full and has every unarchived
+//! block. A full verifier prunes unarchived blocks only while a quorum is complete, and admission
+//! stops while the reports rule that out. A collator needs no such quorum, since the verifiers have
+//! all of its blocks.
 
+mod coverage;
 mod policy;
 mod server;
 
@@ -14,6 +16,7 @@ use std::{
     time::Duration,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rubicon_archive::protocol::{ACKNOWLEDGEMENT_CHANNEL, ArchiveProgress};
 use rubicon_consensus::MasterChain;
@@ -30,11 +33,28 @@ use crate::{
     protocol::STORAGE_CHANNEL,
     snapshot::Snapshots,
 };
+use coverage::{Coverage, MASTER_CHAIN_INDEX};
 use policy::{DiskUsage, Observation, RetentionPolicy};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// A verifier's statement about its disk counts for this long.
 const REPORT_LIFETIME_US: u64 = 2_000_000;
+/// A complete verifier may lack this many of a chain's newest blocks.
+const MAX_LAG_BLOCKS: u64 = 8;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StorageReport {
+    is_full: bool,
+    /// The master height up to which the sender has every unarchived block; 0 if a shard lacks one.
+    covered_height: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StorageState {
+    Full,
+    Incomplete,
+    Complete,
+}
 
 pub(crate) fn start<A: Application>(
     process: &Arc<Process>,
@@ -56,6 +76,9 @@ pub(crate) fn start<A: Application>(
             acknowledgements: BTreeMap::new(),
             reports: BTreeMap::new(),
             is_full: false,
+            coverage: Coverage::from_records(records),
+            covered_height: 0,
+            needed_segment: 0,
         };
         process.runtime.spawn("archival", keeper.run());
     }
@@ -79,9 +102,14 @@ struct HistoryKeeper<A: Application> {
     policy: RetentionPolicy,
     /// The latest one of each archiver.
     acknowledgements: BTreeMap<NodeId, ArchiveProgress>,
-    /// Whether each peer is full, and when it said so.
-    reports: BTreeMap<NodeId, (bool, u64)>,
+    /// Each peer's reported state, and the time of its report.
+    reports: BTreeMap<NodeId, (StorageState, u64)>,
     is_full: bool,
+    coverage: Coverage,
+    /// See [`StorageReport::covered_height`].
+    covered_height: u64,
+    /// The oldest segment that the archive needed at the last update.
+    needed_segment: u64,
 }
 
 impl<A: Application> HistoryKeeper<A> {
@@ -120,34 +148,50 @@ impl<A: Application> HistoryKeeper<A> {
     }
 
     fn handle_report(&mut self, origin: NodeId, bytes: &[u8]) {
-        if let Ok(is_full) = decode(bytes) {
-            self.reports
-                .insert(origin, (is_full, self.process.runtime.monotonic_us()));
-            if is_full && !self.is_full {
-                self.send_report(origin);
-            }
-        }
+        let Ok(report) = decode::<StorageReport>(bytes) else {
+            return;
+        };
+        let min_height = (self.process.master.get_state().height).saturating_sub(MAX_LAG_BLOCKS);
+        let state = match report.is_full {
+            true => StorageState::Full,
+            false if report.covered_height < min_height => StorageState::Incomplete,
+            false => StorageState::Complete,
+        };
+        self.reports
+            .insert(origin, (state, self.process.runtime.monotonic_us()));
     }
 
     fn send_report(&self, recipient: NodeId) {
         if self.process.is_verifier() {
+            let report = StorageReport {
+                is_full: self.is_full,
+                covered_height: self.covered_height,
+            };
             self.process
                 .network
-                .send(recipient, STORAGE_CHANNEL, encode(&self.is_full).into());
+                .send(recipient, STORAGE_CHANNEL, encode(&report).into());
         }
     }
 
     async fn update_retention(&mut self) {
-        let store = &self.process.store;
+        let store = self.process.store.clone();
         let free_bytes = store.read_free_bytes().await;
-        let needed_segment = self.policy.handle_observation(self.observe_log());
+        let observation = self.observe_log();
+        let needed_segment = self.policy.handle_observation(observation);
+        if std::mem::replace(&mut self.needed_segment, needed_segment) < needed_segment {
+            self.coverage.append_records(&store);
+        }
         let usage = DiskUsage {
             unarchived_bytes: store.count_bytes_from(needed_segment),
             budget_bytes: store.budget_bytes(),
             free_bytes,
         };
         let has_quorum = |shard: &Arc<BlockStore<A>>| {
-            self.count_reports(shard, false) >= compute_quorum(shard.get_holders().verifiers.len())
+            let complete_peers = self
+                .list_verifiers(shard, StorageState::Complete)
+                .into_iter()
+                .filter(|node| *node != self.process.network.local_id());
+            complete_peers.count() >= compute_quorum(shard.get_holders().verifiers.len())
         };
         let is_kept_elsewhere = !self.process.is_verifier() || self.shards.values().all(has_quorum);
         if self.policy.decide_release(usage, is_kept_elsewhere) {
@@ -176,8 +220,8 @@ impl<A: Application> HistoryKeeper<A> {
         metrics::gauge!("rubicon_storage_full").set(u8::from(self.is_full));
     }
 
-    /// Applies the acknowledgements to each shard's log, and observes the result.
-    fn observe_log(&self) -> Observation {
+    /// Applies the acknowledgements to each shard's log and to the coverage, and observes the result.
+    fn observe_log(&mut self) -> Observation {
         let get_height = |progress: &&ArchiveProgress| progress.master_height;
         let newest = self.acknowledgements.values().max_by_key(get_height);
         let mut observation = Observation {
@@ -186,22 +230,34 @@ impl<A: Application> HistoryKeeper<A> {
             archived_height: newest.as_ref().map_or(0, get_height),
             first_block_segment: u64::MAX,
         };
+        self.covered_height = self.coverage.advance_height(
+            MASTER_CHAIN_INDEX,
+            observation.archived_height,
+            |height| self.process.master.find_stored_height(height) == Some(height),
+        );
         for shard in self.shards.values() {
             let covering = self
                 .acknowledgements
                 .values()
                 .filter(|progress| progress.shards.contains_key(&shard.id));
             let newest = covering.max_by_key(get_height);
-            shard
-                .archive
-                .release_blocks(newest.map_or(0, |progress| progress.shards[&shard.id].height));
+            let archived_height = newest.map_or(0, |progress| progress.shards[&shard.id].height);
+            shard.archive.release_blocks(archived_height);
+            let is_stored = |height| {
+                shard.archive.get_final_hash(height).is_some() && shard.archive.has_block_at(height)
+            };
+            let covered_height =
+                self.coverage
+                    .advance_height(shard.id.0, archived_height, is_stored);
+            let final_height = shard.read_master_entry(|entry| entry.header.height);
+            if covered_height < final_height.saturating_sub(MAX_LAG_BLOCKS) {
+                self.covered_height = 0;
+            }
             observation.archived_height = observation
                 .archived_height
                 .min(newest.as_ref().map_or(0, get_height));
             // Pruning copies unfinalized blocks forward, so a stalled shard holds no segment.
-            let segment = shard
-                .archive
-                .find_unarchived_segment(shard.read_master_entry(|entry| entry.header.height));
+            let segment = shard.archive.find_unarchived_segment(final_height);
             observation.first_block_segment = observation
                 .first_block_segment
                 .min(segment.unwrap_or(u64::MAX));
@@ -213,8 +269,10 @@ impl<A: Application> HistoryKeeper<A> {
         let mut recipients = BTreeSet::new();
         for shard in self.shards.values() {
             let member_count = shard.get_holders().verifiers.len();
-            let is_full =
-                member_count - self.count_reports(shard, true) < compute_quorum(member_count);
+            let [full_count, incomplete_count] = [StorageState::Full, StorageState::Incomplete]
+                .map(|state| self.list_verifiers(shard, state).len());
+            let is_full = full_count > 0
+                && member_count - full_count - incomplete_count < compute_quorum(member_count);
             shard.status.send_if_modified(|status| {
                 std::mem::replace(&mut status.is_storage_full, is_full) != is_full
             });
@@ -224,7 +282,7 @@ impl<A: Application> HistoryKeeper<A> {
                     .providers
                     .iter()
                     .copied()
-                    .filter(|_| self.is_full),
+                    .filter(|_| self.is_full || full_count > 0),
             );
         }
         recipients
@@ -232,16 +290,20 @@ impl<A: Application> HistoryKeeper<A> {
             .for_each(|recipient| self.send_report(recipient));
     }
 
-    /// The number of verifiers of `shard` whose current report is `is_full`.
-    fn count_reports(&self, shard: &ShardContext, is_full: bool) -> usize {
+    /// The verifiers of `shard` whose current report is `state`.
+    fn list_verifiers(&self, shard: &ShardContext, state: StorageState) -> Vec<NodeId> {
         let now_us = self.process.runtime.monotonic_us();
-        let reports = shard
-            .get_holders()
+        let has_state = |node: &NodeId| {
+            self.reports.get(node).is_some_and(|(reported, at_us)| {
+                *reported == state && now_us < at_us + REPORT_LIFETIME_US
+            })
+        };
+        let holders = shard.get_holders();
+        holders
             .verifiers
             .keys()
-            .filter_map(|node| self.reports.get(node));
-        reports
-            .filter(|(reported, at_us)| *reported == is_full && now_us < at_us + REPORT_LIFETIME_US)
-            .count()
+            .copied()
+            .filter(has_state)
+            .collect()
     }
 }

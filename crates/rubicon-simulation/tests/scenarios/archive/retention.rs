@@ -1,7 +1,7 @@
 //! Replicas keep what is not archived, and stop admission before a quorum's disks fill.
 
 use rubicon_client::proto::{PaymentStatus, Reason};
-use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
+use rubicon_simulation::{ChainParameters, Cluster, Fault, run_scenario};
 use rubicon_types::NodeId;
 
 use super::{
@@ -123,10 +123,7 @@ fn verifier_that_pruned_unarchived_blocks_is_still_full_after_a_restart() {
         cluster.wait_for_blocks(4, 10_000).await;
 
         let release_count = cluster.get_event_count(RELEASE_EVENT);
-        set_capacity(
-            1,
-            Some(get_log_bytes(cluster, verifiers[1]) + LARGE_BUDGET_BYTES),
-        );
+        limit_free_space(cluster, verifiers[1]);
         cluster.wait_for_blocks(5, 10_000).await;
         assert_eq!(cluster.get_event_count(RELEASE_EVENT), release_count);
         assert!(is_storage_full(cluster));
@@ -134,6 +131,73 @@ fn verifier_that_pruned_unarchived_blocks_is_still_full_after_a_restart() {
         directory.start_archiver(cluster, 0);
         directory.assert_complete(cluster).await;
     });
+}
+
+#[test]
+fn verifier_that_synced_from_a_snapshot_does_not_count_as_keeping_unarchived_blocks() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(2, create_large_parameters(), async |cluster| {
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        start_outage_after_pruning(cluster, &directory).await;
+        cluster.start_fault(&verifiers[..1], Fault::WipeDisk, 1_000);
+        cluster.wait_for_blocks(15, 20_000).await;
+        cluster.start_node(verifiers[0]);
+        cluster.wait_for_blocks(4, 10_000).await;
+        assert!(!is_storage_full(cluster));
+
+        limit_free_space(cluster, verifiers[1]);
+        cluster.wait_for_blocks(5, 10_000).await;
+        assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
+        assert!(is_storage_full(cluster));
+        cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
+        directory.end_outage();
+        directory.assert_complete(cluster).await;
+    });
+}
+
+#[test]
+fn verifier_that_restarts_without_an_acknowledgement_counts_as_keeping_unarchived_blocks() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(2, create_large_parameters(), async |cluster| {
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        start_outage_after_pruning(cluster, &directory).await;
+        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+        cluster.start_node(verifiers[0]);
+        cluster.wait_for_blocks(4, 10_000).await;
+
+        limit_free_space(cluster, verifiers[1]);
+        cluster.wait_for_blocks(5, 10_000).await;
+        assert_event(cluster, RELEASE_EVENT);
+        assert!(!is_storage_full(cluster));
+        cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
+        directory.end_outage();
+        directory.start_archiver(cluster, 0);
+        directory.assert_complete(cluster).await;
+    });
+}
+
+/// Returns once the verifiers have pruned archived blocks, and unarchived ones exceed the budget.
+async fn start_outage_after_pruning(cluster: &Cluster, directory: &ArchiveDirectory) {
+    let verifiers = cluster.chain.list_verifiers(SOURCE);
+    directory.start_archiver(cluster, 0);
+    start_traffic(cluster).await;
+    let has_pruned = || {
+        verifiers
+            .iter()
+            .all(|node| get_first_segment(cluster, *node) > 2)
+    };
+    (cluster.wait_until("the verifiers prune", 300_000, has_pruned)).await;
+    directory.start_outage();
+    let is_over_budget = || get_log_bytes(cluster, verifiers[1]) > LARGE_BUDGET_BYTES * 5 / 4;
+    (cluster.wait_until("the log exceeds its budget", 300_000, is_over_budget)).await;
+}
+
+/// Leaves `node` less than one budget of free space.
+fn limit_free_space(cluster: &Cluster, node: NodeId) {
+    let capacity_bytes = get_log_bytes(cluster, node) + LARGE_BUDGET_BYTES;
+    cluster
+        .get_disk(node)
+        .set_capacity_bytes(Some(capacity_bytes));
 }
 
 #[test]

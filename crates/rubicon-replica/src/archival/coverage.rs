@@ -1,0 +1,54 @@
+//! How far this process has every unarchived block. A sync from a snapshot or a checkpoint leaves
+//! a gap in the log, which only an acknowledgement closes.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rubicon_store::{Location, RecordKey, Store};
+use rubicon_types::Hash;
+
+use crate::archive::COVERAGE_KIND;
+
+/// The chain index of the master chain. A shard's is its id.
+pub(super) const MASTER_CHAIN_INDEX: u8 = u8::MAX;
+
+/// By chain index: the height up to which every block was acknowledged or stored in the log.
+pub(super) struct Coverage(BTreeMap<u8, u64>);
+
+impl Coverage {
+    pub fn from_records(records: &[(RecordKey, Location)]) -> Self {
+        let mut coverage = Self(BTreeMap::new());
+        for (key, _) in records.iter().filter(|(key, _)| key.kind == COVERAGE_KIND) {
+            coverage.advance_height(key.shard, key.height, |_| false);
+        }
+        coverage
+    }
+
+    /// Advances past `archived_height` and the consecutive stored blocks. Returns the new height.
+    pub fn advance_height(
+        &mut self,
+        chain_index: u8,
+        archived_height: u64,
+        is_stored: impl Fn(u64) -> bool,
+    ) -> u64 {
+        let height = self.0.entry(chain_index).or_default();
+        *height = archived_height.max(*height);
+        while height.checked_add(1).is_some_and(&is_stored) {
+            *height += 1;
+        }
+        *height
+    }
+
+    /// Logs the heights, so that a restart can distinguish pruned blocks from a gap.
+    pub fn append_records(&self, store: &Store) {
+        for (&shard, &height) in &self.0 {
+            let key = RecordKey {
+                kind: COVERAGE_KIND,
+                shard,
+                height,
+                hash: Hash::ZERO,
+            };
+            store.append(key, Bytes::new());
+        }
+    }
+}
