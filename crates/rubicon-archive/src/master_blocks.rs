@@ -14,7 +14,7 @@ use rubicon_types::{Hash, Header, ShardId, merkle};
 
 use crate::{
     shard_blocks::{derive_idle_position, is_idle},
-    stream::StreamObject,
+    stream::{EntryStatus, StreamObject},
 };
 
 pub(crate) const MASTER_STREAM: &str = "master";
@@ -188,12 +188,15 @@ impl StreamObject for MasterObject {
         self.0.last().map_or(0, MasterEntry::get_height)
     }
 
-    fn contains_entry(&self, FullEntry { block, .. }: &FullEntry) -> bool {
+    fn compare_entry(&self, FullEntry { block, .. }: &FullEntry) -> EntryStatus {
         let stored = self
             .0
             .iter()
             .find(|entry| entry.get_height() == block.block.height);
-        stored.is_some_and(|entry| entry.get_summary() == block.block.summarize())
+        match stored {
+            Some(entry) if entry.get_summary() == block.block.summarize() => EntryStatus::Stored,
+            _ => EntryStatus::Conflicting,
+        }
     }
 }
 

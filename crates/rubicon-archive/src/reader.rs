@@ -274,11 +274,15 @@ impl<A: Application> ArchiveReader<A> {
         stream: String,
         height: u64,
     ) -> Result<Option<Bytes>> {
-        let object = self
-            .get_stream(&self.0.shard_streams, epoch, stream)
-            .find_object(height)
-            .await?;
-        Ok(object.and_then(|object| object.get_entry(height).cloned()))
+        let reader = self.get_stream(&self.0.shard_streams, epoch, stream);
+        let Some(object) = reader.find_object(height).await? else {
+            return Ok(None);
+        };
+        if let Some(bytes) = object.get_entry(height) {
+            return Ok(Some(bytes.clone()));
+        }
+        let late: Option<ShardObject> = reader.stream.read_late_object(height).await?;
+        Ok(late.and_then(|object| object.get_entry(height).cloned()))
     }
 
     async fn find_master_block(

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use rubicon_engine::{Application, Block, EngineOf};
 use rubicon_types::{ByteReader, Hash, Header, ProcessingPosition, ShardId, v1};
 
-use crate::{ArchiveError, Result, stream::StreamObject};
+use crate::{
+    ArchiveError, Result,
+    stream::{EntryStatus, StreamObject},
+};
 
 /// The body of a commit record that counts no emitted message, bounce or changed account.
 pub(crate) fn get_idle_body(epoch: u32) -> &'static [u8] {
@@ -74,13 +77,13 @@ pub(crate) fn describe_block(header: &Header) -> String {
     format!("block {} of shard {}", header.height, header.shard)
 }
 
-/// The encoded blocks or traces of one object, each with its height, ascending.
+/// The encoded blocks or traces of one object, each with its height, ascending. A lost block is empty.
 pub(crate) struct ShardObject(Vec<(u64, Bytes)>);
 
 impl ShardObject {
     pub fn get_entry(&self, height: u64) -> Option<&Bytes> {
         let index = self.0.binary_search_by_key(&height, |entry| entry.0).ok()?;
-        Some(&self.0[index].1)
+        Some(&self.0[index].1).filter(|bytes| !bytes.is_empty())
     }
 }
 
@@ -112,8 +115,12 @@ impl StreamObject for ShardObject {
         self.0.last().map_or(0, Self::get_height)
     }
 
-    fn contains_entry(&self, (height, bytes): &Self::Entry) -> bool {
-        // The object's writer may have found the block lost, which is no conflict.
-        self.get_entry(*height).is_none_or(|stored| stored == bytes)
+    fn compare_entry(&self, (height, bytes): &Self::Entry) -> EntryStatus {
+        match self.get_entry(*height) {
+            _ if bytes.is_empty() => EntryStatus::Stored,
+            Some(stored) if stored == bytes => EntryStatus::Stored,
+            Some(_) => EntryStatus::Conflicting,
+            None => EntryStatus::Skipped,
+        }
     }
 }

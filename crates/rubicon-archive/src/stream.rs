@@ -2,6 +2,7 @@
 //!
 //! An object is only ever created, never replaced, and starts at the first entry that no earlier
 //! object holds. Concurrent writers therefore compete for the same name, and objects never overlap.
+//! An entry that an object's writer skipped as lost is stored in a *late* object of its own.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -26,8 +27,17 @@ pub(crate) trait StreamObject: Sized {
     fn unpack_entries(stored: Self::Stored) -> Self;
     /// The height of the last entry; 0 if there is none.
     fn get_last_height(&self) -> u64;
-    /// Whether the object holds the same block as `entry`.
-    fn contains_entry(&self, entry: &Self::Entry) -> bool;
+    /// Compares `entry` with what the object holds at its height.
+    fn compare_entry(&self, entry: &Self::Entry) -> EntryStatus;
+}
+
+/// The result of [`StreamObject::compare_entry`].
+pub(crate) enum EntryStatus {
+    /// The entry adds nothing to the object.
+    Stored,
+    /// The object's writer skipped the entry as lost.
+    Skipped,
+    Conflicting,
 }
 
 /// The directory of everything that was written while `epoch` was the newest epoch.
@@ -90,6 +100,47 @@ impl Stream {
             .fold(max_end_height, u64::min))
     }
 
+    fn format_late_name(&self, height: u64) -> String {
+        format!("{}/late/{height:012}", self.directory)
+    }
+
+    /// Makes `entry` durable, given the `object` at `first_height` whose range includes it.
+    async fn merge_entry<T: StreamObject>(
+        &self,
+        first_height: u64,
+        object: &T,
+        entry: &T::Entry,
+    ) -> Result<()> {
+        let height = T::get_height(entry);
+        let name = match object.compare_entry(entry) {
+            EntryStatus::Stored => return Ok(()),
+            EntryStatus::Conflicting => self.format_name(first_height),
+            EntryStatus::Skipped => {
+                let name = self.format_late_name(height);
+                let bytes = encode_object(&T::pack_entries(std::slice::from_ref(entry)));
+                let has_entry = |late: T| matches!(late.compare_entry(entry), EntryStatus::Stored);
+                if self.archive.create_object(&name, bytes).await?
+                    || self.read_late_object(height).await?.is_some_and(has_entry)
+                {
+                    return Ok(());
+                }
+                name
+            }
+        };
+        Err(ArchiveError::Conflict(format!(
+            "{name} has another block at height {height}"
+        )))
+    }
+
+    /// The late object for `height`, if there is one.
+    pub async fn read_late_object<T: StreamObject>(&self, height: u64) -> Result<Option<T>> {
+        let stored = self
+            .archive
+            .read_value(&self.format_late_name(height))
+            .await?;
+        Ok(stored.map(T::unpack_entries))
+    }
+
     fn format_directory(&self, height: u64) -> String {
         format!("{}/{:09}", self.directory, height / DIRECTORY_HEIGHTS)
     }
@@ -132,11 +183,8 @@ impl StreamWriter {
             {
                 let (stored, rest) =
                     entries.split_at(count_below(object.get_last_height().saturating_add(1)));
-                if let Some(entry) = stored.iter().find(|entry| !object.contains_entry(entry)) {
-                    let (name, height) = (stream.format_name(first_height), T::get_height(entry));
-                    return Err(ArchiveError::Conflict(format!(
-                        "{name} has another block at height {height}"
-                    )));
+                for entry in stored {
+                    stream.merge_entry(first_height, &object, entry).await?;
                 }
                 entries = rest;
                 continue;
@@ -163,7 +211,7 @@ impl StreamWriter {
 
 /// Reads a stream through a cache of the objects that were used last.
 pub(crate) struct StreamReader<T> {
-    stream: Stream,
+    pub stream: Stream,
     /// The lock makes concurrent readers of one object download it once.
     cache: tokio::sync::Mutex<VecDeque<(u64, Arc<T>)>>,
 }

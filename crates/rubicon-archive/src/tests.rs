@@ -235,6 +235,32 @@ async fn second_import_fills_the_gaps_of_the_first() {
 }
 
 #[tokio::test]
+async fn second_writer_stores_the_blocks_that_the_first_skipped() {
+    let reader = create_reader();
+    let append_entries = async |entries: &[(u64, &'static str)]| {
+        let entries: Vec<_> = entries
+            .iter()
+            .map(|&(height, text)| (height, Bytes::from(text)))
+            .collect();
+        let mut writer = StreamWriter::new(Stream::new(reader.archive(), 1, "blocks"));
+        writer.append_entries::<ShardObject>(&entries).await
+    };
+    let read_entry = |height| reader.read_shard_entry(1, "blocks".into(), height);
+    let partial = [(1, ""), (2, "b"), (4, "d"), (5, "")];
+    let complete = [(1, "a"), (2, "b"), (3, "c"), (4, "d"), (5, "e"), (6, "f")];
+    append_entries(&partial).await.unwrap();
+    assert_eq!(read_entry(1).await, Ok(None));
+    for entries in [&complete[..], &complete, &partial, &[(6, "")]] {
+        append_entries(entries).await.unwrap();
+    }
+    for (height, expected) in complete {
+        assert_eq!(read_entry(height).await, Ok(Some(expected.into())));
+    }
+    let result = append_entries(&[(3, "x")]).await;
+    assert!(matches!(result, Err(ArchiveError::Conflict(_))));
+}
+
+#[tokio::test]
 async fn damaged_marker_and_last_object_do_not_stop_a_writer() {
     let reader = create_reader();
     let entries = extend_chain(

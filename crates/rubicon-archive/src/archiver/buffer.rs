@@ -104,20 +104,16 @@ impl Buffer {
         }
         for (shard, height, bytes) in shard_blocks {
             self.byte_count += bytes.as_ref().map_or(0, Bytes::len);
-            match bytes {
-                Some(bytes) => self
-                    .shard_entries
+            if bytes.is_none() {
+                self.progress
+                    .shards
                     .entry(shard)
                     .or_default()
-                    .push((height, bytes)),
-                None => {
-                    self.progress
-                        .shards
-                        .entry(shard)
-                        .or_default()
-                        .replay_message_count = None
-                }
+                    .replay_message_count = None;
             }
+            // A lost block has an empty entry, so that all archivers derive the same object names.
+            let entries = self.shard_entries.entry(shard).or_default();
+            entries.push((height, bytes.unwrap_or_default()));
         }
         match master_block.full.clone() {
             Some(block) => {
