@@ -16,6 +16,12 @@ and payout rows that paid the wrong amount.
 | A client's status went from `settled` to `debited` if it waited in vain for a newer master state | It uses the state that it has | `withheld_master_state_does_not_turn_settled_into_debited` |
 | Without a settlement proof, an executed credit read "the credits will follow" | The reason is `unavailable` | `withheld_settlement_proof_is_not_reported_as_a_credit_in_flight` |
 | `rubicon submit` said "not paid" if only some transfers bounced, which invites paying the others again | It names the bounced ones | `partly_bounced_payment_is_not_reported_as_unpaid` |
+| A verifier that synced from a snapshot during an archive outage counted in the quorum that keeps unarchived blocks, without them | Its report says how far it has every unarchived block, and log records (kind 21) keep those heights | `verifier_that_synced_from_a_snapshot_does_not_count_as_keeping_unarchived_blocks` |
+| If one archiver had skipped a shard block as lost, another that had the block acknowledged it without storing it | It stores the block in a late object. A lost block has an empty entry, so that both derive the same object names | `second_writer_stores_the_blocks_that_the_first_skipped` |
+| `rubicon balance` printed the block's height, but not its time | It prints the time, and warns if that is over 30 s old | `balance_has_its_block_time_and_a_warning_after_30_seconds` |
+
+Counting a verifier with a gap as full would have been simpler, but two wiped verifiers would then stop payments with no disk short of space.
+Without kind 21, a verifier that restarts while the archiver is down could not distinguish its pruned, archived blocks from a gap.
 
 ## Open
 
@@ -23,11 +29,11 @@ All come from reading; none has a test.
 
 | Severity | Weakness |
 |---|---|
-| Medium | A new client of a lying gateway accepts a balance of any age, since it has verified no master block. `rubicon balance` prints the block's height, but not its time |
-| Medium | "Not full" does not mean that a verifier has the unarchived blocks. One that synced from a snapshot during the outage counts in the quorum without them |
+| Medium | A new client of a lying gateway accepts a balance of any age, since it has verified no master block. `rubicon balance` warns; a program must check `chain_time_ms` itself |
 | Medium | A batch cannot be finished once its account has replaced the keys that started it. Nobody is paid twice, but the unpaid rows must be copied to a new file by hand |
 | Low | Across clients or gateways, `settled` can still be followed by `debited`. Without an indexer, the same happens once the recipients' collators have pruned a needed settlement proof, and a stream then waits for it without limit |
-| Low | If one archiver has skipped a block as lost, another that has the block acknowledges it without storing it |
+| Low | A verifier's covered heights never decrease. It still counts as keeping a block whose record was damaged later, or whose height a recovery reused |
+| Low | An archiver that skips lost *master* blocks cannot list their shard blocks. If a second one has them, their objects can overlap, and hide the second's later blocks until the first has written those too |
 | Low | A payment names no maximum fee, so a revision can raise the cost of one that is already signed |
 
 ## What held
