@@ -63,7 +63,7 @@ The restart of 49 validators is also visible, against a target of no effect: the
 every one of whose votes is needed at that moment. Serving catch-up at background priority is the next thing to try.
 
 The step that kills the leader reported nothing that confirms it hit one, and the gap is so short that it may have
-missed. `journal/consensus_vote_routing.md` has leader kills with 150 validators on one machine.
+missed. `journal/consensus-vote-routing.md` has leader kills with 150 validators on one machine.
 
 ## Two sites 80 ms apart
 

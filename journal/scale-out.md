@@ -32,7 +32,7 @@ I chose two-core machines over 900 one-core ones without measuring the latter: m
 a core. 566 machines also start in 6 minutes instead of 11.
 
 The profile gave 2.5 µs per payment for builds with 780,000 accounts per shard, against 0.9 with 78,000: cache misses.
-Prefetching took such a block from 36 to 18-25 ms (`journal/block_build.md`), and that went into the full runs.
+Prefetching took such a block from 36 to 18-25 ms (`journal/block-build.md`), and that went into the full runs.
 
 ## Full size
 

@@ -1,5 +1,5 @@
 //! Software prefetching. A block touches scattered accounts and tree nodes, whose cache misses
-//! would otherwise be taken one at a time (`journal/block_build.md`).
+//! would otherwise be taken one at a time (`journal/block-build.md`).
 
 /// The items that a loop prefetches at once.
 pub(crate) const BATCH_LENGTH: usize = 16;

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Missing leaves and nodes are zeros. The root is the first level with one node, or
-//! [`Hash::ZERO`] without accounts. `journal/state_tree.md` compares this layout with others.
+//! [`Hash::ZERO`] without accounts. `journal/state-tree.md` compares this layout with others.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -17,7 +17,7 @@ binary varied by up to 2 times between runs; ranges show that.
 | 60,000 + 60,000, Zipf | 1,000,000 | 53.4 ms | 0.89 µs | 11.7 | 20.2 ms |
 
 The first version already had flat lists instead of per-account buffers, no allocation per message,
-batched hashing (`state_tree.md`), and records that leave out a payment's credits. Those were not
+batched hashing (`state-tree.md`), and records that leave out a payment's credits. Those were not
 measured one by one.
 
 ## Prefetching (926ec35)
