@@ -20,6 +20,7 @@ mod probe;
 mod proposals;
 mod recovery_query;
 mod rejoin;
+mod resignation;
 mod tick_intake;
 
 use std::{

@@ -264,3 +264,27 @@ fn no_term_is_nullified_at_a_round_trip_of_180_ms() {
         assert_eq!(shards.cluster.count_nullify_votes(), 0);
     });
 }
+
+#[test]
+fn leader_with_a_slow_link_resigns_after_one_block() {
+    simulate(1, |context| async move {
+        let shards = Shards::start(context, 4).await;
+        let cluster = &shards.cluster;
+        for _ in 0..TERM_LENGTH + 2 {
+            shards.check_tick(MAX_FINALITY_MS).await;
+        }
+        let leader = NodeId(cluster.get_leader() as u16);
+        for peer in (0..cluster.node_count() as u16).map(NodeId) {
+            let conditions = LinkConditions {
+                latency: Duration::from_millis(4 * HOP_MS),
+                jitter: Duration::ZERO,
+                loss_percent: 0,
+            };
+            (cluster.fabric).set_link_conditions(leader, peer, conditions);
+        }
+        for _ in 0..2 {
+            shards.run_tick(|_, _| true).await;
+        }
+        shards.check_tick(MAX_FINALITY_MS).await;
+    });
+}

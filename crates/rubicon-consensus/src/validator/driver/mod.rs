@@ -11,7 +11,7 @@ use std::{
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use rubicon_master::{Finality, MasterBlock, Proposal, QuorumCertificate, VoteSubject};
 use rubicon_network::Responder;
-use rubicon_types::{NodeId, SecretKey, decode, encode};
+use rubicon_types::{Hash, NodeId, SecretKey, decode, encode};
 use tokio::sync::mpsc;
 
 use super::{
@@ -23,6 +23,7 @@ use super::{
     pacemaker::{Conditions, Pacemaker, Routing},
     recovery_query::MAX_REMEMBERED_VOTES,
     rejoin::{RecoveryQueryOutcome, VotingStatus},
+    resignation::Resignation,
 };
 use crate::{
     message::{
@@ -45,6 +46,7 @@ pub(super) struct Driver {
     journal: Journal,
     outbox: Outbox,
     pacemaker: Pacemaker,
+    resignation: Resignation,
     /// The certificate with which the current view was entered.
     entry_certificate: Option<QuorumCertificate>,
     /// The unfinalized notarizations whose blocks are not yet in the journal, by view.
@@ -79,6 +81,7 @@ impl Driver {
             outbox: Outbox::start(&validator),
             journal,
             pacemaker: Pacemaker::new(validator.node().monotonic_ms()),
+            resignation: Resignation::default(),
             entry_certificate: None,
             notarizations: BTreeMap::new(),
             synced_view: 0,
@@ -216,14 +219,18 @@ impl Driver {
                 let (leader, next_leader) = (self.get_leader(view), self.get_leader(entered_view));
                 tracing::info!(view, leader, next_leader, "master term nullified");
                 metrics::counter!("rubicon_master_nullified_terms_total").increment(1);
+                self.resignation.handle_nullification(now_ms);
                 (self.pacemaker).handle_nullification(self.validator.is_suspected(leader), now_ms);
             }
             self.pacemaker.enter_view(entered_view);
             self.entry_certificate = Some(certificate.clone());
         }
-        if let VoteSubject::Finalize(Proposal { view, .. }) = subject
+        if let VoteSubject::Finalize(Proposal {
+            view, block_hash, ..
+        }) = subject
             && view > self.guard.finalized_view()
         {
+            self.resign_if_slow(view, block_hash);
             *self.validator.finalization.lock() = Some(Arc::new(certificate));
             self.validator.chain.notify_change();
             self.guard.handle_finalization(view);
@@ -231,6 +238,30 @@ impl Driver {
             self.notarizations = self.notarizations.split_off(&(view + 1));
             self.collected_views = self.collected_views.split_off(&(view + 1, false));
             self.retry_deferred_votes();
+        }
+    }
+
+    /// Times the final block of `view` if it has most shards, and ends the own term if it was slow.
+    fn resign_if_slow(&mut self, view: u64, block_hash: Hash) {
+        let node = self.validator.node();
+        let block = (self.validator.proposals.lock().get_block(&block_hash))
+            .filter(|block| 2 * block.headers.len() > node.epoch.config.shards.len());
+        let ticks_ms = block
+            .iter()
+            .flat_map(|block| &block.headers)
+            .map(|entry| entry.header.chain_time_ms);
+        let Some(tick_ms) = ticks_ms.max() else {
+            return;
+        };
+        let latency_ms = node.runtime.now_ms().saturating_sub(tick_ms);
+        let current_view = self.pacemaker.view();
+        if self
+            .resignation
+            .record_latency(latency_ms, node.monotonic_ms())
+            && [view, current_view].map(|view| self.get_leader(view)) == [self.validator.index; 2]
+        {
+            tracing::info!(view, latency_ms, "resigning as a slow leader");
+            self.pacemaker.abandon_view(current_view);
         }
     }
 
