@@ -81,9 +81,13 @@ directly. Its provider still pushes both a hop later.
 |---|---|
 | 16 validators, every tick across a change of term | Under 210 ms (6 hops) |
 | 31 validators, 10 of them silent, proposals too large to send whole | The same |
-| One owner serves half of the validators, and another splits all lists: the other shards | The same, and up to 20 ms more for two ticks |
+| One owner serves half of the validators, and another splits all lists: the other shards | The same, and under 230 ms for two ticks |
 | The provider's pushes are lost | The same |
 | The leader's messages to the collators are lost | One hop more |
+
+With 150 machines at 150,000 payments/s, the median from tick to final fell from 267 to 163 ms on a LAN, and from 688 to 404 ms at a 60 ms round trip.
+That includes building before the tick, and about 55 ms by which the collators' clocks were behind the others'. I did not measure tick votes and direct messages
+separately. [The triple load](triple-load.md) has those runs.
 
 ## Not done
 
