@@ -272,6 +272,7 @@ Gaps are outside fault rounds. All runs had two gateways and one recovery, and a
 | 95ca3cd | 9504 | 1 | 57 | 16,450 | 775, 1,184 ms | Clean |
 | 3c322ad | 9505 | 1 | 51 | 21,104 | 1,624, 1,775 ms | Clean |
 | 5625daa, now with mints, burns, fee collection and key changes | 9506 | 1 | 67 | 18,981 | 1,836, 1,893 ms | Clean, after mistake 4 |
+| 0.3.0, then 5006142 | 9513 | 1, with kills only | 4 rounds | 16,068 | | **A fork:** finding 5 |
 
 **Findings.**
 
@@ -284,6 +285,11 @@ Gaps are outside fault rounds. All runs had two gateways and one recovery, and a
    skipped. That cause comes from reading the indexer; the record was not kept. The check had required only executed payments to keep their results.
    It now requires that of all, except for such skips.
 4. **A fee pool's entry in a trace includes the collected fees in its `amount`.** No document said so; `docs/money.md` and the replay now do.
+5. **Backups from before the upgrade forked the chain.** Five of seven validators and all collators were restored from copies that only 0.3.0 had
+   opened. They migrated again and finalized other blocks. `docs/forks.md` listed that as undetectable. Both gateways halted within 4 s, and
+   `recover approve` refused the plan, but nothing stopped the validators. The archiver halted over 80 s later, when the fork reached its height. After
+   the indexer was wiped and the gateways restarted, clients followed the fork, and payments ran on both branches. **This is not fixed;** `docs/migration.md` now warns of it.
+   Schedule 9514 takes its backups after the migration instead.
 
 **The checker's mistakes.**
 
