@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rubicon_engine::{AccountDirectory, Application, Block, Engine, EngineOf};
 use rubicon_master::{CertifiedHeader, compute_quorum};
@@ -21,6 +22,7 @@ use crate::{
     archive::Archive,
     batch::{Batch, BatchCodec},
     context::ShardContext,
+    peers::FetchError,
     prepared_block::PreparedBlock,
     process::Process,
     protocol::{BlockResponse, CompactSlice, ProvenSlice, Request},
@@ -241,11 +243,11 @@ impl<A: Application> BlockStore<A> {
         height: u64,
         known: Option<(Hash, Finality)>,
         known_batches: &[Arc<Batch<A>>],
-    ) -> Option<(PreparedBlock<A>, Finality)> {
+    ) -> Result<(PreparedBlock<A>, Finality), FetchError> {
         let response: BlockResponse = self
             .process
             .peers
-            .request_from(
+            .try_request_from(
                 peer,
                 &Request::Block {
                     shard: self.id,
@@ -256,9 +258,16 @@ impl<A: Application> BlockStore<A> {
         let (hash, finality) = match known {
             Some(known) => known,
             None => {
+                // A block that has outlived its master block can no longer be verified.
+                let retained_height = self.process.master.get_state().retain_from_master_height();
+                let error = match response.master_height < retained_height {
+                    true => FetchError::Absent,
+                    false => FetchError::Failed,
+                };
                 let certified = self
                     .find_final_header(response.master_height, height)
-                    .await?;
+                    .await
+                    .ok_or(error)?;
                 (
                     certified.header.hash(),
                     create_finality(response.master_height, &certified, 0),
@@ -271,12 +280,12 @@ impl<A: Application> BlockStore<A> {
             .await?;
         let prepared = self
             .decode_block(self.get_priority(), hash, body.record, batches, Some(peer))
-            .await?;
-        Some((prepared, finality))
+            .await;
+        Ok((prepared.ok_or(FetchError::Failed)?, finality))
     }
 
     /// Runs `fetch` against the shard's other holders until one succeeds.
-    pub async fn fetch_from_providers<T, F: Future<Output = Option<T>>>(
+    pub async fn fetch_from_providers<T, F: Future<Output = Result<T, FetchError>>>(
         &self,
         fetch: impl Fn(NodeId) -> F,
     ) -> Option<T> {
@@ -287,7 +296,7 @@ impl<A: Application> BlockStore<A> {
                     .peers
                     .rank_providers(&self.get_holders().providers),
                 BLOCK_HEDGE_DELAY,
-                fetch,
+                |peer| fetch(peer).map(Result::ok),
             )
             .await
     }
@@ -321,7 +330,7 @@ impl<A: Application> BlockStore<A> {
         let fetch = async |peer| {
             let fetched = self.fetch_block_from(peer, height, None, &[]).await;
             if self.get_holders().verifiers.contains_key(&peer)
-                && self.process.network.is_reachable(peer)
+                && matches!(fetched, Err(FetchError::Absent))
             {
                 lacking_count.fetch_add(1, Ordering::Relaxed);
             }
@@ -364,16 +373,16 @@ impl<A: Application> BlockStore<A> {
         CompactSlice::from_block::<A>(&self.read_local_block(height).await?.block, destination)
     }
 
-    /// Returns the batches `hashes` in order, from `known`, the log or `peer`. Returns `None` if one is
+    /// Returns the batches `hashes` in order, from `known`, the log or `peer`. Fails if one is
     /// unavailable, or if they exceed the number or size of one block's batches.
     pub async fn collect_batches(
         &self,
         hashes: &[Hash],
         known: &[Arc<Batch<A>>],
         peer: NodeId,
-    ) -> Option<Vec<Arc<Batch<A>>>> {
+    ) -> Result<Vec<Arc<Batch<A>>>, FetchError> {
         if hashes.len() > MAX_BLOCK_BATCHES {
-            return None;
+            return Err(FetchError::Failed);
         }
         let decode_batch = |bytes| self.codec.decode_batch(bytes).ok();
         let mut remaining_bytes = self.get_max_external_bytes();
@@ -388,7 +397,11 @@ impl<A: Application> BlockStore<A> {
                     .and_then(decode_batch),
             };
             match &batch {
-                Some(batch) => remaining_bytes = remaining_bytes.checked_sub(batch.byte_count())?,
+                Some(batch) => {
+                    remaining_bytes = remaining_bytes
+                        .checked_sub(batch.byte_count())
+                        .ok_or(FetchError::Failed)?
+                }
                 None => missing.push(*hash),
             }
             batches.push(batch);
@@ -400,7 +413,7 @@ impl<A: Application> BlockStore<A> {
                 shard: self.id,
                 hashes: missing,
             };
-            fetched = self.process.peers.request_from(peer, &request).await?;
+            fetched = self.process.peers.try_request_from(peer, &request).await?;
         }
         let mut fetched = fetched.into_iter();
         let fill_gap = |(batch, hash): (Option<_>, &Hash)| {
@@ -410,7 +423,12 @@ impl<A: Application> BlockStore<A> {
                 (batch.hash == *hash).then_some(batch)
             })
         };
-        batches.into_iter().zip(hashes).map(fill_gap).collect()
+        batches
+            .into_iter()
+            .zip(hashes)
+            .map(fill_gap)
+            .collect::<Option<_>>()
+            .ok_or(FetchError::Failed)
     }
 
     async fn decode_block(

@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use rubicon_engine::{Application, decode_record_header};
 use rubicon_runtime::Priority;
 use rubicon_shard::{FinalBlockId, FinalTip};
@@ -30,7 +31,7 @@ pub(crate) async fn fetch_batches<A: Application>(
     providers.retain(|peer| *peer != owner);
     providers.insert(providers.len().min(1), owner);
     providers.truncate(3);
-    let fetch = |peer| shard.collect_batches(hashes, &[], peer);
+    let fetch = |peer| shard.collect_batches(hashes, &[], peer).map(Result::ok);
     peers.fetch_hedged(providers, HEDGE_DELAY, fetch).await
 }
 

@@ -29,6 +29,15 @@ const ACCEPTABLE_LATENCY_MS: u64 = 30;
 const MAX_COMPARED_PROVIDERS: usize = 4;
 const LATENCY_LIFETIME_MS: u64 = 60_000;
 
+/// Why a peer did not deliver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FetchError {
+    /// It answered that it lacks the data.
+    Absent,
+    /// It refused, timed out or sent invalid data.
+    Failed,
+}
+
 /// The processes that hold one shard.
 pub(crate) struct ShardPeers {
     /// The collator processes with their genesis indexes.
@@ -181,6 +190,15 @@ impl Peers {
         peer: NodeId,
         request: &Request,
     ) -> Option<T> {
+        self.try_request_from(peer, request).await.ok()
+    }
+
+    /// Like [`Self::request_from`], with the reason for a failure.
+    pub async fn try_request_from<T: BorshDeserialize>(
+        &self,
+        peer: NodeId,
+        request: &Request,
+    ) -> Result<T, FetchError> {
         let response = self
             .network
             .request(
@@ -193,7 +211,10 @@ impl Peers {
         if response == Err(RequestError::Timeout) {
             self.suspect_peer_for(peer, SILENT_SUSPECT_DURATION_MS);
         }
-        decode::<Option<T>>(&response.ok()?).ok()?
+        let answer = response
+            .ok()
+            .and_then(|bytes| decode::<Option<T>>(&bytes).ok());
+        answer.ok_or(FetchError::Failed)?.ok_or(FetchError::Absent)
     }
 
     /// Runs `fetch` against each of `peers` in turn until one succeeds. The next peer starts when

@@ -51,11 +51,19 @@ pub(crate) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl App
                 (bytes.len() <= MAX_REQUEST_BYTES).then(|| decode(&bytes)),
                 request_permits.try_acquire_owned(),
             ) else {
-                responder.respond(encode(&None::<()>).into());
+                // Dropping the responder refuses the request, which differs from lacking the data.
                 continue;
             };
             let (task_process, shards) = (process.clone(), shards.clone());
             process.runtime.spawn("request", async move {
+                if let Request::Block { shard, height } = request
+                    && let Some(snapshots) = shards.get(&shard)
+                    && !(snapshots.chain.blocks)
+                        .wait_if_next(height, Duration::from_millis(FINALITY_TIMEOUT_MS))
+                        .await
+                {
+                    return;
+                }
                 let _batch_permit = match request {
                     Request::Batches { .. } => batch_permits.acquire().await.ok(),
                     _ => None,
@@ -122,9 +130,6 @@ async fn read_block(
     height: u64,
 ) -> Option<BlockResponse> {
     let shard = &shards.get(&shard)?.chain.blocks;
-    shard
-        .wait_if_next(height, Duration::from_millis(FINALITY_TIMEOUT_MS))
-        .await;
     let (hash, finality) = shard.archive.read_finality(height).await?;
     Some(BlockResponse {
         master_height: finality.master_height,

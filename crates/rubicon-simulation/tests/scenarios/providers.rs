@@ -78,7 +78,10 @@ async fn restart_without_first_block(cluster: &Cluster) -> NodeId {
     let owner = cluster.chain.list_collators(SOURCE)[0];
     cluster.inject_fault(&[owner], Fault::WipeDisk, 1).await;
     cluster.set_filter(|delivery| match decode_request(&delivery) {
-        Some(Request::Block { height: 1, .. }) => Some(Bytes::new()),
+        // No log has a block at height 0.
+        Some(Request::Block { shard, height: 1 }) => {
+            Some(encode(&Request::Block { shard, height: 0 }).into())
+        }
         _ => Some(delivery.payload),
     });
     wait_until_ready(cluster, owner, 20_000).await;
@@ -101,6 +104,22 @@ fn block_of_unreachable_providers_is_not_reported_as_pruned() {
         );
         cluster.wait_for_blocks(5, 40_000).await;
         assert!(replica.read_final_block(1).await.is_ok());
+    });
+}
+
+#[test]
+fn block_that_providers_refuse_is_not_reported_as_pruned() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        let owner = restart_without_first_block(cluster).await;
+        cluster.set_filter(|delivery| match decode_request(&delivery) {
+            Some(Request::Block { height: 1, .. }) => Some(Bytes::new()),
+            _ => Some(delivery.payload),
+        });
+        let replica = cluster.get_replica(owner, SOURCE).unwrap();
+        assert_eq!(
+            replica.read_final_block(1).await.err(),
+            Some(ReadError::Unavailable)
+        );
     });
 }
 
