@@ -11,6 +11,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [The archive](archive.md)
 - [A streaming audit that splits by shard](audit.md)
 - [Baseline](baseline.md)
+- [One machine, versions 0.1.0 to 0.3.0](one-machine-earlier-releases.md)
 - [Batch payouts that pay nobody twice](batch-payouts.md)
 - [Building a block](block-build.md)
 - [What a version 2 header commits to](block-commitments.md)
