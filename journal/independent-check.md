@@ -273,6 +273,8 @@ Gaps are outside fault rounds. All runs had two gateways and one recovery, and a
 | 3c322ad | 9505 | 1 | 51 | 21,104 | 1,624, 1,775 ms | Clean |
 | 5625daa, now with mints, burns, fee collection and key changes | 9506 | 1 | 67 | 18,981 | 1,836, 1,893 ms | Clean, after mistake 4 |
 | 0.3.0, then 5006142 | 9513 | 1, with kills only | 4 rounds | 16,068 | | **A fork:** finding 5 |
+| 0.3.0, then a578167 | 9514 | 11 | 6 rounds | 18,807 | 1,541, 2,208 ms | **2 violations:** finding 6 |
+| 0.3.0, then a build with the leader's resignation | 9514 | 11 | 6 rounds | 19,000 | 1,759, 2,151 ms | A clean record, and **1 violation in the logs:** finding 7 |
 
 **Findings.**
 
@@ -290,6 +292,10 @@ Gaps are outside fault rounds. All runs had two gateways and one recovery, and a
    `recover approve` refused the plan, but nothing stopped the validators. The archiver halted over 80 s later, when the fork reached its height. After
    the indexer was wiped and the gateways restarted, clients followed the fork, and payments ran on both branches. **This is not fixed;** `docs/migration.md` now warns of it.
    Schedule 9514 takes its backups after the migration instead.
+6. **A payment never got a final result.** 0.3.0 refused it, and skipped its number in one of its last blocks. After the upgrade it was `unknown`, and later
+   `pruned`. It was never executed. The cause is that of finding 3, and is not fixed; the second run of 9514 only missed that timing.
+7. **A collator panicked as it restarted in a new epoch:** `cannot start a thread for pool background: Resource temporarily unavailable`. It was running
+   again 90 ms later. Probably the kernel refuses a new thread during `exec`; that is inferred from the log. Not fixed.
 
 **The checker's mistakes.**
 
