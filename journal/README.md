@@ -11,7 +11,6 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [The archive](archive.md)
 - [A streaming audit that splits by shard](audit.md)
 - [Baseline](baseline.md)
-- [One machine, versions 0.1.0 to 0.3.0](one-machine-earlier-releases.md)
 - [Batch payouts that pay nobody twice](batch-payouts.md)
 - [Building a block](block-build.md)
 - [What a version 2 header commits to](block-commitments.md)
@@ -45,6 +44,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Agreeing on where epoch 1 starts](migration-agreement.md)
 - [Multicast: relay tree or erasure code](multicast.md)
 - [Peer transport](network.md)
+- [One machine, versions 0.1.0 to 0.3.0](one-machine-earlier-releases.md)
 - [One window and one mempool](one-window.md)
 - [Keeping a sender's order across failover](ordered-resends.md)
 - [Overload control](overload.md)
@@ -69,3 +69,4 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [The cost of submissions and reads](submission-path.md)
 - [Thread priorities and wake-ups](thread-priorities.md)
 - [From a stored block to finality](tick-votes.md)
+- [450,000 payments/s on 150 validators](triple-load.md)

@@ -38,3 +38,12 @@ shards in simulation, and 166 per tick on a devnet of 4, or 24 MB a day. 64 of t
   forward. It now begins at one budget. That test's budget was also smaller than its live records, and was doubled.
 - `object_store` does not sync local files unless asked (`with_fsync`), and its S3 builder queries the instance metadata service unless it is
   given credentials.
+
+## The full rate
+
+`standard.toml` with an archiver and an indexer ran three times on an otherwise idle AVX2 machine at 9078b84: p99 1,355 and 1,437 ms in the two runs
+whose figure was kept, against 1,346 to 1,404 for 0.3.0 with only its indexer. The indexer took 12 µs and 352 bytes per payment.
+
+After the replica's redesign it ran three times on a Zen 5 that also ran test suites and compilers. The first two runs collapsed, with finality gaps of 5.3 and 4.6 s,
+failovers and refusals. The second began to at about the time a 32-job build started; a probe saw no slow sync. I did not record what ran beside the first.
+The third, with the machine nearly idle, had a p99 of 1,311 ms. So a sudden loss of most cores probably does not degrade gracefully yet.

@@ -274,7 +274,7 @@ Gaps are outside fault rounds. All runs had two gateways and one recovery, and a
 | 5625daa, now with mints, burns, fee collection and key changes | 9506 | 1 | 67 | 18,981 | 1,836, 1,893 ms | Clean, after mistake 4 |
 | 0.3.0, then 5006142 | 9513 | 1, with kills only | 4 rounds | 16,068 | | **A fork:** finding 5 |
 | 0.3.0, then a578167 | 9514 | 11 | 6 rounds | 18,807 | 1,541, 2,208 ms | **2 violations:** finding 6 |
-| 0.3.0, then a build with the leader's resignation | 9514 | 11 | 6 rounds | 19,000 | 1,759, 2,151 ms | A clean record, and **1 violation in the logs:** finding 7 |
+| 0.3.0, then 238800c | 9514 | 11 | 6 rounds | 19,000 | 1,759, 2,151 ms | A clean record, and **1 violation in the logs:** finding 7 |
 
 **Findings.**
 
