@@ -5,26 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_engine::Application;
 use rubicon_master::FinalMasterBlock;
-use rubicon_network::{Channel, Lane};
 use rubicon_types::{Address, Hash, ShardId};
 
 pub use crate::progress::{ArchiveProgress, ShardProgress};
-
-/// [`HistoryRequest`]s, from an archiver or indexer to a replica.
-pub const HISTORY_CHANNEL: Channel = Channel {
-    id: 32,
-    lane: Lane::Bulk,
-};
-/// [`ArchiveProgress`], from an archiver to the replicas.
-pub const ACKNOWLEDGEMENT_CHANNEL: Channel = Channel {
-    id: 33,
-    lane: Lane::Control,
-};
-/// Requests for objects, from an indexer to an archiver.
-pub(crate) const OBJECT_CHANNEL: Channel = Channel {
-    id: 34,
-    lane: Lane::Bulk,
-};
 
 /// A request for final data. The response is a [`HistoryResponse`] of the type that each variant names.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -6,12 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use object_store::{GetOptions, path::Path};
-use rubicon_network::Network;
+use rubicon_network::{Channel, Network};
 use rubicon_types::{NodeId, Role, Topology, decode, encode};
 
 use crate::{
     Archive, ArchiveError, Result, import::IMPORT_EPOCH, object::MAX_OBJECT_BYTES,
-    protocol::OBJECT_CHANNEL, storage::ignore_missing, stream::format_epoch_directory,
+    storage::ignore_missing, stream::format_epoch_directory,
 };
 
 const CHUNK_BYTES: u64 = 8 << 20;
@@ -78,9 +78,12 @@ impl RemoteArchive {
         archivers.sort_by_cached_key(|archiver| !self.network.is_reachable(*archiver));
         let mut failure = "the topology has no archiver".to_owned();
         for archiver in archivers {
-            let response =
-                self.network
-                    .request(archiver, OBJECT_CHANNEL, payload.clone(), REQUEST_TIMEOUT);
+            let response = self.network.request(
+                archiver,
+                Channel::ArchiveObject,
+                payload.clone(),
+                REQUEST_TIMEOUT,
+            );
             let result = match response.await {
                 Ok(bytes) => decode(&bytes).unwrap_or_else(|error| Err(error.to_string())),
                 Err(error) => Err(error.to_string()),
@@ -96,9 +99,10 @@ impl RemoteArchive {
 
 /// Answers the requests of the topology's indexers.
 pub(crate) async fn serve_objects(archive: Archive, network: Network, topology: Arc<Topology>) {
-    let requests = stream::unfold(network.serve(OBJECT_CHANNEL), |mut requests| async {
-        Some((requests.recv().await?, requests))
-    });
+    let requests = stream::unfold(
+        network.serve(Channel::ArchiveObject),
+        |mut requests| async { Some((requests.recv().await?, requests)) },
+    );
     let (archive, topology) = (&archive, &topology);
     requests
         .for_each_concurrent(

@@ -4,12 +4,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rubicon_master::{CertifiedHeader, Committees, OwnerEvent, VoteCollector};
+use rubicon_network::Channel;
 use rubicon_types::{Hash, Header, NodeId, Role, ShardId, TICK_MS, decode};
 use tokio::sync::mpsc;
 
 use crate::{
     chain::Chain,
-    message::{ACKNOWLEDGEMENT_CHANNEL, Acknowledgement, TICK_CHANNEL, TickMessage},
+    message::{Acknowledgement, TickMessage},
     submission::Submitter,
 };
 
@@ -74,7 +75,7 @@ struct SubmittedBlock {
 impl Actor {
     fn start(mut self, mut headers: mpsc::Receiver<Header>) {
         let chain = Arc::clone(&self.chain);
-        let mut inbox = chain.node.network.register(ACKNOWLEDGEMENT_CHANNEL);
+        let mut inbox = chain.node.network.register(Channel::Acknowledgement);
         let mut states = chain.watch_state();
         chain.node.runtime.spawn("certifier", async move {
             while !self.chain.is_halted() {
@@ -116,7 +117,7 @@ impl Actor {
                 let message = TickMessage::Header(Box::new(block.header.clone()));
                 self.chain
                     .node
-                    .send_to_each(&leaders, TICK_CHANNEL, &message);
+                    .send_to_each(&leaders, Channel::Tick, &message);
                 block.leaders.clone_from(&leaders);
             }
         }

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rubicon_master::FinalityVerifier;
-use rubicon_network::{Channel, Lane, Requests};
+use rubicon_network::{Channel, Requests};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::{ApprovedEpochStart, Genesis, PROTOCOL_VERSION, StartReason, decode, encode};
 
@@ -17,12 +17,6 @@ use crate::{
     record::{RecordKind, encode_record, read_record},
 };
 
-/// A request is the number of the requester's latest epoch, a `u32`. The response is a
-/// `Vec<ApprovedEpochStart>` with the next few epochs.
-pub const EPOCH_CHANNEL: Channel = Channel {
-    id: 12,
-    lane: Lane::Control,
-};
 /// In the data directory of a validator that has approved a recovery, until that is applied.
 pub const APPROVAL_MARKER_FILE: &str = "approved_recovery";
 const MAX_STARTS_PER_RESPONSE: usize = 16;
@@ -107,7 +101,10 @@ pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochS
 }
 
 pub(crate) fn start_exchanging(chain: &Arc<Chain>) {
-    let (runtime, requests) = (&chain.node.runtime, chain.node.network.serve(EPOCH_CHANNEL));
+    let (runtime, requests) = (
+        &chain.node.runtime,
+        chain.node.network.serve(Channel::Epoch),
+    );
     runtime.spawn("epoch_serve", serve_requests(Arc::clone(chain), requests));
     runtime.spawn("epoch_poll", poll_peers(Arc::clone(chain)));
     if let Some(store) = chain.store.clone() {
@@ -167,7 +164,7 @@ async fn fetch_starts(chain: Arc<Chain>) {
     let known_epoch = node.known_epochs.latest_epoch().number();
     let request = node.request::<Vec<_>>(
         node.select_peer(),
-        EPOCH_CHANNEL,
+        Channel::Epoch,
         known_epoch,
         FETCH_TIMEOUT,
     );

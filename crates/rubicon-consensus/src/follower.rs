@@ -3,16 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use rubicon_master::{FinalMasterBlock, ProvenBlock};
-use rubicon_network::Inbox;
+use rubicon_network::{Channel, Inbox};
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, Role, TICK_MS, Topology, decode};
 
 use crate::{
     chain::Chain,
     leader_feed::receive_leader_messages,
-    message::{
-        Checkpoint, FINAL_BLOCK_CHANNEL, LEADER_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update,
-    },
+    message::{Checkpoint, ProviderRequest, Update},
     node::FETCH_TIMEOUT,
     provider::SUBSCRIPTION_DURATION_MS,
 };
@@ -35,11 +33,11 @@ pub(crate) fn start_following(chain: &Arc<Chain>, topology: &Topology) {
             u16::from_le_bytes([low, high]) % node.validator_nodes.len() as u16
         }
     };
-    let inbox = node.network.register(FINAL_BLOCK_CHANNEL);
+    let inbox = node.network.register(Channel::FinalBlock);
     let runtime = &node.runtime;
     runtime.spawn("master_receive", receive_blocks(Arc::clone(chain), inbox));
     if node.collator_nodes.contains(&local_id) {
-        let inbox = node.network.register(LEADER_CHANNEL);
+        let inbox = node.network.register(Channel::Leader);
         runtime.spawn(
             "master_leader_feed",
             receive_leader_messages(Arc::clone(chain), inbox),
@@ -139,7 +137,7 @@ async fn fetch_update(chain: Arc<Chain>, provider: u16, is_subscribing: bool) ->
         block_hash: state.block_hash,
         is_subscribing,
     };
-    let response = node.request::<Update>(provider, PROVIDER_CHANNEL, request, FETCH_TIMEOUT);
+    let response = node.request::<Update>(provider, Channel::Provider, request, FETCH_TIMEOUT);
     let Some(update) = response.await else {
         return false;
     };

@@ -4,13 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rubicon_master::{FinalityVerifier, ForkDetector, ForkEvidence, ProvenBlock};
-use rubicon_network::Inbox;
+use rubicon_network::{Channel, Inbox};
 use rubicon_runtime::Priority;
 use rubicon_store::{Location, RecordKey, Store};
 
 use crate::{
     chain::Chain,
-    message::FORK_CHANNEL,
     record::{RecordKind, encode_record, read_record},
 };
 
@@ -63,7 +62,7 @@ pub(crate) fn start_fork_handling(chain: &Arc<Chain>, store: Option<Store>) {
     metrics::gauge!("rubicon_master_fork_detected").set(0);
     let (runtime, inbox) = (
         &chain.node.runtime,
-        chain.node.network.register(FORK_CHANNEL),
+        chain.node.network.register(Channel::Fork),
     );
     runtime.spawn(
         "master_fork_inbox",
@@ -117,10 +116,10 @@ async fn publish_evidence(chain: Arc<Chain>, store: Option<Store>) {
     }
     let node = &chain.node;
     let payload = bytes::Bytes::from(evidence.encode());
-    (node.network).multicast(&node.validator_nodes, FORK_CHANNEL, payload.clone());
+    (node.network).multicast(&node.validator_nodes, Channel::Fork, payload.clone());
     loop {
         node.runtime.sleep(ANNOUNCEMENT_INTERVAL).await;
         let peer = node.get_node(node.select_peer());
-        node.network.send(peer, FORK_CHANNEL, payload.clone());
+        node.network.send(peer, Channel::Fork, payload.clone());
     }
 }

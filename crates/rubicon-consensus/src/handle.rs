@@ -6,17 +6,13 @@ use rubicon_master::{
     CertifiedHeader, FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, OwnerEvent,
     Readiness, StateProof, VoteSigner,
 };
+use rubicon_network::Channel;
 use rubicon_types::{ConfigError, Epoch, SignedConfigChange};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Certifier, Voter,
-    chain::Chain,
-    history,
-    message::{SUBMISSION_CHANNEL, Submission},
-    refresh::Refresher,
-    submission::Submitter,
-    validator::Validator,
+    Certifier, Voter, chain::Chain, history, message::Submission, refresh::Refresher,
+    submission::Submitter, validator::Validator,
 };
 
 /// A handle to the master chain. Cheap to clone.
@@ -189,7 +185,7 @@ impl MasterChain {
             &self.get_state().revisions,
         )?;
         let submission = Submission::ConfigChange(Arc::new(signed));
-        self.chain.node.broadcast(SUBMISSION_CHANNEL, &submission);
+        self.chain.node.broadcast(Channel::Submission, &submission);
         Ok(())
     }
 

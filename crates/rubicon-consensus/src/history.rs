@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rubicon_master::FinalMasterBlock;
+use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::{Location, RecordKey, Store};
 
 use crate::{
     chain::Chain,
     follower::accept_block,
-    message::{PROVIDER_CHANNEL, ProviderRequest},
+    message::ProviderRequest,
     node::FETCH_TIMEOUT,
     record::{RecordKind, read_record},
 };
@@ -102,7 +103,7 @@ async fn request_block(
     let node = &chain.node;
     let (peer, request) = (node.select_peer(), ProviderRequest::GetBlock { height });
     let block: Option<Arc<FinalMasterBlock>> = node
-        .request(peer, PROVIDER_CHANNEL, request, FETCH_TIMEOUT)
+        .request(peer, Channel::Provider, request, FETCH_TIMEOUT)
         .await?;
     let block = block.filter(|block| block.block.height == height)?;
     accept_block(&chain, &block, priority).await.then(|| {

@@ -37,16 +37,11 @@ use rubicon_types::{Genesis, SecretKey, Topology};
 
 pub use certifier::Certifier;
 use chain::Chain;
-pub use epochs::{
-    APPROVAL_MARKER_FILE, EPOCH_CHANNEL, StoredEpochs, append_epoch_starts, read_epoch_starts,
-};
+pub use epochs::{APPROVAL_MARKER_FILE, StoredEpochs, append_epoch_starts, read_epoch_starts};
 pub use fork::read_fork_evidence;
 pub use handle::MasterChain;
 pub use history::{StoredHeights, read_stored_blocks};
-pub use message::{
-    ACKNOWLEDGEMENT_CHANNEL, Acknowledgement, CONSENSUS_CHANNEL, TICK_CHANNEL, decode_tick_vote,
-    decode_vote,
-};
+pub use message::{Acknowledgement, decode_tick_vote, decode_vote};
 use node::Node;
 pub use offline::{append_checkpoint, append_final_block, read_stored_checkpoints};
 pub use schedule::TERM_LENGTH;

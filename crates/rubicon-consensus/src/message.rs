@@ -7,36 +7,7 @@ use rubicon_master::{
     CertifiedHeader, CompactBlock, FinalMasterBlock, MasterBlock, MasterState, ProvenBlock,
     QuorumCertificate, Readiness, TickVote, VoteSubject,
 };
-use rubicon_network::{Channel, Lane};
 use rubicon_types::{Hash, Header, ShardId, Signature, SignedConfigChange, decode};
-
-const fn declare_channel(id: u8) -> Channel {
-    Channel {
-        id,
-        lane: Lane::Control,
-    }
-}
-
-/// Carries proposals, votes and certificates between validators.
-pub const CONSENSUS_CHANNEL: Channel = declare_channel(0);
-/// Carries the Simplex engine's requests for missing certificates, in its own encoding.
-pub(crate) const RESOLVER_CHANNEL: Channel = declare_channel(1);
-/// Serves [`PeerRequest`].
-pub(crate) const PEER_CHANNEL: Channel = declare_channel(2);
-/// Carries [`Submission`].
-pub(crate) const SUBMISSION_CHANNEL: Channel = declare_channel(3);
-/// Carries each new [`FinalMasterBlock`] from a provider to its subscribers.
-pub(crate) const FINAL_BLOCK_CHANNEL: Channel = declare_channel(4);
-/// Serves [`ProviderRequest`].
-pub(crate) const PROVIDER_CHANNEL: Channel = declare_channel(5);
-/// Carries [`LeaderMessage`].
-pub(crate) const LEADER_CHANNEL: Channel = declare_channel(6);
-/// Carries tick votes from verifiers, and headers from owners, to the leader.
-pub const TICK_CHANNEL: Channel = declare_channel(7);
-/// Carries [`Acknowledgement`].
-pub const ACKNOWLEDGEMENT_CHANNEL: Channel = declare_channel(8);
-/// Carries [`rubicon_master::ForkEvidence`], in its own encoding.
-pub(crate) const FORK_CHANNEL: Channel = declare_channel(13);
 
 /// A vote. Its signer is the authenticated origin of the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -87,7 +58,7 @@ pub struct Acknowledgement {
     pub vote: rubicon_master::Vote,
 }
 
-/// Returns the subject of the vote in a payload of [`CONSENSUS_CHANNEL`], for monitors and tests.
+/// Returns the subject of the vote in a payload of `Channel::Consensus`, for monitors and tests.
 pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
     match decode(payload).ok()? {
         ConsensusMessage::Proposal(vote, _)
@@ -98,7 +69,7 @@ pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
     }
 }
 
-/// Returns the vote in a payload of [`TICK_CHANNEL`], for monitors and tests.
+/// Returns the vote in a payload of `Channel::Tick`, for monitors and tests.
 pub fn decode_tick_vote(payload: &[u8]) -> Option<TickVote> {
     match decode(payload).ok()? {
         TickMessage::Vote { vote, .. } => Some(vote),

@@ -58,6 +58,7 @@ impl Node {
             .add_epoch_starts(&finality.list_epoch_starts())
             .expect("finality has verified these starts");
         let epoch = finality.latest_epoch().clone();
+        network.set_epoch(epoch.number());
         let validator_count = epoch.config.validators.len();
         Self {
             runtime,

@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rubicon_master::FinalMasterBlock;
-use rubicon_network::{Requests, Responder};
+use rubicon_network::{Channel, Requests, Responder};
 use rubicon_types::{Hash, NodeId, decode, encode};
 
 use crate::{
     chain::Chain,
-    message::{FINAL_BLOCK_CHANNEL, FORK_CHANNEL, PROVIDER_CHANNEL, ProviderRequest, Update},
+    message::{ProviderRequest, Update},
 };
 
 /// How long a subscription lasts without a renewal.
@@ -32,7 +32,7 @@ pub(crate) fn start_providing(chain: &Arc<Chain>) {
         chain: Arc::clone(chain),
         expiries_ms: Mutex::default(),
     });
-    let requests = chain.node.network.serve(PROVIDER_CHANNEL);
+    let requests = chain.node.network.serve(Channel::Provider);
     let runtime = &chain.node.runtime;
     runtime.spawn("master_push", Arc::clone(&provider).push_blocks());
     runtime.spawn("master_serve", provider.serve_requests(requests));
@@ -57,7 +57,7 @@ impl Provider {
                 let payload = bytes::Bytes::from(encode(&block));
                 for &subscriber in expiries_ms.keys() {
                     node.network
-                        .send(subscriber, FINAL_BLOCK_CHANNEL, payload.clone());
+                        .send(subscriber, Channel::FinalBlock, payload.clone());
                 }
             }
         }
@@ -81,7 +81,7 @@ impl Provider {
         responder: Responder,
     ) {
         if let Some(evidence) = self.chain.fork_guard.get_evidence() {
-            return (self.chain.node.network).send(origin, FORK_CHANNEL, evidence.encode().into());
+            return (self.chain.node.network).send(origin, Channel::Fork, evidence.encode().into());
         }
         let response = match request {
             Some(ProviderRequest::GetUpdate {

@@ -4,12 +4,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rubicon_master::{CertifiedHeader, Readiness};
+use rubicon_network::Channel;
 use rubicon_types::TICK_MS;
 
-use crate::{
-    chain::Chain,
-    message::{SUBMISSION_CHANNEL, Submission},
-};
+use crate::{chain::Chain, message::Submission};
 
 /// The oldest certificate is dropped beyond this. A process owns at most a few shards.
 const MAX_PENDING_CERTIFICATES: usize = 256;
@@ -42,7 +40,7 @@ impl Submitter {
     pub fn submit_certificate(&self, certified: CertifiedHeader) {
         let (node, leader) = (&self.chain.node, self.chain.get_leader());
         let submission = Submission::Certificates(vec![certified.clone()]);
-        node.send_to_each(&self.chain.list_leaders(), SUBMISSION_CHANNEL, &submission);
+        node.send_to_each(&self.chain.list_leaders(), Channel::Submission, &submission);
         let mut pending = self.pending.lock();
         if pending.iter().any(|entry| entry.certified == certified) {
             return;
@@ -61,7 +59,7 @@ impl Submitter {
         let (leader, submission) = (self.chain.get_leader(), Submission::Readiness(readiness));
         self.chain
             .node
-            .send(leader, SUBMISSION_CHANNEL, &submission);
+            .send(leader, Channel::Submission, &submission);
     }
 
     async fn run_retries(self) {
@@ -98,11 +96,11 @@ impl Submitter {
         }
         if !overdue.is_empty() {
             metrics::counter!("rubicon_master_overdue_submissions_total").increment(1);
-            node.broadcast(SUBMISSION_CHANNEL, &Submission::Certificates(overdue));
+            node.broadcast(Channel::Submission, &Submission::Certificates(overdue));
         }
         if !redirected.is_empty() {
             let submission = Submission::Certificates(redirected);
-            node.send(leader, SUBMISSION_CHANNEL, &submission);
+            node.send(leader, Channel::Submission, &submission);
         }
         let delays_ms = pending.iter().map(|entry| entry.broadcast_at_ms - now_ms);
         delays_ms.min().unwrap_or(TICK_MS)

@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use rubicon_master::VoteSigner;
+use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_types::{Header, NodeId, Role, ShardId, TICK_MS, encode};
 use tokio::sync::Notify;
 
 use crate::{
     chain::Chain,
-    message::{ACKNOWLEDGEMENT_CHANNEL, Acknowledgement, TICK_CHANNEL, TickMessage},
+    message::{Acknowledgement, TickMessage},
 };
 
 /// How long after its tick a block is acknowledged. Most are final by then and need no signature of
@@ -127,7 +128,7 @@ impl Inner {
         let vote = self.signer.sign_tick_vote(self.validator, blocks);
         node.send_to_each(
             leaders,
-            TICK_CHANNEL,
+            Channel::Tick,
             &TickMessage::Vote { vote, voted_at_ms },
         );
         node.record_step("vote_sent", tick_ms);
@@ -180,7 +181,7 @@ impl Inner {
         let encode_batch = move || Vec::from_iter(batch.into_iter().map(encode_message));
         for (owner, payload) in node.runtime.compute(Priority::Critical, encode_batch).await {
             node.network
-                .send(owner, ACKNOWLEDGEMENT_CHANNEL, payload.into());
+                .send(owner, Channel::Acknowledgement, payload.into());
         }
     }
 }

@@ -7,15 +7,12 @@ use std::time::{Duration, Instant};
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
 use commonware_cryptography::reed_solomon::{Decoder, Encoder};
-use rubicon_network::{Channel, Identity, Lane, Network};
+use rubicon_network::{Channel, Identity, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Hash, NodeEntry, NodeId, Role, SecretKey, Topology};
 use tokio::net::TcpListener;
 
-const CHANNEL: Channel = Channel {
-    id: 0,
-    lane: Lane::Bulk,
-};
+const CHANNEL: Channel = Channel::Batch;
 const REPETITION_COUNT: usize = 5;
 
 #[tokio::main(flavor = "current_thread")]
@@ -69,7 +66,7 @@ async fn measure_transport() {
         );
         nodes.push(NodeEntry {
             name: index.to_string(),
-            role: Role::Gateway,
+            role: Role::Collator { index: 0 },
             public_key: secret_key.public_key(),
             peer_address: listener.local_addr().unwrap().to_string(),
             admin_address: String::new(),
@@ -94,11 +91,13 @@ async fn measure_transport() {
     let networks: Vec<_> = endpoints.into_iter().map(start_network).collect();
     let mut inbox = networks[1].register(CHANNEL);
     for (message_bytes, burst_length, burst_count) in
-        [(100, 1, 5_000), (100, 100, 500), (1_000_000, 1, 200)]
+        [(100, 1, 5_000), (100, 100, 300), (1_000_000, 1, 200)]
     {
         let payload = Bytes::from(vec![1; message_bytes]);
         let mut samples = Vec::new();
         for _ in 0..REPETITION_COUNT {
+            // Refills the channel's budget.
+            runtime.sleep(Duration::from_secs(2)).await;
             let started_at = Instant::now();
             for _ in 0..burst_count {
                 (0..burst_length)

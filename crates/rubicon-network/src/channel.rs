@@ -1,6 +1,7 @@
-//! Lanes, channels and the failures of requests on them.
+//! Lanes, the columns of the channel table, and the failures of requests.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::Role;
 
 /// The maximum payload on [`Lane::Bulk`].
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -26,13 +27,95 @@ impl Lane {
     }
 }
 
-/// Identifies one kind of message. Ids 0-15 belong to consensus, 16-31 to the replica and 32-47 to the archive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Channel {
-    /// The channel number.
-    pub id: u8,
-    /// The lane that carries this channel's messages, requests and responses.
+/// The processes that may send a channel's messages and requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Senders {
+    /// Every process of the topology.
+    All,
+    /// The verifiers that run master consensus.
+    Validators,
+    /// Verifiers.
+    Verifiers,
+    /// Collators.
+    Collators,
+    /// Verifiers and collators.
+    Replicas,
+    /// Archivers.
+    Archivers,
+    /// Indexers.
+    Indexers,
+    /// Archivers and indexers.
+    Readers,
+}
+
+impl Senders {
+    /// Whether a process with `role` is among these.
+    pub fn contains(self, role: Role) -> bool {
+        match (self, role) {
+            (Self::Validators, Role::Verifier { runs_consensus, .. }) => runs_consensus,
+            (Self::All, _)
+            | (Self::Verifiers | Self::Replicas, Role::Verifier { .. })
+            | (Self::Collators | Self::Replicas, Role::Collator { .. })
+            | (Self::Archivers | Self::Readers, Role::Archiver { .. })
+            | (Self::Indexers | Self::Readers, Role::Indexer { .. }) => true,
+            _ => false,
+        }
+    }
+}
+
+/// Whether a channel's multicasts may use relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Routing {
+    /// The origin sends every copy.
+    Direct,
+    /// Recipients forward copies for the origin.
+    Relayed,
+}
+
+/// Whether a channel's messages pass between processes that run different epochs. Requests always do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EpochScope {
+    /// They pass.
+    AnyEpoch,
+    /// They are dropped, so a signature that fails in the recipient's epoch is the origin's fault.
+    SameEpoch,
+}
+
+/// The limits of one channel.
+#[derive(Clone, Copy, Debug)]
+pub struct ChannelPolicy {
+    /// Who may send messages and requests.
+    pub senders: Senders,
+    /// The lane of the messages, requests and responses.
     pub lane: Lane,
+    /// Whether multicasts may use relays.
+    pub routing: Routing,
+    /// Whether messages pass between epochs.
+    pub epoch_scope: EpochScope,
+    /// The maximum payload of a message or request. A response has the lane's limit.
+    pub max_bytes: usize,
+    /// The estimated CPU time of the costliest useless message that does not get its origin muted.
+    pub message_cost_us: u64,
+    /// The additional CPU time per KiB of a message, request or response.
+    pub kib_cost_us: u64,
+    /// The cost that one origin may cause per second. Its further messages are dropped.
+    pub budget_ms_per_s: u64,
+}
+
+impl ChannelPolicy {
+    /// The CPU time that is charged for a message or request of `payload_bytes`.
+    pub const fn compute_cost_us(&self, payload_bytes: usize) -> u64 {
+        self.message_cost_us + self.compute_byte_cost_us(payload_bytes)
+    }
+
+    pub(crate) const fn compute_byte_cost_us(&self, byte_count: usize) -> u64 {
+        self.kib_cost_us * byte_count as u64 / 1024
+    }
+
+    /// The size of one origin's receive queue from which its messages are dropped.
+    pub fn get_max_queued_bytes(&self) -> usize {
+        (256 * self.max_bytes).min(self.lane.get_max_message_bytes())
+    }
 }
 
 /// Why a request has no response.
@@ -47,8 +130,8 @@ pub enum RequestError {
     /// The peer does not serve the channel, is overloaded, or dropped the [`Responder`](crate::Responder).
     #[error("peer refused the request")]
     Refused,
-    /// The payload exceeds [`Lane::get_max_message_bytes`].
-    #[error("request of {0} bytes exceeds the lane's limit")]
+    /// The payload exceeds [`ChannelPolicy::max_bytes`].
+    #[error("request of {0} bytes exceeds the channel's limit")]
     TooLarge(usize),
 }
 

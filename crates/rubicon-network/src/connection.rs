@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use crate::channel::{Lane, count_dropped_message};
 use crate::frame::{Frame, FrameDecoder, FrameEncoder};
+use crate::gate::{Budget, Rejection};
 use crate::reassembly::ReassemblyBudget;
 use crate::transport::{RecordReader, RecordStream, RecordWriter};
 
@@ -29,6 +30,14 @@ const CLOSE_TIMEOUT_US: u64 = 3_500_000;
 /// An unfinished frame has this long, plus [`FRAME_US_PER_BYTE`] for each byte that has arrived.
 const FRAME_TIMEOUT_US: u64 = 10_000_000;
 const FRAME_US_PER_BYTE: u64 = 8;
+
+/// A connection is read at up to 50,000 records and frames per second.
+const READ_INTERVAL_US: u64 = 20;
+/// Rejected frames are read at up to 500 per second and 4 MB/s. TCP then slows their sender down.
+const REJECTION_INTERVAL_US: u64 = 2_000;
+const REJECTED_BYTES_PER_US: u64 = 4;
+/// Bounds the wake-ups of a reader that is over its budget.
+const MIN_READ_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -51,7 +60,8 @@ pub(crate) trait ConnectionOwner: Sync {
     fn is_partitioned(&self) -> bool;
     /// A record has arrived. The first one has the peer's `incarnation`.
     fn handle_record(&self, incarnation: Option<u64>);
-    fn handle_frame(&self, frame: Frame);
+    /// Returns an error if the peer itself broke a limit of the channel table.
+    fn handle_frame(&self, frame: Frame) -> Result<(), Rejection>;
     /// A reply is overdue by [`REPLY_TIMEOUT_US`].
     fn handle_silence(&self, now_us: u64);
 }
@@ -131,6 +141,7 @@ impl Connection {
         let mut decoder = FrameDecoder::new(context.lane);
         let received_bytes = metrics::counter!("rubicon_network_received_bytes_total");
         let mut frame_started_at_us: Option<u64> = None;
+        let mut budget = Budget::default();
         loop {
             let record = match frame_started_at_us.zip(decoder.get_unfinished_bytes()) {
                 Some((started_at_us, byte_count)) => {
@@ -148,11 +159,15 @@ impl Connection {
             if !is_partitioned {
                 self.handle_header(context, &header);
             }
+            pace_reader(context.runtime, &mut budget, READ_INTERVAL_US).await;
             while let Some(frame) = decoder.decode_frame(&mut input)? {
                 frame_started_at_us = None;
-                if !is_partitioned {
-                    context.owner.handle_frame(frame);
+                let (mut interval_us, byte_count) = (READ_INTERVAL_US, frame.payload.len() as u64);
+                if !is_partitioned && let Err(rejection) = context.owner.handle_frame(frame) {
+                    count_dropped_message(rejection.get_label());
+                    interval_us = REJECTION_INTERVAL_US + byte_count / REJECTED_BYTES_PER_US;
                 }
+                pace_reader(context.runtime, &mut budget, interval_us).await;
             }
             if let Some(byte_count) = decoder.get_unfinished_bytes() {
                 frame_started_at_us.get_or_insert_with(|| context.runtime.monotonic_us());
@@ -246,6 +261,17 @@ impl Connection {
             let delay_us = REPLY_TIMEOUT_US - silence_us % REPLY_TIMEOUT_US;
             context.runtime.sleep(Duration::from_micros(delay_us)).await;
         }
+    }
+}
+
+/// Charges `interval_us` to a connection's `budget`, and waits while that is negative.
+async fn pace_reader(runtime: &Runtime, budget: &mut Budget, interval_us: u64) {
+    let now_us = runtime.monotonic_us();
+    budget.charge(now_us, interval_us);
+    if let delay_us @ 1.. = budget.get_delay_us(now_us) {
+        runtime
+            .sleep(Duration::from_micros(delay_us).max(MIN_READ_PAUSE))
+            .await;
     }
 }
 

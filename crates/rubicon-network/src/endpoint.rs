@@ -2,28 +2,29 @@
 
 use std::future::Future;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rubicon_runtime::Runtime;
-use rubicon_types::{NodeId, PublicKey};
+use rubicon_types::{NodeId, PublicKey, Role};
 use tokio::sync::oneshot;
 
 use crate::channel::count_dropped_message;
 use crate::delay_line::DelayLine;
 use crate::delivery::{Delivery, DeliveryFilter, DeliveryKind};
-use crate::frame::{Frame, FrameKind};
+use crate::frame::{Frame, FrameKind, UNKNOWN_EPOCH};
+use crate::gate::{Gate, Rejection};
 use crate::inbox::{ReplySender, Responder, Router};
 use crate::link::{LinkHost, Peer};
 use crate::reassembly::ReassemblyBudget;
 use crate::relays::MulticastState;
 use crate::transport::Dialer;
-use crate::{Channel, Identity, Lane, RequestError};
+use crate::{Channel, EpochScope, Identity, Lane, RequestError};
 
 /// Handles [`FrameKind::Relay`] and [`FrameKind::Forward`] frames.
-type MulticastHandler = fn(&Arc<Endpoint>, NodeId, Frame);
+type MulticastHandler = fn(&Arc<Endpoint>, NodeId, Frame) -> Result<(), Rejection>;
 
 pub(crate) struct Endpoint {
     pub(crate) runtime: Runtime,
@@ -35,6 +36,8 @@ pub(crate) struct Endpoint {
     pub(crate) requests: Router<(NodeId, Bytes, Responder)>,
     pub(crate) multicast: MulticastState,
     pub(crate) reassembly: ReassemblyBudget,
+    pub(crate) gate: Gate,
+    epoch: AtomicU32,
     peers: Vec<Peer>,
     next_request_id: AtomicU64,
     is_partitioned: AtomicBool,
@@ -47,14 +50,14 @@ impl Endpoint {
     pub(crate) fn new(
         runtime: &Runtime,
         identity: Identity,
-        public_keys: &[PublicKey],
+        members: &[(PublicKey, Option<Role>)],
         dialer: Arc<dyn Dialer>,
         multicast_handler: MulticastHandler,
         filter: Option<DeliveryFilter>,
     ) -> Arc<Self> {
         // An alert on an increase needs a sample from before it.
         metrics::counter!("rubicon_network_duplicate_identities_total").increment(0);
-        let peers = (0..=u16::MAX).zip(public_keys);
+        let peers = (0..=u16::MAX).zip(members);
         Arc::new(Self {
             runtime: runtime.clone(),
             identity,
@@ -64,7 +67,11 @@ impl Endpoint {
             requests: Router::new(),
             multicast: MulticastState::default(),
             reassembly: ReassemblyBudget::default(),
-            peers: peers.map(|(id, key)| Peer::new(NodeId(id), *key)).collect(),
+            gate: Gate::new(members.iter().map(|(_, role)| *role)),
+            epoch: AtomicU32::new(UNKNOWN_EPOCH),
+            peers: peers
+                .map(|(id, (key, _))| Peer::new(NodeId(id), *key))
+                .collect(),
             // Random, so that a response to an earlier incarnation matches no request.
             next_request_id: AtomicU64::new(runtime.random_u64()),
             is_partitioned: AtomicBool::new(false),
@@ -87,13 +94,28 @@ impl Endpoint {
         self.is_partitioned.store(is_partitioned, Ordering::Relaxed);
     }
 
+    pub(crate) fn set_epoch(&self, epoch: u32) {
+        self.epoch.store(epoch, Ordering::Relaxed);
+    }
+
+    pub(crate) fn create_message(&self, channel: Channel, payload: Bytes) -> Frame {
+        Frame {
+            epoch: self.epoch.load(Ordering::Relaxed),
+            ..Frame::new(FrameKind::Message, channel, payload)
+        }
+    }
+
     pub(crate) fn send_frame(self: &Arc<Self>, recipient: NodeId, frame: Frame) {
-        if frame.is_oversized() && frame.kind != FrameKind::Forward {
+        if frame.is_oversized() {
             let (channel, payload_bytes) = (frame.channel, frame.payload.len());
-            tracing::error!(?channel, payload_bytes, "message exceeds the lane's limit");
+            tracing::error!(
+                ?channel,
+                payload_bytes,
+                "message exceeds the channel's limit"
+            );
             count_dropped_message("oversized");
         } else if recipient == self.identity.local_id {
-            self.handle_frame(recipient, frame);
+            let _ = self.handle_frame(recipient, frame);
         } else if let Some(line) = &*self.delay_line.read() {
             line.push((recipient, frame));
         } else {
@@ -105,7 +127,7 @@ impl Endpoint {
         if let Some(peer) = self.get_peer(recipient)
             && !self.is_partitioned()
         {
-            peer.get_link(frame.channel.lane).enqueue(self, frame);
+            peer.get_link(frame.channel.get_lane()).enqueue(self, frame);
         }
     }
 
@@ -120,7 +142,7 @@ impl Endpoint {
         let guard = RequestGuard {
             endpoint: Arc::clone(self),
             recipient,
-            lane: frame.channel.lane,
+            lane: frame.channel.get_lane(),
             request_id: frame.request_id,
         };
         if frame.is_oversized() {
@@ -139,20 +161,55 @@ impl Endpoint {
         }
     }
 
-    pub(crate) fn deliver_message(&self, origin: NodeId, channel: Channel, payload: Bytes) {
-        if let Some(payload) = self.apply_filter(DeliveryKind::Message, origin, channel, payload) {
+    /// Checks a message or request against the channel table, and charges its cost to `origin`.
+    fn admit_frame(&self, origin: NodeId, frame: &Frame) -> Result<(), Rejection> {
+        if origin != self.identity.local_id {
+            let (channel, byte_count) = (frame.channel, frame.payload.len());
+            let now_us = self.runtime.monotonic_us();
+            self.gate
+                .check_message(origin, channel, byte_count, now_us)?;
+            let cost_us = channel.get_policy().compute_cost_us(byte_count);
+            self.gate.charge_cost(origin, channel, cost_us, now_us);
+        }
+        Ok(())
+    }
+
+    /// Queues a [`FrameKind::Message`] from the authenticated `origin`.
+    pub(crate) fn deliver_message(&self, origin: NodeId, frame: Frame) -> Result<(), Rejection> {
+        self.admit_frame(origin, &frame)?;
+        let Frame {
+            channel,
+            epoch,
+            payload,
+            ..
+        } = frame;
+        let local_epoch = self.epoch.load(Ordering::Relaxed);
+        if channel.get_policy().epoch_scope == EpochScope::SameEpoch
+            && epoch != local_epoch
+            && ![epoch, local_epoch].contains(&UNKNOWN_EPOCH)
+        {
+            count_dropped_message("other_epoch");
+        } else if let Some(payload) =
+            self.apply_filter(DeliveryKind::Message, origin, channel, payload)
+        {
             self.messages
                 .deliver(origin, channel, payload.len(), (origin, payload));
         }
+        Ok(())
     }
 
-    fn deliver_request(self: &Arc<Self>, caller: NodeId, frame: Frame) {
+    fn deliver_request(self: &Arc<Self>, caller: NodeId, frame: Frame) -> Result<(), Rejection> {
+        // Dropping a responder refuses the request.
+        let create_responder = || Responder::new(self, caller, &frame);
+        self.admit_frame(caller, &frame)
+            .inspect_err(|_| drop(create_responder()))?;
         let (channel, payload) = (frame.channel, frame.payload.clone());
         if let Some(payload) = self.apply_filter(DeliveryKind::Request, caller, channel, payload) {
-            let responder = Responder::new(self, caller, &frame);
+            let responder = create_responder();
             self.requests
                 .deliver(caller, channel, payload.len(), (caller, payload, responder));
         }
+        Ok(())
     }
 
     fn deliver_response(&self, sender: NodeId, frame: Frame) {
@@ -165,7 +222,7 @@ impl Endpoint {
                 .map(Ok)
         };
         if let Some(result) = result {
-            self.complete_request(sender, frame.channel.lane, frame.request_id, result);
+            self.complete_request(sender, frame.channel.get_lane(), frame.request_id, result);
         }
     }
 
@@ -227,11 +284,14 @@ impl LinkHost for Endpoint {
         self.is_partitioned.load(Ordering::Relaxed)
     }
 
-    fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) {
+    fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) -> Result<(), Rejection> {
         match frame.kind {
-            FrameKind::Message => self.deliver_message(sender, frame.channel, frame.payload),
+            FrameKind::Message => self.deliver_message(sender, frame),
             FrameKind::Request => self.deliver_request(sender, frame),
-            FrameKind::Response | FrameKind::Refusal => self.deliver_response(sender, frame),
+            FrameKind::Response | FrameKind::Refusal => {
+                self.deliver_response(sender, frame);
+                Ok(())
+            }
             FrameKind::Relay | FrameKind::Forward => (self.multicast_handler)(self, sender, frame),
         }
     }
@@ -239,6 +299,16 @@ impl LinkHost for Endpoint {
 
 impl ReplySender for Endpoint {
     fn send_reply(self: Arc<Self>, recipient: NodeId, frame: Frame) {
+        let cost_us = frame
+            .channel
+            .get_policy()
+            .compute_byte_cost_us(frame.payload.len());
+        self.gate.charge_cost(
+            recipient,
+            frame.channel,
+            cost_us,
+            self.runtime.monotonic_us(),
+        );
         self.send_frame(recipient, frame);
     }
 }

@@ -10,7 +10,9 @@ use bytes::{Buf, Bytes};
 use crate::transport::{MAX_RECORD_BYTES, RECORD_TRAILER_BYTES, create_invalid_data_error};
 use crate::{Channel, Lane};
 
-const HEADER_BYTES: usize = 14;
+const HEADER_BYTES: usize = 18;
+/// The epoch of a process that has not called [`crate::Network::set_epoch`]. It matches every epoch.
+pub(crate) const UNKNOWN_EPOCH: u32 = u32::MAX;
 /// The maximum length of a multicast envelope, which is not counted as payload.
 const MAX_PREFIX_BYTES: usize = 256 << 10;
 
@@ -32,7 +34,8 @@ pub(crate) enum FrameKind {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct FrameHeader {
     kind: FrameKind,
-    channel_id: u8,
+    channel: Channel,
+    epoch: u32,
     request_id: u64,
     body_bytes: u32,
 }
@@ -42,6 +45,8 @@ struct FrameHeader {
 pub(crate) struct Frame {
     pub(crate) kind: FrameKind,
     pub(crate) channel: Channel,
+    /// The epoch of the origin of a [`FrameKind::Message`].
+    pub(crate) epoch: u32,
     pub(crate) request_id: u64,
     pub(crate) prefix: Bytes,
     pub(crate) payload: Bytes,
@@ -52,6 +57,7 @@ impl Frame {
         Self {
             kind,
             channel,
+            epoch: UNKNOWN_EPOCH,
             request_id: 0,
             prefix: Bytes::new(),
             payload,
@@ -59,7 +65,13 @@ impl Frame {
     }
 
     pub(crate) fn is_oversized(&self) -> bool {
-        self.payload.len() > self.channel.lane.get_max_message_bytes()
+        let policy = self.channel.get_policy();
+        match self.kind {
+            FrameKind::Response => self.payload.len() > policy.lane.get_max_message_bytes(),
+            // Its payload includes the envelope, and the relay has checked the rest.
+            FrameKind::Forward => false,
+            _ => self.payload.len() > policy.max_bytes,
+        }
     }
 
     pub(crate) fn get_encoded_length(&self) -> usize {
@@ -92,7 +104,8 @@ impl FrameEncoder {
             let Some(frame) = next_frame() else { return };
             let header = FrameHeader {
                 kind: frame.kind,
-                channel_id: frame.channel.id,
+                channel: frame.channel,
+                epoch: frame.epoch,
                 request_id: frame.request_id,
                 body_bytes: (frame.get_encoded_length() - HEADER_BYTES) as u32,
             };
@@ -139,18 +152,22 @@ impl FrameDecoder {
             self.partial_frame = Some((header, body));
             return Ok(None);
         }
-        let channel = Channel {
-            id: header.channel_id,
-            lane: self.lane,
-        };
+
         Ok(Some(Frame {
+            epoch: header.epoch,
             request_id: header.request_id,
-            ..Frame::new(header.kind, channel, body.into())
+            ..Frame::new(header.kind, header.channel, body.into())
         }))
     }
 
     fn decode_header(&self, input: &mut &[u8]) -> io::Result<FrameHeader> {
         let header = FrameHeader::deserialize(input)?;
+        if header.channel.get_lane() != self.lane {
+            return Err(create_invalid_data_error(format!(
+                "channel {:?} does not use lane {:?}",
+                header.channel, self.lane
+            )));
+        }
         let max_bytes = self.lane.get_max_message_bytes() + MAX_PREFIX_BYTES;
         if header.body_bytes as usize > max_bytes {
             return Err(create_invalid_data_error(format!(
@@ -166,10 +183,7 @@ impl FrameDecoder {
 mod tests {
     use super::*;
 
-    const CHANNEL: Channel = Channel {
-        id: 7,
-        lane: Lane::Control,
-    };
+    const CHANNEL: Channel = Channel::Tick;
 
     #[test]
     fn encoding_matches_golden_bytes() {
@@ -179,7 +193,10 @@ mod tests {
         });
         let mut record = Vec::new();
         FrameEncoder::default().fill_record(&mut record, || frame.take());
-        assert_eq!(record, b"\x01\x07\x09\0\0\0\0\0\0\0\x02\0\0\0ab");
+        assert_eq!(
+            record,
+            b"\x01\x07\xff\xff\xff\xff\x09\0\0\0\0\0\0\0\x02\0\0\0ab"
+        );
     }
 
     #[test]
@@ -209,9 +226,17 @@ mod tests {
     #[test]
     fn malformed_headers_are_errors() {
         let unknown_kind = [9; HEADER_BYTES];
-        let oversized = *b"\0\0\0\0\0\0\0\0\0\0\xff\xff\xff\xff";
-        for mut input in [&unknown_kind[..], &oversized, &[0; 3]] {
-            let mut decoder = FrameDecoder::new(Lane::Bulk);
+        let oversized = [&[0; HEADER_BYTES - 4][..], &[0xff; 4]].concat();
+        let [unknown_channel, wrong_lane] = [u8::MAX, Channel::Batch as u8]
+            .map(|channel| [&[0, channel][..], &[0; HEADER_BYTES - 2]].concat());
+        for mut input in [
+            &unknown_kind[..],
+            &oversized,
+            &unknown_channel,
+            &wrong_lane,
+            &[0; 3],
+        ] {
+            let mut decoder = FrameDecoder::new(Lane::Control);
             assert!(decoder.decode_frame(&mut input).is_err());
         }
     }

@@ -17,7 +17,13 @@ pub fn encode_frame(channel: Channel, payload: Bytes) -> Vec<u8> {
 
 /// Returns the payloads of the frames in `records`, up to the first error.
 pub fn decode_frames<'a>(records: impl Iterator<Item = &'a [u8]>) -> Vec<Bytes> {
-    let (mut decoder, mut payloads) = (FrameDecoder::new(Lane::Bulk), Vec::new());
+    let mut records = records.peekable();
+    // The second byte of a frame is its channel.
+    let channel = records
+        .peek()
+        .and_then(|record| Channel::ALL.get(usize::from(*record.get(1)?)));
+    let lane = channel.map_or(Lane::Bulk, |channel| channel.get_lane());
+    let (mut decoder, mut payloads) = (FrameDecoder::new(lane), Vec::new());
     for mut record in records {
         while let Some(result) = decoder.decode_frame(&mut record).transpose() {
             match result {

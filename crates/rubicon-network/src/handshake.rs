@@ -22,7 +22,7 @@ use crate::transport::create_invalid_data_error;
 use crate::{Identity, Lane};
 
 /// A version covers the record and frame formats, and every channel's messages.
-const SUPPORTED_VERSIONS: RangeInclusive<u16> = 2..=2;
+const SUPPORTED_VERSIONS: RangeInclusive<u16> = 3..=3;
 const HELLO_BYTES: usize = 5;
 /// The final confirmation proves freshness, so connecting does not depend on clocks.
 const ACCEPTED_TIMESTAMPS: Range<u64> = 0..1;
@@ -215,7 +215,6 @@ mod tests {
         <[_; 2]>::from(tokio::join!(dial, accept)).map(|keys| Some(keys.ok()?.version))
     }
 
-    /// Version 3 exists only in this test.
     #[tokio::test]
     async fn peers_use_their_highest_common_version() {
         for (first, second, expected) in [
@@ -223,7 +222,7 @@ mod tests {
             (2..=3, 2..=3, Some(3)),
             (2..=3, 3..=3, Some(3)),
             (2..=2, 3..=3, None),
-            (1..=1, SUPPORTED_VERSIONS, None),
+            (2..=2, SUPPORTED_VERSIONS, None),
         ] {
             assert_eq!(
                 negotiate_version(first.clone(), second.clone()).await,

@@ -1,6 +1,6 @@
 //! Authenticated, best-effort messaging between the processes of a chain.
 //!
-//! A [`Network`] sends messages, requests and multicasts on numbered [`Channel`]s. Each peer has
+//! A [`Network`] sends messages, requests and multicasts on the [`Channel`]s of one table. Each peer has
 //! one lazily dialed link per [`Lane`]. The same code runs over TCP ([`Network::bind`]) and over
 //! the in-memory [`simulated::Fabric`]. Any message can be lost, so every protocol above this
 //! crate retries or repairs.
@@ -13,6 +13,7 @@ mod endpoint;
 mod frame;
 #[doc(hidden)]
 pub mod fuzzing;
+mod gate;
 mod handshake;
 mod identity;
 mod inbox;
@@ -22,6 +23,7 @@ mod multicast;
 mod reassembly;
 mod relays;
 pub mod simulated;
+mod table;
 mod tcp;
 mod transport;
 
@@ -33,12 +35,17 @@ use bytes::Bytes;
 use rubicon_runtime::Runtime;
 use rubicon_types::{NodeId, Topology};
 
-pub use channel::{Channel, Lane, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES, RequestError};
+pub use channel::{
+    ChannelPolicy, EpochScope, Lane, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES, RequestError,
+    Routing, Senders,
+};
 use endpoint::Endpoint;
 use frame::{Frame, FrameKind};
+pub use gate::MUTE_DURATION_MS;
 pub use identity::Identity;
 pub use inbox::{Inbox, Receiver, Requests, Responder};
 use link::LinkHost;
+pub use table::Channel;
 
 /// One process's handle to its peers. Cloning is cheap.
 #[derive(Clone)]
@@ -96,7 +103,7 @@ impl Network {
     /// Queues `payload` for `recipient`, which may be the local process. Messages on one lane
     /// arrive in order, except across a reconnection.
     pub fn send(&self, recipient: NodeId, channel: Channel, payload: Bytes) {
-        let frame = Frame::new(FrameKind::Message, channel, payload);
+        let frame = self.endpoint.create_message(channel, payload);
         self.endpoint.send_frame(recipient, frame);
     }
 
@@ -137,6 +144,34 @@ impl Network {
         let response = self.endpoint.send_request(recipient, frame);
         let response = self.endpoint.runtime.timeout(timeout, response);
         async move { response.await.unwrap_or(Err(RequestError::Timeout)) }
+    }
+
+    /// Sets the epoch that this process runs. See [`EpochScope`].
+    pub fn set_epoch(&self, epoch: u32) {
+        self.endpoint.set_epoch(epoch);
+    }
+
+    /// Drops the queued messages and requests of `origin` on `channel`, and those of the next
+    /// [`MUTE_DURATION_MS`]. Call it only for a message that no honest process could have sent:
+    /// never for an attachment, which a relay can alter, or for a client's invalid signature.
+    pub fn mute(&self, origin: NodeId, channel: Channel, reason: &str) {
+        if origin == self.local_id() || self.is_muted(origin, channel) {
+            return;
+        }
+        tracing::warn!(%origin, ?channel, reason, "peer muted");
+        metrics::counter!("rubicon_network_mutes_total").increment(1);
+        let endpoint = &self.endpoint;
+        endpoint
+            .gate
+            .mute(origin, channel, endpoint.runtime.monotonic_us());
+        endpoint.messages.discard_queue(origin, channel);
+        endpoint.requests.discard_queue(origin, channel);
+    }
+
+    /// Whether a call of [`Self::mute`] is in effect.
+    pub fn is_muted(&self, origin: NodeId, channel: Channel) -> bool {
+        let now_us = self.endpoint.runtime.monotonic_us();
+        self.endpoint.gate.is_muted(origin, channel, now_us)
     }
 
     /// Returns `false` if `peer` recently failed and nothing has arrived from it since.

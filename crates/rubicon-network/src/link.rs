@@ -20,6 +20,7 @@ use crate::connection::{
     Connection, ConnectionContext, ConnectionOwner, Direction, REPLY_TIMEOUT_US,
 };
 use crate::frame::Frame;
+use crate::gate::Rejection;
 use crate::incarnations::Incarnations;
 use crate::reassembly::ReassemblyBudget;
 use crate::transport::{Dialer, RecordStream};
@@ -47,7 +48,7 @@ pub(crate) trait LinkHost: Send + Sync + 'static {
     fn get_peer(&self, id: NodeId) -> Option<&Peer>;
     fn is_partitioned(&self) -> bool;
     /// Dispatches a frame from the authenticated peer `sender`.
-    fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame);
+    fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) -> Result<(), Rejection>;
 }
 
 pub(crate) struct Peer {
@@ -370,8 +371,8 @@ impl<H: LinkHost> ConnectionOwner for HostedLink<'_, H> {
         }
     }
 
-    fn handle_frame(&self, frame: Frame) {
-        self.endpoint.handle_frame(self.link.peer_id, frame);
+    fn handle_frame(&self, frame: Frame) -> Result<(), Rejection> {
+        self.endpoint.handle_frame(self.link.peer_id, frame)
     }
 
     fn handle_silence(&self, now_us: u64) {

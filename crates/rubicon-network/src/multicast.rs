@@ -19,10 +19,11 @@ use rubicon_types::{Hash, NodeId, Signature};
 use crate::channel::count_dropped_message;
 use crate::endpoint::Endpoint;
 use crate::frame::{Frame, FrameKind};
+use crate::gate::Rejection;
 use crate::inbox::Responder;
 use crate::link::LinkHost;
 use crate::relays::{GroupLatencies, MAX_CLOCK_DIFFERENCE_US};
-use crate::{Channel, Lane};
+use crate::{Channel, Lane, Routing};
 
 const SIGNATURE_NAMESPACE: &[u8] = b"rubicon/multicast/1";
 const MAX_DIRECT_RECIPIENTS: usize = 12;
@@ -31,10 +32,13 @@ const BASE_ACK_TIMEOUT_US: u64 = 60_000;
 const MAX_ACK_LATENCY_US: u64 = 500_000;
 /// The uplink rate assumed when estimating transmission time: 50 MB/s.
 const UPLINK_BYTES_PER_US: u64 = 50;
+/// The rate at which a relay encrypts and writes copies, whose cost it charges to the origin.
+const FORWARDED_BYTES_PER_US: usize = 2_000;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Envelope {
     origin: NodeId,
+    epoch: u32,
     /// Strictly increasing per origin, so it also identifies the message.
     timestamp_us: u64,
     recipients: Vec<NodeId>,
@@ -64,11 +68,14 @@ pub(crate) fn send_multicast(
 ) {
     let mut recipients: BTreeSet<NodeId> = recipients.iter().copied().collect();
     recipients.retain(|id| endpoint.get_peer(*id).is_some());
-    let message = Frame::new(FrameKind::Message, channel, payload);
+    let message = endpoint.create_message(channel, payload);
     if recipients.remove(&endpoint.identity.local_id) {
         endpoint.send_frame(endpoint.identity.local_id, message.clone());
     }
-    if recipients.len() <= MAX_DIRECT_RECIPIENTS || message.is_oversized() {
+    if recipients.len() <= MAX_DIRECT_RECIPIENTS
+        || channel.get_policy().routing == Routing::Direct
+        || message.is_oversized()
+    {
         for recipient in recipients {
             endpoint.send_frame(recipient, message.clone());
         }
@@ -100,6 +107,7 @@ fn sign_message(
     let identity = &endpoint.identity;
     let envelope = Envelope {
         origin: identity.local_id,
+        epoch: message.epoch,
         timestamp_us: endpoint.multicast.take_timestamp(endpoint.runtime.now_us()),
         recipients,
         attachment_length,
@@ -123,7 +131,7 @@ async fn send_to_group(
     frame: &Frame,
     transmission_us: u64,
 ) {
-    let (runtime, lane) = (&endpoint.runtime, frame.channel.lane);
+    let (runtime, lane) = (&endpoint.runtime, frame.channel.get_lane());
     let mut attempts = FuturesUnordered::new();
     let latencies = endpoint
         .multicast
@@ -179,53 +187,110 @@ fn rank_relays(
     relays
 }
 
-/// Verifies and delivers a [`FrameKind::Relay`] or [`FrameKind::Forward`] frame.
-pub(crate) fn handle_frame(endpoint: &Arc<Endpoint>, sender: NodeId, frame: Frame) {
+/// Verifies and delivers a [`FrameKind::Relay`] or [`FrameKind::Forward`] frame. An error is the
+/// fault of `sender`, so it never reports what an honest relay may have forwarded.
+pub(crate) fn handle_frame(
+    endpoint: &Arc<Endpoint>,
+    sender: NodeId,
+    frame: Frame,
+) -> Result<(), Rejection> {
     let responder =
         (frame.kind == FrameKind::Relay).then(|| Responder::new(endpoint, sender, &frame));
-    let Some((envelope, payload)) = verify_frame(endpoint, sender, &frame) else {
-        tracing::debug!(%sender, channel = ?frame.channel, "invalid multicast envelope");
-        return count_dropped_message("invalid_multicast");
+    let Some((envelope, payload)) = verify_frame(endpoint, sender, &frame)? else {
+        return Ok(());
     };
     if let Some(responder) = responder {
-        let local_id = endpoint.identity.local_id;
-        let group = envelope
-            .list_groups()
-            .find(|group| group.contains(&local_id));
-        for member in group
-            .unwrap_or_default()
-            .iter()
-            .filter(|id| **id != local_id)
-        {
-            let forward = Frame::new(FrameKind::Forward, frame.channel, frame.payload.clone());
-            endpoint.send_frame(*member, forward);
-        }
+        forward_frame(endpoint, &envelope, &frame);
         responder.respond(Bytes::new());
     }
-    if endpoint
-        .multicast
-        .record_delivery(envelope.origin, envelope.timestamp_us)
-    {
-        endpoint.deliver_message(envelope.origin, frame.channel, payload);
+    let message = Frame {
+        epoch: envelope.epoch,
+        ..Frame::new(FrameKind::Message, frame.channel, payload)
+    };
+    if !(endpoint.multicast).record_delivery(envelope.origin, envelope.timestamp_us) {
+        // The origin has asked this process to relay what it already has.
+        let cost_us = frame
+            .channel
+            .get_policy()
+            .compute_cost_us(frame.payload.len());
+        endpoint.gate.charge_cost(
+            envelope.origin,
+            frame.channel,
+            cost_us,
+            endpoint.runtime.monotonic_us(),
+        );
+    } else if let Err(rejection) = endpoint.deliver_message(envelope.origin, message) {
+        count_dropped_message(rejection.get_label());
+    }
+    Ok(())
+}
+
+/// Sends a verified [`FrameKind::Relay`] frame to the other members of the local process's group.
+fn forward_frame(endpoint: &Arc<Endpoint>, envelope: &Envelope, frame: &Frame) {
+    let (local_id, now_us) = (endpoint.identity.local_id, endpoint.runtime.monotonic_us());
+    let group = envelope
+        .list_groups()
+        .find(|group| group.contains(&local_id));
+    let cost_us = (frame.payload.len() / FORWARDED_BYTES_PER_US) as u64;
+    for member in group.into_iter().flatten().filter(|id| **id != local_id) {
+        endpoint
+            .gate
+            .charge_cost(envelope.origin, frame.channel, cost_us, now_us);
+        let forward = Frame::new(FrameKind::Forward, frame.channel, frame.payload.clone());
+        endpoint.send_frame(*member, forward);
     }
 }
 
-fn verify_frame(endpoint: &Endpoint, sender: NodeId, frame: &Frame) -> Option<(Envelope, Bytes)> {
-    let mut input = &frame.payload[..];
-    let (envelope, signature) = <(Envelope, Signature)>::deserialize(&mut input).ok()?;
-    let payload = frame.payload.slice(frame.payload.len() - input.len()..);
-    let is_acceptable = (frame.kind == FrameKind::Forward || sender == envelope.origin)
-        && envelope.timestamp_us.abs_diff(endpoint.runtime.now_us()) <= MAX_CLOCK_DIFFERENCE_US
+/// Checks the signature last. Returns `None` for a frame that is dropped through no fault of `sender`.
+fn verify_frame(
+    endpoint: &Endpoint,
+    sender: NodeId,
+    frame: &Frame,
+) -> Result<Option<(Envelope, Bytes)>, Rejection> {
+    let (channel, mut input) = (frame.channel, &frame.payload[..]);
+    let (envelope, signature) = <(Envelope, Signature)>::deserialize(&mut input)
+        .map_err(|_| Rejection::InvalidMulticast)?;
+    let (origin, payload) = (envelope.origin, frame.payload.slice_ref(input));
+    let is_forwarded = frame.kind == FrameKind::Forward;
+    let is_well_formed = channel.get_policy().routing == Routing::Relayed
+        && is_forwarded == (sender != origin)
         && envelope.recipients.is_sorted_by(|left, right| left < right)
+        && envelope
+            .recipients
+            .last()
+            .is_some_and(|id| endpoint.get_peer(*id).is_some())
         && envelope.recipients.contains(&endpoint.identity.local_id);
-    let public_key = endpoint
-        .get_peer(envelope.origin)
-        .filter(|_| is_acceptable)?
-        .public_key;
-    let content =
-        envelope.encode_signed_content(endpoint.identity.chain_id, frame.channel, &payload);
-    let is_valid = public_key.verify(SIGNATURE_NAMESPACE, &content, &signature);
-    is_valid.then_some((envelope, payload))
+    let peer = endpoint.get_peer(origin).filter(|_| is_well_formed);
+    let public_key = peer.ok_or(Rejection::InvalidMulticast)?.public_key;
+
+    let now_us = endpoint.runtime.monotonic_us();
+    let drop_reason = match endpoint
+        .gate
+        .check_message(origin, channel, payload.len(), now_us)
+    {
+        Err(rejection) if !is_forwarded => return Err(rejection),
+        Err(rejection) => Some(rejection.get_label()),
+        Ok(())
+            if envelope.timestamp_us.abs_diff(endpoint.runtime.now_us())
+                > MAX_CLOCK_DIFFERENCE_US =>
+        {
+            Some("invalid_multicast")
+        }
+        Ok(()) => (is_forwarded
+            && endpoint
+                .multicast
+                .is_delivered(origin, envelope.timestamp_us))
+        .then_some("duplicate"),
+    };
+    if let Some(reason) = drop_reason {
+        count_dropped_message(reason);
+        return Ok(None);
+    }
+    let content = envelope.encode_signed_content(endpoint.identity.chain_id, channel, &payload);
+    match public_key.verify(SIGNATURE_NAMESPACE, &content, &signature) {
+        true => Ok(Some((envelope, payload))),
+        false => Err(Rejection::InvalidMulticast),
+    }
 }
 
 #[cfg(test)]
@@ -236,10 +301,7 @@ mod tests {
     use crate::relays::MAX_REMEMBERED_PER_ORIGIN;
     use crate::simulated::Fabric;
 
-    const CHANNEL: Channel = Channel {
-        id: 1,
-        lane: Lane::Bulk,
-    };
+    const CHANNEL: Channel = Channel::Batch;
 
     #[test]
     fn relay_can_alter_only_the_content_of_an_attachment() {
@@ -252,7 +314,8 @@ mod tests {
             let body = [frame.prefix, frame.payload].concat();
             let is_accepted = |body: Vec<u8>| {
                 let frame = Frame::new(FrameKind::Forward, CHANNEL, body.into());
-                verify_frame(&recipient.endpoint, NodeId(1), &frame).is_some()
+                verify_frame(&recipient.endpoint, NodeId(1), &frame)
+                    .is_ok_and(|message| message.is_some())
             };
             for index in 0..body.len() {
                 let mut altered = body.clone();
@@ -281,7 +344,7 @@ mod tests {
             };
             let forward = |target: &crate::Network, body: &[u8]| {
                 let frame = Frame::new(FrameKind::Forward, CHANNEL, Bytes::copy_from_slice(body));
-                handle_frame(&target.endpoint, NodeId(1), frame);
+                let _ = handle_frame(&target.endpoint, NodeId(1), frame);
             };
 
             let (body, delayed_body) = (create_body(), create_body());

@@ -62,14 +62,10 @@ mod tests {
                 return std::future::pending().boxed();
             };
             self.record_count = record_count;
-            let (id, lane, mut record) = (1, Lane::Bulk, vec![0, 0]);
+            let mut record = vec![0, 0];
             self.encoder.fill_record(&mut record, || {
                 let payload = Bytes::from(vec![0; MAX_MESSAGE_BYTES]);
-                Some(Frame::new(
-                    FrameKind::Message,
-                    Channel { id, lane },
-                    payload,
-                ))
+                Some(Frame::new(FrameKind::Response, Channel::ShardData, payload))
             });
             async { Ok(record) }.boxed()
         }

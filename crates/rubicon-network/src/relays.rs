@@ -55,6 +55,18 @@ impl MulticastState {
         *last_us
     }
 
+    /// Whether [`Self::record_delivery`] would return `false`.
+    pub(crate) fn is_delivered(&self, origin: NodeId, timestamp_us: u64) -> bool {
+        self.delivered
+            .lock()
+            .get(&origin)
+            .is_some_and(|timestamps| {
+                timestamps.contains(&timestamp_us)
+                    || (timestamps.len() == MAX_REMEMBERED_PER_ORIGIN
+                        && timestamps.first() > Some(&timestamp_us))
+            })
+    }
+
     /// Records a message. Returns `false` if it was, or may have been, delivered before.
     pub(crate) fn record_delivery(&self, origin: NodeId, timestamp_us: u64) -> bool {
         let mut delivered = self.delivered.lock();

@@ -5,11 +5,11 @@
 //! and tokio runtimes alike.
 //!
 //! ```
-//! use rubicon_network::{Channel, Lane, simulated::Fabric};
+//! use rubicon_network::{Channel, simulated::Fabric};
 //! use rubicon_runtime::{SimulatedProcess, simulate};
 //! use rubicon_types::NodeId;
 //!
-//! const VOTES: Channel = Channel { id: 0, lane: Lane::Control };
+//! const VOTES: Channel = Channel::Consensus;
 //! simulate(1, |context| async move {
 //!     let fabric = Fabric::new(2);
 //!     let [first, second] = [0, 1]
@@ -30,7 +30,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
-use rubicon_types::{Hash, NodeId, PublicKey, SecretKey};
+use rubicon_types::{Hash, NodeId, PublicKey, Role, SecretKey, Topology};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::connection::Direction;
@@ -72,7 +72,7 @@ type DialRequest = (NodeId, Lane, RecordStream, oneshot::Sender<()>);
 /// The simulated network between a set of nodes. Cloning is cheap.
 #[derive(Clone)]
 pub struct Fabric {
-    public_keys: Arc<[PublicKey]>,
+    members: Arc<[(PublicKey, Option<Role>)]>,
     state: Arc<Mutex<FabricState>>,
 }
 
@@ -96,11 +96,20 @@ struct Uplink {
 }
 
 impl Fabric {
-    /// Creates a fabric for the nodes `0..node_count`. It derives their network keys itself.
+    /// Creates a fabric for the nodes `0..node_count`, each of which may send on every channel.
     pub fn new(node_count: usize) -> Self {
-        let ids = (0..node_count as u16).map(NodeId);
+        Self::with_roles(std::iter::repeat_n(None, node_count))
+    }
+
+    /// Creates a fabric with the roles of `topology`. It derives the network keys itself.
+    pub fn for_topology(topology: &Topology) -> Self {
+        Self::with_roles(topology.nodes.iter().map(|node| Some(node.role)))
+    }
+
+    fn with_roles(roles: impl Iterator<Item = Option<Role>>) -> Self {
+        let public_keys = (0..).map(|id| derive_node_key(NodeId(id)).public_key());
         Self {
-            public_keys: ids.map(|id| derive_node_key(id).public_key()).collect(),
+            members: public_keys.zip(roles).collect(),
             state: Arc::default(),
         }
     }
@@ -122,7 +131,7 @@ impl Fabric {
         let endpoint = Endpoint::new(
             runtime,
             identity,
-            &self.public_keys,
+            &self.members,
             dialer,
             multicast::handle_frame,
             Some(filter),
@@ -190,7 +199,7 @@ impl Fabric {
 
     /// Blocks the traffic between `side` and all other nodes, in addition to earlier partitions.
     pub fn partition(&self, side: &[NodeId]) {
-        let others = (0..self.public_keys.len() as u16).map(NodeId);
+        let others = (0..self.members.len() as u16).map(NodeId);
         for other in others.filter(|id| !side.contains(id)) {
             for member in side {
                 self.set_link_blocked(*member, other, true);

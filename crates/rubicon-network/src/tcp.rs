@@ -58,17 +58,22 @@ pub(crate) fn start_endpoint(
 ) -> io::Result<Arc<Endpoint>> {
     let public_keys: Vec<_> = topology.nodes.iter().map(|node| node.public_key).collect();
     let transport = Arc::new(TcpTransport {
-        authenticator: Authenticator::new(&identity, public_keys.clone())?,
+        authenticator: Authenticator::new(&identity, public_keys)?,
         addresses: topology
             .nodes
             .iter()
             .map(|node| node.peer_address.clone())
             .collect(),
     });
+    let members: Vec<_> = topology
+        .nodes
+        .iter()
+        .map(|node| (node.public_key, Some(node.role)))
+        .collect();
     let endpoint = Endpoint::new(
         runtime,
         identity,
-        &public_keys,
+        &members,
         transport.clone(),
         multicast::handle_frame,
         None,

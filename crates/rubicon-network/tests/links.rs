@@ -3,19 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use rubicon_network::simulated::{Fabric, LinkConditions};
-use rubicon_network::{Channel, Lane, MAX_CONTROL_MESSAGE_BYTES, Network, RequestError};
+use rubicon_network::{Channel, MAX_CONTROL_MESSAGE_BYTES, Network, RequestError};
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess, simulate};
 use rubicon_types::NodeId;
 
-const CONTROL: Channel = Channel {
-    id: 0,
-    lane: Lane::Control,
-};
-const BULK: Channel = Channel {
-    id: 1,
-    lane: Lane::Bulk,
-};
+const CONTROL: Channel = Channel::Consensus;
+const BULK: Channel = Channel::Batch;
 const CLIENT: NodeId = NodeId(0);
 const SERVER: NodeId = NodeId(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -195,16 +190,23 @@ fn control_overtakes_bulk_on_a_slow_uplink() {
     simulate(1, |context| async move {
         let (fabric, client, server) = start_pair(&context);
         fabric.set_uplink_rate(CLIENT, Some(2 << 20));
-        let mut inbox = server.network.register(BULK);
-        client.network.send(SERVER, BULK, vec![0; 32 << 20].into());
+        let mut requests = client.network.serve(BULK);
+        let mut response = Box::pin(server.network.request(
+            CLIENT,
+            BULK,
+            Bytes::new(),
+            60 * SECOND,
+        ));
+        let (_, _, responder) = requests.recv().await.unwrap();
+        responder.respond(vec![0; 32 << 20].into());
         for _ in 0..10 {
             client.runtime.sleep(SECOND).await;
             let started_at_ms = client.runtime.now_ms();
             request_echo(&client, SERVER).await.unwrap();
             assert!(client.runtime.now_ms() - started_at_ms < 100);
         }
-        assert_eq!(inbox.try_recv(), None);
-        assert_eq!(inbox.recv().await.unwrap().1.len(), 32 << 20);
+        assert_eq!((&mut response).now_or_never(), None);
+        assert_eq!(response.await.unwrap().len(), 32 << 20);
     });
 }
 
@@ -225,7 +227,7 @@ fn flooding_origin_does_not_crowd_out_another() {
         let origins: Vec<_> = std::iter::from_fn(|| inbox.try_recv())
             .map(|item| item.0)
             .collect();
-        assert_eq!(origins, [&[CLIENT; 8][..], &[NodeId(2)]].concat());
+        assert_eq!(origins, [&[CLIENT, NodeId(2)][..], &[CLIENT; 7]].concat());
     });
 }
 

@@ -4,15 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rubicon_network::Channel;
 use rubicon_network::simulated::Fabric;
-use rubicon_network::{Channel, Lane};
 use rubicon_runtime::{SimulatedProcess, simulate};
 use rubicon_types::NodeId;
 
-const BATCHES: Channel = Channel {
-    id: 1,
-    lane: Lane::Bulk,
-};
+const BATCHES: Channel = Channel::Batch;
 const RECIPIENT_COUNT: usize = 150;
 const FAILED_COUNT: usize = 49;
 const MESSAGE_COUNT: usize = 60;

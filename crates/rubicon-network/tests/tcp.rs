@@ -3,16 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rubicon_network::{Channel, Identity, Lane, MAX_MESSAGE_BYTES, Network, RequestError};
+use rubicon_network::{Channel, Identity, MAX_MESSAGE_BYTES, Network, RequestError};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Hash, NodeEntry, NodeId, Role, SecretKey, Topology};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-const BULK: Channel = Channel {
-    id: 1,
-    lane: Lane::Bulk,
-};
+const BULK: Channel = Channel::Batch;
 const SERVER: NodeId = NodeId(1);
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -24,15 +21,17 @@ fn create_identity(index: u8) -> Identity {
     }
 }
 
-/// Starts an echo server as node 1. Returns the topology and node 0's listener.
+/// Starts node 1, which responds with 64 copies of each request. Returns the topology and node 0's listener.
 async fn start_server(runtime: &Runtime) -> (Topology, TcpListener) {
     let client_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let server_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let nodes = (0..)
         .zip([&client_listener, &server_listener])
         .map(|(index, listener)| NodeEntry {
-            name: format!("gateway-{index}"),
-            role: Role::Gateway,
+            name: format!("collator-{index}"),
+            role: Role::Collator {
+                index: index.into(),
+            },
             public_key: create_identity(index).secret_key.public_key(),
             peer_address: listener.local_addr().unwrap().to_string(),
             admin_address: String::new(),
@@ -47,7 +46,7 @@ async fn start_server(runtime: &Runtime) -> (Topology, TcpListener) {
     runtime.spawn("echo", async move {
         while let Some((origin, payload, responder)) = requests.recv().await {
             assert_eq!(origin, NodeId(0));
-            responder.respond(payload);
+            responder.respond(payload.repeat(64).into());
         }
     });
     (topology, client_listener)
@@ -58,10 +57,10 @@ async fn empty_and_largest_payloads_round_trip() {
     let runtime = Runtime::for_tokio(1);
     let (topology, listener) = start_server(&runtime).await;
     let client = Network::from_listener(&runtime, create_identity(0), &topology, listener).unwrap();
-    for length in [0, 1, MAX_MESSAGE_BYTES] {
+    for length in [0, 1, MAX_MESSAGE_BYTES / 64] {
         let payload: Bytes = (0..length).map(|index| (index % 251) as u8).collect();
         let response = client.request(SERVER, BULK, payload.clone(), TIMEOUT).await;
-        assert!(response == Ok(payload), "length {length}");
+        assert!(response == Ok(payload.repeat(64).into()), "length {length}");
     }
 }
 

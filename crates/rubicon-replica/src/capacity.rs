@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rubicon_network::Network;
+use rubicon_network::{Channel, Network};
 use rubicon_runtime::{Priority, Runtime};
 use rubicon_shard::window::{Allocator, Grant, GrantTable, Meter, Size};
 use rubicon_types::{NodeId, ShardId, TICK_MS, decode, encode};
@@ -16,7 +16,6 @@ use rubicon_types::{NodeId, ShardId, TICK_MS, decode, encode};
 use crate::{
     config::{ReplicaConfig, ReplicaRole},
     peers::Peers,
-    protocol::GRANT_CHANNEL,
 };
 
 /// How often the grant is recomputed, besides at each batch.
@@ -81,7 +80,7 @@ impl Capacity {
             received_grants: Mutex::default(),
         });
         let (receiver, updater) = (capacity.clone(), capacity.clone());
-        let mut inbox = config.network.register(GRANT_CHANNEL);
+        let mut inbox = config.network.register(Channel::Grant);
         runtime.spawn("grants", async move {
             while let Some((origin, bytes)) = inbox.recv().await {
                 if let Ok(bits) = decode(&bytes) {
@@ -129,7 +128,7 @@ impl Capacity {
         let message = Bytes::from(encode(&allocation.grant.to_bits()));
         for recipient in &self.recipients {
             self.network
-                .send(*recipient, GRANT_CHANNEL, message.clone());
+                .send(*recipient, Channel::Grant, message.clone());
         }
     }
 

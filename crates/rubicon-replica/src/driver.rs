@@ -11,6 +11,7 @@ use futures::{
 use rubicon_consensus::{Certifier, Voter};
 use rubicon_engine::Application;
 use rubicon_master::{MasterState, OwnerEvent, Readiness};
+use rubicon_network::Channel;
 use rubicon_shard::{
     Action, Event, InboundView, MachineStatus, Proposal, ShardConfig, ShardMachine, window::Size,
 };
@@ -25,7 +26,7 @@ use crate::{
     fetch,
     mempool::SharedMempool,
     process::Process,
-    protocol::{BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe},
+    protocol::Probe,
     recovery,
     signatures::SignatureChecks,
     snapshot::{self, Snapshots},
@@ -311,12 +312,12 @@ impl<A: Application> Driver<A> {
             Action::SendProbe(collator, probe) => {
                 process
                     .network
-                    .send(collator, PROBE_CHANNEL, encode(&probe).into())
+                    .send(collator, Channel::Probe, encode(&probe).into())
             }
             Action::MulticastBatch(proposal, batch) => {
                 (process.network).multicast_with_attachment(
                     &shard.get_holders().providers,
-                    BATCH_CHANNEL,
+                    Channel::Batch,
                     &encode(&proposal),
                     &batch.bytes,
                 );
@@ -326,7 +327,7 @@ impl<A: Application> Driver<A> {
                 for recipient in recipients {
                     process
                         .network
-                        .send(recipient, PROPOSAL_CHANNEL, message.clone());
+                        .send(recipient, Channel::Proposal, message.clone());
                 }
             }
             Action::SendVote(owner, header) => {

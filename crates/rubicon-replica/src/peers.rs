@@ -5,14 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use borsh::BorshDeserialize;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use rubicon_network::{Network, RequestError};
+use rubicon_network::{Channel, Network, RequestError};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Hash, NodeId, Role, ShardId, ShardSet, decode, encode};
 
-use crate::{
-    config::ReplicaConfig,
-    protocol::{REQUEST_CHANNEL, Request},
-};
+use crate::{config::ReplicaConfig, protocol::Request};
 
 /// A request still unanswered after this long is also sent to the next peer.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(150);
@@ -203,7 +200,7 @@ impl Peers {
             .network
             .request(
                 peer,
-                REQUEST_CHANNEL,
+                Channel::ShardData,
                 encode(request).into(),
                 REQUEST_TIMEOUT,
             )

@@ -4,40 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_engine::{Application, Block};
-use rubicon_network::{Channel, Lane};
 pub use rubicon_shard::{MAX_BLOCK_BATCHES, Probe, Proposal, QueueAnnouncement};
 use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof};
-
-/// A [`Proposal`] followed by the encoding of its last batch, from an owner to the shard's other replicas.
-pub const BATCH_CHANNEL: Channel = Channel {
-    id: 16,
-    lane: Lane::Bulk,
-};
-/// [`Proposal`]s without a new batch, from an owner to the shard's other replicas.
-pub const PROPOSAL_CHANNEL: Channel = Channel {
-    id: 17,
-    lane: Lane::Control,
-};
-/// A verifier's [`Grant`](rubicon_shard::window::Grant), as a `u64`, to its shards' collators.
-pub const GRANT_CHANNEL: Channel = Channel {
-    id: 21,
-    lane: Lane::Control,
-};
-/// A verifier's `StorageReport` about its disk and its unarchived blocks, to the other replicas.
-pub const STORAGE_CHANNEL: Channel = Channel {
-    id: 35,
-    lane: Lane::Control,
-};
-/// [`Probe`]s, between a standby and the owner.
-pub const PROBE_CHANNEL: Channel = Channel {
-    id: 27,
-    lane: Lane::Control,
-};
-/// [`Request`]s and their responses.
-pub const REQUEST_CHANNEL: Channel = Channel {
-    id: 19,
-    lane: Lane::Bulk,
-};
 
 /// The maximum number of slices in one request.
 pub const MAX_REQUESTED_SLICES: usize = 1024;

@@ -14,7 +14,7 @@ use crate::{
     driver::Message,
     peers::ShardPeers,
     process::Process,
-    protocol::{BATCH_CHANNEL, PROBE_CHANNEL, PROPOSAL_CHANNEL, Probe, Proposal},
+    protocol::{Probe, Proposal},
 };
 
 /// Above the size of a batch with its proposal.
@@ -37,9 +37,9 @@ pub(crate) fn start(
         process: process.clone(),
         mailboxes,
     });
-    router.route_channel(PROBE_CHANNEL, Router::parse_probe);
-    router.route_channel(BATCH_CHANNEL, Router::parse_proposal);
-    router.route_channel(PROPOSAL_CHANNEL, Router::parse_proposal);
+    router.route_channel(Channel::Probe, Router::parse_probe);
+    router.route_channel(Channel::Batch, Router::parse_proposal);
+    router.route_channel(Channel::Proposal, Router::parse_proposal);
     if let Some(mut events) = owner_events {
         process.runtime.spawn("router", async move {
             while let Some(event) = events.recv().await {
@@ -64,7 +64,7 @@ impl Router {
                     let _ = router.mailboxes[&shard].send(message).await;
                 } else {
                     metrics::counter!("rubicon_messages_ignored_total").increment(1);
-                    tracing::debug!(origin = origin.0, channel = channel.id, "ignored a message");
+                    tracing::debug!(origin = origin.0, ?channel, "ignored a message");
                 }
             }
         });

@@ -3,16 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use rubicon_engine::Application;
+use rubicon_network::Channel;
 use rubicon_types::{Hash, ShardId, decode, encode};
 use tokio::sync::Semaphore;
 
 use crate::{
     context::ShardMap,
     process::Process,
-    protocol::{
-        BlockResponse, CompactSlice, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, REQUEST_CHANNEL,
-        Request,
-    },
+    protocol::{BlockResponse, CompactSlice, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Request},
     snapshot::{self, Snapshots},
 };
 
@@ -30,7 +28,7 @@ const MAX_SLICE_BYTES_PER_PEER: usize = 32 << 20;
 
 pub(crate) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl Application>>) {
     let shards = shards.clone();
-    let (mut requests, process) = (process.network.serve(REQUEST_CHANNEL), process.clone());
+    let (mut requests, process) = (process.network.serve(Channel::ShardData), process.clone());
     let permits: Vec<_> = process
         .topology
         .nodes

@@ -92,7 +92,7 @@ impl Cluster {
         };
         let cluster = Self(Arc::new(ClusterState {
             machines: chain.topology.nodes.iter().map(create_machine).collect(),
-            fabric: Fabric::new(chain.topology.nodes.len()),
+            fabric: Fabric::for_topology(&chain.topology),
             history: History::default(),
             clients: Clients::new(&chain),
             filter: Mutex::new(None),
@@ -122,7 +122,7 @@ impl Cluster {
             payload,
             ..
         } = &delivery;
-        tracing::trace!(?kind, %origin, channel = channel.id, length = payload.len(), hash = ?Hash::of(payload), "delivery");
+        tracing::trace!(?kind, %origin, ?channel, length = payload.len(), hash = ?Hash::of(payload), "delivery");
         self.history
             .record_delivery(self.runtime.monotonic_us(), &delivery);
         match &mut *self.filter.lock() {

@@ -8,12 +8,12 @@
 use std::collections::btree_map::Entry as MapEntry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
-use std::ops::Range;
+
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rubicon_audit::{Audit, AuditConfig, AuditReport, Entry, merge_summaries};
-use rubicon_consensus::{CONSENSUS_CHANNEL, decode_vote};
+use rubicon_consensus::decode_vote;
 use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment};
 use rubicon_ledger::{Payments, PaymentsApplication, PaymentsEngine, PaymentsState};
 use rubicon_master::{MasterState, VoteSubject};
@@ -24,9 +24,6 @@ use rubicon_types::{Hash, NodeId, ShardId, ShardSet};
 
 use crate::Cluster;
 use crate::chain::OPENING_BALANCE;
-
-/// The channel ids that are reserved for `rubicon-consensus`.
-const CONSENSUS_CHANNEL_IDS: Range<u8> = 0..16;
 
 /// What the nodes have reported as final.
 #[derive(Default)]
@@ -83,7 +80,7 @@ impl History {
         // A validator recovers lost votes from its peers, which needs its own messages intact.
         let may_vote_twice = state.byzantine_nodes.contains(&delivery.origin)
             && state.nodes_with_data_loss.contains(&delivery.origin);
-        if delivery.channel == CONSENSUS_CHANNEL
+        if delivery.channel == Channel::Consensus
             && !may_vote_twice
             && let Some(vote) = decode_vote(&delivery.payload)
         {
@@ -101,7 +98,8 @@ impl History {
     }
 
     pub(crate) fn record_corruption(&self, origin: NodeId, channel: Channel) {
-        if CONSENSUS_CHANNEL_IDS.contains(&channel.id) {
+        // The channels of `rubicon-consensus` come first in the table.
+        if channel <= Channel::Migration {
             self.0.lock().byzantine_nodes.insert(origin);
         }
     }

@@ -54,7 +54,7 @@ impl MessageFaults {
         }
         cluster.events.count_event("fault Corruption".into());
         cluster.history.record_corruption(origin, channel);
-        tracing::debug!(%origin, channel = channel.id, "corrupting a payload");
+        tracing::debug!(%origin, ?channel, "corrupting a payload");
         match earlier_payloads.get(&channel) {
             Some(earlier_payload) if cluster.draw_percent(20) => Some(earlier_payload.clone()),
             _ => Some(corrupt_payload(cluster, payload.into()).into()),

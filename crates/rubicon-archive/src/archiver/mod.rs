@@ -7,17 +7,14 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rubicon_engine::Application;
-use rubicon_network::Network;
+use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, Role, ShardId, ShardSet, Topology, encode};
 use tokio::sync::watch;
 
 use crate::{
-    Archive, ArchiveError, History, Result,
-    history::FAILURE_DELAY,
-    import::IMPORT_EPOCH,
-    protocol::{ACKNOWLEDGEMENT_CHANNEL, ArchiveProgress},
-    remote::serve_objects,
+    Archive, ArchiveError, History, Result, history::FAILURE_DELAY, import::IMPORT_EPOCH,
+    protocol::ArchiveProgress, remote::serve_objects,
 };
 use writer::EpochWriter;
 
@@ -196,7 +193,7 @@ impl<A: Application> Archiver<A> {
         for (node, entry) in self.topology.iter() {
             if matches!(entry.role, Role::Collator { .. } | Role::Verifier { .. }) {
                 self.network
-                    .send(node, ACKNOWLEDGEMENT_CHANNEL, payload.clone());
+                    .send(node, Channel::ArchiveProgress, payload.clone());
             }
         }
     }

@@ -5,11 +5,11 @@ use std::{collections::BTreeMap, time::Duration};
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use rubicon_master::{FinalityVerifier, compute_quorum};
-use rubicon_network::Network;
+use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{ApprovedEpochStart, Hash, NodeId, ShardId, Topology, decode, encode};
 
-use crate::protocol::{Answer, HISTORY_CHANNEL, HistoryRequest, HistoryResponse};
+use crate::protocol::{Answer, HistoryRequest, HistoryResponse};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A replica that takes longer for a valid answer is asked last afterwards. It exceeds a tick,
@@ -126,7 +126,7 @@ impl Peers {
     ) -> Option<HistoryResponse<T>> {
         let response = self.network.request(
             peer,
-            HISTORY_CHANNEL,
+            Channel::History,
             encode(request).into(),
             REQUEST_TIMEOUT,
         );

@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rubicon_master::compute_quorum;
-use rubicon_network::{Channel, Lane, Requests};
+use rubicon_network::{Channel, Requests};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::encode;
@@ -22,11 +22,6 @@ use crate::{
 };
 use rules::{LocalTimes, Sample, TOLERANCE_US};
 
-/// Serves an `Option<Reading>` for an empty request.
-const CLOCK_CHANNEL: Channel = Channel {
-    id: 15,
-    lane: Lane::Control,
-};
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const START_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -81,7 +76,7 @@ pub(crate) async fn start_clock(
         previous_record: record.filter(|record| Some(record.boot_id) == boot_id),
     });
     if clock.is_validator() {
-        let requests = chain.node.network.serve(CLOCK_CHANNEL);
+        let requests = chain.node.network.serve(Channel::Clock);
         runtime.spawn("clock_serve", Arc::clone(&clock).serve_requests(requests));
     }
     runtime.spawn("clock", async move {
@@ -143,7 +138,7 @@ impl Clock {
     async fn request_sample(&self, validator: u16) -> Option<Sample> {
         let (node, sent_at_us) = (&self.chain.node, self.runtime.now_us());
         let response =
-            node.request::<Option<Reading>>(validator, CLOCK_CHANNEL, (), REQUEST_TIMEOUT);
+            node.request::<Option<Reading>>(validator, Channel::Clock, (), REQUEST_TIMEOUT);
         let (reading, now_us) = (response.await??, self.runtime.now_us());
         Some(Sample {
             is_set: reading.is_set,

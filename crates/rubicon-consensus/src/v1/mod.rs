@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use rubicon_master::{FinalMasterBlock, FinalityProof};
-use rubicon_network::{Channel, Lane};
+use rubicon_network::Channel;
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::{ApprovedEpochStart, SecretKey, decode, encode};
 
@@ -28,11 +28,6 @@ use agreement::{Agreement, DurableState, Status, StatusRequest};
 pub(crate) use checkpoint::decode_checkpoint;
 use journal::Journal;
 
-/// Serves the head's height and a [`Status`] for a [`StatusRequest`].
-const MIGRATION_CHANNEL: Channel = Channel {
-    id: 14,
-    lane: Lane::Control,
-};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Extends the interval, so that a validator sends at most 250 requests per second.
 const POLL_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(4);
@@ -135,7 +130,7 @@ async fn poll_status(chain: &Arc<Chain>, validator: u16, request: StatusRequest)
     let delay = POLL_INTERVAL + POLL_INTERVAL_PER_VALIDATOR * node.validator_nodes.len() as u32;
     node.runtime.sleep(delay).await;
     let (height, status): (u64, Status) =
-        (node.request(validator, MIGRATION_CHANNEL, request, FETCH_TIMEOUT)).await?;
+        (node.request(validator, Channel::Migration, request, FETCH_TIMEOUT)).await?;
     if height > chain.get_height() {
         request_update(chain, validator, false, FETCH_TIMEOUT).await;
     }
@@ -146,7 +141,7 @@ impl Migration {
     /// Returns `None` if the store fails.
     async fn run(mut self) -> Option<ApprovedEpochStart> {
         let chain = &Arc::clone(&self.chain);
-        let mut requests = chain.node.network.serve(MIGRATION_CHANNEL);
+        let mut requests = chain.node.network.serve(Channel::Migration);
         let poll = |validator, request| {
             poll_status(chain, validator, request).map(move |status| (validator, status))
         };

@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use rubicon_master::{CompactBlock, MasterBlock, QuorumCertificate, VoteSubject};
+use rubicon_network::Channel;
 use rubicon_types::{Role, ShardSet, encode};
 
 use super::Validator;
-use crate::message::{CONSENSUS_CHANNEL, ConsensusMessage, LEADER_CHANNEL, LeaderMessage, Vote};
+use crate::message::{ConsensusMessage, LeaderMessage, Vote};
 
 /// The most that the direct copies of one message to all validators add up to: 30 ms at 100 MB/s.
 /// A larger message is faster through relays (`journal/tick-votes.md`).
@@ -21,7 +22,7 @@ impl Validator {
             self.send_compact_proposals(vote, block);
         }
         let payload = encode(&LeaderMessage::Proposal(Arc::clone(block)));
-        (node.network).multicast(&node.collator_nodes, LEADER_CHANNEL, payload.into());
+        (node.network).multicast(&node.collator_nodes, Channel::Leader, payload.into());
         node.record_block_step("proposed", block);
     }
 
@@ -32,7 +33,8 @@ impl Validator {
         if let VoteSubject::Finalize(_) = certificate.subject {
             let payload = Bytes::from(encode(&LeaderMessage::Finalization(certificate.clone())));
             for &collator in &node.collator_nodes {
-                node.network.send(collator, LEADER_CHANNEL, payload.clone());
+                node.network
+                    .send(collator, Channel::Leader, payload.clone());
             }
         }
         self.send_to_validators(&ConsensusMessage::Certificate(certificate.clone()));
@@ -46,11 +48,11 @@ impl Validator {
     fn send_to_validators(&self, message: &ConsensusMessage) -> bool {
         let (node, payload) = (self.node(), Bytes::from(encode(message)));
         if !self.can_send_directly(&payload) {
-            (node.network).multicast(&node.validator_nodes, CONSENSUS_CHANNEL, payload);
+            (node.network).multicast(&node.validator_nodes, Channel::Consensus, payload);
             return false;
         }
         for &recipient in &node.validator_nodes {
-            (node.network).send(recipient, CONSENSUS_CHANNEL, payload.clone());
+            (node.network).send(recipient, Channel::Consensus, payload.clone());
         }
         true
     }
@@ -75,7 +77,7 @@ impl Validator {
                 Bytes::from(encode(&ConsensusMessage::CompactProposal(vote, block)))
             });
             if self.can_send_directly(payload) {
-                (node.network).send(recipient, CONSENSUS_CHANNEL, payload.clone());
+                (node.network).send(recipient, Channel::Consensus, payload.clone());
             }
         }
     }

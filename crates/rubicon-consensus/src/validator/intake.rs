@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::FutureExt;
 use rubicon_master::{CertifiedHeader, Readiness};
-use rubicon_network::Inbox;
+use rubicon_network::{Channel, Inbox};
 use rubicon_types::{Hash, SignedConfigChange, decode};
 
 use super::Validator;
-use crate::message::{SUBMISSION_CHANNEL, Submission};
+use crate::message::Submission;
 
 /// Bounds the messages in a batch, and the certificates taken from one message.
 const MAX_BATCH_SIZE: usize = 256;
@@ -25,7 +25,7 @@ struct Batch {
 
 pub(super) fn start_intake(validator: &Arc<Validator>) {
     let node = validator.node();
-    let inbox = node.network.register(SUBMISSION_CHANNEL);
+    let inbox = node.network.register(Channel::Submission);
     let runtime = &node.runtime;
     runtime.spawn(
         "master_intake",
@@ -122,6 +122,6 @@ fn forward_certificates<'a>(
     let certificates: Vec<_> = certificates.cloned().collect();
     for chunk in certificates.chunks(MAX_BATCH_SIZE) {
         let submission = Submission::Certificates(chunk.to_vec());
-        (validator.node()).send(leader, SUBMISSION_CHANNEL, &submission);
+        (validator.node()).send(leader, Channel::Submission, &submission);
     }
 }

@@ -38,16 +38,13 @@ use parking_lot::Mutex;
 use rubicon_master::{
     CertifiedHeader, Committees, Mempool, Proposal, QuorumCertificate, VoteSubject,
 };
+use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::SecretKey;
 use tokio::sync::mpsc;
 
-use crate::{
-    chain::Chain,
-    message::{PEER_CHANNEL, PeerRequest},
-    node::Node,
-};
+use crate::{chain::Chain, message::PeerRequest, node::Node};
 use driver::Driver;
 use journal::Journal;
 use proposals::Proposals;
@@ -132,7 +129,10 @@ impl Validator {
         timeout: Duration,
     ) -> Option<T> {
         let request = (self.node().epoch.number(), request);
-        (self.node().request(peer, PEER_CHANNEL, request, timeout)).await
+        (self
+            .node()
+            .request(peer, Channel::ValidatorRequest, request, timeout))
+        .await
     }
 
     fn is_voting(&self) -> bool {

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
+use rubicon_network::Channel;
 use rubicon_store::{Store, StoreError};
 use tokio::sync::mpsc;
 
 use super::Validator;
-use crate::message::{CONSENSUS_CHANNEL, ConsensusMessage};
+use crate::message::ConsensusMessage;
 
 /// Votes are dropped beyond this, which happens only while the disk is stalled.
 const MAX_QUEUED_VOTES: usize = 256;
@@ -73,9 +74,9 @@ async fn send_entries(validator: Arc<Validator>, mut entries: mpsc::Receiver<Ent
             (Recipients::All, ConsensusMessage::Proposal(vote, block)) => {
                 validator.send_proposal(vote, &block);
             }
-            (Recipients::All, message) => node.broadcast(CONSENSUS_CHANNEL, &message),
+            (Recipients::All, message) => node.broadcast(Channel::Consensus, &message),
             (Recipients::Validators(validators), message) => {
-                node.send_to_each(&validators, CONSENSUS_CHANNEL, &message);
+                node.send_to_each(&validators, Channel::Consensus, &message);
             }
         }
     }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use rubicon_master::TickVote;
-use rubicon_network::Inbox;
+use rubicon_network::{Channel, Inbox};
 use rubicon_types::{Role, decode};
 
 use super::Validator;
-use crate::message::{TICK_CHANNEL, TickMessage};
+use crate::message::TickMessage;
 
 /// A full batch occupies its async thread for about a millisecond.
 const MAX_BATCH_SIZE: usize = 64;
@@ -16,7 +16,7 @@ const MAX_MESSAGE_BYTES: usize = 64 << 10;
 
 pub(super) fn start_tick_intake(validator: &Arc<Validator>) {
     let node = validator.node();
-    let task = receive_messages(Arc::clone(validator), node.network.register(TICK_CHANNEL));
+    let task = receive_messages(Arc::clone(validator), node.network.register(Channel::Tick));
     node.runtime.spawn("master_tick_intake", task);
 }
 

@@ -7,14 +7,15 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_consensus::{
-    CONSENSUS_CHANNEL, MasterChain, decode_vote, start_follower, start_validator,
-};
+use rubicon_consensus::{MasterChain, decode_vote, start_follower, start_validator};
 use rubicon_master::{
     CertifiedHeader, Committees, FinalMasterBlock, FinalityVerifier, MasterState, VoteCollector,
     VoteSigner, VoteSubject, derive_validator_keys,
 };
-use rubicon_network::simulated::{Delivery, Fabric};
+use rubicon_network::{
+    Channel,
+    simulated::{Delivery, Fabric},
+};
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
 use rubicon_store::{MemoryDisk, Store, StoreConfig, confirm_start};
 use rubicon_types::{
@@ -144,12 +145,12 @@ impl Cluster {
         let runtime = SimulatedProcess::start(&context).runtime();
         let topology = create_topology(validator_count);
         let node_count = topology.nodes.len();
-        let fabric = Fabric::new(node_count);
+        let fabric = Fabric::for_topology(&topology);
         let observations = Arc::new(Mutex::new(Observations::default()));
         let shared_observations = Arc::clone(&observations);
         fabric.set_filter(move |delivery| {
             let mut observations = shared_observations.lock();
-            if delivery.channel == CONSENSUS_CHANNEL
+            if delivery.channel == Channel::Consensus
                 && let Some(vote) = decode_vote(&delivery.payload)
             {
                 observations.record_vote(delivery.origin, vote);

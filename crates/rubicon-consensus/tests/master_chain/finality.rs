@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rubicon_consensus::{CONSENSUS_CHANNEL, TERM_LENGTH, decode_vote};
+use rubicon_consensus::{TERM_LENGTH, decode_vote};
 use rubicon_master::{
     Finality, FinalityError, FinalityVerifier, MasterBlock, Proposal, VoteSubject,
 };
@@ -126,7 +126,7 @@ fn block_without_its_own_finalization_is_proved_through_a_descendant() {
         let cluster = Cluster::start(context, 4).await;
         let lost_view = cluster.get_height() + 2;
         cluster.observations.lock().filter = Some(Box::new(move |delivery| {
-            let is_lost = delivery.channel == CONSENSUS_CHANNEL
+            let is_lost = delivery.channel == Channel::Consensus
                 && matches!(decode_vote(&delivery.payload), Some(VoteSubject::Finalize(proposal)) if proposal.view == lost_view);
             (!is_lost).then(|| delivery.payload.clone())
         }));
@@ -168,13 +168,12 @@ fn block_without_its_own_finalization_is_proved_through_a_descendant() {
 
 #[test]
 fn leader_that_omits_a_shard_is_replaced() {
-    const SUBMISSION_CHANNEL_ID: u8 = 3;
     simulate(1, |context| async move {
         let cluster = Cluster::start(context, 4).await;
         let leader = cluster.get_leader();
         cluster.observations.lock().filter = Some(Box::new(move |delivery| {
-            let is_omitted = delivery.channel.id == SUBMISSION_CHANNEL_ID
-                && delivery.recipient.index() == leader;
+            let is_omitted =
+                delivery.channel == Channel::Submission && delivery.recipient.index() == leader;
             (!is_omitted).then(|| delivery.payload.clone())
         }));
         cluster.wait_for_headers(4_000).await;
@@ -185,10 +184,6 @@ fn leader_that_omits_a_shard_is_replaced() {
 /// A validator holds a proposal until its head reaches that height.
 #[test]
 fn proposal_above_the_highest_possible_height_is_not_stored() {
-    const PEER_CHANNEL: Channel = Channel {
-        id: 2,
-        ..CONSENSUS_CHANNEL
-    };
     const PROPOSAL_TAG: u8 = 0;
     const GET_PROPOSAL_TAG: u8 = 2;
     simulate(1, |context| async move {
@@ -217,11 +212,16 @@ fn proposal_above_the_highest_possible_height_is_not_stored() {
                 block_hash,
             });
             let proposal = encode(&(PROPOSAL_TAG, vote, Signature([0; 64]), block));
-            network.send(peer, CONSENSUS_CHANNEL, proposal.into());
+            network.send(peer, Channel::Consensus, proposal.into());
             cluster.sleep_ms(20).await;
             let request =
                 encode(&(cluster.genesis.config.epoch, GET_PROPOSAL_TAG, block_hash)).into();
-            let response = network.request(peer, PEER_CHANNEL, request, Duration::from_secs(1));
+            let response = network.request(
+                peer,
+                Channel::ValidatorRequest,
+                request,
+                Duration::from_secs(1),
+            );
             let stored: Option<MasterBlock> = decode(&response.await.unwrap()).unwrap();
             assert_eq!(stored.is_some(), expected, "height {height}");
         }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use rubicon_consensus::{CONSENSUS_CHANNEL, decode_vote};
+use rubicon_consensus::decode_vote;
 use rubicon_master::VoteSubject;
-use rubicon_network::simulated::LinkConditions;
+use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_runtime::simulate;
 use rubicon_types::{NodeId, TICK_MS};
 
@@ -127,7 +127,6 @@ fn validator_with_an_empty_disk_abstains_until_it_has_queried_a_quorum() {
 
 /// Wipes the leader after a finalize vote that no peer has seen. Returns it, stopped.
 async fn erase_finalize_vote(cluster: &mut Cluster) -> usize {
-    const RESOLVER_CHANNEL_ID: u8 = 1;
     let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
     cluster.runtime.sleep_until_ms(tick_ms + TICK_MS / 2).await;
     // Only the leader learns of the next notarization, and of its own finalize vote.
@@ -137,8 +136,8 @@ async fn erase_finalize_vote(cluster: &mut Cluster) -> usize {
             Some(VoteSubject::Notarize(_))
         );
         let is_lost = delivery.origin != delivery.recipient
-            && (delivery.channel.id == RESOLVER_CHANNEL_ID
-                || (delivery.channel == CONSENSUS_CHANNEL && !is_notarize));
+            && (delivery.channel == Channel::Resolver
+                || (delivery.channel == Channel::Consensus && !is_notarize));
         (!is_lost).then(|| delivery.payload.clone())
     }));
     let leader = cluster.get_leader();
@@ -202,7 +201,7 @@ fn abstention_survives_a_second_restart() {
         // Without votes, nothing ends the abstention before the stall timeout.
         cluster.observations.lock().filter = Some(Box::new(|delivery| {
             let is_lost =
-                delivery.channel == CONSENSUS_CHANNEL && decode_vote(&delivery.payload).is_some();
+                delivery.channel == Channel::Consensus && decode_vote(&delivery.payload).is_some();
             (!is_lost).then(|| delivery.payload.clone())
         }));
         cluster.wipe_node(0);

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use rubicon_consensus::CONSENSUS_CHANNEL;
 use rubicon_master::{ConsensusVerifier, Finality, Mempool, Proposal, VoteSubject};
+use rubicon_network::Channel;
 use rubicon_runtime::simulate;
 use rubicon_types::{ConfigChange, NodeId, SignedConfigChange, encode};
 
@@ -48,7 +48,7 @@ fn validators_vote_for_a_change_only_if_a_quorum_approved_it() {
             cluster.crash_node(leader);
             let network = (cluster.fabric).start_node(&cluster.runtime, NodeId(leader as u16));
             let proposal = encode(&(PROPOSAL_TAG, vote, signature, block));
-            network.send(NodeId(peer as u16), CONSENSUS_CHANNEL, proposal.into());
+            network.send(NodeId(peer as u16), Channel::Consensus, proposal.into());
             cluster.sleep_ms(200).await;
 
             let observations = cluster.observations.lock();

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use rubicon_consensus::{Certifier, TERM_LENGTH, TICK_CHANNEL, Voter};
+use rubicon_consensus::{Certifier, TERM_LENGTH, Voter};
 use rubicon_master::{CertifiedHeader, OwnerEvent, VoteSigner};
-use rubicon_network::simulated::LinkConditions;
+use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_runtime::{SimulatedContext, simulate};
 use rubicon_types::{Header, NodeId, TICK_MS};
 
@@ -16,9 +16,6 @@ const HOP_MS: u64 = 30;
 /// for the simulator's scheduling, and is less than a hop.
 const MAX_FINALITY_MS: u64 = 7 * HOP_MS - 1;
 const SHARD_COUNT: usize = 8;
-const SUBMISSION_CHANNEL_ID: u8 = 3;
-const FINAL_BLOCK_CHANNEL_ID: u8 = 4;
-const LEADER_CHANNEL_ID: u8 = 6;
 
 /// Stands in for the replicas of a cluster.
 struct Shards {
@@ -122,9 +119,9 @@ impl Shards {
         }
     }
 
-    fn drop_messages(&self, is_dropped: impl Fn(u8, usize) -> bool + Send + 'static) {
+    fn drop_messages(&self, is_dropped: impl Fn(Channel, usize) -> bool + Send + 'static) {
         self.cluster.observations.lock().filter = Some(Box::new(move |delivery| {
-            let is_dropped = is_dropped(delivery.channel.id, delivery.recipient.index());
+            let is_dropped = is_dropped(delivery.channel, delivery.recipient.index());
             (!is_dropped).then(|| delivery.payload.clone())
         }));
     }
@@ -203,9 +200,9 @@ fn owners_that_serve_half_or_split_the_lists_delay_no_other_shard_by_a_hop() {
 fn collator_needs_only_one_of_the_leader_and_its_provider() {
     simulate(1, |context| async move {
         let shards = Shards::start(context, 4).await;
-        shards.drop_messages(|channel, _| channel == FINAL_BLOCK_CHANNEL_ID);
+        shards.drop_messages(|channel, _| channel == Channel::FinalBlock);
         shards.check_tick(MAX_FINALITY_MS).await;
-        shards.drop_messages(|channel, _| channel == LEADER_CHANNEL_ID);
+        shards.drop_messages(|channel, _| channel == Channel::Leader);
         shards.check_tick(MAX_FINALITY_MS + HOP_MS).await;
     });
 }
@@ -216,7 +213,7 @@ fn leader_that_ignores_tick_votes_and_certificates_is_replaced() {
         let shards = Shards::start(context, 4).await;
         let leader = shards.cluster.get_leader();
         shards.drop_messages(move |channel, recipient| {
-            recipient == leader && [TICK_CHANNEL.id, SUBMISSION_CHANNEL_ID].contains(&channel)
+            recipient == leader && [Channel::Tick, Channel::Submission].contains(&channel)
         });
         let tick_ms = shards.store_blocks(|_, _| true).await;
         assert_eq!(

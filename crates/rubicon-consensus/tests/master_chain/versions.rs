@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rubicon_consensus::EPOCH_CHANNEL;
+use rubicon_network::Channel;
 use rubicon_runtime::simulate;
 use rubicon_types::{
     ApprovedEpochStart, EpochConfig, EpochStart, NodeId, PROTOCOL_VERSION, StartReason, encode,
@@ -40,7 +40,7 @@ fn only_a_quorum_can_tell_a_process_that_it_is_too_old() {
 
             cluster.crash_node(3);
             let network = cluster.fabric.start_node(&cluster.runtime, NodeId(3));
-            let mut requests = network.serve(EPOCH_CHANNEL);
+            let mut requests = network.serve(Channel::Epoch);
             cluster.runtime.spawn("newer_validator", async move {
                 while let Some((_, _, responder)) = requests.recv().await {
                     responder.respond(response.clone().into());

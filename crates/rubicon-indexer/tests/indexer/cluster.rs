@@ -10,7 +10,7 @@ use std::{
 use futures::{StreamExt, stream};
 use rubicon_archive::{
     Archive, ArchiveConfig, Archiver, History, OpeningStateLoader,
-    protocol::{Answer, HISTORY_CHANNEL, HistoryRequest},
+    protocol::{Answer, HistoryRequest},
 };
 use rubicon_client::{
     Client,
@@ -22,7 +22,7 @@ use rubicon_client::{
 use rubicon_indexer::{Indexer, IndexerConfig};
 use rubicon_ledger::PaymentsApplication;
 use rubicon_master::{FinalMasterBlock, StateProof};
-use rubicon_network::{Identity, Network};
+use rubicon_network::{Channel, Identity, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{
     ApprovedEpochStart, Genesis, Hash, NodeEntry, NodeId, Role, SecretKey, ShardSet, Topology,
@@ -196,7 +196,7 @@ impl Cluster {
         let (replica, mut tasks) = (Arc::<Mutex<Replica>>::default(), JoinSet::new());
         let served = replica.clone();
         tasks.spawn(async move {
-            let mut requests = replica_network.serve(HISTORY_CHANNEL);
+            let mut requests = replica_network.serve(Channel::History);
             while let Some((_, payload, responder)) = requests.recv().await {
                 responder.respond(
                     served

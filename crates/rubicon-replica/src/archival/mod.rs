@@ -18,10 +18,11 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use rubicon_archive::protocol::{ACKNOWLEDGEMENT_CHANNEL, ArchiveProgress};
+use rubicon_archive::protocol::ArchiveProgress;
 use rubicon_consensus::MasterChain;
 use rubicon_engine::Application;
 use rubicon_master::compute_quorum;
+use rubicon_network::Channel;
 use rubicon_store::{Location, RecordKey};
 use rubicon_types::{Hash, NodeId, decode, encode};
 
@@ -30,7 +31,6 @@ use crate::{
     blocks::BlockStore,
     context::{ShardContext, ShardMap},
     process::Process,
-    protocol::STORAGE_CHANNEL,
     snapshot::Snapshots,
 };
 use coverage::{Coverage, MASTER_CHAIN_INDEX};
@@ -115,8 +115,8 @@ struct HistoryKeeper<A: Application> {
 impl<A: Application> HistoryKeeper<A> {
     async fn run(mut self) {
         let (network, runtime) = (self.process.network.clone(), self.process.runtime.clone());
-        let mut acknowledgements = network.register(ACKNOWLEDGEMENT_CHANNEL);
-        let mut reports = network.register(STORAGE_CHANNEL);
+        let mut acknowledgements = network.register(Channel::ArchiveProgress);
+        let mut reports = network.register(Channel::Storage);
         let mut timer = runtime.sleep(Duration::ZERO);
         loop {
             tokio::select! {
@@ -169,7 +169,7 @@ impl<A: Application> HistoryKeeper<A> {
             };
             self.process
                 .network
-                .send(recipient, STORAGE_CHANNEL, encode(&report).into());
+                .send(recipient, Channel::Storage, encode(&report).into());
         }
     }
 

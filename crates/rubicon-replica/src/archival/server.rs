@@ -4,8 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use rubicon_archive::protocol::{Answer, HISTORY_CHANNEL, HistoryRequest, MasterBlocks};
+use rubicon_archive::protocol::{Answer, HistoryRequest, MasterBlocks};
 use rubicon_engine::Application;
+use rubicon_network::Channel;
 use rubicon_types::{Hash, Role, ShardId, decode, encode};
 use tokio::sync::Semaphore;
 
@@ -27,7 +28,7 @@ const MASTER_RESPONSE_BYTES: usize = 2 << 20;
 
 pub(super) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl Application>>) {
     let shards = shards.clone();
-    let (mut requests, process) = (process.network.serve(HISTORY_CHANNEL), process.clone());
+    let (mut requests, process) = (process.network.serve(Channel::History), process.clone());
     let create_permits = |role| {
         let is_reader = matches!(role, Role::Archiver { .. } | Role::Indexer { .. });
         is_reader.then(|| {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::{Action, PaymentsApplication, Recipient};
-use rubicon_replica::{StoredChain, protocol::BATCH_CHANNEL};
+use rubicon_network::Channel;
+use rubicon_replica::StoredChain;
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
 use rubicon_store::Store;
 use rubicon_types::{NodeId, SecretKey};
@@ -45,7 +46,7 @@ fn index_of_a_new_account_resolves_in_catch_up_and_offline_replay() {
 
         cluster.set_filter(move |delivery| {
             let has_address = delivery.payload.windows(32).any(|part| part == address.0);
-            assert!(delivery.channel != BATCH_CHANNEL || !has_address);
+            assert!(delivery.channel != Channel::Batch || !has_address);
             Some(delivery.payload)
         });
         let first_height = cluster.get_height(SOURCE);
@@ -81,7 +82,7 @@ fn batches_that_a_relay_alters_are_fetched_again() {
         let recipient = cluster.chain.get_address(DESTINATION, 1);
         cluster.set_filter(move |delivery| {
             let mut payload = delivery.payload.to_vec();
-            if delivery.channel == BATCH_CHANNEL
+            if delivery.channel == Channel::Batch
                 && let Some(offset) = payload.windows(32).position(|part| part == recipient.0)
             {
                 payload[offset] ^= 1;

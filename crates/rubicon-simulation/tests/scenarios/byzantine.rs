@@ -1,8 +1,11 @@
 //! Byzantine collators and data providers.
 
 use bytes::Bytes;
-use rubicon_network::simulated::{Delivery, DeliveryKind};
-use rubicon_replica::protocol::{CompactSlice, Proposal, REQUEST_CHANNEL, Request, SnapshotChunk};
+use rubicon_network::{
+    Channel,
+    simulated::{Delivery, DeliveryKind},
+};
+use rubicon_replica::protocol::{CompactSlice, Proposal, Request, SnapshotChunk};
 use rubicon_simulation::{Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{Header, NodeId, SecretKey, TICK_MS, decode, encode};
 
@@ -163,7 +166,8 @@ fn two_certificates_at_one_height_make_one_block_final() {
 }
 
 pub(crate) fn decode_request(delivery: &Delivery) -> Option<Request> {
-    let is_request = delivery.channel == REQUEST_CHANNEL && delivery.kind == DeliveryKind::Request;
+    let is_request =
+        delivery.channel == Channel::ShardData && delivery.kind == DeliveryKind::Request;
     is_request.then(|| decode(&delivery.payload).ok()).flatten()
 }
 
@@ -174,7 +178,7 @@ fn alter_responses(
 ) {
     let honest_provider: NodeId = *cluster.chain.list_nodes().last().unwrap();
     cluster.set_filter(move |delivery| {
-        let is_altered = delivery.channel == REQUEST_CHANNEL
+        let is_altered = delivery.channel == Channel::ShardData
             && delivery.kind == DeliveryKind::Response
             && delivery.origin != honest_provider;
         Some(

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rubicon_client::proto::PaymentStatus;
-use rubicon_consensus::{ACKNOWLEDGEMENT_CHANNEL, Acknowledgement, TICK_CHANNEL, decode_tick_vote};
+use rubicon_consensus::{Acknowledgement, decode_tick_vote};
 use rubicon_ledger::{Action, Recipient};
 use rubicon_master::BlockHashes;
-use rubicon_network::simulated::Delivery;
+use rubicon_network::{Channel, simulated::Delivery};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::Store;
 use rubicon_types::{Hash, TICK_MS, decode};
@@ -21,10 +21,10 @@ use crate::{
 /// The blocks that a tick vote or an acknowledgement votes for. Empty for any other message.
 fn list_voted_blocks(delivery: &Delivery) -> BlockHashes {
     match delivery.channel {
-        TICK_CHANNEL => decode_tick_vote(&delivery.payload)
+        Channel::Tick => decode_tick_vote(&delivery.payload)
             .map(|vote| vote.blocks)
             .unwrap_or_default(),
-        ACKNOWLEDGEMENT_CHANNEL => {
+        Channel::Acknowledgement => {
             let message: Acknowledgement = decode(&delivery.payload).unwrap();
             [(message.shard, message.block_hash)].into()
         }

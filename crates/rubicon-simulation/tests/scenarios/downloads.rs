@@ -6,8 +6,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::{Action, Recipient};
-use rubicon_network::simulated::{Delivery, DeliveryKind};
-use rubicon_replica::protocol::{BlockResponse, REQUEST_CHANNEL, Request, SnapshotChunk};
+use rubicon_network::{
+    Channel,
+    simulated::{Delivery, DeliveryKind},
+};
+use rubicon_replica::protocol::{BlockResponse, Request, SnapshotChunk};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, run_scenario};
 use rubicon_types::{ByteReader, Header, NodeId, SecretKey, decode, encode};
 
@@ -35,7 +38,7 @@ impl Providers {
             return Some(Bytes::new());
         }
         let route = (delivery.recipient, delivery.channel, delivery.kind);
-        if route != (joiner, REQUEST_CHANNEL, DeliveryKind::Response) {
+        if route != (joiner, Channel::ShardData, DeliveryKind::Response) {
             return Some(delivery.payload);
         }
         if decode_snapshot_header(&delivery.payload).is_some_and(|header| header.shard == SOURCE) {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_consensus::{ACKNOWLEDGEMENT_CHANNEL, ACKNOWLEDGEMENT_DELAY_MS, Acknowledgement};
+use rubicon_consensus::{ACKNOWLEDGEMENT_DELAY_MS, Acknowledgement};
 use rubicon_engine::{BlockInputs, InboundQueue, Segment};
 use rubicon_ledger::{Action, Payments, PaymentsEngine, Recipient, SignedPayment, encode_payments};
 use rubicon_master::{CertifiedHeader, Committees, VoteCollector};
-use rubicon_network::Network;
-use rubicon_replica::protocol::{BATCH_CHANNEL, Proposal, QueueAnnouncement};
+use rubicon_network::{Channel, Network};
+use rubicon_replica::protocol::{Proposal, QueueAnnouncement};
 use rubicon_simulation::Cluster;
 use rubicon_types::{Hash, Header, NodeId, SecretKey, TICK_MS, decode, encode};
 
@@ -30,7 +30,7 @@ impl<'a> MockCollator<'a> {
         let mut networks = BTreeMap::new();
         for id in cluster.chain.list_collators(SOURCE) {
             let (runtime, network) = cluster.start_process(id);
-            let (mut inbox, votes) = (network.register(ACKNOWLEDGEMENT_CHANNEL), votes.clone());
+            let (mut inbox, votes) = (network.register(Channel::Acknowledgement), votes.clone());
             runtime.spawn("votes", async move {
                 while let Some((origin, bytes)) = inbox.recv().await {
                     votes.lock().push((origin, decode(&bytes).unwrap()));
@@ -120,7 +120,7 @@ impl<'a> MockCollator<'a> {
         };
         network.multicast(
             verifiers,
-            BATCH_CHANNEL,
+            Channel::Batch,
             Bytes::from([&encode(&proposal)[..], &batch[..]].concat()),
         );
 

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_ledger::Action;
+use rubicon_network::Channel;
 use rubicon_replica::ReadError;
-use rubicon_replica::protocol::{BATCH_CHANNEL, Proposal, REQUEST_CHANNEL, Request, SnapshotChunk};
+use rubicon_replica::protocol::{Proposal, Request, SnapshotChunk};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{NodeId, decode, encode};
 
@@ -136,7 +137,12 @@ fn search_for_a_pruned_block_asks_few_unreachable_providers() {
         cluster.start_fault(paused, Fault::Pause, 15_000);
         let network = cluster.get_node(owner).unwrap().network;
         let send_request = |peer: &NodeId| {
-            network.request(*peer, REQUEST_CHANNEL, Bytes::new(), Duration::from_secs(5))
+            network.request(
+                *peer,
+                Channel::ShardData,
+                Bytes::new(),
+                Duration::from_secs(5),
+            )
         };
         // The first requests close the connections. The second ones fail at about the same time.
         for _ in 0..2 {
@@ -171,7 +177,7 @@ fn endless_download_does_not_pin_an_outdated_snapshot() {
                         offset: 0,
                     });
                     let response = network
-                        .request(provider, REQUEST_CHANNEL, request.into(), interval)
+                        .request(provider, Channel::ShardData, request.into(), interval)
                         .await;
                     height = response
                         .ok()
@@ -210,7 +216,7 @@ fn series_of_outdated_snapshots_does_not_prevent_catching_up() {
         let provider = providers.lock()[0];
         let (task_cluster, mut chunks) = (cluster.clone(), chunks.into_iter());
         let (runtime, network) = cluster.start_process(provider);
-        let mut requests = network.serve(REQUEST_CHANNEL);
+        let mut requests = network.serve(Channel::ShardData);
         let verifiers = cluster.chain.list_verifiers(SOURCE);
         let honest = verifiers.into_iter().find(|id| *id != provider).unwrap();
         // Other requests go to an honest verifier, so that nothing makes the provider a suspect.
@@ -226,7 +232,7 @@ fn series_of_outdated_snapshots_does_not_prevent_catching_up() {
                         return responder.respond(encode(&chunk).into());
                     }
                     let response =
-                        network.request(honest, REQUEST_CHANNEL, bytes, Duration::from_secs(1));
+                        network.request(honest, Channel::ShardData, bytes, Duration::from_secs(1));
                     responder.respond(response.await.unwrap_or_default());
                 });
             }
@@ -269,7 +275,7 @@ fn standby_cannot_displace_the_owners_batches() {
                 is_sealed: false,
             };
             let message = [rubicon_types::encode(&proposal), batch].concat();
-            network.send(verifier, BATCH_CHANNEL, message.into());
+            network.send(verifier, Channel::Batch, message.into());
             if index % 256 == 0 {
                 cluster.sleep_ms(10).await;
             }

@@ -4,10 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use rubicon_network::simulated::Delivery;
-use rubicon_replica::protocol::{
-    BATCH_CHANNEL, CompactSlice, PROPOSAL_CHANNEL, REQUEST_CHANNEL, Request,
-};
+use rubicon_network::{Channel, simulated::Delivery};
+use rubicon_replica::protocol::{CompactSlice, Request};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::{RecordKey, Store};
 use rubicon_types::{Header, NodeId, ShardId, decode, encode};
@@ -54,7 +52,7 @@ fn waiting_slice_requests_of_one_peer_hold_at_most_32_mib() {
         let send_request = |_| {
             network.request(
                 verifiers[1],
-                REQUEST_CHANNEL,
+                Channel::ShardData,
                 request.clone().into(),
                 timeout,
             )
@@ -131,7 +129,7 @@ fn unsynced_shard_keeps_the_slices_that_a_stopped_destination_needs() {
         // Without proposals the destination finalizes nothing, so its inbound slices stay needed.
         let id = cluster.chain.list_verifiers(SOURCE)[0];
         cluster.set_filter(move |delivery| {
-            let is_proposal = [PROPOSAL_CHANNEL, BATCH_CHANNEL].contains(&delivery.channel)
+            let is_proposal = [Channel::Proposal, Channel::Batch].contains(&delivery.channel)
                 && delivery.payload.first() == Some(&DESTINATION.0);
             (!is_proposal).then(|| refuse_snapshot(id, delivery))
         });

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rubicon_consensus::{CONSENSUS_CHANNEL, decode_vote};
+use rubicon_consensus::decode_vote;
 use rubicon_master::VoteSubject;
+use rubicon_network::Channel;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{NodeId, TICK_MS};
 
@@ -18,7 +19,7 @@ async fn drop_next_proposal(cluster: &Cluster) -> NodeId {
     let has_proposed = Arc::new(AtomicBool::new(false));
     let filter_has_proposed = has_proposed.clone();
     cluster.set_filter(move |delivery| {
-        if delivery.origin != leader || delivery.channel != CONSENSUS_CHANNEL {
+        if delivery.origin != leader || delivery.channel != Channel::Consensus {
             return Some(delivery.payload);
         }
         let is_proposal = matches!(

@@ -10,7 +10,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use rubicon_master::{Finality, MasterBlock, Proposal, QuorumCertificate, VoteSubject};
-use rubicon_network::Responder;
+use rubicon_network::{Channel, Responder};
 use rubicon_types::{Hash, NodeId, SecretKey, decode, encode};
 use tokio::sync::mpsc;
 
@@ -26,9 +26,7 @@ use super::{
     resignation::Resignation,
 };
 use crate::{
-    message::{
-        CONSENSUS_CHANNEL, ConsensusMessage, PEER_CHANNEL, PeerRequest, RecoveryQueryResponse, Vote,
-    },
+    message::{ConsensusMessage, PeerRequest, RecoveryQueryResponse, Vote},
     record::RecordKind,
     schedule::{TERM_LENGTH, compute_next_term_start},
 };
@@ -106,8 +104,8 @@ impl Driver {
     pub fn start(mut self, mut events: mpsc::Receiver<Event>) {
         let validator = Arc::clone(&self.validator);
         let node = validator.node();
-        let mut inbox = node.network.register(CONSENSUS_CHANNEL);
-        let mut requests = node.network.serve(PEER_CHANNEL);
+        let mut inbox = node.network.register(Channel::Consensus);
+        let mut requests = node.network.serve(Channel::ValidatorRequest);
         let runtime = node.runtime.clone();
         node.runtime.spawn("master_driver", async move {
             let mut copies: FuturesUnordered<BoxFuture<Option<u64>>> = FuturesUnordered::new();
@@ -434,7 +432,7 @@ impl Driver {
                 let message = ConsensusMessage::Certificate(certificate);
                 self.validator
                     .node()
-                    .send(peer, CONSENSUS_CHANNEL, &message);
+                    .send(peer, Channel::Consensus, &message);
             }
         }
         if !self.is_in_window(view) {

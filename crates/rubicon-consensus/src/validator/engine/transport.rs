@@ -7,10 +7,11 @@ use commonware_actor::{Feedback, Unreliable};
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::IoBufs;
 use commonware_utils::NZUsize;
+use rubicon_network::Channel;
 use tokio::sync::mpsc;
 
 use super::scheme::{Identity, decode_identity, encode_identity};
-use crate::{message::RESOLVER_CHANNEL, validator::Validator};
+use crate::validator::Validator;
 
 const MAX_QUEUED_MESSAGES: NonZeroUsize = NZUsize!(2048);
 
@@ -84,7 +85,7 @@ impl ResolverSender {
     pub fn start(validator: &Arc<Validator>) -> (Self, InputReceiver) {
         let (input, receiver) = Input::new();
         let node = validator.node();
-        let mut inbox = node.network.register(RESOLVER_CHANNEL);
+        let mut inbox = node.network.register(Channel::Resolver);
         let chain = Arc::clone(&validator.chain);
         node.runtime.spawn("master_resolver", async move {
             while let Some((origin, payload)) = inbox.recv().await {
@@ -130,7 +131,7 @@ impl CheckedSender for ResolverSender {
         if let Some(recipient) = &self.recipient {
             let node = self.validator.node();
             let (recipient, payload) = (decode_identity(recipient), message.into().coalesce());
-            (node.network).send(node.get_node(recipient), RESOLVER_CHANNEL, payload.into());
+            (node.network).send(node.get_node(recipient), Channel::Resolver, payload.into());
         }
         Unreliable::new(Feedback::Ok)
     }

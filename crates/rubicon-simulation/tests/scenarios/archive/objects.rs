@@ -2,8 +2,8 @@
 
 use std::{fs, time::Duration};
 
-use rubicon_archive::{ArchiveError, protocol::HISTORY_CHANNEL};
-use rubicon_network::simulated::DeliveryKind;
+use rubicon_archive::ArchiveError;
+use rubicon_network::{Channel, simulated::DeliveryKind};
 use rubicon_simulation::{ChainParameters, run_scenario};
 use rubicon_types::{Role, ShardSet};
 
@@ -99,7 +99,7 @@ fn altered_responses_and_damaged_objects_are_refused() {
         let honest_node = cluster.chain.list_verifiers(SOURCE)[3];
         cluster.set_filter(move |delivery| {
             let mut bytes = delivery.payload.to_vec();
-            if (delivery.channel, delivery.kind) == (HISTORY_CHANNEL, DeliveryKind::Response)
+            if (delivery.channel, delivery.kind) == (Channel::History, DeliveryKind::Response)
                 && delivery.origin != honest_node
             {
                 let index = bytes.len() * 3 / 4;

@@ -1,0 +1,103 @@
+//! The table of every peer message, with the limits that [`crate::gate`] enforces before decoding.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::channel::{
+    ChannelPolicy,
+    EpochScope::{AnyEpoch, SameEpoch},
+    Lane::{self, Bulk, Control},
+    Routing::{Direct, Relayed},
+    Senders::{All, Archivers, Collators, Indexers, Readers, Replicas, Validators, Verifiers},
+};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+macro_rules! declare_channels {
+    ($($(#[$doc:meta])+ $name:ident: $senders:expr, $lane:expr, $routing:expr, $epoch_scope:expr,
+        $max_bytes:expr, $message_cost_us:expr, $kib_cost_us:expr, $budget_ms_per_s:expr;)+) => {
+        /// One kind of peer message. Its index in this list identifies it on the wire.
+        #[derive(
+            Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+        )]
+        pub enum Channel {
+            $($(#[$doc])+ $name,)+
+        }
+
+        impl Channel {
+            /// Every channel.
+            pub const ALL: &[Self] = &[$(Self::$name),+];
+
+            /// Returns this channel's row of the table.
+            pub const fn get_policy(self) -> ChannelPolicy {
+                match self {
+                    $(Self::$name => ChannelPolicy {
+                        senders: $senders,
+                        lane: $lane,
+                        routing: $routing,
+                        epoch_scope: $epoch_scope,
+                        max_bytes: $max_bytes,
+                        message_cost_us: $message_cost_us,
+                        kib_cost_us: $kib_cost_us,
+                        budget_ms_per_s: $budget_ms_per_s,
+                    },)+
+                }
+            }
+        }
+    };
+}
+
+impl Channel {
+    pub(crate) const fn get_lane(self) -> Lane {
+        self.get_policy().lane
+    }
+}
+
+// Columns: senders, lane, routing, epoch_scope, max_bytes, message_cost_us, kib_cost_us, budget_ms_per_s.
+// Append new rows, and add them to `docs/network.md`; a test compares the two.
+declare_channels! {
+    /// Master proposals, votes and certificates.
+    Consensus: Validators, Control, Relayed, SameEpoch, 8 * MIB, 100, 3, 50;
+    /// The Simplex engine's requests for missing certificates, and its responses.
+    Resolver: Validators, Control, Direct, SameEpoch, 128 * KIB, 100, 3, 20;
+    /// Probes, recovery queries and requests for master proposals.
+    ValidatorRequest: Validators, Control, Direct, AnyEpoch, KIB, 50, 2, 20;
+    /// Shard certificates, readiness statements and configuration changes, to validators.
+    Submission: All, Control, Relayed, SameEpoch, 2 * MIB, 100, 10, 50;
+    /// Each new final master block, from a provider to its subscribers.
+    FinalBlock: Validators, Control, Direct, SameEpoch, 8 * MIB, 200, 4, 50;
+    /// Subscriptions to final master blocks, and requests for them.
+    Provider: All, Control, Direct, AnyEpoch, KIB, 30, 2, 50;
+    /// Master proposals and their finalizations, from the leader to collators.
+    Leader: Validators, Control, Relayed, SameEpoch, 8 * MIB, 100, 4, 50;
+    /// Tick votes from verifiers, and headers from owners, to the leader.
+    Tick: Replicas, Control, Direct, SameEpoch, 64 * KIB, 50, 20, 30;
+    /// A verifier's vote for one late block, to its owner.
+    Acknowledgement: Verifiers, Control, Direct, SameEpoch, KIB, 50, 2, 30;
+    /// The evidence of a fork.
+    Fork: All, Control, Relayed, AnyEpoch, 8 * MIB, 5_000, 10, 10;
+    /// Requests for a validator's clock.
+    Clock: All, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
+    /// Requests for epoch starts.
+    Epoch: All, Control, Direct, AnyEpoch, KIB, 50, 2, 10;
+    /// The validators' agreement on the last block of protocol version 1.
+    Migration: Validators, Control, Direct, AnyEpoch, 8 * MIB, 100, 4, 50;
+    /// A shard proposal followed by its last batch, from the owner to the other replicas.
+    Batch: Collators, Bulk, Relayed, AnyEpoch, MIB + 64 * KIB, 30, 2, 500;
+    /// A shard proposal without a new batch.
+    Proposal: Collators, Control, Direct, AnyEpoch, 64 * KIB, 20, 4, 50;
+    /// A verifier's grant of work, to its shards' collators.
+    Grant: Verifiers, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
+    /// Liveness probes between a standby and the owner.
+    Probe: Collators, Control, Direct, AnyEpoch, KIB, 10, 2, 20;
+    /// A verifier's report on its disk and its unarchived blocks, to the other replicas.
+    Storage: Verifiers, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
+    /// Requests for batches, final shard blocks, slices and snapshots.
+    ShardData: Replicas, Bulk, Direct, AnyEpoch, 64 * KIB, 20, 1, 500;
+    /// Requests for final data, to a replica.
+    History: Readers, Bulk, Direct, AnyEpoch, KIB, 20, 1, 500;
+    /// What an archiver has stored, to the replicas.
+    ArchiveProgress: Archivers, Control, Direct, AnyEpoch, MIB, 100, 4, 20;
+    /// Requests for archive objects, to an archiver.
+    ArchiveObject: Indexers, Bulk, Direct, AnyEpoch, 64 * KIB, 50, 1, 500;
+}
