@@ -45,7 +45,7 @@ pub use live_time::LiveClock;
 pub use mempool::{Mempool, PROPOSAL_DEADLINE_MS};
 pub use outages::{MAX_OUTAGES, Outages};
 pub use owner_event::OwnerEvent;
-pub use ownership::{Failover, ReadinessEffect, STALE_MASTER_REF_MS};
+pub use ownership::{Failover, OVERLOAD_TIMEOUT_MS, ReadinessEffect, STALE_MASTER_REF_MS};
 pub use readiness::Readiness;
 pub use rubicon_types::compute_quorum;
 pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};

@@ -37,6 +37,15 @@ impl LiveClock {
             .any(|&(time_ms, height)| height > master_height && self.now_ms - time_ms >= age_ms)
     }
 
+    /// The live time since the block at `master_height`, up to [`MAX_AGE_MS`]. It can be too high by
+    /// under [`CHECKPOINT_INTERVAL_MS`].
+    pub(crate) fn get_age_ms(&self, master_height: u64) -> u64 {
+        let checkpoint = (self.checkpoints.iter()).rfind(|&&(_, height)| height <= master_height);
+        checkpoint.map_or(MAX_AGE_MS, |(time_ms, _)| {
+            (self.now_ms - time_ms).min(MAX_AGE_MS)
+        })
+    }
+
     /// Accounts for the block at `height`, whose time is `gap_ms` after its parent's.
     pub(crate) fn advance(&mut self, height: u64, gap_ms: u64) {
         self.now_ms += if gap_ms <= MAX_LIVE_GAP_MS {

@@ -8,6 +8,9 @@
 //!   read it renew the deadline.
 //! - **Silent owner.** The standby gets no answer from the owner. The deadline comes a tick sooner,
 //!   so an owner that is alive and on time keeps the shard.
+//!
+//! While over a third of the shards are late, the verifiers are the likely cause, and the deadline of
+//! an owner that is not silent waits for up to [`OVERLOAD_TIMEOUT_MS`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::TICK_MS;
@@ -24,6 +27,13 @@ const TIMEOUTS_MS: [u64; 3] = [
     3 * TICK_MS + FINALITY_JITTER_MS,
     5 * TICK_MS,
 ];
+
+/// The age of a shard's last final block up to which its deadline waits while many shards are late.
+pub const OVERLOAD_TIMEOUT_MS: u64 = MAX_AGE_MS;
+
+/// The first protocol version whose rules measure a shard's own delay only on the master chain's
+/// clock, and wait out an overload.
+const LIVE_AGE_VERSION: u32 = 3;
 
 /// The timeout before a shard's first block, while its processes load the genesis state.
 const FIRST_BLOCK_TIMEOUT_MS: u64 = 8 * TICK_MS;
@@ -53,7 +63,7 @@ const MAX_READINESS_LAG_BLOCKS: u64 = 2;
 /// In protocol version 1 a claim has a deadline of its own, every block renews the owner's, and
 /// statements act on late shards but not on silent owners.
 mod v1 {
-    pub const EPOCH: u32 = 0;
+    pub const VERSION: u32 = 1;
     pub const CLAIM_TIMEOUT_MS: u64 = 1_350;
 }
 
@@ -125,7 +135,7 @@ pub(crate) struct OwnershipContext<'a> {
     pub clock: &'a LiveClock,
     /// The time of the master block.
     pub time_ms: u64,
-    pub epoch: u32,
+    pub protocol_version: u32,
 }
 
 impl ShardEntry {
@@ -137,7 +147,7 @@ impl ShardEntry {
             self.header.master_ref,
         );
         (failover.claim).take_if(|claim| master_ref >= claim.complete_master_height);
-        if failover.claim.is_none() || context.epoch == v1::EPOCH {
+        if failover.claim.is_none() || context.protocol_version == v1::VERSION {
             if now_ms - failover.term_started_ms >= STABLE_TERM_MS {
                 failover.backoff_level = 0;
             }
@@ -148,6 +158,46 @@ impl ShardEntry {
     pub(crate) fn record_outage(&mut self, now_ms: u64) {
         self.failover.deadline_ms = self.failover.deadline_ms.max(now_ms + OUTAGE_TIMEOUT_MS);
         self.failover.claim = None;
+    }
+
+    /// Keeps the deadline a tick ahead, unless the owner is silent or has replaced another recently.
+    pub(crate) fn record_overload(&mut self, context: &OwnershipContext) {
+        let progress_height = match &self.failover.claim {
+            _ if context.protocol_version < LIVE_AGE_VERSION || self.failover.backoff_level > 0 => {
+                return;
+            }
+            Some(claim) if claim.complete_master_height == 0 => return,
+            Some(_) => self.header.master_ref,
+            None => self.finalized_at,
+        };
+        let remaining_ms = OVERLOAD_TIMEOUT_MS - context.clock.get_age_ms(progress_height);
+        let deadline_ms = context.clock.now_ms() + remaining_ms.min(TICK_MS);
+        self.failover.deadline_ms = self.failover.deadline_ms.max(deadline_ms);
+    }
+
+    /// Whether the shard has missed a tick. Its `master_ref` is then always old. Taking it over would
+    /// bypass the back-off, and discard an attempt that only needs longer.
+    fn is_late(&self, context: &OwnershipContext) -> bool {
+        let clock = context.clock;
+        match context.protocol_version {
+            v1::VERSION => false,
+            LIVE_AGE_VERSION.. => {
+                clock.get_age_ms(self.finalized_at) >= 2 * TICK_MS - FINALITY_JITTER_MS
+            }
+            _ => {
+                let ignores_queue = clock.is_older_than(self.header.master_ref, MAX_AGE_MS)
+                    && !clock.is_older_than(self.finalized_at, TICK_MS);
+                !ignores_queue
+                    && context.time_ms.saturating_sub(self.header.chain_time_ms) >= 2 * TICK_MS
+            }
+        }
+    }
+
+    /// If the owner's deadline expires by the live time `live_ms` without any standby's claim: the
+    /// earliest chain time at which that can happen if no leader misdates a block.
+    pub fn find_timeout_time_ms(&self, live_ms: u64) -> Option<u64> {
+        (self.failover.claim.is_none() && live_ms >= self.failover.deadline_ms)
+            .then_some(self.header.chain_time_ms.saturating_add(TIMEOUTS_MS[0]))
     }
 
     /// What a statement with these values would do.
@@ -161,26 +211,25 @@ impl ShardEntry {
         let OwnershipContext {
             collators,
             clock,
-            time_ms,
-            epoch,
+            protocol_version,
+            ..
         } = *context;
         let is_stale = |master_height| clock.is_older_than(master_height, STALE_MASTER_REF_MS);
         let is_caught_up = self.header.height.saturating_sub(height) <= MAX_READINESS_LAG_BLOCKS;
-        // The owner chooses `chain_time_ms`, so it can appear late forever.
-        let ignores_queue = clock.is_older_than(self.header.master_ref, MAX_AGE_MS)
-            && !clock.is_older_than(self.finalized_at, TICK_MS);
-        // A late shard's `master_ref` is always old. Taking it over would bypass the back-off, and
-        // discard an attempt that only needs longer.
-        let is_late = epoch != v1::EPOCH
-            && !ignores_queue
-            && time_ms.saturating_sub(self.header.chain_time_ms) >= 2 * TICK_MS;
+        let silence = (protocol_version != v1::VERSION
+            && self.failover.claim.is_none()
+            && height == self.header.height
+            && height > 0
+            && self.failover.backoff_level == 0)
+            .then_some(ReadinessEffect::SilentOwner);
         if collator == self.owner
             || !collators.contains(&collator)
             || !is_caught_up
             || is_stale(complete_master_height)
-            || is_late
         {
             None
+        } else if self.is_late(context) {
+            silence.filter(|_| protocol_version >= LIVE_AGE_VERSION)
         } else if collator == collators[0]
             && clock.now_ms() >= self.failover.compute_failback_time_ms()
         {
@@ -190,8 +239,7 @@ impl ShardEntry {
         } else if is_stale(self.header.master_ref) {
             Some(ReadinessEffect::StaleOwner)
         } else {
-            (epoch != v1::EPOCH && height == self.header.height && self.failover.backoff_level == 0)
-                .then_some(ReadinessEffect::SilentOwner)
+            silence
         }
     }
 
@@ -206,11 +254,21 @@ impl ShardEntry {
             self.apply_readiness(context, readiness);
         }
         let is_expired = now_ms >= self.failover.deadline_ms;
-        let is_due = |claim: &mut Claim| match context.epoch {
-            v1::EPOCH => now_ms >= claim.due_ms,
+        let is_due = |claim: &mut Claim| match context.protocol_version {
+            v1::VERSION => now_ms >= claim.due_ms,
             _ => is_expired,
         };
-        if let Some(claim) = self.failover.claim.take_if(is_due) {
+        // Two standbys must not pass the shard to each other for ever, so the rotation decides between them.
+        let can_choose_successor = |claim: &Claim| {
+            context.protocol_version < LIVE_AGE_VERSION
+                || [self.owner, claim.collator].contains(&collators[0])
+        };
+        if let Some(claim) = self
+            .failover
+            .claim
+            .take_if(is_due)
+            .filter(can_choose_successor)
+        {
             self.replace_failed_owner(collators, claim.collator, now_ms);
         } else if is_expired {
             let index = collators
@@ -229,8 +287,8 @@ impl ShardEntry {
             ..
         } = *readiness;
         let now_ms = context.clock.now_ms();
-        let due_ms = match context.epoch {
-            v1::EPOCH => now_ms + v1::CLAIM_TIMEOUT_MS,
+        let due_ms = match context.protocol_version {
+            v1::VERSION => now_ms + v1::CLAIM_TIMEOUT_MS,
             _ => 0,
         };
         let create_claim = |complete_master_height| Claim {

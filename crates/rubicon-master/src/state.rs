@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{
     Address, EpochConfig, Genesis, Hash, Header, Revisions, ShardId, ShardSet, SignedConfigChange,
+    TICK_MS,
 };
 
 use crate::{
@@ -145,6 +146,15 @@ impl MasterState {
         (self.shards.get(shard.index())).is_some_and(|entry| entry.header.height >= height)
     }
 
+    /// Whether over a third of the shards, besides any one, lack a final block from the two ticks before
+    /// `time_ms`. The cause is then more likely the verifiers than an owner.
+    pub fn has_many_late_shards(&self, time_ms: u64) -> bool {
+        let is_late =
+            |entry: &&ShardEntry| time_ms.saturating_sub(entry.header.chain_time_ms) > 2 * TICK_MS;
+        let late_count = self.shards.iter().filter(is_late).count();
+        3 * late_count.saturating_sub(1) > self.shards.len()
+    }
+
     /// The oldest master height whose slices some shard may still read.
     pub fn retain_from_master_height(&self) -> u64 {
         let heights = self
@@ -230,7 +240,7 @@ impl MasterState {
             collators: &self.config.shards.get(shard.index())?.collators,
             clock: &self.clock,
             time_ms: self.time_ms,
-            epoch: self.config.epoch,
+            protocol_version: self.config.protocol_version,
         };
         (self.shards.get(shard.index())?).evaluate_readiness(
             &context,
@@ -264,12 +274,13 @@ impl MasterState {
         if gap_ms >= OUTAGE_GAP_MS && config.epoch > 0 {
             next.outages.record_resumption(block.height, block.time_ms);
         }
+        let is_overloaded = self.has_many_late_shards(block.time_ms);
         for (shard, entry) in (0..).map(ShardId).zip(&mut next.shards) {
             let context = OwnershipContext {
                 collators: &config.shards[shard.index()].collators,
                 clock: &next.clock,
                 time_ms: block.time_ms,
-                epoch: config.epoch,
+                protocol_version: config.protocol_version,
             };
             for CertifiedHeader { header, .. } in block.get_shard_headers(shard) {
                 check_extension(&entry.header, &entry.header_hash, header, self.height).map_err(
@@ -286,6 +297,9 @@ impl MasterState {
             }
             if gap_ms >= OUTAGE_GAP_MS {
                 entry.record_outage(next.clock.now_ms());
+            }
+            if is_overloaded {
+                entry.record_overload(&context);
             }
             let readiness = block.readiness.iter().find(|readiness| {
                 readiness.shard == shard && readiness.complete_master_height <= self.height

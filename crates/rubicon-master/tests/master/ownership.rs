@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use rubicon_master::Readiness;
 use rubicon_types::{Header, TICK_MS, VoteScheme};
 
-use crate::fixture::{Chain, create_genesis};
+use crate::fixture::{Chain, create_child, create_genesis};
 
 /// Counts the ticks until shard 0 finalizes a block, while only collators in `alive` produce it.
 fn count_ticks_until_progress(chain: &mut Chain, alive: &[u16]) -> u64 {
@@ -263,6 +263,115 @@ fn version_1_ignores_a_silent_owner_and_gives_a_claim_its_own_deadline() {
     );
     chain.run_ticks(1, produce_stale);
     assert_eq!(chain.get_ownership(), (1, 1));
+}
+
+fn start_chain(shard_count: u16, protocol_version: u32) -> Chain {
+    let mut genesis = create_genesis(shard_count, 1, VoteScheme::Ed25519);
+    genesis.config.protocol_version = protocol_version;
+    let mut chain = Chain::from_genesis(genesis);
+    chain.run_ticks(10, |_, _| true);
+    chain
+}
+
+#[test]
+fn backdating_standby_returns_the_shard_from_version_3() {
+    for (protocol_version, backdated_tick_count, expected_owner) in
+        [(2, 0, 0), (2, 2, 1), (3, 0, 0), (3, 1, 0), (3, 2, 0)]
+    {
+        let mut chain = start_chain(2, protocol_version);
+        chain.submit_readiness(1);
+        chain.run_ticks(1, |_, header| header.shard.0 != 0);
+        assert_eq!(chain.get_ownership(), (1, 1));
+        for _ in 0..10 {
+            chain.submit_readiness(0);
+            let parent_time_ms = chain.state.shards[0].header.chain_time_ms;
+            chain.run_ticks(1, |owner, header| {
+                if (header.shard.0, owner) == (0, 1) {
+                    header.chain_time_ms -= backdated_tick_count * TICK_MS;
+                }
+                header.chain_time_ms > parent_time_ms
+            });
+        }
+        assert_eq!(
+            chain.get_ownership().0,
+            expected_owner,
+            "version {protocol_version}, backdated by {backdated_tick_count} ticks"
+        );
+    }
+}
+
+#[test]
+fn two_standbys_cannot_keep_the_shard_by_claiming_it_in_turn() {
+    let mut genesis = create_genesis(2, 1, VoteScheme::Ed25519);
+    (
+        genesis.config.protocol_version,
+        genesis.config.shards[0].collators,
+    ) = (3, vec![0, 1, 2]);
+    let mut chain = Chain::from_genesis(genesis);
+    chain.run_ticks(10, |_, _| true);
+    chain.run_ticks(2, |_, header| header.shard.0 != 0);
+    let (master_ref, mut owners) = (chain.state.shards[0].header.master_ref, Vec::new());
+    for _ in 0..20 {
+        let owner = chain.get_ownership().0;
+        owners.push(owner);
+        if owner != 0 {
+            chain.submit_readiness(3 - owner);
+        }
+        chain.run_ticks(1, |owner, header| {
+            if header.shard.0 == 0 && owner != 0 {
+                header.master_ref = master_ref;
+            }
+            true
+        });
+    }
+    owners.dedup();
+    assert_eq!(owners, [1, 2, 0]);
+}
+
+#[test]
+fn failover_waits_while_over_a_third_of_the_other_shards_are_late() {
+    for (protocol_version, late_count, expected_tick_count) in
+        [(2, 9, 2), (3, 4, 2), (3, 5, 6), (3, 9, 6)]
+    {
+        let mut chain = start_chain(9, protocol_version);
+        let tick_count = (1..20).find(|_| {
+            chain.run_ticks(1, |_, header| header.shard.0 >= late_count);
+            chain.get_ownership() == (1, 1)
+        });
+        assert_eq!(
+            tick_count,
+            Some(expected_tick_count),
+            "version {protocol_version}, {late_count} late shards"
+        );
+    }
+}
+
+#[test]
+fn last_shard_to_resume_after_an_overload_has_one_more_tick() {
+    let mut chain = start_chain(9, 3);
+    chain.run_ticks(3, |_, _| false);
+    let header = create_child(
+        &chain.state.shards[0].header,
+        chain.now_ms,
+        chain.state.height,
+    );
+    chain.run_ticks(1, |_, header| header.shard.0 != 0);
+    chain.submit_header(header);
+    chain.run_ticks(5, |_, _| true);
+    assert!(chain.state.shards.iter().all(|entry| entry.term == 0));
+}
+
+#[test]
+fn silent_owner_is_replaced_at_once_while_half_of_the_shards_are_late() {
+    for missed_tick_count in 0..4 {
+        let mut chain = start_chain(16, 3);
+        let produce_half = |_, header: &mut Header| header.shard.0 % 2 == 1;
+        chain.run_ticks(missed_tick_count, produce_half);
+        chain.submit_readiness(1);
+        chain.run_ticks(1, produce_half);
+        assert_eq!(chain.get_ownership(), (1, 1));
+        assert_eq!(chain.state.shards[2].term, 0);
+    }
 }
 
 proptest! {
