@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rubicon_master::{CertifiedHeader, Committees, OwnerEvent, VoteCollector};
 use rubicon_network::Channel;
-use rubicon_types::{Hash, Header, NodeId, Role, ShardId, TICK_MS, decode};
+use rubicon_types::{Hash, Header, NodeId, Role, ShardId, decode};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -187,29 +187,9 @@ impl Actor {
                 block_hash: certified.header.hash(),
                 certified_at_ms: certified.certified_at_ms,
             };
-            self.submit_after_tick(certified);
+            self.submitter.submit_late_certificate(certified);
             self.send_event(event).await;
         }
-    }
-
-    /// Until the next tick, the leader has the block's tick votes, and would verify the certificate in vain.
-    fn submit_after_tick(&self, certified: CertifiedHeader) {
-        let (chain, submitter) = (Arc::clone(&self.chain), self.submitter.clone());
-        self.chain
-            .node
-            .runtime
-            .spawn("late_certificate", async move {
-                let (node, header) = (&chain.node, &certified.header);
-                let age_ms = node.runtime.now_ms().saturating_sub(header.chain_time_ms);
-                node.sleep_ms(TICK_MS.saturating_sub(age_ms)).await;
-                if !chain
-                    .get_head()
-                    .state
-                    .has_final_height(header.shard, header.height)
-                {
-                    submitter.submit_certificate(certified);
-                }
-            });
     }
 
     /// Returns the certificate if the last vote of `validator` completes one.

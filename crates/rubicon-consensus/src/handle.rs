@@ -11,8 +11,8 @@ use rubicon_types::{ConfigError, Epoch, SignedConfigChange};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Certifier, Voter, chain::Chain, history, message::Submission, refresh::Refresher,
-    submission::Submitter, validator::Validator,
+    Certifier, Voter, chain::Chain, history, refresh::Refresher, submission::Submitter,
+    validator::Validator,
 };
 
 /// A handle to the master chain. Cheap to clone.
@@ -166,8 +166,8 @@ impl MasterChain {
         Certifier::start(&self.chain, self.submitter.clone())
     }
 
-    /// Sends `certified` to the leader, then to each new leader, and after each tick to all
-    /// validators, until its shard has a final block at its height.
+    /// Sends `certified` to each leader, and to all validators if it is overdue, until its shard has a
+    /// final block at its height.
     pub fn submit_certificate(&self, certified: CertifiedHeader) {
         self.submitter.submit_certificate(certified);
     }
@@ -184,8 +184,7 @@ impl MasterChain {
             self.epoch(),
             &self.get_state().revisions,
         )?;
-        let submission = Submission::ConfigChange(Arc::new(signed));
-        self.chain.node.broadcast(Channel::Submission, &submission);
+        self.chain.node.broadcast(Channel::ConfigChange, &signed);
         Ok(())
     }
 

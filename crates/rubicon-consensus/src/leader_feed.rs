@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use rubicon_master::{FinalMasterBlock, Finality, MasterBlock, QuorumCertificate, VoteSubject};
-use rubicon_network::Inbox;
+use rubicon_network::{Channel, Inbox};
 use rubicon_types::{Hash, decode};
 
 use crate::{chain::Chain, follower::append_block, message::LeaderMessage};
@@ -27,11 +27,12 @@ pub(crate) async fn receive_leader_messages(chain: Arc<Chain>, mut inbox: Inbox)
             Ok(LeaderMessage::Finalization(finalization)) => {
                 if let Some(block) = attach_finalization(&mut proposals, finalization)
                     && block.block.height == chain.get_height() + 1
+                    && !append_block(&chain, Arc::new(block)).await
                 {
-                    append_block(&chain, Arc::new(block)).await;
+                    (chain.node.network).mute(origin, Channel::Leader, "invalid finalization");
                 }
             }
-            Err(error) => tracing::debug!(%origin, %error, "leader message refused"),
+            Err(error) => (chain.node.network).mute(origin, Channel::Leader, &error.to_string()),
         }
     }
 }

@@ -7,7 +7,7 @@ use rubicon_master::{
     CertifiedHeader, CompactBlock, FinalMasterBlock, MasterBlock, MasterState, ProvenBlock,
     QuorumCertificate, Readiness, TickVote, VoteSubject,
 };
-use rubicon_types::{Hash, Header, ShardId, Signature, SignedConfigChange, decode};
+use rubicon_types::{Hash, Header, ShardId, Signature, decode};
 
 /// A vote. Its signer is the authenticated origin of the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -114,7 +114,17 @@ pub(crate) struct PeerReport {
 pub(crate) enum Submission {
     Certificates(Vec<CertifiedHeader>),
     Readiness(Readiness),
-    ConfigChange(Arc<SignedConfigChange>),
+}
+
+impl Submission {
+    /// Bounds the verification that one message can cause before its origin is muted.
+    pub const MAX_CERTIFICATES: usize = 8;
+
+    /// Splits `certificates` into messages.
+    pub fn split_certificates(certificates: &[CertifiedHeader]) -> impl Iterator<Item = Self> {
+        (certificates.chunks(Self::MAX_CERTIFICATES))
+            .map(|chunk| Self::Certificates(chunk.to_vec()))
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

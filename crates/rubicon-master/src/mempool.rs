@@ -28,9 +28,6 @@ const FOLLOW_UP_INTERVAL_MS: u64 = 80;
 /// The minimum time between any two blocks.
 const MIN_BLOCK_INTERVAL_MS: u64 = 20;
 
-/// How long a validator holds a certificate before it refuses proposals that omit its shard.
-const INCLUSION_TIMEOUT_MS: u64 = TICK_MS;
-
 /// The limit on one shard's pending certificates. Those at the lowest heights are kept.
 const MAX_PENDING_PER_SHARD: usize = 32;
 
@@ -85,13 +82,16 @@ impl Mempool {
         }
     }
 
-    /// Whether a certificate for `header` is neither held nor obsolete, and so worth verifying.
+    /// Whether a certificate for `header` is new and would be kept, and so is worth verifying.
     pub fn needs_certificate(&self, header: &Header) -> bool {
         self.shards.get(header.shard.index()).is_some_and(|shard| {
+            let can_keep = |key| {
+                !shard.certificates.contains_key(&key)
+                    && shard.certificates.range(..key).count() < MAX_PENDING_PER_SHARD
+            };
             can_become_final(header, shard.final_height, shard.final_hash)
-                && !shard
-                    .certificates
-                    .contains_key(&(header.height, header.hash()))
+                && header.height - shard.final_height <= MAX_PENDING_PER_SHARD as u64
+                && can_keep((header.height, header.hash()))
         })
     }
 
@@ -133,9 +133,11 @@ impl Mempool {
         voted_at_ms: u64,
         now_ms: u64,
     ) {
-        self.tick_votes.insert_vote(vote, voted_at_ms.min(now_ms));
-        for shard in &mut self.shards {
-            shard.update_support(config, &self.tick_votes, now_ms);
+        let changed_shards = self.tick_votes.insert_vote(vote, voted_at_ms.min(now_ms));
+        for (id, shard) in (0..).map(ShardId).zip(&mut self.shards) {
+            if changed_shards.contains(id) {
+                shard.update_support(config, &self.tick_votes, now_ms);
+            }
         }
     }
 
@@ -282,25 +284,27 @@ impl Mempool {
             .expect("select_chain applies the transition's checks")
     }
 
-    /// The inclusion duty: returns a shard that `block` omits although a certificate that extends
-    /// it has been held for a tick. The validator then refuses `block`.
-    pub fn find_omitted_shard(
+    /// The shards that `block` omits although a certificate that extends them has been held since
+    /// `held_since_ms`.
+    pub fn list_omitted_shards(
         &self,
         parent: &MasterState,
         block: &MasterBlock,
-        now_ms: u64,
-    ) -> Option<ShardId> {
-        let mut shards = (0..)
+        held_since_ms: u64,
+    ) -> ShardSet {
+        let shards = (0..)
             .map(ShardId)
             .zip(self.shards.iter().zip(&parent.shards));
-        shards.find_map(|(shard, (pending, entry))| {
-            let is_omitted = block.get_shard_headers(shard).is_empty()
-                && pending
-                    .list_children(&entry.header, entry.header_hash, parent.height)
-                    .filter(|(_, child)| child.certified.certificate.is_standalone())
-                    .any(|(_, child)| now_ms >= child.received_at_ms + INCLUSION_TIMEOUT_MS);
-            is_omitted.then_some(shard)
-        })
+        shards
+            .filter(|(shard, (pending, entry))| {
+                block.get_shard_headers(*shard).is_empty()
+                    && pending
+                        .list_children(&entry.header, entry.header_hash, parent.height)
+                        .filter(|(_, child)| child.certified.certificate.is_standalone())
+                        .any(|(_, child)| child.received_at_ms <= held_since_ms)
+            })
+            .map(|(shard, _)| shard)
+            .collect()
     }
 
     /// Every pending certificate, for forwarding to a new leader.

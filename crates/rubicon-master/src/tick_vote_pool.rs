@@ -16,11 +16,14 @@ pub(crate) struct TickVotePool {
 
 impl TickVotePool {
     /// Adds a verified `vote`. It replaces its validator's votes that list any of its shards.
-    pub fn insert_vote(&mut self, vote: TickVote, voted_at_ms: u64) {
+    /// Returns the shards whose support may have changed.
+    pub fn insert_vote(&mut self, vote: TickVote, voted_at_ms: u64) -> ShardSet {
+        let mut changed_shards: ShardSet = vote.blocks.keys().copied().collect();
         let votes = self.votes.entry(vote.validator).or_default();
         let overlaps =
             |old: &mut TickVote| old.blocks.keys().any(|id| vote.blocks.contains_key(id));
         for (shard, hash) in votes.extract_if(.., overlaps).flat_map(|old| old.blocks) {
+            changed_shards.insert(shard);
             if vote.blocks.get(&shard) != Some(&hash)
                 && let Some(supporters) = self.stored_at_ms.get_mut(&(shard, hash))
             {
@@ -35,6 +38,7 @@ impl TickVotePool {
             supporters.entry(vote.validator).or_insert(voted_at_ms);
         }
         votes.push(vote);
+        changed_shards
     }
 
     /// The number of validators that list the block.

@@ -62,10 +62,10 @@ declare_channels! {
     Resolver: Validators, Control, Direct, SameEpoch, 128 * KIB, 100, 3, 20;
     /// Probes, recovery queries and requests for master proposals.
     ValidatorRequest: Validators, Control, Direct, AnyEpoch, KIB, 50, 2, 20;
-    /// Shard certificates, readiness statements and configuration changes, to validators.
-    Submission: All, Control, Relayed, SameEpoch, 2 * MIB, 100, 10, 50;
+    /// Shard certificates and readiness statements, to validators.
+    Submission: Replicas, Control, Relayed, SameEpoch, MIB, 100, 10, 50;
     /// Each new final master block, from a provider to its subscribers.
-    FinalBlock: Validators, Control, Direct, SameEpoch, 8 * MIB, 200, 4, 50;
+    FinalBlock: Validators, Control, Direct, SameEpoch, 8 * MIB, 2_000, 4, 50;
     /// Subscriptions to final master blocks, and requests for them.
     Provider: All, Control, Direct, AnyEpoch, KIB, 30, 2, 50;
     /// Master proposals and their finalizations, from the leader to collators.
@@ -82,6 +82,8 @@ declare_channels! {
     Epoch: All, Control, Direct, AnyEpoch, KIB, 50, 2, 10;
     /// The validators' agreement on the last block of protocol version 1.
     Migration: Validators, Control, Direct, AnyEpoch, 8 * MIB, 100, 4, 50;
+    /// An approved change of the configuration, to validators.
+    ConfigChange: All, Control, Relayed, SameEpoch, MIB, 5_000, 10, 25;
     /// A shard proposal followed by its last batch, from the owner to the other replicas.
     Batch: Collators, Bulk, Relayed, AnyEpoch, MIB + 64 * KIB, 30, 2, 500;
     /// A shard proposal without a new batch.

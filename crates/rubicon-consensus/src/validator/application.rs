@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rubicon_master::{CertifiedHeader, MasterBlock, MasterState};
 use rubicon_runtime::Priority;
-use rubicon_types::{Hash, ShardId, TICK_MS};
+use rubicon_types::{Hash, ShardId, ShardSet, TICK_MS};
 
 use super::{Event, Validator};
 use crate::schedule::compute_term_start;
@@ -13,6 +13,11 @@ use crate::schedule::compute_term_start;
 const MAX_TIME_LEAD_MS: u64 = 1_000;
 /// A voter refuses a proposal whose time is further behind its clock.
 const MAX_TIME_LAG_MS: u64 = 2_000;
+
+/// How long a voter holds a certificate before it refuses proposals that omit its shard.
+const INCLUSION_TIMEOUT_MS: u64 = TICK_MS;
+/// The same for a proposal that also replaces the shard's owner. It covers forwarding to the leader.
+const FAILOVER_INCLUSION_TIMEOUT_MS: u64 = 100;
 
 impl Validator {
     /// Waits until a block is due, builds it, and returns its hash.
@@ -93,25 +98,52 @@ impl Validator {
         }
     }
 
-    /// The inclusion duty. A leader is held to it once it has had a tick to receive this
-    /// validator's mempool.
-    fn find_omitted_shard(
+    /// The inclusion duty: the shards that `block` omits although the leader has had `timeout_ms`
+    /// to receive their certificates from this validator.
+    fn list_omitted_shards(
         &self,
         view: u64,
         parent: &MasterState,
         block: &MasterBlock,
-    ) -> Option<ShardId> {
-        let (node, slack_ms) = (self.node(), self.get_slack_ms());
+        timeout_ms: u64,
+    ) -> ShardSet {
+        let (node, timeout_ms) = (self.node(), timeout_ms + self.get_slack_ms());
         let (leader, supplied_at_ms) = *self.supplied_leader.lock();
         if leader != node.schedule.get_leader(view)
-            || node.monotonic_ms() < supplied_at_ms + TICK_MS + slack_ms
+            || node.monotonic_ms() < supplied_at_ms + timeout_ms
         {
-            return None;
+            return ShardSet::default();
         }
-        let now_ms = node.runtime.now_ms().saturating_sub(slack_ms);
-        self.mempool
-            .lock()
-            .find_omitted_shard(parent, block, now_ms)
+        let held_since_ms = node.runtime.now_ms().saturating_sub(timeout_ms);
+        (self.mempool.lock()).list_omitted_shards(parent, block, held_since_ms)
+    }
+
+    /// Refuses a `block` that times out an owner whose next block is certified. The leader chooses
+    /// `time_ms`, so each timeout is first awaited on the local clock.
+    async fn check_failovers(
+        &self,
+        view: u64,
+        parent: &MasterState,
+        block: &MasterBlock,
+        state: &MasterState,
+    ) -> Result<(), String> {
+        for (shard, entry) in (0..).map(ShardId).zip(&parent.shards) {
+            if entry.term != state.shards[shard.index()].term
+                && block.get_shard_headers(shard).is_empty()
+                && let Some(timeout_at_ms) = entry.find_timeout_time_ms(state.clock.now_ms())
+            {
+                self.node().runtime.sleep_until_ms(timeout_at_ms).await;
+                if self
+                    .list_omitted_shards(view, parent, block, FAILOVER_INCLUSION_TIMEOUT_MS)
+                    .contains(shard)
+                {
+                    return Err(format!(
+                        "it replaces the owner of shard {shard}, whose next block is certified"
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn check_block(
@@ -128,11 +160,13 @@ impl Validator {
                 "time_ms {time_ms} is over {max_lag_ms} ms behind the clock ({now_ms})"
             ));
         }
-        if let Some(shard) = self.find_omitted_shard(view, &parent, &block) {
+        let omitted_shards = self.list_omitted_shards(view, &parent, &block, INCLUSION_TIMEOUT_MS);
+        if let Some(shard) = omitted_shards.iter().next() {
             return Err(format!("it omits an overdue certificate of shard {shard}"));
         }
         let state =
             (parent.apply(&node.epoch.config, &block)).map_err(|error| error.to_string())?;
+        self.check_failovers(view, &parent, &block, &state).await?;
         if let Some(signed) = &block.config_change {
             (signed.verify(&node.genesis, &node.epoch, &parent.revisions))
                 .map_err(|error| error.0)?;
@@ -166,7 +200,9 @@ impl Validator {
             .filter(is_unverified)
             .cloned()
             .collect();
-        let valid = self.select_valid_certificates(&unverified).await;
+        let valid = self
+            .select_valid_certificates(Priority::Consensus, &unverified)
+            .await;
         match unverified.len() - valid.len() {
             0 => Ok(()),
             invalid_count => Err(format!("{invalid_count} shard certificates are invalid")),

@@ -2,25 +2,24 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures::FutureExt;
-use rubicon_master::{CertifiedHeader, Readiness};
+use rubicon_master::CertifiedHeader;
 use rubicon_network::{Channel, Inbox};
-use rubicon_types::{Hash, SignedConfigChange, decode};
+use rubicon_runtime::Priority;
+use rubicon_types::{Hash, NodeId, Role, SignedConfigChange, decode};
 
 use super::Validator;
 use crate::message::Submission;
 
-/// Bounds the messages in a batch, and the certificates taken from one message.
-const MAX_BATCH_SIZE: usize = 256;
+/// A batch takes no further message once it has this many certificates, or messages.
+const MAX_BATCH_SIZE: usize = 64;
 
 #[derive(Default)]
 struct Batch {
     certificates: Vec<CertifiedHeader>,
-    readiness: Vec<Readiness>,
+    /// The origin of each of `certificates`.
+    origins: Vec<NodeId>,
     /// The hashes of `certificates`, since every validator may forward the same one.
     hashes: BTreeSet<Hash>,
-    /// Whether a process other than a validator contributed.
-    needs_forwarding: bool,
 }
 
 pub(super) fn start_intake(validator: &Arc<Validator>) {
@@ -31,65 +30,118 @@ pub(super) fn start_intake(validator: &Arc<Validator>) {
         "master_intake",
         receive_submissions(Arc::clone(validator), inbox),
     );
+    let inbox = node.network.register(Channel::ConfigChange);
+    runtime.spawn(
+        "master_config_changes",
+        receive_config_changes(Arc::clone(validator), inbox),
+    );
     runtime.spawn("master_mempool", prune_mempool(Arc::clone(validator)));
 }
 
 async fn receive_submissions(validator: Arc<Validator>, mut inbox: Inbox) {
     while let Some(first_message) = inbox.recv().await {
-        let queued_messages = std::iter::from_fn(|| inbox.recv().now_or_never().flatten());
+        let messages =
+            std::iter::once(first_message).chain(std::iter::from_fn(|| inbox.try_recv()));
         let mut batch = Batch::default();
-        for (origin, payload) in [first_message]
-            .into_iter()
-            .chain(queued_messages.take(MAX_BATCH_SIZE))
-        {
-            batch.needs_forwarding |= validator.node().find_validator(origin).is_none();
-            match decode(&payload) {
-                Ok(Submission::Certificates(certificates)) => {
-                    let mempool = validator.mempool.lock();
-                    let needed = (certificates.into_iter().take(MAX_BATCH_SIZE)).filter(|entry| {
-                        mempool.needs_certificate(&entry.header)
-                            && batch.hashes.insert(Hash::of_value("", entry))
-                    });
-                    batch.certificates.extend(needed);
-                }
-                Ok(Submission::Readiness(readiness)) => batch.readiness.push(readiness),
-                Ok(Submission::ConfigChange(signed)) => insert_config_change(&validator, signed),
-                Err(error) => tracing::warn!(%origin, %error, "submission refused"),
+        for (origin, payload) in messages.take(MAX_BATCH_SIZE) {
+            if let Err(reason) = handle_submission(&validator, &mut batch, origin, &payload) {
+                (validator.node().network).mute(origin, Channel::Submission, reason);
+            }
+            if batch.certificates.len() >= MAX_BATCH_SIZE {
+                break;
             }
         }
-        if !batch.certificates.is_empty() || !batch.readiness.is_empty() {
+        if !batch.certificates.is_empty() {
             insert_batch(&validator, batch).await;
         }
     }
 }
 
-fn insert_config_change(validator: &Validator, signed: Arc<SignedConfigChange>) {
-    let (node, state) = (validator.node(), validator.chain.get_head().state);
-    match signed.verify(&node.genesis, &node.epoch, &state.revisions) {
-        Ok(()) => validator.mempool.lock().insert_config_change(signed),
-        // A resubmission often arrives after the change has become final.
-        Err(error) => tracing::debug!(%error, "configuration change refused"),
+/// Inserts a readiness statement, or adds the needed certificates to `batch`. Returns an error for
+/// a message that no honest process sends.
+fn handle_submission(
+    validator: &Validator,
+    batch: &mut Batch,
+    origin: NodeId,
+    payload: &[u8],
+) -> Result<(), &'static str> {
+    let node = validator.node();
+    let collator = match node.get_role(origin) {
+        Some(Role::Collator { index }) => Some(index),
+        _ => None,
+    };
+    match decode(payload).map_err(|_| "malformed submission")? {
+        Submission::Certificates(certificates) => {
+            if certificates.len() > Submission::MAX_CERTIFICATES {
+                return Err("too many certificates in one submission");
+            }
+            let shards = collator.map(|index| node.epoch.config.list_collator_shards(index));
+            for certified in certificates {
+                if !validator
+                    .mempool
+                    .lock()
+                    .needs_certificate(&certified.header)
+                {
+                    continue;
+                }
+                if shards.is_some_and(|shards| !shards.contains(certified.header.shard)) {
+                    return Err("certificate of another collator's shard");
+                }
+                if batch.hashes.insert(Hash::of_value("", &certified)) {
+                    batch.certificates.push(certified);
+                    batch.origins.push(origin);
+                }
+            }
+        }
+        Submission::Readiness(readiness) => {
+            if collator != Some(readiness.collator)
+                || validator.committees.verify_readiness(&readiness).is_err()
+            {
+                return Err("invalid readiness statement");
+            }
+            validator.mempool.lock().insert_readiness(readiness);
+            validator.chain.notify_change();
+        }
+    }
+    Ok(())
+}
+
+async fn receive_config_changes(validator: Arc<Validator>, mut inbox: Inbox) {
+    let node = validator.node();
+    while let Some((_, payload)) = inbox.recv().await {
+        let Ok(signed) = decode::<Arc<SignedConfigChange>>(&payload) else {
+            continue;
+        };
+        let chain = Arc::clone(&validator.chain);
+        let verify = move || {
+            let (node, state) = (&chain.node, chain.get_head().state);
+            (signed.verify(&node.genesis, &node.epoch, &state.revisions)).map(|()| signed)
+        };
+        match node.runtime.compute(Priority::Background, verify).await {
+            Ok(signed) => validator.mempool.lock().insert_config_change(signed),
+            // A resubmission often arrives after the change has become final.
+            Err(error) => tracing::debug!(%error, "configuration change refused"),
+        }
     }
 }
 
-async fn insert_batch(validator: &Validator, mut batch: Batch) {
+async fn insert_batch(validator: &Validator, batch: Batch) {
     let node = validator.node();
-    batch.certificates = validator
-        .select_valid_certificates(&batch.certificates)
+    // The check of the next proposal must not queue behind what any peer can submit.
+    let mut valid = validator
+        .select_valid_certificates(Priority::Critical, &batch.certificates)
         .await;
-    (batch.readiness).retain(|readiness| validator.committees.verify_readiness(readiness).is_ok());
-    if batch.needs_forwarding {
-        // This validator will refuse proposals that omit them, so the leader must have them.
-        forward_certificates(validator, batch.certificates.iter());
+    for (certified, &origin) in batch.certificates.iter().zip(&batch.origins) {
+        if !valid.contains(certified) {
+            (node.network).mute(origin, Channel::Submission, "invalid shard certificate");
+        }
     }
-    let mut mempool = validator.mempool.lock();
-    for certified in batch.certificates {
-        mempool.insert_certificate(certified, node.runtime.now_ms());
-    }
-    for readiness in batch.readiness {
-        mempool.insert_readiness(readiness);
-    }
-    drop(mempool);
+    let now_ms = node.runtime.now_ms();
+    valid.retain(|certified| {
+        (validator.mempool.lock()).insert_certificate(certified.clone(), now_ms)
+    });
+    // This validator will refuse proposals that omit them, so the leader must have them.
+    forward_certificates(validator, valid.iter());
     validator.chain.notify_change();
 }
 
@@ -120,8 +172,7 @@ fn forward_certificates<'a>(
         return;
     }
     let certificates: Vec<_> = certificates.cloned().collect();
-    for chunk in certificates.chunks(MAX_BATCH_SIZE) {
-        let submission = Submission::Certificates(chunk.to_vec());
+    for submission in Submission::split_certificates(&certificates) {
         (validator.node()).send(leader, Channel::Submission, &submission);
     }
 }

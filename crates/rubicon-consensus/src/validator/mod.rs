@@ -157,6 +157,7 @@ impl Validator {
     /// the cores are idle at this point of the tick and every payment waits for the result.
     async fn select_valid_certificates(
         &self,
+        priority: Priority,
         certificates: &[CertifiedHeader],
     ) -> Vec<CertifiedHeader> {
         let runtime = &self.node().runtime;
@@ -164,7 +165,7 @@ impl Validator {
         let chunks = certificates.chunks(job_length.max(MIN_CERTIFICATES_PER_JOB));
         let jobs = chunks.map(|chunk| {
             let (committees, chunk) = (self.committees.clone(), chunk.to_vec());
-            runtime.compute(Priority::Consensus, move || committees.retain_valid(chunk))
+            runtime.compute(priority, move || committees.retain_valid(chunk))
         });
         join_all(jobs).await.into_iter().flatten().collect()
     }

@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rubicon_master::TickVote;
 use rubicon_network::{Channel, Inbox};
-use rubicon_types::{Role, decode};
+use rubicon_types::{NodeId, Role, decode};
 
 use super::Validator;
 use crate::message::TickMessage;
 
 /// A full batch occupies its async thread for about a millisecond.
 const MAX_BATCH_SIZE: usize = 64;
-/// Exceeds any valid header, and bounds what a faulty collator can make the mempool hold.
-const MAX_MESSAGE_BYTES: usize = 64 << 10;
+/// With more validators than this, votes are collected for [`BATCH_DELAY_MS`]. They arrive faster
+/// than that, but each wakes this task by itself.
+const MAX_UNBATCHED_VALIDATORS: usize = 32;
+const BATCH_DELAY_MS: u64 = 1;
 
 pub(super) fn start_tick_intake(validator: &Arc<Validator>) {
     let node = validator.node();
@@ -22,23 +25,22 @@ pub(super) fn start_tick_intake(validator: &Arc<Validator>) {
 
 async fn receive_messages(validator: Arc<Validator>, mut inbox: Inbox) {
     let node = validator.node();
-    while let Some(first_message) = inbox.recv().await {
+    while let Some(first_message) = wait_for_batch(&validator, &mut inbox).await {
         let messages =
             std::iter::once(first_message).chain(std::iter::from_fn(|| inbox.try_recv()));
         let mut votes = Vec::new();
         for (origin, payload) in messages.take(MAX_BATCH_SIZE) {
-            let message = (payload.len() <= MAX_MESSAGE_BYTES).then(|| decode(&payload).ok());
-            match (message.flatten(), node.get_role(origin)) {
+            match (decode(&payload).ok(), node.get_role(origin)) {
                 // Another process could replay an old vote, which would replace the current one.
                 (
                     Some(TickMessage::Vote { vote, voted_at_ms }),
                     Some(Role::Verifier { validator, .. }),
-                ) if validator == vote.validator => votes.push((vote, voted_at_ms)),
+                ) if validator == vote.validator => votes.push((origin, vote, voted_at_ms)),
                 (Some(TickMessage::Header(header)), Some(Role::Collator { index })) => {
                     let (config, now_ms) = (&node.epoch.config, node.runtime.now_ms());
                     (validator.mempool.lock()).insert_header(config, index, *header, now_ms);
                 }
-                _ => tracing::debug!(%origin, "tick message refused"),
+                _ => (node.network).mute(origin, Channel::Tick, "invalid tick message"),
             }
         }
         insert_votes(&validator, votes);
@@ -46,13 +48,32 @@ async fn receive_messages(validator: Arc<Validator>, mut inbox: Inbox) {
     }
 }
 
-fn insert_votes(validator: &Validator, mut votes: Vec<(TickVote, u64)>) {
+/// Returns the first message of the next batch. A backlog is read without delay.
+async fn wait_for_batch(validator: &Validator, inbox: &mut Inbox) -> Option<(NodeId, Bytes)> {
+    if let Some(message) = inbox.try_recv() {
+        return Some(message);
+    }
+    let (node, message) = (validator.node(), inbox.recv().await?);
+    if node.validator_nodes.len() > MAX_UNBATCHED_VALIDATORS {
+        node.sleep_ms(BATCH_DELAY_MS).await;
+    }
+    Some(message)
+}
+
+fn insert_votes(validator: &Validator, mut votes: Vec<(NodeId, TickVote, u64)>) {
     let (node, committees) = (validator.node(), &validator.committees);
-    if !committees.verify_tick_votes(votes.iter().map(|(vote, _)| vote)) {
-        votes.retain(|(vote, _)| committees.verify_tick_votes([vote]));
+    if !committees.verify_tick_votes(votes.iter().map(|(_, vote, _)| vote)) {
+        votes.retain(|(origin, vote, _)| {
+            let is_valid = !node.network.is_muted(*origin, Channel::Tick)
+                && committees.verify_tick_votes([vote]);
+            if !is_valid {
+                (node.network).mute(*origin, Channel::Tick, "invalid tick vote");
+            }
+            is_valid
+        });
     }
     let (mut mempool, now_ms) = (validator.mempool.lock(), node.runtime.now_ms());
-    for (vote, voted_at_ms) in votes {
+    for (_, vote, voted_at_ms) in votes {
         mempool.insert_tick_vote(&node.epoch.config, vote, voted_at_ms, now_ms);
     }
 }

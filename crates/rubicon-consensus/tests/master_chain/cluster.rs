@@ -13,7 +13,7 @@ use rubicon_master::{
     VoteSigner, VoteSubject, derive_validator_keys,
 };
 use rubicon_network::{
-    Channel,
+    Channel, Network,
     simulated::{Delivery, Fabric},
 };
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
@@ -46,6 +46,7 @@ pub struct Process {
     pub simulated: SimulatedProcess,
     pub chain: MasterChain,
     pub store: Option<Store>,
+    pub network: Network,
 }
 
 #[derive(Default)]
@@ -283,7 +284,7 @@ impl Cluster {
                 let key = derive_key(node);
                 start_validator(
                     runtime.clone(),
-                    network,
+                    network.clone(),
                     store,
                     &records,
                     genesis,
@@ -294,7 +295,15 @@ impl Cluster {
             }
             _ => {
                 let store = optional_store.clone();
-                start_follower(runtime.clone(), network, store, &records, genesis, topology).await
+                start_follower(
+                    runtime.clone(),
+                    network.clone(),
+                    store,
+                    &records,
+                    genesis,
+                    topology,
+                )
+                .await
             }
         };
         if let Role::Collator { index } = role
@@ -322,6 +331,7 @@ impl Cluster {
             simulated,
             chain,
             store: optional_store,
+            network,
         });
     }
 
@@ -432,10 +442,6 @@ async fn produce_headers(
     shard: u16,
     observations: Arc<Mutex<Observations>>,
 ) {
-    let committees = Committees::new(&genesis.first_epoch());
-    let signers: Vec<_> = (genesis.config.shards[usize::from(shard)].committee.iter())
-        .map(|&validator| VoteSigner::new(&genesis.first_epoch(), &derive_key(validator.into())))
-        .collect();
     loop {
         let tick_ms = (runtime.now_ms() / TICK_MS + 1) * TICK_MS;
         runtime.sleep_until_ms(tick_ms + 20).await;
@@ -447,15 +453,23 @@ async fn produce_headers(
             tick_ms,
             &observations,
         );
-        let mut collector = VoteCollector::new(&committees, &header);
-        let certificate = (0..)
-            .zip(&signers)
-            .find_map(|(validator, signer)| collector.add(validator, signer.sign(&header)));
-        chain.submit_certificate(CertifiedHeader {
-            header,
-            certificate: certificate.unwrap(),
-            certified_at_ms: runtime.now_ms(),
+        chain.submit_certificate(certify_header(&genesis, header, runtime.now_ms()));
+    }
+}
+
+/// Signs `header` with the keys of a quorum of its committee.
+pub fn certify_header(genesis: &Genesis, header: Header, certified_at_ms: u64) -> CertifiedHeader {
+    let epoch = genesis.first_epoch();
+    let mut collector = VoteCollector::new(&Committees::new(&epoch), &header);
+    let certificate =
+        (epoch.config.shards[header.shard.index()].committee.iter()).find_map(|&validator| {
+            let signer = VoteSigner::new(&epoch, &derive_key(validator.into()));
+            collector.add(validator, signer.sign(&header))
         });
+    CertifiedHeader {
+        header,
+        certificate: certificate.unwrap(),
+        certified_at_ms,
     }
 }
 

@@ -150,7 +150,9 @@ fn validator_refuses_a_proposal_that_omits_a_shard_for_a_tick() {
         );
         chain
             .mempool
-            .find_omitted_shard(&chain.state, &block, chain.now_ms + elapsed_ms)
+            .list_omitted_shards(&chain.state, &block, chain.now_ms + elapsed_ms - TICK_MS)
+            .iter()
+            .next()
     };
     assert_eq!(find_omitted(&leader, TICK_MS - 1), None);
     assert_eq!(find_omitted(&leader, TICK_MS), Some(ShardId(1)));

@@ -384,10 +384,12 @@ impl Driver {
             Ok(ConsensusMessage::BroadcastVote(vote)) => self.handle_vote(peer, vote, false),
             Ok(ConsensusMessage::Certificate(certificate)) => {
                 if certificate.subject.view() > self.guard.finalized_view() {
-                    self.engine.deliver_certificate(&certificate);
+                    self.engine.deliver_peer_certificate(peer, &certificate);
                 }
             }
-            Err(error) => tracing::warn!(peer, %error, "consensus message refused"),
+            Err(error) => {
+                (self.validator.node().network).mute(origin, Channel::Consensus, &error.to_string())
+            }
         }
     }
 

@@ -12,8 +12,7 @@ use commonware_consensus::{
     types::Round,
 };
 use commonware_cryptography::blake3::Digest;
-use commonware_p2p::{BlockedSubscription, Blocker};
-use commonware_utils::{NZUsize, channel::ring};
+
 use rubicon_types::Hash;
 use tokio::sync::oneshot;
 
@@ -126,19 +125,5 @@ impl Reporter for Callbacks {
             self.0.send_event(event);
         }
         Feedback::Ok
-    }
-}
-
-/// The engine logs a misbehaving peer and ignores the offending message. The peer stays connected,
-/// because a validator that lost its disk may be honest again.
-impl Blocker for Callbacks {
-    type PublicKey = Identity;
-
-    fn block(&mut self, _: Identity) -> Feedback {
-        Feedback::Ok
-    }
-
-    fn blocked(&mut self) -> BlockedSubscription<Identity> {
-        ring::channel(NZUsize!(1)).1
     }
 }

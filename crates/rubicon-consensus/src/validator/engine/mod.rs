@@ -1,5 +1,6 @@
 //! The Simplex engine of `commonware-consensus`, adapted to this crate's types.
 
+mod blocker;
 mod callbacks;
 mod context;
 mod scheme;
@@ -23,6 +24,7 @@ use crate::{
     message::Vote,
     schedule::{Schedule, TERM_LENGTH},
 };
+use blocker::MutingBlocker;
 use callbacks::Callbacks;
 use context::EngineContext;
 use scheme::{Identity, Scheme, convert_certificate, convert_vote};
@@ -48,10 +50,11 @@ impl Engine {
             _ => Floor::Genesis(Digest(validator.node().epoch.parent_hash.0)),
         };
         let callbacks = Callbacks(Arc::clone(validator));
+        let blocker = MutingBlocker::new(&validator.chain);
         let config = simplex::Config {
             scheme: Scheme::new(validator),
             elector: validator.node().schedule.clone(),
-            blocker: callbacks.clone(),
+            blocker: blocker.clone(),
             automaton: callbacks.clone(),
             relay: callbacks.clone(),
             reporter: callbacks,
@@ -73,13 +76,13 @@ impl Engine {
             fetch_retry_delay: Duration::from_millis(50),
             forward: ForwardPolicy::Disabled,
         };
-        let (votes, vote_receiver) = Input::new();
-        let (certificates, certificate_receiver) = Input::new();
+        let (votes, vote_receiver) = Input::new(&blocker);
+        let (certificates, certificate_receiver) = Input::new(&blocker);
         let context = EngineContext::new(validator.node().runtime.clone());
         simplex::Engine::new(context, config).start(
             (DiscardingSender, vote_receiver),
             (DiscardingSender, certificate_receiver),
-            ResolverSender::start(validator),
+            ResolverSender::start(validator, &blocker),
         );
         Self {
             index: validator.index,
@@ -94,9 +97,14 @@ impl Engine {
             .deliver(signer, convert_vote(signer, vote).encode());
     }
 
-    /// Hands over an unverified certificate.
+    /// Hands over a certificate that this process has verified before.
     pub fn deliver_certificate(&self, certificate: &QuorumCertificate) {
-        (self.certificates).deliver(self.index, convert_certificate(certificate).encode());
+        self.deliver_peer_certificate(self.index, certificate);
+    }
+
+    /// Hands over an unverified certificate. If it is invalid, validator index `origin` is muted.
+    pub fn deliver_peer_certificate(&self, origin: u16, certificate: &QuorumCertificate) {
+        (self.certificates).deliver(origin, convert_certificate(certificate).encode());
     }
 }
 

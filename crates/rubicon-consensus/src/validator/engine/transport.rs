@@ -1,6 +1,6 @@
 //! The engine's three network channels.
 
-use std::{io, num::NonZeroUsize, sync::Arc, time::SystemTime};
+use std::{fmt, io, num::NonZeroUsize, sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -10,6 +10,7 @@ use commonware_utils::NZUsize;
 use rubicon_network::Channel;
 use tokio::sync::mpsc;
 
+use super::blocker::MutingBlocker;
 use super::scheme::{Identity, decode_identity, encode_identity};
 use crate::validator::Validator;
 
@@ -18,13 +19,19 @@ const MAX_QUEUED_MESSAGES: NonZeroUsize = NZUsize!(2048);
 /// The sending side of an [`InputReceiver`].
 pub(super) struct Input(mpsc::Sender<(u16, Bytes)>);
 
-#[derive(Debug)]
-pub(super) struct InputReceiver(mpsc::Receiver<(u16, Bytes)>);
+/// Skips what a peer has queued before it was blocked.
+pub(super) struct InputReceiver(mpsc::Receiver<(u16, Bytes)>, MutingBlocker);
+
+impl fmt::Debug for InputReceiver {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
 
 impl Input {
-    pub fn new() -> (Self, InputReceiver) {
+    pub fn new(blocker: &MutingBlocker) -> (Self, InputReceiver) {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES.get());
-        (Self(sender), InputReceiver(receiver))
+        (Self(sender), InputReceiver(receiver, blocker.clone()))
     }
 
     /// Queues a message from validator index `origin`, or drops it if the queue is full.
@@ -40,8 +47,12 @@ impl Receiver for InputReceiver {
     type PublicKey = Identity;
 
     async fn recv(&mut self) -> io::Result<Message<Identity>> {
-        let (origin, payload) = self.0.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
-        Ok((encode_identity(origin), payload.into()))
+        loop {
+            let (origin, payload) = self.0.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
+            if !self.1.is_blocked(origin) {
+                return Ok((encode_identity(origin), payload.into()));
+            }
+        }
     }
 
     fn capacity(&self) -> NonZeroUsize {
@@ -82,8 +93,8 @@ pub(super) struct ResolverSender {
 }
 
 impl ResolverSender {
-    pub fn start(validator: &Arc<Validator>) -> (Self, InputReceiver) {
-        let (input, receiver) = Input::new();
+    pub fn start(validator: &Arc<Validator>, blocker: &MutingBlocker) -> (Self, InputReceiver) {
+        let (input, receiver) = Input::new(blocker);
         let node = validator.node();
         let mut inbox = node.network.register(Channel::Resolver);
         let chain = Arc::clone(&validator.chain);
