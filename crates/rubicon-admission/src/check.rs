@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rubicon_engine::{Application, Debit, ExternalOf, SenderStatus, ShardState};
+use rubicon_engine::{Application, Debit, Executor, ExternalOf, SenderStatus, ShardState};
 use rubicon_replica::ShardHandle;
 use rubicon_shard::{
     mempool::{Batching, Candidate},
@@ -12,7 +12,7 @@ use rubicon_shard::{
 use crate::{
     context::AdmissionContext,
     outcome_window::BlockSummary,
-    refusal::{BAD_SIGNATURE, Refusal, UNFUNDED},
+    refusal::{BAD_SIGNATURE, FEE_TOO_HIGH, Refusal, UNFUNDED},
 };
 
 /// The size of the batches into which a failed batch is split, before single checks.
@@ -81,7 +81,7 @@ pub(crate) async fn check_batch<A: Application>(
             candidate, sender, ..
         } in &mut checks
         {
-            let account = state.get_final_account(&candidate.summary.sender);
+            let account = state.get_final_account(&A::Executor::get_sender(&candidate.external));
             *sender = account.map(|account| A::read_sender(account, &candidate.external));
         }
     };
@@ -94,6 +94,9 @@ pub(crate) async fn check_batch<A: Application>(
             // Anyone can name any sender. After a temporary refusal, a gateway would resend the
             // external, and hold that sender's own ones behind it.
             Some(sender) if !sender.is_authorized => Some(BAD_SIGNATURE),
+            _ if A::exceeds_max_fee(engine.executor(), &check.candidate.external) => {
+                Some(FEE_TOO_HIGH)
+            }
             Some(sender) if sender.balance < check.debit.fee => check.refusal.or(Some(UNFUNDED)),
             _ => check.refusal,
         };

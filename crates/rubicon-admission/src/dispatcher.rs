@@ -4,7 +4,7 @@
 //! derive settlement from those shards' headers.
 
 use rubicon_api::proto::{PaymentResult, PaymentStatus, Reason};
-use rubicon_engine::ExternalSummary;
+use rubicon_engine::Executor;
 use rubicon_shard::mempool::SubmissionId;
 use rubicon_types::ShardId;
 
@@ -83,15 +83,15 @@ impl ResultDispatcher {
     }
 
     /// Answers with a resolution that is neither open nor undecided.
-    pub fn answer_submission(
+    pub fn answer_submission<E: Executor>(
         &mut self,
         submission: SubmissionId,
-        summary: &ExternalSummary,
+        external: &E::External,
         resolution: Resolution,
         last_block: &BlockSummary,
     ) {
         self.sessions
-            .request_evidence(submission, summary, resolution);
+            .request_evidence::<E>(submission, external, resolution);
         self.sessions.stage_result(
             submission,
             describe_resolution(self.shard, resolution, last_block),

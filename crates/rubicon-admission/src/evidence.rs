@@ -11,7 +11,7 @@ use rubicon_api::evidence::{
     AccountEntry, AccountEvidence, Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence,
 };
 use rubicon_api::proto::PaymentResult;
-use rubicon_engine::{Application, Executor, ExternalOf, ExternalSummary, ShardState};
+use rubicon_engine::{Application, Executor, ExternalOf, ShardState};
 use rubicon_master::MasterState;
 use rubicon_replica::{FinalBlock, ReadError};
 use rubicon_runtime::Priority;
@@ -120,7 +120,7 @@ impl<A: Application> Admission<A> {
         resolution: Resolution,
     ) -> Result<Evidence, EvidenceError> {
         let (mut request, mut evidence) = (EvidenceRequest::default(), Evidence::default());
-        request.add_resolution(&ExternalSummary::new::<A>(payment), resolution);
+        request.add_resolution::<A::Executor>(payment, resolution);
         for (height, selection) in request.leaves {
             // No leaf of protocol version 1 names a sequence number.
             let proof = self.prove_outcomes(height, selection).await?;

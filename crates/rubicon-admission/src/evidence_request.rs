@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rubicon_engine::ExternalSummary;
+use rubicon_engine::Executor;
 use rubicon_types::Address;
 
 use crate::outcome_window::Resolution;
@@ -25,8 +25,12 @@ pub struct EvidenceRequest {
 }
 
 impl EvidenceRequest {
-    /// Adds what proves that the external with `summary` has `resolution`.
-    pub(crate) fn add_resolution(&mut self, summary: &ExternalSummary, resolution: Resolution) {
+    /// Adds what proves that `external` has `resolution`.
+    pub(crate) fn add_resolution<E: Executor>(
+        &mut self,
+        external: &E::External,
+        resolution: Resolution,
+    ) {
         match resolution {
             Resolution::Executed(execution) => {
                 let selection = self.leaves.entry(execution.block.height).or_default();
@@ -34,9 +38,11 @@ impl EvidenceRequest {
             }
             Resolution::Displaced { block, .. } => {
                 let selection = self.leaves.entry(block.height).or_default();
-                selection.sequences.push((summary.sender, summary.sequence));
+                selection
+                    .sequences
+                    .push((E::get_sequence_owner(external), E::get_sequence(external)));
             }
-            Resolution::Expired => drop(self.accounts.insert(summary.sender)),
+            Resolution::Expired => drop(self.accounts.insert(E::get_sender(external))),
             Resolution::Open { .. } | Resolution::Pruned | Resolution::Undecided => {}
         }
     }

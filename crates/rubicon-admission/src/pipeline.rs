@@ -159,11 +159,7 @@ impl<A: Application> AdmissionPipeline<A> {
         outcomes: &OutcomeWindow,
         dispatcher: &mut ResultDispatcher,
     ) {
-        let Candidate {
-            submission,
-            summary,
-            ..
-        } = check.candidate;
+        let submission = check.candidate.submission;
         match (resolution, check.is_signature_valid) {
             (_, Some(false)) => dispatcher.refuse_submission(submission, BAD_SIGNATURE),
             (Resolution::Open { .. }, _) => {
@@ -177,9 +173,9 @@ impl<A: Application> AdmissionPipeline<A> {
                 },
                 dispatcher,
             ),
-            _ => dispatcher.answer_submission(
+            _ => dispatcher.answer_submission::<A::Executor>(
                 submission,
-                &summary,
+                &check.candidate.external,
                 resolution,
                 &outcomes.last_block(),
             ),
@@ -226,9 +222,9 @@ impl<A: Application> AdmissionPipeline<A> {
                         index,
                         has_failed: class == OutcomeClass::Failed,
                     };
-                    dispatcher.answer_submission(
+                    dispatcher.answer_submission::<A::Executor>(
                         submission,
-                        &summary,
+                        external,
                         Resolution::Executed(execution),
                         &block,
                     );

@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rubicon_api::proto::PaymentResult;
-use rubicon_engine::ExternalSummary;
+use rubicon_engine::Executor;
 use rubicon_shard::mempool::{ConnectionId, SessionId, SubmissionId};
 use tokio::sync::{Notify, Semaphore};
 
@@ -173,17 +173,17 @@ impl Sessions {
     }
 
     /// Records what proves the next result of `submission`.
-    pub fn request_evidence(
+    pub fn request_evidence<E: Executor>(
         &mut self,
         submission: SubmissionId,
-        summary: &ExternalSummary,
+        external: &E::External,
         resolution: Resolution,
     ) {
         if let Some(session) = self.sessions.get_mut(&submission.session) {
             session
                 .staged
                 .evidence_request
-                .add_resolution(summary, resolution);
+                .add_resolution::<E>(external, resolution);
         }
     }
 

@@ -18,6 +18,8 @@ pub(crate) fn create_payment(sender: u64, sequence: u64) -> SignedPayment {
         sender: derive_account_key(0, sender).address(),
         sequence,
         allow_gaps: true,
+        uses_key_sequence: false,
+        max_fee: None,
         expires_at_ms: u64::MAX,
         reference: Vec::new(),
         action: Action::Transfers(vec![Recipient {

@@ -105,6 +105,8 @@ impl PaymentResult {
                     | Reason::BadSignature
                     | Reason::SequenceTooHigh
                     | Reason::UnsafeAddress
+                    | Reason::FeeTooHigh
+                    | Reason::UnsupportedFormat
             )
     }
 

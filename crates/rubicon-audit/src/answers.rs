@@ -364,7 +364,7 @@ impl AnswerChecker {
             );
         }
         for (sender, &sequence) in &self.superseded_sequences {
-            let next_sequence = ledger.get_account(sender).next_sequence;
+            let next_sequence = ledger.get_next_sequence(sender);
             check!(
                 violations,
                 Answer,

@@ -24,6 +24,14 @@ pub enum Entry {
     Balances(Vec<(Address, u64)>),
     /// The chain's revisions so far. Each must precede the first block that uses it.
     Revisions(Revisions),
+    /// The protocol version from `epoch` on. It must precede that epoch's first block. Without one,
+    /// an epoch after the genesis's has the genesis's version, or version 2 if that is higher.
+    ProtocolVersion {
+        /// The epoch's number.
+        epoch: u32,
+        /// Its `protocol_version`.
+        version: u32,
+    },
 }
 
 /// What a client knows for certain about a payment. Refusals are not final, and are not recorded.
@@ -50,7 +58,7 @@ pub enum AnswerStatus {
 pub struct ClientAnswer {
     /// The payment's id.
     pub payment_id: Hash,
-    /// The payment's sender.
+    /// The payment's [`sequence_owner`](SignedPayment::sequence_owner).
     pub sender: Address,
     /// The payment's sequence number.
     pub sequence: u64,
@@ -68,7 +76,7 @@ impl ClientAnswer {
     pub fn new(payment: &SignedPayment, status: AnswerStatus, received_at_ms: u64) -> Self {
         Self {
             payment_id: *payment.id(),
-            sender: payment.sender(),
+            sender: payment.sequence_owner(),
             sequence: payment.sequence(),
             expires_at_ms: payment.expires_at_ms(),
             received_at_ms,

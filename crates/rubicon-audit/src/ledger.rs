@@ -9,7 +9,7 @@ use rubicon_ledger::{
     Transfer, TransferKind, get_fee_pool,
 };
 use rubicon_types::{
-    Address, Charge, Genesis, Hash, MoneyConfig, Revision, ShardId, merkle, state_tree, v1,
+    Address, Charge, Genesis, Hash, MoneyConfig, Revision, ShardId, merkle, state_tree,
 };
 
 use crate::state_root::compute_state_root;
@@ -18,6 +18,7 @@ const CLOSED_FLAG: u8 = 1;
 const FORWARDING_FLAG: u8 = 2;
 const ISSUANCE_FLAG: u8 = 32;
 const KEYS_FLAG: u8 = 64;
+const KEY_CHANGES_FLAG: u8 = 128;
 const ADDRESS_BUCKET_COUNT: usize = 4096;
 
 /// Whether the y coordinate of `address`, modulo 2^255 - 19, is that of a point of small order.
@@ -70,6 +71,10 @@ pub(crate) struct Ledger {
     accounts: HashMap<Address, Account>,
     rules: HashMap<Address, CreditRule>,
     key_sets: HashMap<Address, KeySet>,
+    /// By account: its next key sequence number, and its `next_sequence` when it used the last one.
+    key_changes: HashMap<Address, [u64; 2]>,
+    /// The account of each address that names a key sequence.
+    key_sequence_owners: HashMap<Address, Address>,
     /// The totals of the issuer and the fee pool, if they are not zeros.
     issuances: HashMap<Address, Issuance>,
     money: MoneyConfig,
@@ -80,8 +85,8 @@ pub(crate) struct Ledger {
     max_payment_lifetime_ms: u64,
     free_account_count: u64,
     min_opening_amount: u64,
-    /// Whether the current block follows the rules of protocol version 1.
-    is_version_1: bool,
+    /// The protocol version of the current block.
+    pub protocol_version: u32,
     /// The smallest credit that opens an account in the current block.
     opening_amount: u128,
     /// What the latest message was charged.
@@ -98,6 +103,8 @@ impl Ledger {
             accounts: HashMap::default(),
             rules: HashMap::default(),
             key_sets: HashMap::default(),
+            key_changes: HashMap::default(),
+            key_sequence_owners: HashMap::default(),
             issuances: HashMap::default(),
             money: genesis.config.money.clone(),
             fee_pool: get_fee_pool(shard),
@@ -106,7 +113,7 @@ impl Ledger {
             max_payment_lifetime_ms: genesis.config.max_payment_lifetime_ms,
             free_account_count: genesis.config.free_account_count,
             min_opening_amount: genesis.config.min_opening_amount,
-            is_version_1: false,
+            protocol_version: genesis.config.protocol_version,
             opening_amount: 0,
             charge: Charge::default(),
             fees: 0,
@@ -118,11 +125,11 @@ impl Ledger {
         (self.fee, self.money) = (revision.fee, revision.money.clone());
     }
 
-    /// Selects the rules of the next block, which is in `epoch`.
-    pub fn start_block(&mut self, epoch: u32) {
-        self.is_version_1 = epoch == v1::EPOCH;
+    /// Selects the rules of the next block.
+    pub fn start_block(&mut self, protocol_version: u32) {
+        self.protocol_version = protocol_version;
         self.opening_amount = 0;
-        if !self.is_version_1 && self.count_accounts() >= self.free_account_count {
+        if self.protocol_version >= 2 && self.count_accounts() >= self.free_account_count {
             let doubling_count = (self.count_accounts() - self.free_account_count)
                 / (self.free_account_count / 8).max(1);
             self.opening_amount =
@@ -147,6 +154,14 @@ impl Ledger {
     /// Returns an empty account for an unknown address.
     pub fn get_account(&self, address: &Address) -> Account {
         self.accounts.get(address).copied().unwrap_or_default()
+    }
+
+    /// The next number of the counter that `owner` names.
+    pub fn get_next_sequence(&self, owner: &Address) -> u64 {
+        match self.key_sequence_owners.get(owner) {
+            Some(account) => self.key_changes[account][0],
+            None => self.get_account(owner).next_sequence,
+        }
     }
 
     pub fn count_accounts(&self) -> u64 {
@@ -211,6 +226,10 @@ impl Ledger {
                         .map(u128::to_le_bytes)
                         .concat(),
                 );
+            }
+            if let Some(counters) = self.key_changes.get(address) {
+                encoding[0] |= KEY_CHANGES_FLAG;
+                encoding.extend(counters.map(u64::to_le_bytes).concat());
             }
             if let Some(KeySet { threshold, keys }) = self.key_sets.get(address) {
                 encoding[0] |= KEYS_FLAG;
@@ -277,7 +296,7 @@ impl Ledger {
     pub fn apply_payment(&mut self, payment: &SignedPayment, chain_time_ms: u64) -> Outcome {
         self.emitted.clear();
         self.charge = Charge::default();
-        if !self.is_version_1 && is_invalid(payment) {
+        if self.protocol_version >= 2 && is_invalid(payment) {
             return Outcome::Invalid;
         }
         if payment.expires_at_ms() < chain_time_ms {
@@ -286,7 +305,7 @@ impl Ledger {
         if payment.expires_at_ms() - chain_time_ms > self.max_payment_lifetime_ms {
             return Outcome::LifetimeTooLong;
         }
-        let (is_authorized, (fee, debit)) =
+        let (is_authorized, (mut fee, debit)) =
             (self.is_authorized(payment), self.compute_cost(payment));
         let Some(account) = self.accounts.get_mut(&payment.sender()) else {
             return Outcome::UnknownSender;
@@ -294,16 +313,38 @@ impl Ledger {
         if !is_authorized {
             return Outcome::Unauthorized;
         }
-        if payment.sequence() < account.next_sequence {
+        let key_changes = (payment.uses_key_sequence()).then(|| {
+            self.key_changes
+                .get(&payment.sender())
+                .copied()
+                .unwrap_or_default()
+        });
+        let next_sequence = key_changes.map_or(account.next_sequence, |[next, _]| next);
+        if payment.sequence() < next_sequence {
             return Outcome::StaleSequence;
         }
-        if payment.sequence() > account.next_sequence && !payment.allow_gaps() {
+        if payment.sequence() > next_sequence && !payment.allow_gaps() {
             return Outcome::SequenceGap;
         }
-        self.charge.sequence_count = payment.sequence() - account.next_sequence + 1;
-        account.next_sequence = payment.sequence() + 1;
+        if payment
+            .max_fee()
+            .is_some_and(|max_fee| fee > max_fee.into())
+        {
+            return Outcome::FeeTooHigh;
+        }
+        self.charge.sequence_count = payment.sequence() - next_sequence + 1;
+        if let Some([_, payment_sequence]) = key_changes {
+            if account.next_sequence != payment_sequence {
+                fee = fee.min(account.balance.into());
+            }
+            let counters = [payment.sequence() + 1, account.next_sequence];
+            self.key_changes.insert(payment.sender(), counters);
+            (self.key_sequence_owners).insert(payment.sequence_owner(), payment.sender());
+        } else {
+            account.next_sequence = payment.sequence() + 1;
+        }
         let debit = debit.filter(|debit| debit + fee <= u128::from(account.balance));
-        if debit.is_some() || !self.is_version_1 {
+        if debit.is_some() || self.protocol_version >= 2 {
             self.charge.fee = fee.min(account.balance.into()) as u64;
         }
         account.balance -= self.charge.fee;
@@ -378,7 +419,7 @@ impl Ledger {
     pub fn apply_transfer(&mut self, receiver: Address, transfer: &Transfer) -> Outcome {
         self.emitted.clear();
         self.charge = Charge::default();
-        let is_fee_pool = receiver == self.fee_pool && !self.is_version_1;
+        let is_fee_pool = receiver == self.fee_pool && self.protocol_version >= 2;
         if is_fee_pool && let Some(outcome) = self.apply_pool_transfer(transfer) {
             return outcome;
         }
@@ -390,7 +431,7 @@ impl Ledger {
             sender: receiver,
             ..*transfer
         };
-        let is_unsafe = !self.is_version_1 && has_small_order(&receiver);
+        let is_unsafe = self.protocol_version >= 2 && has_small_order(&receiver);
         let is_too_small = u128::from(transfer.amount) < self.opening_amount
             && !self.accounts.contains_key(&receiver);
         if transfer.kind == TransferKind::Credit
@@ -415,6 +456,10 @@ impl Ledger {
             index,
             ..Account::default()
         });
+        if self.protocol_version >= 3 {
+            let total = account.balance.saturating_add(transfer.amount);
+            share = share.min(total.saturating_sub(self.fee));
+        }
         // Only a message that was never emitted can overflow, and that is reported separately.
         account.balance = account.balance.saturating_add(transfer.amount - share);
         if share == 0 {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rubicon_ledger::{AccountSigner, Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_ledger::{Account, AccountSigner, Action, PaymentContent, Recipient, SignedPayment};
 use rubicon_types::{Address, SecretKey};
 use tonic::Code;
 
@@ -22,6 +22,8 @@ const MAX_RESEND_DELAY: Duration = Duration::from_secs(5);
 pub struct PayOptions {
     /// `None` draws a random reference, so that two equal payments never share an id.
     pub reference: Option<Vec<u8>>,
+    /// The highest total fee. `None` means [`Action::compute_default_max_fee`].
+    pub max_fee: Option<u64>,
     /// How far a successful payment must get.
     pub wait_level: WaitLevel,
     /// How long to try. A payment expires after half to three quarters of this, so that the
@@ -33,6 +35,7 @@ impl Default for PayOptions {
     fn default() -> Self {
         Self {
             reference: None,
+            max_fee: None,
             wait_level: WaitLevel::Settled,
             timeout: Duration::from_secs(60),
         }
@@ -80,19 +83,14 @@ impl Client {
     ) -> Result<SentPayment, ClientError> {
         let signer: AccountSigner = signer.into();
         let deadline = tokio::time::Instant::now() + options.timeout;
-        let mut content = PaymentContent {
-            sender: signer.address(),
-            sequence: 0,
-            allow_gaps: false,
-            expires_at_ms: 0,
-            reference: (options.reference.clone())
-                .unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()).into_bytes()),
-            action,
-        };
+        let reference = (options.reference.clone())
+            .unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()).into_bytes());
         loop {
-            content.sequence = content
-                .sequence
-                .max(self.get_next_sequence(&content.sender).await?);
+            let mut content = self
+                .create_content(signer.address(), action.clone())
+                .await?;
+            content.reference.clone_from(&reference);
+            content.max_fee = options.max_fee.or(content.max_fee);
             let timeout = deadline.saturating_duration_since(tokio::time::Instant::now());
             // The random expiry also separates equal payments that carry the same reference.
             let lifetime = timeout.mul_f64(rand::random_range(0.5..0.75));
@@ -111,19 +109,39 @@ impl Client {
             {
                 return Ok(SentPayment { payment, result });
             }
-            content.sequence += 1;
         }
+    }
+
+    /// The content for `action` with the defaults of [`PaymentContent::new`] and the proved next
+    /// sequence number. The caller must still set `expires_at_ms`. Fails if `sender` does not exist.
+    pub async fn create_content(
+        &self,
+        sender: Address,
+        action: Action,
+    ) -> Result<PaymentContent, ClientError> {
+        let account = self.fetch_sender(&sender).await?;
+        let mut content = PaymentContent::new(&self.fetch_config().await?, sender, action);
+        content.sequence = match content.uses_key_sequence {
+            true => account.next_key_sequence(),
+            false => account.next_sequence,
+        };
+        Ok(content)
     }
 
     /// The proved next sequence number of `sender`. Fails if the account does not exist.
     pub async fn get_next_sequence(&self, sender: &Address) -> Result<u64, ClientError> {
-        let account = self.get_account(sender).await?;
-        if !account.exists {
-            let message =
-                format!("account {sender} does not exist; it must receive a payment first");
-            return Err(ClientError::new(Code::NotFound, message));
-        }
-        Ok(account.next_sequence)
+        Ok(self.fetch_sender(sender).await?.next_sequence)
+    }
+
+    async fn fetch_sender(&self, sender: &Address) -> Result<Account, ClientError> {
+        self.get_account_state(sender)
+            .await?
+            .account
+            .ok_or_else(|| {
+                let message =
+                    format!("account {sender} does not exist; it must receive a payment first");
+                ClientError::new(Code::NotFound, message)
+            })
     }
 
     /// Sends `payment` until its result is final, or the refusal is one that waiting does not end.

@@ -140,6 +140,11 @@ pub trait Application: Clone + Send + Sync + 'static {
     /// What `external` takes from its sender's balance.
     fn compute_debit(executor: &Self::Executor, external: &ExternalOf<Self>) -> Debit;
 
+    /// Whether the fee of `_external` exceeds the maximum that its sender has signed.
+    fn exceeds_max_fee(_executor: &Self::Executor, _external: &ExternalOf<Self>) -> bool {
+        false
+    }
+
     /// Reads the fields of `account` that admission and the API use.
     fn summarize_account(account: &AccountOf<Self>) -> AccountSummary;
 
@@ -190,7 +195,7 @@ pub type EngineOf<A> = Engine<<A as Application>::Executor>;
 pub struct ExternalSummary {
     /// See [`Executor::get_id`].
     pub id: Hash,
-    /// See [`Executor::get_sender`].
+    /// See [`Executor::get_sequence_owner`]. It is not always an account.
     pub sender: Address,
     /// See [`Executor::get_sequence`].
     pub sequence: u64,
@@ -206,7 +211,7 @@ impl ExternalSummary {
     pub fn new<A: Application>(external: &ExternalOf<A>) -> Self {
         Self {
             id: A::Executor::get_id(external),
-            sender: A::Executor::get_sender(external),
+            sender: A::Executor::get_sequence_owner(external),
             sequence: A::Executor::get_sequence(external),
             allows_gaps: A::allows_gaps(external),
             expires_at_ms: A::get_expiry_ms(external),

@@ -183,7 +183,7 @@ impl<E: Executor> OutcomeLeaves<'_, E> {
         OutcomeLeaf::new(
             self.epoch,
             E::get_id(external),
-            E::get_sender(external),
+            E::get_sequence_owner(external),
             E::get_sequence(external),
             self.lts[index],
             self.outcomes[index],

@@ -43,6 +43,19 @@ pub trait Executor: Send + Sync + 'static {
         0
     }
 
+    /// Names the counter to which the sequence number of `external` belongs, in its outcome leaf and in
+    /// the mempool. An account's further counters need addresses in its shard from which nobody can send.
+    #[inline]
+    fn get_sequence_owner(external: &Self::External) -> Address {
+        Self::get_sender(external)
+    }
+
+    /// Whether this executor's protocol version has the format of `_external`. If not, a block that
+    /// contains it is invalid.
+    fn supports_external(&self, _external: &Self::External) -> bool {
+        true
+    }
+
     /// Whether an internal message with `_outcome` was returned to its sender. The header commits
     /// to the list of these messages.
     fn is_bounce(_outcome: u8) -> bool {
@@ -128,7 +141,7 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
         self.block.chain_time_ms
     }
 
-    /// The block's epoch, which selects the protocol version.
+    /// The block's epoch.
     #[inline]
     pub fn epoch(&self) -> u32 {
         self.block.epoch

@@ -97,6 +97,8 @@ fn sign_payments(
             sender: addresses[sender_index],
             sequence: now_ms * 1000 + (index / addresses.len()) as u64,
             allow_gaps: true,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: now_ms + 600_000,
             reference: Vec::new(),
             action: Action::Transfers(vec![Recipient {

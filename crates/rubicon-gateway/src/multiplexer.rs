@@ -125,7 +125,7 @@ impl Multiplexer {
         }
         let claim = Claim {
             client: (client_id >> 32) as u32,
-            sender: payment.sender(),
+            sender: payment.sequence_owner(),
             byte_count: payment.as_bytes().len() + PAYMENT_OVERHEAD_BYTES,
         };
         let Some((tag, result)) =

@@ -64,14 +64,15 @@ impl Reader<'_> {
     /// Given that no stored payment reached the sequence number of `payment`: whether its sender has
     /// one after the last gap. Sequence numbers rise, so no payment in a gap reached it either.
     fn is_sequence_unused(&self, payment: Option<&SignedPayment>) -> Result<bool> {
-        let Some(sender) = payment.map(SignedPayment::sender) else {
+        let Some(payment) = payment else {
             return Ok(false);
         };
+        let sender = payment.sender();
         let locations = self
             .tip
             .get_shard(self.get_shard(&sender))?
             .get_complete_locations();
-        let prefix = self.encode_prefix(AccountIndex::DebitSlots, &sender);
+        let prefix = self.encode_prefix(select_sequence_index(payment), &sender);
         let mut slots = self.list_rows::<SlotRow>(&prefix, locations, Order::OldestFirst);
         Ok(slots.next().transpose()?.is_some())
     }
@@ -80,7 +81,7 @@ impl Reader<'_> {
     fn find_sequence_user(&mut self, payment: &SignedPayment) -> Result<Option<Execution>> {
         let (sender, sequence) = (payment.sender(), payment.sequence());
         let shard = self.get_shard(&sender);
-        let prefix = self.encode_prefix(AccountIndex::DebitSlots, &sender);
+        let prefix = self.encode_prefix(select_sequence_index(payment), &sender);
         let locations = self.tip.get_shard(shard)?.get_locations();
         let is_reached = |_, slot: &SlotRow| Ok(slot.next_sequence > sequence);
         let Some((start, slot)) = self.search_rows(&prefix, locations, is_reached)? else {
@@ -89,6 +90,7 @@ impl Reader<'_> {
         for location in (start.0..).take(slot.message_count as usize).map(Location) {
             if let Some(execution) = self.read_execution(shard, location)?
                 && execution.row.outcome.consumes_sequence()
+                && execution.payment.uses_key_sequence() == payment.uses_key_sequence()
                 && execution.payment.sequence() >= sequence
             {
                 return Ok(Some(execution));
@@ -277,5 +279,13 @@ impl Reader<'_> {
             _ => self.read_part(block, BlockPart::Bounces)?,
         };
         Ok(Some((row.head, BounceList::new(bounces))))
+    }
+}
+
+/// The index of the payments that share a counter with `payment`.
+fn select_sequence_index(payment: &SignedPayment) -> AccountIndex<'static> {
+    match payment.uses_key_sequence() {
+        true => AccountIndex::KeyChanges,
+        false => AccountIndex::DebitSlots,
     }
 }

@@ -178,7 +178,17 @@ impl BlockWriter<'_, '_> {
                 .filter(|_| outcome == Outcome::Executed);
             let debited = charge.fee.wrapping_add(sent.unwrap_or(0));
             self.add_entry(debited.wrapping_neg(), payment.reference());
-            self.slot.next_sequence = payment.sequence() + 1;
+            let next_sequence = payment.sequence() + 1;
+            if payment.uses_key_sequence() {
+                let row = SlotRow {
+                    message_count: 1,
+                    change: 0,
+                    next_sequence,
+                };
+                self.add_account_row(AccountIndex::KeyChanges, self.get_location(), row);
+            } else {
+                self.slot.next_sequence = next_sequence;
+            }
             let value = encode_short(&(header.shard, self.get_location()));
             self.index_rows
                 .push((encode_payment_key(payment.id()).into(), value));

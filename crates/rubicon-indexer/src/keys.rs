@@ -8,6 +8,7 @@
 //!           4 shard:u8 H(account) location              SlotRow with a debit
 //!           5 shard:u8 H(account reference) location    empty
 //!           6 shard:u8 H(account) location              the balance before the location
+//!           7 shard:u8 H(account) location              SlotRow of one key change
 //! content   master_height:u64                           FinalityProof
 //!           block 0 0:u32                               BlockRow
 //!           block 1 page:u32                            32 StoredMessages, in execution order
@@ -71,6 +72,8 @@ pub(crate) enum AccountIndex<'a> {
     DebitSlots,
     Reference(&'a [u8]),
     Balances,
+    /// One row, as in `DebitSlots`, for each payment that used a key sequence number.
+    KeyChanges,
 }
 
 /// The start of the keys of `index` for `account`, which is in `shard`.
@@ -83,6 +86,7 @@ pub(crate) fn encode_account_prefix(
     let (tag, hash) = match index {
         AccountIndex::CreditSlots => (3, blake3::keyed_hash(&salt.0, &account.0)),
         AccountIndex::DebitSlots => (4, blake3::keyed_hash(&salt.0, &account.0)),
+        AccountIndex::KeyChanges => (7, blake3::keyed_hash(&salt.0, &account.0)),
         AccountIndex::Reference(reference) => (
             5,
             blake3::keyed_hash(&salt.0, &[&account.0, reference].concat()),

@@ -121,7 +121,7 @@ pub(crate) struct StoredPayment<'a> {
 impl StoredPayment<'_> {
     /// The leaf of this row, whose bytes are `payment`, in a block of `epoch`.
     pub fn to_leaf(&self, epoch: u32, payment: &SignedPayment) -> OutcomeLeaf {
-        let (id, sender, sequence) = (*payment.id(), payment.sender(), payment.sequence());
+        let (id, sender, sequence) = (*payment.id(), payment.sequence_owner(), payment.sequence());
         OutcomeLeaf::new(
             epoch,
             id,

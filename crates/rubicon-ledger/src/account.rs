@@ -5,12 +5,13 @@
 //! extension = [target:32 share_basis_points:u16]     if flags & 2
 //!             [digest:32]                            if flags & 4
 //!             [minted:u128 burned:u128]              if flags & 32
+//!             [next_key_sequence:u64 payment_sequence:u64]  if flags & 128
 //! key_set   = threshold:u8 count:u8 key:32{count}
 //! change    = flags:u8 balance:delta [next_sequence:delta] [extension] [key_set]
 //! ```
 //!
 //! Bit 0 of `flags` is set for a closed account. In a change, bit 3 says that `next_sequence` is
-//! present, and bit 4 that bits 0-2, bit 5 and the extension are; otherwise they stay as they were.
+//! present, and bit 4 that bits 0-2, 5 and 7 and the extension are; otherwise they stay as they were.
 //! Bit 6 then says that the key set is present, so a new digest does not repeat it.
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ const SEQUENCE_CHANGED: u8 = 8;
 const EXTENSION_CHANGED: u8 = 16;
 const HAS_ISSUANCE: u8 = 32;
 const HAS_KEYS: u8 = 64;
+const HAS_KEY_CHANGES: u8 = 128;
 
 /// Sends a share of each credit on to another account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +75,16 @@ pub(crate) struct Extension {
     pub forwarding: Option<ForwardingRule>,
     pub digest: Hash,
     pub issuance: Issuance,
+    pub key_changes: KeyChanges,
     pub key_set: Option<Arc<KeySet>>,
+}
+
+/// What an account's last payment with `uses_key_sequence` left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct KeyChanges {
+    pub next_key_sequence: u64,
+    /// The account's `next_sequence` at that time.
+    pub payment_sequence: u64,
 }
 
 impl Account {
@@ -115,6 +126,33 @@ impl Account {
     #[inline]
     pub fn key_set(&self) -> Option<&KeySet> {
         self.extension.as_ref()?.key_set.as_deref()
+    }
+
+    /// The sequence number of the account's next payment with `uses_key_sequence`.
+    pub fn next_key_sequence(&self) -> u64 {
+        self.get_key_changes().next_key_sequence
+    }
+
+    /// The lowest unused number of the counter to which the sequence number of `payment` belongs.
+    #[inline]
+    pub fn get_next_sequence(&self, payment: &SignedPayment) -> u64 {
+        match payment.uses_key_sequence() {
+            true => self.next_key_sequence(),
+            false => self.next_sequence,
+        }
+    }
+
+    /// Whether `payment` executes even if the balance is below its fee. A leaked key could otherwise
+    /// prevent its replacement by emptying the account. Each such key change follows another payment,
+    /// so an empty account cannot send them without limit.
+    #[inline]
+    pub fn can_underpay_fee(&self, payment: &SignedPayment) -> bool {
+        payment.uses_key_sequence() && self.next_sequence > self.get_key_changes().payment_sequence
+    }
+
+    fn get_key_changes(&self) -> KeyChanges {
+        (self.extension.as_ref())
+            .map_or_else(KeyChanges::default, |extension| extension.key_changes)
     }
 
     /// Whether the signers of `payment` may act for this account, which is its sender.
@@ -178,6 +216,10 @@ impl Extension {
             output.extend(self.issuance.minted.to_le_bytes());
             output.extend(self.issuance.burned.to_le_bytes());
         }
+        if flags & HAS_KEY_CHANGES != 0 {
+            output.extend(self.key_changes.next_key_sequence.to_le_bytes());
+            output.extend(self.key_changes.payment_sequence.to_le_bytes());
+        }
         if let Some(key_set) = self.key_set.as_ref().filter(|_| flags & HAS_KEYS != 0) {
             key_set.write_to(output);
         }
@@ -189,6 +231,7 @@ impl Extension {
             | (u8::from(self.digest != Hash::ZERO) * HAS_DIGEST)
             | (u8::from(self.issuance != Issuance::default()) * HAS_ISSUANCE)
             | (u8::from(self.key_set.is_some()) * HAS_KEYS)
+            | (u8::from(self.key_changes != KeyChanges::default()) * HAS_KEY_CHANGES)
     }
 
     #[inline]
@@ -213,6 +256,12 @@ impl Extension {
         if flags & HAS_ISSUANCE != 0 {
             let (minted, burned) = reader.read_borsh()?;
             extension.issuance = Issuance { minted, burned };
+        }
+        if flags & HAS_KEY_CHANGES != 0 {
+            extension.key_changes = KeyChanges {
+                next_key_sequence: reader.read_u64()?,
+                payment_sequence: reader.read_u64()?,
+            };
         }
         if flags & HAS_KEYS != 0 {
             extension.key_set = Some(KeySet::read_from(reader)?.into());

@@ -1,12 +1,14 @@
 //! Payments as an application of a node.
 
 use bytes::Bytes;
-use rubicon_engine::{AccountSummary, Application, Debit, OutcomeClass, RuleViolation};
+use rubicon_engine::{
+    AccountSummary, Application, Debit, OutcomeClass, RuleViolation, SenderStatus,
+};
 use rubicon_types::{Address, DecodeError, EpochConfig, Hash, Slice};
 
 use crate::{
     Account, Outcome, Payments, PaymentsBlock, RuleError, SignedPayment, codec, decode_payments,
-    verify_payments, verify_payments_with_library,
+    executor::exceeds_max_fee, verify_payments, verify_payments_with_library,
 };
 
 /// The application that the `rubicon` command runs.
@@ -16,7 +18,7 @@ pub struct PaymentsApplication;
 impl Application for PaymentsApplication {
     type Executor = Payments;
 
-    const MAX_ACCOUNT_BYTES: u64 = 384;
+    const MAX_ACCOUNT_BYTES: u64 = 400;
 
     fn create_executor(&self, config: &EpochConfig) -> Payments {
         Payments::new(config)
@@ -110,6 +112,23 @@ impl Application for PaymentsApplication {
         Debit {
             fee,
             total: fee.saturating_add(payment.sum_debits().unwrap_or(u64::MAX)),
+        }
+    }
+
+    #[inline]
+    fn exceeds_max_fee(executor: &Payments, payment: &SignedPayment) -> bool {
+        exceeds_max_fee(payment, executor.compute_fee(payment))
+    }
+
+    #[inline]
+    fn read_sender(account: &Account, payment: &SignedPayment) -> SenderStatus {
+        SenderStatus {
+            next_sequence: account.get_next_sequence(payment),
+            balance: match account.can_underpay_fee(payment) {
+                true => u64::MAX,
+                false => account.balance,
+            },
+            is_authorized: Self::is_authorized(account, payment),
         }
     }
 

@@ -1,16 +1,20 @@
 //! The signed fields of a payment: their encoding and its validation. `payment.rs` has the layout.
 
-use rubicon_types::{Address, ByteReader, DecodeError, Hash, SecretKey, Signature};
+use rubicon_types::{Address, ByteReader, DecodeError, EpochConfig, Hash, SecretKey, Signature};
 
 use crate::{
     FULL_SHARE_BASIS_POINTS, KeySet, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
     SignedPayment,
     keys::{read_keys, write_keys},
     payment::{
-        ALLOW_GAPS, BURN_TAG, CLOSE_TAG, FORWARDING_TAG, HAS_SIGNERS, KEYS_TAG, MINT_TAG,
-        RECIPIENT_BYTES, REFERENCE_OFFSET, SIGNATURE_BYTES, TRANSFERS_TAG, VERSION,
+        ALLOW_GAPS, BURN_TAG, CLOSE_TAG, FORWARDING_TAG, HAS_MAX_FEE, HAS_SIGNERS, KEYS_TAG,
+        MINT_TAG, RECIPIENT_BYTES, REFERENCE_OFFSET, SIGNATURE_BYTES, TRANSFERS_TAG,
+        USES_KEY_SEQUENCE, VERSION,
     },
 };
+
+/// By default, a payment stays valid until the fee exceeds this multiple of the one at its signing.
+const DEFAULT_MAX_FEE_FACTOR: u64 = 2;
 
 /// One transfer of a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +48,22 @@ pub enum Action {
     SetKeys(KeySet),
 }
 
+impl Action {
+    /// The default of [`PaymentContent::max_fee`] under `config`, which must be the one in force: twice
+    /// the fee of this action. `None` before protocol version 3.
+    pub fn compute_default_max_fee(&self, config: &EpochConfig) -> Option<u64> {
+        let fee_count = match self {
+            Self::Transfers(recipients) => recipients.len() as u64,
+            _ => 1,
+        };
+        (config.protocol_version >= 3).then(|| {
+            config
+                .fee
+                .saturating_mul(fee_count * DEFAULT_MAX_FEE_FACTOR)
+        })
+    }
+}
+
 /// The signed fields of a payment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentContent {
@@ -53,6 +73,12 @@ pub struct PaymentContent {
     pub sequence: u64,
     /// Whether any sequence number from the sender's next upwards is accepted.
     pub allow_gaps: bool,
+    /// Whether `sequence` is the sender's [`next_key_sequence`](crate::Account::next_key_sequence),
+    /// which no other payment uses. It requires [`Action::SetKeys`], no `allow_gaps`, and protocol
+    /// version 3.
+    pub uses_key_sequence: bool,
+    /// The highest total fee at which the payment may execute. It requires protocol version 3.
+    pub max_fee: Option<u64>,
     /// The last chain time at which the payment may execute.
     pub expires_at_ms: u64,
     /// Free-form bytes for reconciliation, at most [`MAX_REFERENCE_BYTES`].
@@ -62,6 +88,21 @@ pub struct PaymentContent {
 }
 
 impl PaymentContent {
+    /// The content for `action` with the defaults under `config`, which must be the one in force.
+    /// The caller must still set `sequence` and `expires_at_ms`.
+    pub fn new(config: &EpochConfig, sender: Address, action: Action) -> Self {
+        Self {
+            sender,
+            sequence: 0,
+            allow_gaps: false,
+            uses_key_sequence: config.protocol_version >= 3 && matches!(action, Action::SetKeys(_)),
+            max_fee: action.compute_default_max_fee(config),
+            expires_at_ms: 0,
+            reference: Vec::new(),
+            action,
+        }
+    }
+
     /// Signs the content for the chain `chain_id`. Fails if a field is out of range.
     pub fn sign(&self, chain_id: &Hash, key: &SecretKey) -> Result<SignedPayment, DecodeError> {
         self.seal(chain_id, |id| key.sign(PAYMENT_NAMESPACE, &id.0))
@@ -114,9 +155,17 @@ impl PaymentContent {
             ))),
         };
         let mut bytes = Vec::with_capacity(
-            REFERENCE_OFFSET + self.reference.len() + 2 + RECIPIENT_BYTES + SIGNATURE_BYTES,
+            REFERENCE_OFFSET
+                + self.reference.len()
+                + size_of::<u64>()
+                + 2
+                + RECIPIENT_BYTES
+                + SIGNATURE_BYTES,
         );
-        bytes.extend([VERSION, if self.allow_gaps { ALLOW_GAPS } else { 0 }]);
+        let flags = (u8::from(self.allow_gaps) * ALLOW_GAPS)
+            | (u8::from(self.max_fee.is_some()) * HAS_MAX_FEE)
+            | (u8::from(self.uses_key_sequence) * USES_KEY_SEQUENCE);
+        bytes.extend([VERSION, flags]);
         bytes.extend(self.sender.0);
         bytes.extend(self.sequence.to_le_bytes());
         bytes.extend(self.expires_at_ms.to_le_bytes());
@@ -126,6 +175,9 @@ impl PaymentContent {
             MAX_REFERENCE_BYTES,
         )?);
         bytes.extend(&self.reference);
+        if let Some(max_fee) = self.max_fee {
+            bytes.extend(max_fee.to_le_bytes());
+        }
         match &self.action {
             Action::Transfers(recipients) => {
                 bytes.extend([
@@ -173,7 +225,7 @@ pub(crate) fn validate_content<'a>(
         "payment flags",
         reader.read_u8()?,
         0,
-        ALLOW_GAPS | HAS_SIGNERS,
+        ALLOW_GAPS | HAS_SIGNERS | HAS_MAX_FEE | USES_KEY_SEQUENCE,
     )?;
     let sender = reader.read_array::<32>()?;
     check_range("sequence", reader.read_u64()?, 0, u64::MAX - 1)?;
@@ -185,7 +237,16 @@ pub(crate) fn validate_content<'a>(
         MAX_REFERENCE_BYTES,
     )?;
     reader.read_bytes(reference_length)?;
-    match check_range("action tag", reader.read_u8()?, TRANSFERS_TAG, KEYS_TAG)? {
+    if flags & HAS_MAX_FEE != 0 {
+        reader.read_u64()?;
+    }
+    let tag = check_range("action tag", reader.read_u8()?, TRANSFERS_TAG, KEYS_TAG)?;
+    if flags & USES_KEY_SEQUENCE != 0 && (tag != KEYS_TAG || flags & ALLOW_GAPS != 0) {
+        return Err(DecodeError(
+            "uses_key_sequence requires the action set_keys, and excludes allow_gaps".to_owned(),
+        ));
+    }
+    match tag {
         TRANSFERS_TAG => {
             for _ in 0..check_range("transfer count", reader.read_u8()?.into(), 1, MAX_TRANSFERS)? {
                 reader.read_array::<32>()?;

@@ -1,11 +1,16 @@
 //! The rules of payments and transfers.
+//!
+//! | Protocol version | Rules that it added |
+//! |---|---|
+//! | 2 | [`Outcome::Invalid`]; a fee for a failed payment; fee pools; bounces from other than closed accounts |
+//! | 3 | `max_fee`; key changes with their own sequence numbers; a forwarding account keeps one fee |
 
 use rubicon_engine::{Cost, Executor, Outbox, SlotContext};
 use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, Hash, Issuer};
 
 use crate::{
     Account, Action, FULL_SHARE_BASIS_POINTS, ForwardingRule, MAX_FORWARD_HOPS, OpeningRule,
-    Outcome, SignedPayment, Transfer, TransferKind, get_fee_pool, v1,
+    Outcome, SignedPayment, Transfer, TransferKind, account::KeyChanges, get_fee_pool,
 };
 
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
@@ -52,9 +57,30 @@ fn count_fees(payment: &SignedPayment) -> u64 {
     payment.recipients().len().max(1) as u64
 }
 
+/// Whether `fee`, which is `None` above 64 bits, exceeds the `max_fee` of `payment`.
+#[inline]
+pub(crate) fn exceeds_max_fee(payment: &SignedPayment, fee: Option<u64>) -> bool {
+    (payment.max_fee()).is_some_and(|max_fee| fee.is_none_or(|fee| fee > max_fee))
+}
+
+#[inline]
+fn consume_sequence(account: &mut Account, payment: &SignedPayment) {
+    if payment.uses_key_sequence() {
+        let key_changes = KeyChanges {
+            next_key_sequence: payment.sequence() + 1,
+            payment_sequence: account.next_sequence,
+        };
+        account.update_extension(|extension| extension.key_changes = key_changes);
+    } else {
+        account.next_sequence = payment.sequence() + 1;
+    }
+}
+
 /// The payments executor, with the epoch's parameters that it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Payments {
+    /// See [`EpochConfig::protocol_version`].
+    pub protocol_version: u32,
     /// See [`EpochConfig::fee`].
     pub fee: u64,
     /// See [`EpochConfig::max_payment_lifetime_ms`].
@@ -73,6 +99,7 @@ impl Payments {
     /// The executor of the epoch with `config`.
     pub fn new(config: &EpochConfig) -> Self {
         Self {
+            protocol_version: config.protocol_version,
             fee: config.fee,
             max_payment_lifetime_ms: config.max_payment_lifetime_ms,
             execution_rounds: config.execution_rounds,
@@ -118,10 +145,9 @@ impl Payments {
         slot: &mut SlotContext<'_, Account>,
         payment: &SignedPayment,
     ) -> Outcome {
-        if payment.check_rules().is_err() && !v1::is_in_force(slot) {
+        if payment.check_rules().is_err() && self.protocol_version >= 2 {
             return Outcome::Invalid;
         }
-        let is_failure_free = v1::is_in_force(slot);
         let Some(lifetime_ms) = payment.expires_at_ms().checked_sub(slot.chain_time_ms()) else {
             return Outcome::Expired;
         };
@@ -134,17 +160,24 @@ impl Payments {
         if !account.authorizes_payment(payment) {
             return Outcome::Unauthorized;
         }
-        if payment.sequence() < account.next_sequence {
+        let next_sequence = account.get_next_sequence(payment);
+        if payment.sequence() < next_sequence {
             return Outcome::StaleSequence;
         }
-        if payment.sequence() > account.next_sequence && !payment.allow_gaps() {
+        if payment.sequence() > next_sequence && !payment.allow_gaps() {
             return Outcome::SequenceGap;
         }
-        let sequence_count = payment.sequence() + 1 - account.next_sequence;
-        account.next_sequence = payment.sequence() + 1;
+        let mut fee = self.compute_fee(payment);
+        if exceeds_max_fee(payment, fee) {
+            return Outcome::FeeTooHigh;
+        }
+        if account.can_underpay_fee(payment) {
+            fee = fee.min(Some(account.balance));
+        }
+        let sequence_count = payment.sequence() + 1 - next_sequence;
+        consume_sequence(account, payment);
         self.run_rounds(account, &payment.id().0);
 
-        let fee = self.compute_fee(payment);
         let total = fee.and_then(|fee| fee.checked_add(payment.sum_debits()?));
         let mut fee = fee.unwrap_or(u64::MAX).min(account.balance);
         let outcome = if let Some(balance) =
@@ -154,7 +187,7 @@ impl Payments {
             account.balance = balance;
             Outcome::Executed
         } else {
-            if is_failure_free {
+            if self.protocol_version < 2 {
                 fee = 0;
             }
             account.balance -= fee;
@@ -223,7 +256,7 @@ impl Payments {
     #[inline]
     fn refuses_credit(&self, slot: &mut SlotContext<'_, Account>, amount: u64) -> bool {
         let is_closed = slot.get_account().map(|account| account.is_closed());
-        if v1::is_in_force(slot) {
+        if self.protocol_version < 2 {
             return is_closed == Some(true);
         }
         // Credits and forwarding rules from version 1 can still name such an address.
@@ -237,6 +270,7 @@ impl Payments {
 
     #[inline]
     fn accept_transfer(
+        &self,
         account: &mut Account,
         address: Address,
         transfer: Transfer,
@@ -247,7 +281,15 @@ impl Payments {
             .forwarding()
             .filter(|_| is_credit && transfer.hops < MAX_FORWARD_HOPS);
         let share = rule.map_or(0, |rule| {
+            // Without one fee in its balance, the account could never change its rule.
+            let reserve = if self.protocol_version >= 3 {
+                self.fee
+            } else {
+                0
+            };
+            let shortfall = reserve.saturating_sub(account.balance);
             compute_share(transfer.amount, rule.share_basis_points)
+                .min(transfer.amount.saturating_sub(shortfall))
         });
         // The supply fits in 64 bits, so this never saturates.
         account.balance = account.balance.saturating_add(transfer.amount - share);
@@ -330,6 +372,16 @@ impl Executor for Payments {
     }
 
     #[inline]
+    fn get_sequence_owner(payment: &SignedPayment) -> Address {
+        payment.sequence_owner()
+    }
+
+    #[inline]
+    fn supports_external(&self, payment: &SignedPayment) -> bool {
+        payment.is_supported_in(self.protocol_version)
+    }
+
+    #[inline]
     fn is_bounce(outcome: u8) -> bool {
         outcome == u8::from(Outcome::Bounced)
     }
@@ -378,7 +430,7 @@ impl Executor for Payments {
             return MALFORMED_PAYLOAD;
         };
         let address = slot.address();
-        let is_fee_pool = address == get_fee_pool(slot.shard()) && !v1::is_in_force(slot);
+        let is_fee_pool = address == get_fee_pool(slot.shard()) && self.protocol_version >= 2;
         if is_fee_pool && let Some(outcome) = self.run_fee_pool(slot, transfer, outbox) {
             return outcome.into();
         }
@@ -398,6 +450,7 @@ impl Executor for Payments {
         }
         let account = slot.get_or_create_account();
         self.run_rounds(account, payload);
-        Self::accept_transfer(account, address, transfer, outbox).into()
+        self.accept_transfer(account, address, transfer, outbox)
+            .into()
     }
 }

@@ -43,6 +43,15 @@ impl KeySet {
     }
 }
 
+/// The address that names the key sequence of `account` in outcome leaves and queues. It is in the
+/// account's shard, and nobody knows a secret key for it, so no other payment uses its numbers.
+#[cold]
+pub(crate) fn derive_key_sequence_owner(account: &Address) -> Address {
+    let mut bytes = Hash::of(&[b"rubicon/key-sequence", &account.0[..]].concat()).0;
+    bytes[..4].copy_from_slice(&account.0[..4]);
+    Address(bytes)
+}
+
 /// Appends `count:u8 key:32{count}`. The count saturates, so that [`read_keys`] refuses a long list.
 pub(crate) fn write_keys(keys: &[Address], output: &mut Vec<u8>) {
     output.push(u8::try_from(keys.len()).unwrap_or(u8::MAX));

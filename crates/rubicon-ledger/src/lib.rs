@@ -21,8 +21,6 @@ mod rules;
 mod test_accounts;
 mod trace;
 mod transfer;
-#[cfg(feature = "executor")]
-mod v1;
 mod verdict;
 
 pub use account::{Account, ForwardingRule, Issuance};

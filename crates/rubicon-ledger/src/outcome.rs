@@ -10,7 +10,7 @@ use rubicon_types::DecodeError;
 /// A payment is checked in this order: [`Invalid`](Self::Invalid), [`Expired`](Self::Expired),
 /// [`LifetimeTooLong`](Self::LifetimeTooLong), [`UnknownSender`](Self::UnknownSender),
 /// [`Unauthorized`](Self::Unauthorized), [`StaleSequence`](Self::StaleSequence),
-/// [`SequenceGap`](Self::SequenceGap). These change no state.
+/// [`SequenceGap`](Self::SequenceGap), [`FeeTooHigh`](Self::FeeTooHigh). These change no state.
 /// Otherwise the sender's next sequence becomes `sequence + 1`, and the outcome is
 /// [`Executed`](Self::Executed) or [`InsufficientFunds`](Self::InsufficientFunds).
 #[derive(
@@ -54,6 +54,8 @@ pub enum Outcome {
     Invalid = 10,
     /// The signers are not enough of the sender's current keys.
     Unauthorized = 11,
+    /// The fee exceeds the payment's `max_fee`.
+    FeeTooHigh = 12,
 }
 
 impl Outcome {

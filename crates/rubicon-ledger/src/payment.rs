@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! content  = version:u8(1) flags:u8 sender:32 sequence:u64 expires_at_ms:u64
-//!            reference_length:u8 reference action [signers:keys, if flags & 2]
+//!            reference_length:u8 reference [max_fee:u64, if flags & 4] action
+//!            [signers:keys, if flags & 2]
 //! action   = 0 count:u8 (recipient:32 amount:u64){count}     transfers
 //!          | 1                                               close
 //!          | 2 target:32 share_basis_points:u16              set forwarding
@@ -14,9 +15,9 @@
 //! id       = BLAKE3(chain_id || content)
 //! ```
 //!
-//! Integers are little-endian. Bit 0 of `flags` is `allow_gaps`. Each signature covers the id
-//! under [`PAYMENT_NAMESPACE`]. The id covers the signers, so every copy of a payment is equally
-//! authorized.
+//! Integers are little-endian. Bit 0 of `flags` is `allow_gaps`, and bit 3 is `uses_key_sequence`.
+//! Each signature covers the id under [`PAYMENT_NAMESPACE`]. The id covers the signers, so every
+//! copy of a payment is equally authorized.
 
 use bytes::Bytes;
 
@@ -25,7 +26,10 @@ use rubicon_types::{
     verify_signatures, verify_signatures_with_library,
 };
 
-use crate::{Action, KeySet, MAX_KEYS, PaymentContent, Recipient, content::validate_content};
+use crate::{
+    Action, KeySet, MAX_KEYS, PaymentContent, Recipient, content::validate_content,
+    keys::derive_key_sequence_owner,
+};
 
 /// The signature namespace of payments.
 pub const PAYMENT_NAMESPACE: &[u8] = b"rubicon-payment-v1";
@@ -36,6 +40,7 @@ pub const MAX_REFERENCE_BYTES: usize = 64;
 /// The size of the largest valid payment.
 pub const MAX_PAYMENT_BYTES: usize = REFERENCE_OFFSET
     + MAX_REFERENCE_BYTES
+    + size_of::<u64>()
     + 2
     + MAX_TRANSFERS * RECIPIENT_BYTES
     + 1
@@ -44,6 +49,8 @@ pub const MAX_PAYMENT_BYTES: usize = REFERENCE_OFFSET
 pub(crate) const VERSION: u8 = 1;
 pub(crate) const ALLOW_GAPS: u8 = 1;
 pub(crate) const HAS_SIGNERS: u8 = 2;
+pub(crate) const HAS_MAX_FEE: u8 = 4;
+pub(crate) const USES_KEY_SEQUENCE: u8 = 8;
 const SENDER_OFFSET: usize = 2;
 const SEQUENCE_OFFSET: usize = 34;
 const EXPIRY_OFFSET: usize = 42;
@@ -110,6 +117,16 @@ impl SignedPayment {
             .map(Address)
     }
 
+    /// Like [`peek_sender`](Self::peek_sender), for [`sequence_owner`](Self::sequence_owner).
+    #[inline]
+    pub fn peek_sequence_owner(bytes: &[u8]) -> Option<Address> {
+        let sender = Self::peek_sender(bytes)?;
+        Some(match bytes[1] & USES_KEY_SEQUENCE {
+            0 => sender,
+            _ => derive_key_sequence_owner(&sender),
+        })
+    }
+
     /// The same payment as a view of `copy`, which must equal its encoding.
     pub fn move_to(&self, copy: Bytes) -> Self {
         assert!(copy == self.bytes, "the copy differs from the payment");
@@ -156,6 +173,32 @@ impl SignedPayment {
         self.bytes[1] & ALLOW_GAPS != 0
     }
 
+    /// See [`PaymentContent::uses_key_sequence`].
+    #[inline]
+    pub fn uses_key_sequence(&self) -> bool {
+        self.bytes[1] & USES_KEY_SEQUENCE != 0
+    }
+
+    /// Names the counter to which [`sequence`](Self::sequence) belongs: the sender, or with
+    /// `uses_key_sequence` an address derived from it. Only payments with equal values are ordered.
+    #[inline]
+    pub fn sequence_owner(&self) -> Address {
+        Self::peek_sequence_owner(&self.bytes).expect("the layout was validated")
+    }
+
+    /// See [`PaymentContent::max_fee`].
+    #[inline]
+    pub fn max_fee(&self) -> Option<u64> {
+        (self.bytes[1] & HAS_MAX_FEE != 0)
+            .then(|| u64::from_le_bytes(self.read_array(self.reference_end_offset())))
+    }
+
+    /// Whether a block of `protocol_version` may contain the payment.
+    #[inline]
+    pub fn is_supported_in(&self, protocol_version: u32) -> bool {
+        protocol_version >= 3 || self.bytes[1] & (HAS_MAX_FEE | USES_KEY_SEQUENCE) == 0
+    }
+
     /// See [`PaymentContent::expires_at_ms`].
     #[inline]
     pub fn expires_at_ms(&self) -> u64 {
@@ -164,7 +207,7 @@ impl SignedPayment {
 
     /// See [`PaymentContent::reference`].
     pub fn reference(&self) -> &[u8] {
-        &self.bytes[REFERENCE_OFFSET..self.action_offset()]
+        &self.bytes[REFERENCE_OFFSET..self.reference_end_offset()]
     }
 
     /// The transfers or the mint's recipient, without allocating. Empty for the other actions.
@@ -279,6 +322,8 @@ impl SignedPayment {
             sender: self.sender(),
             sequence: self.sequence(),
             allow_gaps: self.allow_gaps(),
+            uses_key_sequence: self.uses_key_sequence(),
+            max_fee: self.max_fee(),
             expires_at_ms: self.expires_at_ms(),
             reference: self.reference().to_vec(),
             action: self.action(),
@@ -296,6 +341,12 @@ impl SignedPayment {
 
     #[inline]
     fn action_offset(&self) -> usize {
+        self.reference_end_offset()
+            + usize::from(self.bytes[1] & HAS_MAX_FEE != 0) * size_of::<u64>()
+    }
+
+    #[inline]
+    fn reference_end_offset(&self) -> usize {
         REFERENCE_OFFSET + usize::from(self.bytes[REFERENCE_OFFSET - 1])
     }
 

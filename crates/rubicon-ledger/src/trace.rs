@@ -14,7 +14,7 @@ pub fn create_outcome_leaf(
     epoch: u32,
     payment: &SignedPayment,
 ) -> OutcomeLeaf {
-    let (id, sender, sequence) = (*payment.id(), payment.sender(), payment.sequence());
+    let (id, sender, sequence) = (*payment.id(), payment.sequence_owner(), payment.sequence());
     OutcomeLeaf::new(
         epoch,
         id,

@@ -27,7 +27,7 @@ pub fn decide_payment(
     payment: &SignedPayment,
     chain_time_ms: u64,
 ) -> Option<Verdict> {
-    let has_used_number = leaf.sender == payment.sender()
+    let has_used_number = leaf.sender == payment.sequence_owner()
         && (leaf.first_sequence..leaf.next_sequence).contains(&payment.sequence());
     match Outcome::try_from(leaf.outcome).ok()? {
         Outcome::Executed if leaf.id == *payment.id() => Some(Verdict::Executed),
@@ -45,7 +45,7 @@ pub fn decide_displaced(payment: &SignedPayment, chain_time_ms: u64) -> Verdict 
     }
 }
 
-/// Whether `payment` is expired, given its sender's `next_sequence` after a final block at
+/// Whether `payment` is expired, given the `next_sequence` of its counter after a final block at
 /// `chain_time_ms`.
 #[inline]
 pub fn is_expired_unused(payment: &SignedPayment, chain_time_ms: u64, next_sequence: u64) -> bool {

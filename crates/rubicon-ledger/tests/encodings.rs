@@ -12,6 +12,8 @@ fn create_content(recipient_count: usize) -> PaymentContent {
         sender: SecretKey::from_seed(&[1; 32]).address(),
         sequence: 5,
         allow_gaps: true,
+        uses_key_sequence: false,
+        max_fee: None,
         expires_at_ms: 1_800_000_000_000,
         reference: b"invoice".to_vec(),
         action: Action::Transfers(vec![
@@ -158,6 +160,7 @@ fn payments_decode_together_as_they_do_alone() {
 #[test]
 fn payment_limits_are_exact() {
     let largest = PaymentContent {
+        max_fee: Some(1),
         reference: vec![0; MAX_REFERENCE_BYTES],
         ..create_content(MAX_TRANSFERS)
     };

@@ -12,6 +12,8 @@ fn create_payment(sequence: u64, allow_gaps: bool, action: Action) -> SignedPaym
         sender: SENDER,
         sequence,
         allow_gaps,
+        uses_key_sequence: false,
+        max_fee: None,
         expires_at_ms: EXPIRY_MS,
         reference: Vec::new(),
         action,

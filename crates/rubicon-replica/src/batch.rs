@@ -186,6 +186,8 @@ mod tests {
                 sender: derive_account_key(1, 0).address(),
                 sequence,
                 allow_gaps: false,
+                uses_key_sequence: false,
+                max_fee: None,
                 expires_at_ms: 0,
                 reference: Vec::new(),
                 action: Action::Close,

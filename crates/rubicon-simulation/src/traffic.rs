@@ -77,6 +77,8 @@ impl Cluster {
             sender: sender.address(),
             sequence: *next_sequence - 1,
             allow_gaps: true,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: self.runtime.now_ms() + LIFETIME_MS,
             // A unique reference keeps payments with the same sequence number distinct.
             reference: self.runtime.random_u64().to_le_bytes().into(),

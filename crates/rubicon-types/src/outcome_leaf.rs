@@ -24,7 +24,7 @@ pub struct Charge {
 pub struct OutcomeLeaf {
     /// The external's id.
     pub id: Hash,
-    /// The account on which it ran.
+    /// The owner of its sequence numbers: the account on which it ran, unless that has several counters.
     pub sender: Address,
     /// The first sequence number that it took or skipped; 0 if it used none.
     pub first_sequence: u64,

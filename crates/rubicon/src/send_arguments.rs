@@ -86,6 +86,7 @@ impl SendArguments {
         let signer = self.key.read_signer()?;
         let options = PayOptions {
             reference: reference.map(String::into_bytes),
+            max_fee: None,
             wait_level: WaitLevel::Settled,
             timeout: self.get_timeout(),
         };
@@ -129,6 +130,8 @@ impl SendArguments {
                 sender,
                 sequence: client.get_next_sequence(&sender).await?,
                 allow_gaps: false,
+                uses_key_sequence: false,
+                max_fee: None,
                 expires_at_ms: client.estimate_time_ms().await + u64::from(self.lifetime_s) * 1000,
                 reference: reference.unwrap_or_default().into_bytes(),
                 action,
@@ -267,6 +270,8 @@ mod tests {
             sender: address,
             sequence: 0,
             allow_gaps: false,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: 0,
             reference: Vec::new(),
             action: Action::Transfers(vec![Recipient { address, amount }; 2]),

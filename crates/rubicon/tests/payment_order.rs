@@ -53,6 +53,8 @@ impl Payer {
                 sender: self.key.address(),
                 sequence: self.sequence,
                 allow_gaps: true,
+                uses_key_sequence: false,
+                max_fee: None,
                 expires_at_ms: get_unix_time_ms() + 600_000,
                 reference: Vec::new(),
                 action: Action::Transfers(vec![Recipient { address, amount: 1 }; transfer_count]),

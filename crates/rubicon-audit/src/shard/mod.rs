@@ -2,7 +2,7 @@
 
 mod header;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
 use rubicon_ledger::{Outcome, SignedPayment, Transfer, TransferKind, create_outcome_leaf};
@@ -40,6 +40,8 @@ pub(crate) struct ShardAuditor {
     opening: GenesisShard,
     limits: Limits,
     revisions: Revisions,
+    /// By the epoch from which each applies.
+    protocol_versions: BTreeMap<u32, u32>,
     has_execution_digests: bool,
     /// The last block's header, and the master block that finalized it.
     parent: Header,
@@ -84,6 +86,10 @@ impl ShardAuditor {
             parent_master_height: 0,
             parent_range_count: 0,
             revisions: Revisions::default(),
+            protocol_versions: BTreeMap::from([
+                (0, genesis.config.protocol_version),
+                (1, genesis.config.protocol_version.max(2)),
+            ]),
             ledger: Ledger::new(genesis, shard),
             schedule: ScheduleChecker::default(),
             position: PositionChecker::default(),
@@ -113,6 +119,9 @@ impl ShardAuditor {
                     .add(Malformed, format_args!("next trace: {error}")),
             },
             Entry::Revisions(revisions) => self.revisions = revisions,
+            Entry::ProtocolVersion { epoch, version } => {
+                _ = self.protocol_versions.insert(epoch, version)
+            }
             Entry::Answers(answers) => {
                 for answer in &answers {
                     self.check_membership(Malformed, &answer.sender);
@@ -189,11 +198,13 @@ impl ShardAuditor {
         self.check_header_chain(master_height, header);
         self.answers
             .start_block(master_height, header.chain_time_ms, &mut self.violations);
-        self.ledger.start_block(header.epoch);
+        let (_, &protocol_version) = (self.protocol_versions.range(..=header.epoch).next_back())
+            .expect("epoch 0 has an entry");
         if let Some(revision) = self.revisions.find_revision(self.parent.master_ref) {
             self.ledger.apply_revision(revision);
             self.limits = revision.limits.clone();
         }
+        self.ledger.start_block(protocol_version);
         let mut replay = BlockReplay {
             trace: &trace,
             externals: Vec::new(),
@@ -311,6 +322,14 @@ impl ShardAuditor {
             "payment {} of {} is in the slot of {account}",
             payment.id(),
             payment.sender()
+        );
+        check!(
+            self.violations,
+            Malformed,
+            payment.is_supported_in(self.ledger.protocol_version),
+            "payment {} is in a block of protocol version {}",
+            payment.id(),
+            self.ledger.protocol_version
         );
         let outcome = self.ledger.apply_payment(payment, header.chain_time_ms);
         if outcome.consumes_sequence() {

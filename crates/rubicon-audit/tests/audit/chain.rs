@@ -176,6 +176,8 @@ impl<'a> Chain<'a> {
             sender,
             sequence: self.next_sequences[index],
             allow_gaps: true,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: chain_time_ms + self.rng.random_range(0..4) * TICK_MS,
             reference: Vec::new(),
             action: Action::Transfers(vec![self.draw_recipient()]),

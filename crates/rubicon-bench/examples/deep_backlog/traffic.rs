@@ -140,6 +140,8 @@ impl Traffic {
             sender,
             sequence: self.sequence,
             allow_gaps: true,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: get_unix_time_ms() + 30_000,
             reference: Vec::new(),
             action: Action::Transfers((0..TRANSFERS_PER_PAYMENT).map(create_recipient).collect()),

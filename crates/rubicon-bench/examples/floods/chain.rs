@@ -79,6 +79,8 @@ impl Chain {
             sender: self.get_address(account_index),
             sequence,
             allow_gaps: true,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: get_unix_time_ms() + 30_000,
             reference: Vec::new(),
             action: Action::Transfers(transfers.collect()),

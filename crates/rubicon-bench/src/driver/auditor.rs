@@ -227,7 +227,7 @@ impl ShardAuditor {
             ..Default::default()
         };
         let mut blocks = self.client.export_blocks(request);
-        let (mut parent_master_height, mut revision_count) = (0, 0);
+        let (mut revision_count, mut epoch_count) = (0, 0);
         loop {
             let block = (blocks.recv().await)
                 .with_context(|| {
@@ -242,15 +242,24 @@ impl ShardAuditor {
             if block.master_height > cut.master_height {
                 return self.add_entries(entries, None).await;
             }
-            let state = self
+            let state = self.client.wait_for_master_state(block.master_height).await;
+            for epoch in self
                 .client
-                .wait_for_master_state(parent_master_height)
-                .await;
+                .verifier()
+                .finality()
+                .iter_epochs()
+                .skip(epoch_count)
+            {
+                epoch_count += 1;
+                entries.push(Entry::ProtocolVersion {
+                    epoch: epoch.number(),
+                    version: epoch.config.protocol_version,
+                });
+            }
             if state.revisions.count() > revision_count {
                 revision_count = state.revisions.count();
                 entries.push(Entry::Revisions(state.revisions.clone()));
             }
-            parent_master_height = block.master_height;
             entries.push(Entry::Block {
                 master_height: block.master_height,
                 trace: block.trace.clone(),

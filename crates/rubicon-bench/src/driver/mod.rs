@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use rubicon_client::get_unix_time_ms;
 use rubicon_client::proto::{PaymentStatus, WaitLevel};
 use rubicon_ledger::SignedPayment;
-use rubicon_types::{ShardId, ShardSet};
+use rubicon_types::{EpochConfig, ShardId, ShardSet};
 use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;
@@ -192,8 +192,9 @@ impl<'a> Run<'a> {
         let injector = Injector::new(self.cluster.clone(), faults, self.workload.round_trip_ms)?;
         tokio::task::block_in_place(|| injector.start_send_delay())?;
         let client = &self.cluster.client;
+        let config = client.fetch_config().await?;
         let (population, mut generators) =
-            tokio::task::block_in_place(|| self.create_generators())?;
+            tokio::task::block_in_place(|| self.create_generators(&config))?;
         let (audit, answer_senders) =
             tokio::task::block_in_place(|| OnlineAudit::start(self, &population))?;
         let summary = chain::wait_until_live(client, self.timeout)
@@ -243,15 +244,19 @@ impl<'a> Run<'a> {
             .await
     }
 
-    fn create_generators(&self) -> Result<(Arc<Population>, Vec<ShardGenerator>)> {
+    fn create_generators(
+        &self,
+        config: &EpochConfig,
+    ) -> Result<(Arc<Population>, Vec<ShardGenerator>)> {
         let population = Arc::new(Population::new(
             &self.workload,
             self.cluster.opening_accounts.seed,
         )?);
         let chain_id = *self.cluster.client.chain_id();
         let shards: Vec<ShardId> = self.shards.iter().collect();
-        let generators = (shards.into_par_iter())
-            .map(|shard| ShardGenerator::new(&self.workload, population.clone(), chain_id, shard));
+        let generators = (shards.into_par_iter()).map(|shard| {
+            ShardGenerator::new(&self.workload, population.clone(), chain_id, config, shard)
+        });
         let generators = generators.collect::<Result<_>>()?;
         Ok((population, generators))
     }

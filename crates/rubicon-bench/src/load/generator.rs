@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use rand::RngExt;
 use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment, TestSigner};
-use rubicon_types::{Hash, ShardId};
+use rubicon_types::{EpochConfig, Hash, ShardId};
 
 use super::arrivals::{Arrival, Arrivals};
 use super::duplicates::PaymentHistory;
@@ -61,6 +61,8 @@ struct ClassState {
 pub(crate) struct ShardGenerator {
     pub shard: ShardId,
     chain_id: Hash,
+    /// The configuration at the start of the run, which sets each payment's `max_fee`.
+    config: EpochConfig,
     population: Arc<Population>,
     arrivals: Peekable<Arrivals>,
     classes: Vec<ClassState>,
@@ -74,6 +76,7 @@ impl ShardGenerator {
         workload: &Workload,
         population: Arc<Population>,
         chain_id: Hash,
+        config: &EpochConfig,
         shard: ShardId,
     ) -> Result<Self> {
         let (mut classes, mut class_shares) = (Vec::new(), Vec::new());
@@ -98,6 +101,7 @@ impl ShardGenerator {
         Ok(Self {
             shard,
             chain_id,
+            config: config.clone(),
             arrivals: Arrivals::new(timeline, class_shares, arrival_random).peekable(),
             classes,
             random: create_random(workload.seed, "payments", shard.0.into()),
@@ -132,11 +136,13 @@ impl ShardGenerator {
                 actions.insert((account.index, account.address), action);
             }
         }
-        let sign_action = |((key_index, sender), action): ((u32, _), _)| {
+        let sign_action = |((key_index, sender), action): ((u32, _), Action)| {
             let content = PaymentContent {
                 sender,
                 sequence: now_unix_ms * 1000,
                 allow_gaps: true,
+                uses_key_sequence: false,
+                max_fee: action.compute_default_max_fee(&self.config),
                 expires_at_ms: now_unix_ms + FORWARDING_LIFETIME_MS,
                 reference: Vec::new(),
                 action,
@@ -199,14 +205,17 @@ impl ShardGenerator {
         }
         let scheduled_unix_us = start_unix_ms * 1000 + arrival.time_us;
         self.last_sequence = scheduled_unix_us.max(self.last_sequence + 1);
+        let action = Action::Transfers(recipients);
         let content = PaymentContent {
             sender,
             sequence: self.last_sequence,
             allow_gaps: true,
+            uses_key_sequence: false,
+            max_fee: action.compute_default_max_fee(&self.config),
             expires_at_ms: (scheduled_unix_us / 1000)
                 .saturating_add_signed((state.class.ttl_s * 1e3) as i64),
             reference: Vec::new(),
-            action: Action::Transfers(recipients),
+            action,
         };
         match kind {
             SubmissionKind::BadSignature => self.forge_payment(content, key_index),

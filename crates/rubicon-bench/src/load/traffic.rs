@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rubicon_ledger::SignedPayment;
-use rubicon_types::{Address, Hash, ShardId, ShardSet};
+use rubicon_types::{Address, EpochConfig, Hash, ShardId, ShardSet};
 
 use super::{Population, ShardGenerator};
 use crate::Workload;
@@ -20,8 +20,11 @@ impl Traffic {
     /// Starts a run at `start_unix_ms`.
     pub fn new(workload: &Workload, start_unix_ms: u64) -> Result<Self> {
         let population = Arc::new(Population::new(workload, workload.seed)?);
+        let config = EpochConfig::new(workload.shards);
         let generators = (ShardSet::all(workload.shards).iter())
-            .map(|shard| ShardGenerator::new(workload, population.clone(), Hash::ZERO, shard))
+            .map(|shard| {
+                ShardGenerator::new(workload, population.clone(), Hash::ZERO, &config, shard)
+            })
             .collect::<Result<_>>()?;
         Ok(Self {
             population,

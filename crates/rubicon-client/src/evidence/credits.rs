@@ -231,6 +231,8 @@ mod tests {
             sender: key.address(),
             sequence: 0,
             allow_gaps: false,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: 0,
             reference: Vec::new(),
             action: Action::Transfers(

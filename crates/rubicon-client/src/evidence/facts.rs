@@ -37,7 +37,7 @@ impl Facts {
 
     /// Returns `DEBITED`, `FAILED`, `SUPERSEDED` or `EXPIRED`, without an id, if the facts show it.
     pub fn decide_payment(&self, payment: &SignedPayment) -> Option<PaymentResult> {
-        let key = (&payment.sender(), payment.sequence());
+        let key = (&payment.sequence_owner(), payment.sequence());
         let decide_by_id = || {
             let key = (Address::default(), 0, payment.id());
             self.decide_by_leaf(payment, |leaf| {
@@ -83,7 +83,7 @@ impl Facts {
             let next_sequence = proved
                 .account
                 .as_ref()
-                .map_or(0, |account| account.next_sequence);
+                .map_or(0, |account| account.get_next_sequence(payment));
             is_expired_unused(payment, proved.block.chain_time_ms, next_sequence)
         })?;
         Some(create_result(PaymentStatus::Expired, &proved.block))

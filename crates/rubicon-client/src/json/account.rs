@@ -23,6 +23,8 @@ pub struct AccountJson {
     /// `next_sequence` as a string, if it is 2^53 or more.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_sequence_decimal: Option<Amount>,
+    /// The sequence number of the account's next payment with `uses_key_sequence`.
+    pub next_key_sequence: u64,
     /// Whether credits bounce.
     pub is_closed: bool,
     /// The account's forwarding rule.
@@ -51,6 +53,7 @@ impl AccountJson {
             balance: Amount(account.balance),
             next_sequence: account.next_sequence,
             next_sequence_decimal: integer::to_decimal(account.next_sequence),
+            next_key_sequence: state.next_key_sequence(),
             is_closed: account.is_closed,
             forwarding: state.forwarding().map(|rule| ForwardingJson {
                 to: rule.target,

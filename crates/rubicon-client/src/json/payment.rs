@@ -141,6 +141,12 @@ pub struct PaymentJson {
     /// Whether any sequence number from the sender's next upwards is accepted.
     #[serde(default)]
     pub allow_gaps: bool,
+    /// With `set_keys`: whether `sequence` is the account's `next_key_sequence`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uses_key_sequence: bool,
+    /// The highest total fee at which the payment may execute. Without it, any fee is charged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_fee: Option<Amount>,
     /// The last chain time at which the payment may execute, in Unix milliseconds.
     #[serde(deserialize_with = "integer::deserialize")]
     pub expires_at_ms: u64,
@@ -191,6 +197,8 @@ impl PaymentJson {
             sequence: payment.sequence(),
             sequence_decimal: integer::to_decimal(payment.sequence()),
             allow_gaps: payment.allow_gaps(),
+            uses_key_sequence: payment.uses_key_sequence(),
+            max_fee: payment.max_fee().map(Amount),
             expires_at_ms: payment.expires_at_ms(),
             expires_at_ms_decimal: integer::to_decimal(payment.expires_at_ms()),
             reference,
@@ -289,6 +297,8 @@ impl PaymentJson {
             sender: self.from,
             sequence: integer::select_exact("sequence", self.sequence, self.sequence_decimal)?,
             allow_gaps: self.allow_gaps,
+            uses_key_sequence: self.uses_key_sequence,
+            max_fee: self.max_fee.map(|max_fee| max_fee.0),
             expires_at_ms: integer::select_exact(
                 "expires_at_ms",
                 self.expires_at_ms,

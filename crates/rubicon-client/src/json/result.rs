@@ -125,6 +125,10 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::InsufficientFunds => {
             "the balance is below the amounts plus the fee, or the sender may not mint or burn the amount"
         }
+        Reason::FeeTooHigh => "the chain's fee exceeds the payment's max_fee",
+        Reason::UnsupportedFormat => {
+            "max_fee and uses_key_sequence need protocol version 3, which the chain has not activated"
+        }
         Reason::SenderClosed => "the sender's account is closed",
         Reason::InvalidOperation => "the action is not allowed on this account",
     })

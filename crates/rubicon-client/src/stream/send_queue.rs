@@ -35,8 +35,9 @@ struct Entry {
 }
 
 impl Entry {
+    /// A key change has a sender of its own here, so that it waits for none of the account's payments.
     fn get_sender(&self) -> Address {
-        SignedPayment::peek_sender(&self.submission.payment).unwrap_or_default()
+        SignedPayment::peek_sequence_owner(&self.submission.payment).unwrap_or_default()
     }
 }
 
@@ -306,6 +307,8 @@ mod tests {
             sender: key.address(),
             sequence,
             allow_gaps: sender_seed != STRICT_SENDER_SEED,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: 1,
             reference: Vec::new(),
             action: Action::Close,

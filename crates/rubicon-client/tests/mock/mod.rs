@@ -118,6 +118,8 @@ fn sign_action(sequence: u64, action: Action) -> SignedPayment {
         sender: key.address(),
         sequence,
         allow_gaps: false,
+        uses_key_sequence: false,
+        max_fee: None,
         expires_at_ms: 1,
         reference: Vec::new(),
         action,

@@ -25,6 +25,8 @@ pub(super) struct ChainJson {
     chain_id: Hash,
     name: String,
     shard_count: u8,
+    /// `max_fee` and `uses_key_sequence` need version 3.
+    protocol_version: u32,
     /// The fee per transfer.
     fee: Amount,
     /// `issuer` (`address`, `genesis_supply`), `fee_account` and `currency` (`code`, `decimals`). Each may be null.
@@ -59,6 +61,7 @@ pub(super) async fn get_chain(State(gateway): State<Gateway>) -> Json<ChainJson>
         chain_id: *client.chain_id(),
         name: client.genesis().name.clone(),
         shard_count: client.shard_count(),
+        protocol_version: config.protocol_version,
         fee: Amount(config.fee),
         money: config.money,
         max_payment_lifetime_ms: config.max_payment_lifetime_ms,

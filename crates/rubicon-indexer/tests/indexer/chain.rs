@@ -138,6 +138,8 @@ impl MockChain {
             sender: get_address(sender),
             sequence: self.sequence,
             allow_gaps: true,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: self.time_ms + 3 * TICK_MS,
             reference: self.sequence.to_string().into(),
             action,

@@ -76,6 +76,8 @@ impl Traffic {
                 sender: self.draw_account(sender_exponent),
                 sequence: self.counter,
                 allow_gaps: true,
+                uses_key_sequence: false,
+                max_fee: None,
                 expires_at_ms: 1 << 40,
                 reference: Vec::new(),
                 action: Action::Transfers(recipients),

@@ -1,7 +1,7 @@
 //! Batches as they are streamed and logged.
 //!
 //! ```text
-//! batch     = 0x82 sender_count:varint account_index:varint{sender_count} row*
+//! batch     = (0x82 | 0x83) sender_count:varint account_index:varint{sender_count} row*
 //!           | payment*                    version 1, and wherever that is shorter
 //! row       = flags:u8 fields [transfer_count:u8, if flags & 8] transfer{transfer_count} signature:64
 //!           | 0x80 length:varint payment
@@ -10,6 +10,7 @@
 //!
 //! Each row of the first form takes the next sender. Its first transfer has `is_repeated` in bit 4 of
 //! `flags`. The dictionary holds the batch's earlier recipients, in order of first appearance.
+//! The tag is 0x83 if a payment has a `max_fee`. After 0x82, bits 6 and 7 of `flags` are ignored.
 
 use std::collections::hash_map::Entry;
 
@@ -19,13 +20,14 @@ use rubicon_types::{Address, ByteReader, DecodeError, varint};
 
 use super::{
     check_expanded_size,
-    fields::{FieldCodec, has_compact_fields},
+    fields::{FieldCodec, MAX_FEE_FLAGS, has_compact_fields},
     read_entry, read_number,
 };
 use crate::{SignedPayment, encode_payments, payment::SIGNATURE_BYTES};
 
-/// Version 2. No payment starts with this byte.
-const FORMAT_TAG: u8 = 0x82;
+/// No payment starts with either byte.
+const VERSION_2_TAG: u8 = 0x82;
+const VERSION_3_TAG: u8 = 0x83;
 const HAS_TRANSFER_COUNT: u8 = 8;
 const IS_RECIPIENT_REPEATED: u8 = 16;
 const PLAIN_ROW: u8 = 0x80;
@@ -41,7 +43,12 @@ pub(crate) fn compress_batch(payments: &[SignedPayment], sender_indexes: &[Optio
         fields: FieldCodec::default(),
         dictionary: HashMap::with_capacity(payments.len()),
     };
-    writer.output.push(FORMAT_TAG);
+    let has_max_fee = payments.iter().any(|payment| payment.max_fee().is_some());
+    writer.output.push(if has_max_fee {
+        VERSION_3_TAG
+    } else {
+        VERSION_2_TAG
+    });
     varint::write(&mut writer.output, indexes.len() as u64);
     for index in indexes {
         varint::write(&mut writer.output, index.into());
@@ -107,7 +114,9 @@ impl RowWriter {
 /// See [`Application::list_batch_accounts`](rubicon_engine::Application::list_batch_accounts).
 pub(crate) fn list_batch_accounts(batch: &[u8]) -> Result<Vec<u32>, DecodeError> {
     match batch {
-        [FORMAT_TAG, rest @ ..] => read_sender_indexes(&mut ByteReader::new(rest)),
+        [VERSION_2_TAG | VERSION_3_TAG, rest @ ..] => {
+            read_sender_indexes(&mut ByteReader::new(rest))
+        }
         _ => Ok(Vec::new()),
     }
 }
@@ -133,9 +142,10 @@ pub(crate) fn expand_batch(
     senders: &[Address],
     max_bytes: usize,
 ) -> Result<Bytes, DecodeError> {
-    let [FORMAT_TAG, rest @ ..] = &batch[..] else {
+    let [tag @ (VERSION_2_TAG | VERSION_3_TAG), rest @ ..] = &batch[..] else {
         return Ok(batch.clone());
     };
+    let ignored_flags = u8::from(*tag == VERSION_2_TAG) * MAX_FEE_FLAGS;
     let mut rows = RowReader {
         reader: ByteReader::new(rest),
         // A row with one transfer grows by about 60 bytes, or 84 if its recipient is repeated.
@@ -153,7 +163,8 @@ pub(crate) fn expand_batch(
         match rows.reader.read_u8()? {
             PLAIN_ROW => rows.expand_plain_row()?,
             flags => {
-                rows.expand_row(flags, unused_senders.next().ok_or_else(describe_mismatch)?)?
+                let sender = unused_senders.next().ok_or_else(describe_mismatch)?;
+                rows.expand_row(flags & !ignored_flags, sender)?
             }
         }
         check_expanded_size(&rows.output, max_bytes)?;

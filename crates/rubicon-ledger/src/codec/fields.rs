@@ -2,21 +2,26 @@
 //!
 //! ```text
 //! fields = (sequence:varint | sequence:delta, if flags & 2) expires_at_ms:delta
-//!          [reference_length:u8 reference, if flags & 4]
+//!          [reference_length:u8 reference, if flags & 4] [max_fee:varint, if flags & 128]
 //! ```
 //!
 //! Bit 0 of the row's `flags` is `allow_gaps`. A sequence number is a counter or a clock value, so the
 //! encoder takes the shorter form; its delta is from the previous one with the same `allow_gaps`.
+//! Bit 6 says that the payment has a `max_fee`. It is written only if it differs from the previous one.
 
 use rubicon_types::{Address, ByteReader, DecodeError, varint};
 
 use crate::{
     SignedPayment,
-    payment::{ALLOW_GAPS, TRANSFERS_TAG, VERSION},
+    payment::{self, ALLOW_GAPS, TRANSFERS_TAG, VERSION},
 };
 
 const HAS_SEQUENCE_DELTA: u8 = 2;
 const HAS_REFERENCE: u8 = 4;
+const HAS_MAX_FEE: u8 = 64;
+const IS_MAX_FEE_CHANGED: u8 = 128;
+/// The bits of a row's flags that protocol version 3 added.
+pub(super) const MAX_FEE_FLAGS: u8 = HAS_MAX_FEE | IS_MAX_FEE_CHANGED;
 
 /// Whether [`FieldCodec`] restores `payment`: it writes no other action, and no signers.
 #[inline]
@@ -30,10 +35,11 @@ pub(super) struct FieldCodec {
     /// Indexed by `allow_gaps`.
     sequences: [u64; 2],
     expires_at_ms: u64,
+    max_fee: u64,
 }
 
 impl FieldCodec {
-    /// Appends the fields of `payment`, and returns bits 0 to 2 of its row's flags.
+    /// Appends the fields of `payment`, and returns bits 0 to 2, 6 and 7 of its row's flags.
     #[inline]
     pub fn compress_fields(&mut self, payment: &SignedPayment, output: &mut Vec<u8>) -> u8 {
         let mut flags = u8::from(payment.allow_gaps());
@@ -52,6 +58,13 @@ impl FieldCodec {
             flags |= HAS_REFERENCE;
             output.push(reference.len() as u8);
             output.extend_from_slice(reference);
+        }
+        if let Some(max_fee) = payment.max_fee() {
+            flags |= HAS_MAX_FEE;
+            if max_fee != std::mem::replace(&mut self.max_fee, max_fee) {
+                flags |= IS_MAX_FEE_CHANGED;
+                varint::write(output, max_fee);
+            }
         }
         flags
     }
@@ -72,7 +85,9 @@ impl FieldCodec {
             _ => varint::read_delta(reader, *sequence)?,
         };
         self.expires_at_ms = varint::read_delta(reader, self.expires_at_ms)?;
-        output.extend_from_slice(&[VERSION, flags & ALLOW_GAPS]);
+        let has_max_fee = flags & HAS_MAX_FEE != 0;
+        let payment_flags = (flags & ALLOW_GAPS) | (u8::from(has_max_fee) * payment::HAS_MAX_FEE);
+        output.extend_from_slice(&[VERSION, payment_flags]);
         output.extend_from_slice(&sender.0);
         output.extend_from_slice(&sequence.to_le_bytes());
         output.extend_from_slice(&self.expires_at_ms.to_le_bytes());
@@ -82,6 +97,12 @@ impl FieldCodec {
             let reference_length = reader.read_u8()?;
             output.push(reference_length);
             output.extend_from_slice(reader.read_bytes(reference_length.into())?);
+        }
+        if flags & IS_MAX_FEE_CHANGED != 0 {
+            self.max_fee = varint::read(reader)?;
+        }
+        if has_max_fee {
+            output.extend_from_slice(&self.max_fee.to_le_bytes());
         }
         output.push(TRANSFERS_TAG);
         Ok(())

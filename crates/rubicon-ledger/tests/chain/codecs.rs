@@ -82,6 +82,9 @@ fn batches_of_arbitrary_payments_expand_to_the_same_bytes() {
                 sender: get_address(random.random_range(0..220)),
                 sequence: draw_u64(&mut random),
                 allow_gaps: random.random(),
+                uses_key_sequence: false,
+                max_fee: [None, Some(0), Some(2), Some(draw_u64(&mut random))]
+                    [random.random_range(0..4)],
                 expires_at_ms: draw_u64(&mut random),
                 reference: vec![random.random(); random.random_range(0..3) * 16],
                 action,
@@ -94,14 +97,21 @@ fn batches_of_arbitrary_payments_expand_to_the_same_bytes() {
 }
 
 #[test]
-fn slices_of_both_versions_expand_to_the_same_bytes() {
-    for epoch in [0, 1] {
+fn slices_of_every_version_expand_to_the_same_bytes() {
+    for epoch in [0, 1, 2] {
         let mut random = StdRng::seed_from_u64(1);
         let mut chain = Chain::new(3, 40, EXECUTOR, &Limits::default());
         chain.set_epoch(epoch);
         let mut bounce_count = 0;
         for _ in 0..12 {
             (0..100).for_each(|_| chain.submit_random(&mut random, 40));
+            for max_fee in [2, 2, 0, u64::MAX].into_iter().filter(|_| epoch == 2) {
+                let content = chain.create_content(30, create_transfers([(31, 1)]));
+                chain.submit_content(&PaymentContent {
+                    max_fee: Some(max_fee),
+                    ..content
+                });
+            }
             for block in chain.run_tick() {
                 for (_, slice) in block.diff.iter() {
                     let expanded = expand_slice(&compress_slice(&block, slice), MAX_BYTES);
@@ -140,6 +150,41 @@ fn batch_matches_its_golden_bytes() {
         compress_batch(&directory, &block.externals),
         expected.concat()
     );
+}
+
+#[test]
+fn repeated_max_fee_takes_no_bytes_in_a_batch() {
+    let (directory, block) = create_fixture();
+    let payments = [Some(4), None, Some(4), Some(5)].map(|max_fee| {
+        seal(&PaymentContent {
+            max_fee,
+            ..block.externals[0].to_content()
+        })
+    });
+    let signature = [0; 64];
+    let expected: [&[u8]; 11] = [
+        &[0x83, 4, 0, 0, 0, 0],
+        &[0xc1, 1, 0xd0, 0xa5, 0x01, 4],
+        &get_address(1).0,
+        &[10],
+        &signature,
+        &[0x11, 1, 0, 0, 10],
+        &signature,
+        &[0x51, 1, 0, 0, 10],
+        &signature,
+        &[0xd1, 1, 0, 5, 0, 10],
+        &signature,
+    ];
+    assert_eq!(compress_batch(&directory, &payments), expected.concat());
+}
+
+#[test]
+fn version_2_batch_ignores_the_flags_of_max_fee() {
+    let (directory, block) = create_fixture();
+    let mut batch = compress_batch(&directory, &block.externals).to_vec();
+    batch[5] |= 0xc0;
+    let expanded = expand_batch(&directory, &batch.into(), MAX_BYTES);
+    assert_eq!(expanded, Some(encode_payments(&block.externals)));
 }
 
 #[test]

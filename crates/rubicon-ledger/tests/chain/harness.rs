@@ -16,6 +16,7 @@ use crate::checker::Checker;
 
 pub const OPENING_BALANCE: u64 = 1_000_000;
 pub const EXECUTOR: Payments = Payments {
+    protocol_version: 3,
     fee: 2,
     max_payment_lifetime_ms: 1_000_000,
     execution_rounds: 0,
@@ -129,8 +130,17 @@ impl Chain {
         }
     }
 
-    /// Builds the following blocks in `epoch`.
+    /// Builds the following blocks in `epoch`, under protocol version `epoch + 1`.
     pub fn set_epoch(&mut self, epoch: u32) {
+        self.set_executor(Payments {
+            protocol_version: epoch + 1,
+            ..*self.shards[0].engine.executor()
+        });
+    }
+
+    /// Builds the following blocks with `executor`, in the epoch of its protocol version.
+    pub fn set_executor(&mut self, executor: Payments) {
+        let epoch = executor.protocol_version - 1;
         let defaults = EpochConfig::new(self.shards.len() as u8);
         for (shard, Shard { engine, .. }) in (0..).map(ShardId).zip(&mut self.shards) {
             let config = EpochConfig {
@@ -138,7 +148,7 @@ impl Chain {
                 limits: engine.limits().clone(),
                 ..defaults.clone()
             };
-            *engine = PaymentsEngine::new(*engine.executor(), shard, &config);
+            *engine = PaymentsEngine::new(executor, shard, &config);
         }
     }
 
@@ -160,6 +170,8 @@ impl Chain {
             sender: get_address(sender),
             sequence: self.sequence,
             allow_gaps: true,
+            uses_key_sequence: false,
+            max_fee: None,
             expires_at_ms: self.time_ms + 10_000,
             reference: Vec::new(),
             action,

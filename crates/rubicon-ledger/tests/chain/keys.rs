@@ -2,14 +2,15 @@
 
 use rubicon_engine::{Application, Executor};
 use rubicon_ledger::{
-    Account, AccountSigner, Action, KeySet, Outcome, Payments, PaymentsApplication, Recipient,
-    SignedPayment, decode_payments, encode_payments, verify_payments, verify_payments_with_library,
+    Account, AccountSigner, Action, KeySet, Outcome, PaymentContent, Payments, PaymentsApplication,
+    Recipient, SignedPayment, Verdict, decide_payment, decode_payments, encode_payments,
+    verify_payments, verify_payments_with_library,
 };
 use rubicon_types::{
     AccountState, Address, ByteReader, Hash, Limits, Signature, derive_account_key,
 };
 
-use crate::harness::{Chain, EXECUTOR, create_transfers, get_address};
+use crate::harness::{Chain, EXECUTOR, OPENING_BALANCE, create_transfers, get_address, seal};
 
 fn list_keys(indexes: &[u32]) -> Vec<Address> {
     indexes.iter().copied().map(get_address).collect()
@@ -148,4 +149,87 @@ fn signers_issuance_and_key_sets_keep_their_encodings() {
     assert_eq!(account.issuance().compute_supply(10), Some(13));
     assert_eq!(account.key_set(), Some(&KeySet::new(1, vec![address])));
     assert_eq!(account.to_bytes(), bytes);
+}
+
+/// A change of account 0 to its own key, so that it stays authorized after it has run.
+fn create_key_change(chain: &mut Chain, sequence: u64) -> PaymentContent {
+    PaymentContent {
+        sequence,
+        allow_gaps: false,
+        uses_key_sequence: true,
+        ..chain.create_content(0, create_rotation(1, &[0]))
+    }
+}
+
+#[test]
+fn key_change_runs_once_after_payments_took_the_numbers_and_the_balance() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    chain.submit(0, create_transfers([(1, OPENING_BALANCE - 3)]));
+    for sequence in [1, 0, 0, 1] {
+        let content = create_key_change(&mut chain, sequence);
+        chain.submit_content(&content);
+    }
+    let block = chain.run_tick().remove(0);
+    let expected = [
+        Outcome::Executed,
+        Outcome::SequenceGap,
+        Outcome::Executed,
+        Outcome::StaleSequence,
+        // No payment separates it from the previous key change, so it needs the whole fee.
+        Outcome::InsufficientFunds,
+    ];
+    assert_eq!(block.outcomes, expected.map(u8::from));
+    assert_eq!(block.get_outcome_leaf(2).fee, 1);
+
+    let account = chain.get_account(0).unwrap();
+    let integers = [0, 2, 2, 2].map(u64::to_le_bytes).concat();
+    let bytes = [&[192], &integers[..], &[1, 1], &get_address(0).0].concat();
+    assert_eq!(account.to_bytes(), bytes);
+    assert_eq!(Account::from_bytes(&bytes).as_ref(), Ok(account));
+    let (old, mut change) = (Account::new(OPENING_BALANCE), Vec::new());
+    account.write_change(&old, &mut change);
+    assert_eq!(
+        Account::read_change(&old, &mut ByteReader::new(&change)).as_ref(),
+        Ok(account)
+    );
+}
+
+#[test]
+fn leaf_supersedes_only_payments_of_its_own_counter() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    let key_change = create_key_change(&mut chain, 0);
+    let rivals = [false, true].map(|uses_key_sequence| {
+        let mut content = PaymentContent {
+            uses_key_sequence,
+            ..key_change.clone()
+        };
+        chain.submit_content(&content);
+        content.reference.push(1);
+        seal(&content)
+    });
+    let block = chain.run_tick().remove(0);
+    let verdicts = [0, 1].map(|index| {
+        (rivals.each_ref()).map(|rival| decide_payment(&block.get_outcome_leaf(index), rival, 0))
+    });
+    let superseded = Some(Verdict::Superseded);
+    assert_eq!(verdicts, [[superseded, None], [None, superseded]]);
+}
+
+#[test]
+fn key_sequence_excludes_gaps_and_other_actions() {
+    let content = create_key_change(&mut Chain::new(1, 1, EXECUTOR, &Limits::default()), 0);
+    for (allow_gaps, action) in [
+        (true, content.action.clone()),
+        (false, create_transfers([(1, 1)])),
+    ] {
+        let content = PaymentContent {
+            allow_gaps,
+            action,
+            ..content.clone()
+        };
+        let error = content
+            .seal(&Hash::ZERO, |_| Signature([0; 64]))
+            .unwrap_err();
+        assert!(error.0.starts_with("uses_key_sequence requires"), "{error}");
+    }
 }

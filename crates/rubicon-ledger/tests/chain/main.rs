@@ -2,6 +2,7 @@
 
 mod checker;
 mod codecs;
+mod fees;
 mod formats;
 mod harness;
 mod keys;

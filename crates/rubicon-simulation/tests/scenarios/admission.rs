@@ -50,6 +50,8 @@ fn create_content(cluster: &Cluster, sender: usize, sequence: u64, amount: u64) 
         sender: cluster.chain.get_address(SOURCE, sender),
         sequence,
         allow_gaps: true,
+        uses_key_sequence: false,
+        max_fee: None,
         expires_at_ms: cluster.runtime.now_ms() + 60_000,
         reference: Vec::new(),
         action: Action::Transfers(vec![Recipient { address, amount }]),

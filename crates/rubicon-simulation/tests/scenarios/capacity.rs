@@ -114,6 +114,8 @@ async fn submit_load(cluster: &Cluster, shard: ShardId, load: Load, answers: &Ar
                 sender: key.address(),
                 sequence,
                 allow_gaps: true,
+                uses_key_sequence: false,
+                max_fee: None,
                 expires_at_ms: cluster.runtime.now_ms() + 60_000,
                 reference: Vec::new(),
                 action: Action::Transfers(vec![Recipient { address, amount: 1 }]),

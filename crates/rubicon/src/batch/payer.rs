@@ -203,6 +203,8 @@ pub fn create_content(sender: Address, row: &Row, attempt: &Attempt) -> PaymentC
         sender,
         sequence: attempt.sequence,
         allow_gaps: true,
+        uses_key_sequence: false,
+        max_fee: None,
         expires_at_ms: attempt.expires_at_ms,
         reference: row.reference.clone().into_bytes(),
         action: Action::Transfers(vec![Recipient {

@@ -41,6 +41,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         sender: signer.address(),
         sequence: arguments.sequence,
         allow_gaps: arguments.allow_gaps,
+        uses_key_sequence: false,
+        max_fee: None,
         expires_at_ms: arguments.expires_at_ms,
         reference: arguments.reference.unwrap_or_default().into_bytes(),
         action: Action::Transfers(vec![Recipient {

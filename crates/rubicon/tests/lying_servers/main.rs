@@ -110,6 +110,8 @@ impl Scenario<'_> {
                 sender: self.key.address(),
                 sequence,
                 allow_gaps: false,
+                uses_key_sequence: false,
+                max_fee: None,
                 expires_at_ms: if status == Expired {
                     now_ms - 60_000
                 } else {

@@ -12,10 +12,11 @@ const START_UNIX_MS: u64 = 1_800_000_000_000;
 fn generate_load(class_fields: &str) -> Vec<Submission> {
     let workload = parse_class(class_fields).unwrap();
     let population = Arc::new(Population::new(&workload, 1).unwrap());
+    let config = EpochConfig::new(workload.shards);
     let mut submissions = Vec::new();
     for shard in (0..workload.shards).map(ShardId) {
         let mut generator =
-            ShardGenerator::new(&workload, population.clone(), Hash::ZERO, shard).unwrap();
+            ShardGenerator::new(&workload, population.clone(), Hash::ZERO, &config, shard).unwrap();
         while let Some(submission) = generator.take_due(START_UNIX_MS, u64::MAX) {
             assert_eq!(submission.payment.sender().shard(workload.shards), shard);
             submissions.push(submission);
