@@ -12,6 +12,7 @@ use crate::{
     evidence::MasterPosition,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
     routing::{Routing, StateWatch},
+    sequences::SequenceAllocators,
     server::Server,
     stream::Predecessors,
 };
@@ -42,6 +43,7 @@ struct Shared {
     call_limits: Vec<CallLimits>,
     /// By shard.
     predecessors: Vec<Predecessors>,
+    sequence_allocators: SequenceAllocators,
 }
 
 /// Bounds the calls in flight that fetch one shard's evidence for submitted payments.
@@ -122,6 +124,7 @@ impl Client {
                 .iter()
                 .map(|_| Predecessors::default())
                 .collect(),
+            sequence_allocators: SequenceAllocators::default(),
             call_limits: genesis
                 .shards
                 .iter()
@@ -245,6 +248,10 @@ impl Client {
     pub(crate) fn get_predecessors(&self, shard: ShardId) -> Predecessors {
         // A gateway's client has one lane for all shards.
         self.0.predecessors[if self.is_direct() { shard.index() } else { 0 }].clone()
+    }
+
+    pub(crate) fn sequence_allocators(&self) -> &SequenceAllocators {
+        &self.0.sequence_allocators
     }
 
     pub(crate) fn get_call_limits(&self, shard: ShardId) -> &CallLimits {

@@ -28,6 +28,7 @@ mod proof;
 mod reads;
 mod revisions;
 mod routing;
+mod sequences;
 mod server;
 mod settlement;
 pub mod statement_text;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rubicon_ledger::{Account, AccountSigner, Action, PaymentContent, Recipient, SignedPayment};
+use rubicon_ledger::{AccountSigner, Action, Recipient, SignedPayment};
 use rubicon_types::{Address, SecretKey};
 use tonic::Code;
 
@@ -70,7 +70,8 @@ impl Client {
     /// Signs `action` with the account's next sequence number, sends it and waits for the result.
     /// `signer` can be a `&SecretKey`.
     ///
-    /// If a concurrent payment takes the sequence number, a replacement is signed, but only after
+    /// Concurrent calls for one account, on this client and its clones, get consecutive numbers.
+    /// If another payment takes or skips the number, a replacement is signed, but only after
     /// evidence has shown that the original is superseded. `on_signed` sees each payment before it
     /// is sent, and can store it or fail.
     /// An error means that nothing was executed or can be.
@@ -85,9 +86,12 @@ impl Client {
         let deadline = tokio::time::Instant::now() + options.timeout;
         let reference = (options.reference.clone())
             .unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()).into_bytes());
+        let shared_allocator = self.sequence_allocators().get_allocator(signer.address());
         loop {
-            let mut content = self
-                .create_content(signer.address(), action.clone())
+            let request_time = tokio::time::Instant::now();
+            let mut allocator = shared_allocator.lock().await;
+            let mut content = allocator
+                .allocate_content(self, signer.address(), action.clone(), request_time)
                 .await?;
             content.reference.clone_from(&reference);
             content.max_fee = options.max_fee.or(content.max_fee);
@@ -101,6 +105,7 @@ impl Client {
             (payment.check_rules())
                 .map_err(|error| ClientError::new(Code::InvalidArgument, error.to_string()))?;
             on_signed(&payment)?;
+            drop(allocator);
             let result = self
                 .submit_until_final(&payment, options.wait_level, timeout)
                 .await;
@@ -110,38 +115,6 @@ impl Client {
                 return Ok(SentPayment { payment, result });
             }
         }
-    }
-
-    /// The content for `action` with the defaults of [`PaymentContent::new`] and the proved next
-    /// sequence number. The caller must still set `expires_at_ms`. Fails if `sender` does not exist.
-    pub async fn create_content(
-        &self,
-        sender: Address,
-        action: Action,
-    ) -> Result<PaymentContent, ClientError> {
-        let account = self.fetch_sender(&sender).await?;
-        let mut content = PaymentContent::new(&self.fetch_config().await?, sender, action);
-        content.sequence = match content.uses_key_sequence {
-            true => account.next_key_sequence(),
-            false => account.next_sequence,
-        };
-        Ok(content)
-    }
-
-    /// The proved next sequence number of `sender`. Fails if the account does not exist.
-    pub async fn get_next_sequence(&self, sender: &Address) -> Result<u64, ClientError> {
-        Ok(self.fetch_sender(sender).await?.next_sequence)
-    }
-
-    async fn fetch_sender(&self, sender: &Address) -> Result<Account, ClientError> {
-        self.get_account_state(sender)
-            .await?
-            .account
-            .ok_or_else(|| {
-                let message =
-                    format!("account {sender} does not exist; it must receive a payment first");
-                ClientError::new(Code::NotFound, message)
-            })
     }
 
     /// Sends `payment` until its result is final, or the refusal is one that waiting does not end.
