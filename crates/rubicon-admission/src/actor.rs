@@ -324,7 +324,7 @@ impl<A: Application> Actor<A> {
                 tokio::task::yield_now().await;
             }
         }
-        pipeline.dispatch_rechecks();
+        pipeline.finish_block();
     }
 
     fn handle_timeout(&mut self, timeout_ms: Option<u64>) {

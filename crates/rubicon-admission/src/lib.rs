@@ -25,6 +25,7 @@ mod evidence_request;
 mod fifo_multimap;
 mod follower;
 mod handle;
+mod key_changes;
 mod outcome_cache;
 mod outcome_window;
 mod pipeline;

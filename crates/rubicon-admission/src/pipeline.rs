@@ -4,10 +4,10 @@ use std::{collections::VecDeque, sync::Arc};
 
 use futures::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use rubicon_api::proto::Reason;
-use rubicon_engine::{Application, ExternalOf, ExternalSummary, OutcomeClass};
+use rubicon_engine::{Application, Executor, ExternalOf, ExternalSummary, OutcomeClass};
 use rubicon_replica::SharedMempool;
 use rubicon_shard::{
-    mempool::{Candidate, Funding, Mempool},
+    mempool::{Candidate, Funding, Mempool, Rejection},
     window::Size,
 };
 use rubicon_types::TICK_MS;
@@ -17,6 +17,7 @@ use crate::{
     context::AdmissionContext,
     dispatcher::ResultDispatcher,
     follower::spawn_with_result,
+    key_changes::PendingKeyChanges,
     outcome_window::{Execution, OutcomeWindow, Resolution},
     refusal::{BAD_SIGNATURE, OVERLOADED, Refusal},
     screen::Screen,
@@ -31,6 +32,7 @@ pub(crate) struct AdmissionPipeline<A: Application> {
     context: Arc<AdmissionContext<A>>,
     pub mempool: Arc<SharedMempool<A>>,
     pub screen: Screen<A>,
+    key_changes: PendingKeyChanges,
     /// Results arrive in the order of dispatch, which keeps each session's order.
     batches: FuturesOrdered<BoxFuture<'static, CheckedBatch<ExternalOf<A>>>>,
     /// Submissions to resolve again against newer state. None of them can be accepted.
@@ -43,6 +45,7 @@ impl<A: Application> AdmissionPipeline<A> {
             screen: Screen::new(context.clone()),
             context,
             mempool,
+            key_changes: PendingKeyChanges::default(),
             batches: FuturesOrdered::new(),
             rechecks: VecDeque::new(),
         }
@@ -127,6 +130,14 @@ impl<A: Application> AdmissionPipeline<A> {
                 let next_sequence = check.sender.map(|sender| sender.next_sequence);
                 outcomes.resolve_external(&check.candidate.summary, &block, next_sequence)
             });
+            if self
+                .key_changes
+                .blocks_external(&mempool, &check.candidate.summary)
+            {
+                check
+                    .refusal
+                    .get_or_insert(Rejection::SequencePending.into());
+            }
             if let Resolution::Open {
                 next_sequence: Some(next_sequence),
             } = resolution
@@ -143,12 +154,31 @@ impl<A: Application> AdmissionPipeline<A> {
                     .charge_destinations(now.chain_ms, &check.candidate.external, get_coverage)
                     .err();
                 if check.refusal.is_none() {
-                    mempool.accept_candidate(check.candidate, next_sequence, &funding);
+                    self.accept_candidate(&mut mempool, check.candidate, next_sequence, &funding);
                     continue;
                 }
             }
             mempool.drop_candidate(&mut check.candidate);
             self.answer_check(check, resolution, outcomes, dispatcher);
+        }
+    }
+
+    #[inline]
+    fn accept_candidate(
+        &mut self,
+        mempool: &mut Mempool<ExternalOf<A>>,
+        candidate: Candidate<ExternalOf<A>>,
+        next_sequence: u64,
+        funding: &Funding,
+    ) {
+        let ExternalSummary { id, sender, .. } = candidate.summary;
+        // The mempool itself orders a key change that uses its account's sequence numbers.
+        let overtaken_account = (candidate.changes_keys)
+            .then(|| A::Executor::get_sender(&candidate.external))
+            .filter(|account| *account != sender);
+        mempool.accept_candidate(candidate, next_sequence, funding);
+        if let Some(account) = overtaken_account {
+            self.key_changes.add_change(mempool, account, id);
         }
     }
 
@@ -232,6 +262,12 @@ impl<A: Application> AdmissionPipeline<A> {
             }
         }
         unsecured
+    }
+
+    /// Ends the handling of a final block, after [`Self::apply_outcomes`].
+    pub fn finish_block(&mut self) {
+        self.key_changes.remove_finished(&self.mempool.lock().0);
+        self.dispatch_rechecks();
     }
 
     /// Handles a verified external that the block at `chain_time_ms` contains but did not run.

@@ -380,6 +380,12 @@ impl<X> Mempool<X> {
         self.senders.update_balance(sender, balance);
     }
 
+    /// Rejects the accepted externals of `sender` that are not yet ready, because a change of its
+    /// keys is about to overtake them.
+    pub fn reject_held_externals(&mut self, sender: Address) {
+        self.senders.reject_all_held(sender);
+    }
+
     /// Whether the owner should flush now, without waiting for its schedule.
     pub fn has_full_batch(&self) -> bool {
         (self.full_batch - self.ready_size).is_exhausted()

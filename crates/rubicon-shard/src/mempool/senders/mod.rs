@@ -249,6 +249,14 @@ impl<X> Senders<X> {
         }
     }
 
+    /// Rejects every external of `address` that is still held.
+    pub fn reject_all_held(&mut self, address: Address) {
+        if let Some(sender) = self.senders.get_mut(&address) {
+            sender.reject_all_held(&mut self.totals);
+            self.release_held(address, false);
+        }
+    }
+
     /// Renews every sender's work budget, and ends every reservation of block space.
     pub fn start_tick(&mut self) {
         self.totals.tick += 1;
@@ -345,9 +353,7 @@ impl<X> Senders<X> {
             _ => sender.next_sequence.max(summary.sequence.saturating_add(1)),
         };
         if pending.changes_keys && outcome == OutcomeClass::Succeeded {
-            while !sender.held.is_empty() {
-                sender.reject_held(0, Rejection::SequencePending, &mut self.totals);
-            }
+            sender.reject_all_held(&mut self.totals);
         }
         let submissions = sender.forget_pending(pending, &mut self.totals);
         let needs_balance =
@@ -438,6 +444,12 @@ impl<X> Sender<X> {
         self.funds.cancel_reservation(pending.reservation);
         let submissions = self.forget_pending(pending, totals);
         (totals.rejected).extend(submissions.map(|submission| (submission, rejection)));
+    }
+
+    fn reject_all_held(&mut self, totals: &mut Totals<X>) {
+        while !self.held.is_empty() {
+            self.reject_held(0, Rejection::SequencePending, totals);
+        }
     }
 
     /// Returns who waits for `pending`.
