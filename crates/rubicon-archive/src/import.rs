@@ -10,7 +10,7 @@ use rubicon_types::{Header, ShardId};
 
 use crate::{
     Archive, ArchiveReader, Result,
-    master_blocks::{FullEntry, MASTER_STREAM, MasterObject},
+    master_blocks::{FullEntry, MASTER_STREAM},
     shard_blocks::ShardObject,
     stream::{Stream, StreamWriter},
 };
@@ -26,16 +26,11 @@ impl Archive {
     /// Durably stores verified master blocks of epoch 0, in ascending order. Idempotent. Through
     /// the archivers, one call takes up to 60 MiB.
     pub async fn import_master_blocks(&self, blocks: &[Arc<FinalMasterBlock>]) -> Result<()> {
-        for run in blocks.chunk_by(|parent, child| parent.block.height + 1 == child.block.height) {
-            let entries: Vec<_> = run
-                .iter()
-                .cloned()
-                .map(|block| FullEntry { block, state: None })
-                .collect();
-            let mut writer = StreamWriter::new(Stream::new(self, IMPORT_EPOCH, MASTER_STREAM));
-            writer.append_entries::<MasterObject>(&entries).await?;
-        }
-        Ok(())
+        let blocks = blocks.iter().cloned();
+        let entries = Vec::from_iter(blocks.map(|block| FullEntry { block, state: None }));
+        StreamWriter::new(Stream::new(self, IMPORT_EPOCH, MASTER_STREAM))
+            .append_master_entries(&entries)
+            .await
     }
 
     /// Like [`import_master_blocks`](Self::import_master_blocks), for the heights and traces of

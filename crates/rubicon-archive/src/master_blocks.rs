@@ -13,8 +13,9 @@ use rubicon_master::{
 use rubicon_types::{Hash, Header, ShardId, merkle};
 
 use crate::{
+    Result,
     shard_blocks::{derive_idle_position, is_idle},
-    stream::{EntryStatus, StreamObject},
+    stream::{EntryStatus, StreamObject, StreamWriter},
 };
 
 pub(crate) const MASTER_STREAM: &str = "master";
@@ -195,8 +196,23 @@ impl StreamObject for MasterObject {
             .find(|entry| entry.get_height() == block.block.height);
         match stored {
             Some(entry) if entry.get_summary() == block.block.summarize() => EntryStatus::Stored,
-            _ => EntryStatus::Conflicting,
+            Some(_) => EntryStatus::Conflicting,
+            None => EntryStatus::Skipped,
         }
+    }
+}
+
+impl StreamWriter {
+    /// Appends ascending `entries`. No object spans a gap, which would break the hash chain that
+    /// proves its reduced blocks.
+    pub async fn append_master_entries(&mut self, entries: &[FullEntry]) -> Result<()> {
+        let is_child = |parent: &FullEntry, child: &FullEntry| {
+            parent.block.block.height + 1 == child.block.block.height
+        };
+        for run in Vec::from_iter(entries.chunk_by(is_child)) {
+            self.append_entries::<MasterObject>(run).await?;
+        }
+        Ok(())
     }
 }
 

@@ -38,6 +38,30 @@ pub(crate) fn decode_object<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Stri
 }
 
 impl Archive {
+    /// Durably creates an object with the encoded `T` in `bytes`. Returns `false`, and changes
+    /// nothing, if an intact one exists. A damaged one is copied below `damaged/`, and replaced.
+    pub(crate) async fn create_or_repair_object<T: BorshDeserialize>(
+        &self,
+        name: &str,
+        bytes: Bytes,
+    ) -> Result<bool> {
+        if self.create_object(name, bytes.clone()).await? {
+            return Ok(true);
+        }
+        let Some(stored) = self.get_object(name).await? else {
+            let reason = format!("{name} can be neither created nor read");
+            return Err(ArchiveError::Unavailable(reason));
+        };
+        let Some(reason) = decode_object::<T>(&stored).err() else {
+            return Ok(false);
+        };
+        tracing::error!(name, reason, "replacing a damaged archive object");
+        self.create_object(&format!("damaged/{name}"), stored)
+            .await?;
+        self.replace_object(name, bytes).await?;
+        Ok(true)
+    }
+
     /// Reads and decodes an object. Returns `None` if it does not exist.
     pub(crate) async fn read_value<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
         let value = self

@@ -1,4 +1,4 @@
-//! Progress markers: how far each archiver has got. They are the only objects that are replaced.
+//! Progress markers: how far each archiver has got. No other intact object is ever replaced.
 
 use std::collections::BTreeMap;
 
@@ -53,6 +53,11 @@ impl ArchiveProgress {
 }
 
 impl Archive {
+    pub(crate) async fn read_marker(&self, archiver_name: &str) -> Result<Option<ArchiveProgress>> {
+        self.read_value(&format!("{DIRECTORY}/{archiver_name}"))
+            .await
+    }
+
     pub(crate) async fn write_progress(
         &self,
         archiver_name: &str,

@@ -9,6 +9,17 @@ use rubicon_types::{Address, Hash, ShardId};
 
 pub use crate::progress::{ArchiveProgress, ShardProgress};
 
+/// An archiver's description of itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchiverReport {
+    /// The master height of its marker.
+    pub master_height: u64,
+    /// The number of master heights of which a block is neither archived nor on a replica.
+    pub incomplete_height_count: u64,
+    /// Why it is not ready.
+    pub failure: Option<String>,
+}
+
 /// A request for final data. The response is a [`HistoryResponse`] of the type that each variant names.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum HistoryRequest {

@@ -13,7 +13,9 @@ use crate::{
     Archive, ArchiveError, ArchivedMasterBlock, Result,
     master_blocks::{MASTER_STREAM, MasterObject},
     object::encode_object,
-    shard_blocks::{ShardObject, decode_block, encode_idle_block, format_block_stream, is_idle},
+    shard_blocks::{
+        ShardObject, decode_block, encode_idle_block, format_block_stream, has_header, is_idle,
+    },
     stream::{DIRECTORY_HEIGHTS, Stream, StreamObject, StreamReader, format_epoch_directory},
 };
 
@@ -43,11 +45,43 @@ fn format_epoch_start_name(epoch: u32) -> String {
 impl<A: Application> ArchiveReader<A> {
     /// Creates a reader. It sends no request.
     pub fn new(application: A, archive: Archive, genesis: Arc<Genesis>) -> Self {
+        let verifier = FinalityVerifier::new(&genesis);
+        Self::from_verifier(application, archive, genesis, verifier)
+    }
+
+    /// A reader that shares the epochs, but reads every object from the storage again.
+    pub fn clone_without_cache(&self) -> Self {
+        let Shared {
+            application,
+            archive,
+            genesis,
+            verifier,
+            ..
+        } = &*self.0;
+        Self::from_verifier(
+            application.clone(),
+            archive.clone(),
+            genesis.clone(),
+            verifier.clone(),
+        )
+    }
+
+    pub(crate) fn clear_cache(&self) {
+        self.0.master_streams.lock().clear();
+        self.0.shard_streams.lock().clear();
+    }
+
+    fn from_verifier(
+        application: A,
+        archive: Archive,
+        genesis: Arc<Genesis>,
+        verifier: FinalityVerifier,
+    ) -> Self {
         Self(Arc::new(Shared {
             application,
             archive,
             chain_id: genesis.compute_chain_id(),
-            verifier: FinalityVerifier::new(&genesis),
+            verifier,
             genesis,
             epochs_read: OnceCell::new(),
             master_streams: Mutex::default(),
@@ -89,7 +123,7 @@ impl<A: Application> ArchiveReader<A> {
         for approved in self.verifier().list_epoch_starts() {
             let name = format_epoch_start_name(approved.start.config.epoch);
             self.archive()
-                .create_object(&name, encode_object(&approved))
+                .create_or_repair_object::<ApprovedEpochStart>(&name, encode_object(&approved))
                 .await?;
             let stored: Option<ApprovedEpochStart> = self.archive().read_value(&name).await?;
             if stored.is_some_and(|stored| stored.start != approved.start) {
@@ -118,6 +152,15 @@ impl<A: Application> ArchiveReader<A> {
         if self.read_master_block(from_height).await?.is_some() {
             return Ok(Some(from_height).filter(|height| *height < end_height));
         }
+        self.find_next_master_object(from_height, end_height).await
+    }
+
+    /// The lowest height above `from_height` and below `end_height` at which a master object starts.
+    pub(crate) async fn find_next_master_object(
+        &self,
+        from_height: u64,
+        end_height: u64,
+    ) -> Result<Option<u64>> {
         for directory in from_height / DIRECTORY_HEIGHTS..end_height.div_ceil(DIRECTORY_HEIGHTS) {
             let mut heights = Vec::new();
             for epoch in self.order_epochs(end_height) {
@@ -232,23 +275,19 @@ impl<A: Application> ArchiveReader<A> {
             return Ok(Some(encode_idle_block(header)));
         }
         self.read_epochs_once().await?;
-        let encoded_header = rubicon_types::encode(header);
+        // A later epoch's directory may hold the replacement of a damaged object.
+        let mut result = Ok(None);
         for epoch in header.epoch..=self.verifier().latest_epoch().number() {
-            let entry = self
-                .read_shard_entry(epoch, format_block_stream(header.shard), header.height)
-                .await?;
-            // An entry with another header belongs to a branch that an epoch start dropped.
-            const HEADER_OFFSET: usize = 5;
-            let has_header = |bytes: &Bytes| {
-                bytes
-                    .get(HEADER_OFFSET..)
-                    .is_some_and(|rest| rest.starts_with(&encoded_header))
-            };
-            if let Some(bytes) = entry.filter(has_header) {
-                return Ok(Some(bytes));
+            let stream = format_block_stream(header.shard);
+            match self.read_shard_entry(epoch, stream, header.height).await {
+                Ok(Some(bytes)) if has_header(&bytes, header) => return Ok(Some(bytes)),
+                // An entry with another header belongs to a branch that an epoch start dropped.
+                Ok(_) => {}
+                Err(error @ ArchiveError::Invalid { .. }) => result = Err(error),
+                Err(error) => return Err(error),
             }
         }
-        Ok(None)
+        result
     }
 
     pub(crate) fn decode_block(
@@ -289,23 +328,49 @@ impl<A: Application> ArchiveReader<A> {
         &self,
         height: u64,
     ) -> Result<Option<(ArchivedMasterBlock, Arc<MasterObject>)>> {
+        let found = self.find_unverified_block(height).await?;
+        if let Some((block, _)) = &found {
+            let name = format_args!("archived master block {height}");
+            (self.verifier().verify_proof(&block.summary, &block.proof))
+                .map_err(|error| ArchiveError::new_invalid(name, error))?;
+        }
+        Ok(found)
+    }
+
+    /// The master block at `height` that no epoch start has dropped, and its object.
+    pub(crate) async fn find_unverified_block(
+        &self,
+        height: u64,
+    ) -> Result<Option<(ArchivedMasterBlock, Arc<MasterObject>)>> {
         self.read_epochs_once().await?;
+        let mut result = Ok(None);
         for epoch in self.order_epochs(height) {
-            let stream = self.get_stream(&self.0.master_streams, epoch, MASTER_STREAM.to_owned());
-            if let Some(object) = stream.find_object(height).await?
-                && let Some(block) = object.get_block(height)
-                && !self.verifier().is_dropped(&block.summary)
-            {
-                return match self.verifier().verify_proof(&block.summary, &block.proof) {
-                    Ok(()) => Ok(Some((block, object))),
-                    Err(error) => Err(ArchiveError::new_invalid(
-                        format!("archived master block {height}"),
-                        error,
-                    )),
-                };
+            match self.read_master_entry(epoch, height).await {
+                Ok(Some(found)) if !self.verifier().is_dropped(&found.0.summary) => {
+                    return Ok(Some(found));
+                }
+                Ok(_) => {}
+                Err(error @ ArchiveError::Invalid { .. }) => result = Err(error),
+                Err(error) => return Err(error),
             }
         }
-        Ok(None)
+        result
+    }
+
+    async fn read_master_entry(
+        &self,
+        epoch: u32,
+        height: u64,
+    ) -> Result<Option<(ArchivedMasterBlock, Arc<MasterObject>)>> {
+        let reader = self.get_stream(&self.0.master_streams, epoch, MASTER_STREAM.to_owned());
+        let Some(object) = reader.find_object(height).await? else {
+            return Ok(None);
+        };
+        if let Some(block) = object.get_block(height) {
+            return Ok(Some((block, object)));
+        }
+        let late: Option<MasterObject> = reader.stream.read_late_object(height).await?;
+        Ok(late.and_then(|object| Some((object.get_block(height)?, Arc::new(object)))))
     }
 
     /// The first master block in `height..end_height` that lists a block of `shard`.

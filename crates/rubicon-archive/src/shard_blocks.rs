@@ -47,6 +47,14 @@ pub(crate) fn encode_idle_block(header: &Header) -> Bytes {
     rubicon_types::encode(&record).into()
 }
 
+/// Whether the encoded block `bytes` starts with `header`.
+pub(crate) fn has_header(bytes: &[u8], header: &Header) -> bool {
+    // It follows `record_length:u32` and the record's format version.
+    const HEADER_OFFSET: usize = 5;
+    (bytes.get(HEADER_OFFSET..))
+        .is_some_and(|rest| rest.starts_with(&rubicon_types::encode(header)))
+}
+
 /// Decodes untrusted `bytes`, and checks that they are the block with `header`.
 pub(crate) fn decode_block<A: Application>(
     chain_id: &Hash,
@@ -55,20 +63,15 @@ pub(crate) fn decode_block<A: Application>(
     bytes: &Bytes,
 ) -> Result<Block<A::Executor>> {
     let decode = || -> Result<_, Box<dyn std::error::Error>> {
+        // Decoding can allocate many times the size of `bytes`, so the header is compared first.
+        if !has_header(bytes, header) {
+            return Err(format!("its header does not have the hash {}", header.hash()).into());
+        }
         let mut reader = ByteReader::new(bytes);
         let record_length = reader.read_u32()?;
         let record = bytes.slice_ref(reader.read_bytes(record_length as usize)?);
         let externals = A::decode_externals(chain_id, bytes.slice_ref(reader.remaining()))?;
-        let block = engine.decode_block(record, externals)?;
-        match block.header == *header {
-            true => Ok(block),
-            false => Err(format!(
-                "its hash is {}; expected {}",
-                block.header.hash(),
-                header.hash()
-            )
-            .into()),
-        }
+        Ok(engine.decode_block(record, externals)?)
     };
     decode().map_err(|error| ArchiveError::new_invalid(describe_block(header), error))
 }

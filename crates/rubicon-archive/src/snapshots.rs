@@ -6,7 +6,7 @@ use rubicon_engine::{Application, ShardState};
 use rubicon_types::{Header, ShardId};
 
 use crate::{
-    Archive, ArchiveError, ArchiveReader, Result, object::encode_object,
+    Archive, ArchiveError, ArchiveReader, Result, error::ignore_invalid, object::encode_object,
     shard_blocks::describe_block, stream::format_epoch_directory,
 };
 
@@ -42,11 +42,17 @@ fn format_directory(epoch: u32, shard: ShardId) -> String {
 }
 
 impl Archive {
-    /// Stores a verified state `snapshot`, unless it exists.
+    /// Stores a verified state `snapshot`, unless it exists and is intact.
     pub(crate) async fn write_snapshot(&self, id: SnapshotId, snapshot: &[u8]) -> Result<()> {
-        self.create_object(&id.format_name(), encode_object(snapshot))
+        self.create_or_repair_object::<Vec<u8>>(&id.format_name(), encode_object(snapshot))
             .await
             .map(drop)
+    }
+
+    /// The size of a snapshot, if it exists and its checksum is right.
+    pub(crate) async fn check_snapshot(&self, id: SnapshotId) -> Result<Option<u64>> {
+        let bytes = ignore_invalid(self.read_value::<Vec<u8>>(&id.format_name()).await)?;
+        Ok(bytes.map(|bytes| bytes.len() as u64))
     }
 }
 
@@ -150,7 +156,7 @@ impl<A: Application> ArchiveReader<A> {
     }
 
     /// Lists the snapshots of `shard` that no epoch start has cut off, newest first.
-    async fn list_snapshot_ids(&self, shard: ShardId) -> Result<Vec<SnapshotId>> {
+    pub(crate) async fn list_snapshot_ids(&self, shard: ShardId) -> Result<Vec<SnapshotId>> {
         self.read_epoch_starts().await?;
         let mut ids: Vec<SnapshotId> = Vec::new();
         for epoch in self.verifier().iter_epochs().collect::<Vec<_>>() {

@@ -1,7 +1,7 @@
 //! Streams: the master chain's blocks, or one shard's, in objects named by their first height.
 //!
-//! An object is only ever created, never replaced, and starts at the first entry that no earlier
-//! object holds. Concurrent writers therefore compete for the same name, and objects never overlap.
+//! An intact object is never replaced. It starts at the first entry that no earlier object holds,
+//! and ends before the next object. Concurrent writers therefore compete for the same name.
 //! An entry that an object's writer skipped as lost is stored in a *late* object of its own.
 
 use std::{collections::VecDeque, sync::Arc};
@@ -68,36 +68,37 @@ impl Stream {
         Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    /// The object whose range of heights includes `height`, with its first height.
-    async fn find_object<T: StreamObject>(&self, height: u64) -> Result<Option<(u64, T)>> {
-        for listed_height in [Some(height), height.checked_sub(DIRECTORY_HEIGHTS)]
-            .into_iter()
-            .flatten()
-        {
-            let first_heights = self.list_first_heights(listed_height).await?;
-            if let Some(first_height) = first_heights.into_iter().rfind(|first| *first <= height) {
-                let stored = self
-                    .archive
-                    .read_value(&self.format_name(first_height))
-                    .await?;
-                let object = stored
-                    .map(T::unpack_entries)
-                    .filter(|object| object.get_last_height() >= height);
-                return Ok(object.map(|object| (first_height, object)));
-            }
-        }
-        Ok(None)
+    /// The highest first height of an object up to `height`, and the next one in that directory.
+    async fn find_neighbors(&self, height: u64) -> Result<(Option<u64>, Option<u64>)> {
+        let first_heights = self.list_first_heights(height).await?;
+        let (lower, higher) =
+            first_heights.split_at(first_heights.partition_point(|first| *first <= height));
+        let previous = match (lower.last(), height.checked_sub(DIRECTORY_HEIGHTS)) {
+            (None, Some(earlier)) => self.list_first_heights(earlier).await?.pop(),
+            (previous, _) => previous.copied(),
+        };
+        Ok((previous, higher.first().copied()))
     }
 
-    /// The height below which a new object that starts at `height` must end.
-    async fn find_end_height(&self, height: u64) -> Result<u64> {
-        let max_end_height = height + DIRECTORY_HEIGHTS;
-        let mut first_heights = self.list_first_heights(height).await?;
-        first_heights.extend(self.list_first_heights(max_end_height).await?);
-        Ok(first_heights
-            .into_iter()
-            .filter(|first| *first > height)
-            .fold(max_end_height, u64::min))
+    /// The object at `first_height` with that height, if it reaches `height`.
+    async fn read_object<T: StreamObject>(
+        &self,
+        first_height: Option<u64>,
+        height: u64,
+    ) -> Result<Option<(u64, T)>> {
+        let Some(first_height) = first_height else {
+            return Ok(None);
+        };
+        let name = self.format_name(first_height);
+        let object = self.archive.read_value(&name).await?.map(T::unpack_entries);
+        let object = object.filter(|object| object.get_last_height() >= height);
+        Ok(object.map(|object| (first_height, object)))
+    }
+
+    /// The object whose range of heights includes `height`, with its first height.
+    async fn find_object<T: StreamObject>(&self, height: u64) -> Result<Option<(u64, T)>> {
+        let (previous, _) = self.find_neighbors(height).await?;
+        self.read_object(previous, height).await
     }
 
     fn format_late_name(&self, height: u64) -> String {
@@ -119,7 +120,9 @@ impl Stream {
                 let name = self.format_late_name(height);
                 let bytes = encode_object(&T::pack_entries(std::slice::from_ref(entry)));
                 let has_entry = |late: T| matches!(late.compare_entry(entry), EntryStatus::Stored);
-                if self.archive.create_object(&name, bytes).await?
+                if (self.archive)
+                    .create_or_repair_object::<T::Stored>(&name, bytes)
+                    .await?
                     || self.read_late_object(height).await?.is_some_and(has_entry)
                 {
                     return Ok(());
@@ -153,20 +156,20 @@ impl Stream {
 /// Appends consecutive runs of entries to a stream.
 pub(crate) struct StreamWriter {
     stream: Stream,
-    /// Whether the last appended entry ends an object, so that the next one needs no look-up.
-    is_at_boundary: bool,
+    /// The first height of the last object that this writer created, which it need not read.
+    created_height: Option<u64>,
 }
 
 impl StreamWriter {
     pub fn new(stream: Stream) -> Self {
         Self {
             stream,
-            is_at_boundary: false,
+            created_height: None,
         }
     }
 
     /// Makes `entries` durable. Those that the stream already holds are compared, not written.
-    /// After an error, the call can be repeated.
+    /// They must be above those of earlier calls.
     pub async fn append_entries<T: StreamObject>(
         &mut self,
         mut entries: &[T::Entry],
@@ -175,11 +178,10 @@ impl StreamWriter {
         while let Some(height) = entries.first().map(T::get_height) {
             let count_below =
                 |end_height| entries.partition_point(|entry| T::get_height(entry) < end_height);
-            let was_at_boundary = std::mem::take(&mut self.is_at_boundary);
-            let end_height = if was_at_boundary {
-                height + DIRECTORY_HEIGHTS
-            } else if let Some((first_height, object)) =
-                ignore_invalid(stream.find_object::<T>(height).await)?
+            let (previous, mut next) = stream.find_neighbors(height).await?;
+            let previous = previous.filter(|_| previous != self.created_height);
+            if let Some((first_height, object)) =
+                ignore_invalid(stream.read_object::<T>(previous, height).await)?
             {
                 let (stored, rest) =
                     entries.split_at(count_below(object.get_last_height().saturating_add(1)));
@@ -188,17 +190,30 @@ impl StreamWriter {
                 }
                 entries = rest;
                 continue;
-            } else {
-                stream.find_end_height(height).await?
-            };
+            }
+            let max_end_height = height + DIRECTORY_HEIGHTS;
+            let directory_end_height = (height + 1).next_multiple_of(DIRECTORY_HEIGHTS);
+            if next.is_none() && count_below(directory_end_height) < entries.len() {
+                next = (stream.list_first_heights(max_end_height).await?)
+                    .first()
+                    .copied();
+            }
+            let end_height = next.unwrap_or(u64::MAX).min(max_end_height);
             let (packed, rest) = entries.split_at(count_below(end_height));
             let (name, bytes) = (
                 stream.format_name(height),
                 encode_object(&T::pack_entries(packed)),
             );
-            if stream.archive.create_object(&name, bytes).await? {
-                (entries, self.is_at_boundary) = (rest, rest.is_empty());
-            } else if !was_at_boundary && stream.find_object::<T>(height).await?.is_none() {
+            if (stream.archive)
+                .create_or_repair_object::<T::Stored>(&name, bytes)
+                .await?
+            {
+                (entries, self.created_height) = (rest, Some(height));
+            } else if stream
+                .read_object::<T>(Some(height), height)
+                .await?
+                .is_none()
+            {
                 return Err(ArchiveError::new_invalid(
                     name,
                     format!("it lacks height {height}"),

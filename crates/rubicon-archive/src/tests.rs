@@ -282,7 +282,68 @@ async fn damaged_marker_and_last_object_do_not_stop_a_writer() {
     assert_eq!(reader.read_progress().await, Ok(vec![0]));
     append_blocks(&reader, 1, &entries[3..]).await.unwrap();
     assert!(reader.read_master_block(4).await.unwrap().is_some());
-    assert!(append_blocks(&reader, 1, &entries).await.is_err());
+    append_blocks(&reader, 1, &entries).await.unwrap();
+    assert_blocks_stored(&reader, &entries).await;
+    let copy = (reader.archive()).get_object("damaged/epoch-1/master/000000000/000000000001");
+    assert_eq!(copy.await.unwrap().unwrap(), [1, 2, 3][..]);
+}
+
+async fn assert_blocks_stored(reader: &ArchiveReader<PaymentsApplication>, entries: &[FullEntry]) {
+    for FullEntry { block, .. } in entries {
+        let reader = reader.clone_without_cache();
+        let stored = reader.read_master_block(block.block.height).await;
+        assert_eq!(stored.unwrap().unwrap().summary, block.block.summarize());
+    }
+}
+
+#[tokio::test]
+async fn master_objects_of_a_writer_that_skipped_blocks_do_not_overlap_those_of_another() {
+    // Each step is the index of a writer, and the indexes of the entries that it appends.
+    for (steps, expected_heights) in [
+        ([(0, 0..2), (1, 2..9), (0, 4..6)], &[1, 3][..]),
+        ([(1, 0..2), (0, 4..6), (1, 2..9)], &[1, 3, 5, 7]),
+    ] {
+        let reader = create_reader();
+        let genesis_state = MasterState::genesis(reader.genesis());
+        let entries = extend_chain(reader.verifier(), &genesis_state, 600, 9);
+        let stream = Stream::new(reader.archive(), 1, MASTER_STREAM);
+        let mut writers = [(); 2].map(|()| StreamWriter::new(stream.clone()));
+        for (index, range) in steps {
+            writers[index]
+                .append_master_entries(&entries[range])
+                .await
+                .unwrap();
+        }
+        assert_eq!(
+            stream.list_first_heights(1).await.unwrap(),
+            expected_heights
+        );
+        assert_blocks_stored(&reader, &entries).await;
+    }
+}
+
+#[tokio::test]
+async fn gap_inside_a_master_object_is_filled_and_is_no_conflict() {
+    let reader = create_reader();
+    let genesis_state = MasterState::genesis(reader.genesis());
+    let mut entries = extend_chain(reader.verifier(), &genesis_state, 600, 4);
+    entries.iter_mut().for_each(|entry| entry.state = None);
+    for entries in [&[&entries[..1], &entries[3..]].concat(), &entries] {
+        append_blocks(&reader, 1, entries).await.unwrap();
+    }
+    assert_blocks_stored(&reader, &entries).await;
+}
+
+#[test]
+fn block_with_another_header_is_refused_before_its_body_is_decoded() {
+    let [expected, other] = [1, 2].map(|height| Header {
+        height,
+        ..Header::default()
+    });
+    let malformed_record = [other.encode_prefix(&Default::default()), vec![255; 9]].concat();
+    let result = create_reader().decode_block(&expected, &encode(&malformed_record).into());
+    let message = result.err().unwrap().to_string();
+    assert!(message.contains("its header does not have"), "{message}");
 }
 
 /// Four idle blocks, of which the last is a checkpoint.

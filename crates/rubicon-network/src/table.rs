@@ -100,6 +100,8 @@ declare_channels! {
     History: Readers, Bulk, Direct, AnyEpoch, KIB, 20, 1, 500;
     /// What an archiver has stored, to the replicas.
     ArchiveProgress: Archivers, Control, Direct, AnyEpoch, MIB, 100, 4, 20;
+    /// Requests for an archiver's state.
+    ArchiverReport: Indexers, Control, Direct, AnyEpoch, KIB, 10, 1, 100;
     /// Requests for archive objects, to an archiver.
     ArchiveObject: Indexers, Bulk, Direct, AnyEpoch, 64 * KIB, 50, 1, 500;
 }

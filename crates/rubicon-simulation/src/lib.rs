@@ -7,6 +7,7 @@
 //!
 //! `docs/testing.md` lists the checks and explains how to debug a seed.
 
+mod archive;
 mod chain;
 mod client;
 mod cluster;
@@ -16,6 +17,7 @@ mod history;
 mod liveness;
 mod message_faults;
 mod monitor;
+mod random_archive;
 mod random_scenario;
 mod reconfiguration;
 mod settlement;
@@ -24,6 +26,7 @@ mod traffic;
 use rubicon_runtime::simulate;
 use rubicon_types::Hash;
 
+pub use archive::{ArchiveDirectory, assert_blocks_match, assert_states_restore};
 pub use chain::{ChainParameters, TestChain};
 pub use client::{Clients, PaymentIndex};
 pub use cluster::{Cluster, ClusterState};

@@ -10,10 +10,11 @@ use rand::{RngExt, SeedableRng};
 use rubicon_network::simulated::LinkConditions;
 use rubicon_replica::{DEFAULT_INBOUND_CACHE_BYTES, SliceFault};
 use rubicon_runtime::SimulatedCpu;
-use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, VoteScheme};
+use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, Role, VoteScheme};
 use tokio::sync::oneshot;
 
 use crate::message_faults::MessageFaults;
+use crate::random_archive::RandomArchive;
 use crate::{ChainParameters, Cluster, Fault, Report, Traffic, run_scenario};
 
 const FAULT_KIND_COUNT: u64 = 14;
@@ -32,13 +33,17 @@ pub fn run_seed(seed: u64) -> Report {
         }
         let faulty_validators = draw_faulty_validators(cluster);
         draw_message_faults(cluster, &faulty_validators).install(cluster);
-        futures::join!(
+        let ((), (), archive) = futures::join!(
             inject_random_faults(cluster, &faulty_validators),
-            change_config_randomly(cluster)
+            change_config_randomly(cluster),
+            RandomArchive::run_with_faults(cluster)
         );
         cluster.clear_filter();
         if cluster.draw_percent(50) {
             check_progress_without(cluster, &faulty_validators).await;
+        }
+        if let Some(archive) = archive {
+            archive.assert_complete(cluster).await;
         }
     })
 }
@@ -123,6 +128,9 @@ fn draw_parameters(seed: u64) -> ChainParameters {
     // The tiny limits are sized for plain messages.
     if parameters.limits == Limits::default() && rng.random_bool(0.7) {
         parameters.execution_rounds = 25;
+    }
+    if rng.random_bool(0.6) {
+        parameters.history_roles = vec![Role::Archiver { shards: None }; rng.random_range(1..=2)];
     }
     parameters
 }

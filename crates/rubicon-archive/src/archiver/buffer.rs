@@ -43,8 +43,8 @@ pub(super) struct Buffer {
 
 impl Buffer {
     /// Creates an empty buffer after `progress`. It is due soon, even if the chain is idle, if a
-    /// shard lacks a snapshot or the last write `has_failed`.
-    pub fn new(progress: ArchiveProgress, has_failed: bool, now_us: u64) -> Self {
+    /// shard lacks a snapshot or the archiver `is_unready`.
+    pub fn new(progress: ArchiveProgress, is_unready: bool, now_us: u64) -> Self {
         let lacks_snapshot = progress
             .shards
             .values()
@@ -55,7 +55,7 @@ impl Buffer {
             shard_entries: BTreeMap::new(),
             master_block_count: 0,
             byte_count: 0,
-            deadline_us: (lacks_snapshot || has_failed).then_some(now_us + MAX_DELAY_US),
+            deadline_us: (lacks_snapshot || is_unready).then_some(now_us + MAX_DELAY_US),
         }
     }
 
@@ -105,11 +105,7 @@ impl Buffer {
         for (shard, height, bytes) in shard_blocks {
             self.byte_count += bytes.as_ref().map_or(0, Bytes::len);
             if bytes.is_none() {
-                self.progress
-                    .shards
-                    .entry(shard)
-                    .or_default()
-                    .replay_message_count = None;
+                self.request_snapshot(shard, now_us);
             }
             // A lost block has an empty entry, so that all archivers derive the same object names.
             let entries = self.shard_entries.entry(shard).or_default();
@@ -160,6 +156,13 @@ impl Buffer {
                 .replay_message_count
                 .is_none_or(|count| count >= max_count)
         })
+    }
+
+    /// Makes a snapshot of `shard` due soon.
+    pub fn request_snapshot(&mut self, shard: ShardId, now_us: u64) {
+        let progress = self.progress.shards.entry(shard).or_default();
+        progress.replay_message_count = None;
+        self.deadline_us.get_or_insert(now_us + MAX_DELAY_US);
     }
 
     pub fn record_snapshot(&mut self, shard: ShardId) {

@@ -1,6 +1,17 @@
 //! The archiver role. It has no state outside the archive.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `writer`, `buffer` | Append new blocks, and move the marker |
+//! | `scrubber` | Reads stored blocks back, and refills missing or damaged ones |
+//! | `status` | Readiness |
+//!
+//! The marker is read back before each acknowledgement. If it is gone or older, the storage was
+//! lost or rolled back: the acknowledgement is retracted, and the writer resumes from what is left.
 
 mod buffer;
+mod scrubber;
+mod status;
 mod writer;
 
 use std::{sync::Arc, time::Duration};
@@ -10,19 +21,24 @@ use rubicon_engine::Application;
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, Role, ShardId, ShardSet, Topology, encode};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::{
-    Archive, ArchiveError, History, Result, history::FAILURE_DELAY, import::IMPORT_EPOCH,
-    protocol::ArchiveProgress, remote::serve_objects,
+    Archive, ArchiveError, History, Result,
+    history::FAILURE_DELAY,
+    import::IMPORT_EPOCH,
+    protocol::{ArchiveProgress, ArchiverReport, ShardProgress},
+    remote::serve_objects,
 };
+use scrubber::{Scope, scrub_archive};
+use status::Status;
 use writer::EpochWriter;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// An acknowledgement is repeated this often, for replicas that missed it or have restarted.
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(2);
-/// An archiver that has fetched no block within this many master blocks of the tip is not ready.
-const MAX_READY_LAG_BLOCKS: u64 = 100;
+/// Storage that does not return the marker within this time is unavailable.
+const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns a shard's opening snapshot, if this machine has it. May block.
 pub type OpeningStateLoader = Arc<dyn Fn(ShardId) -> Option<Bytes> + Send + Sync>;
@@ -37,18 +53,8 @@ pub struct Archiver<A> {
     shards: ShardSet,
     load_opening_state: OpeningStateLoader,
     status: watch::Sender<Status>,
-}
-
-#[derive(Default)]
-struct Status {
-    /// What the archive holds; `None` until it has been read.
-    progress: Option<ArchiveProgress>,
-    fetched_height: u64,
-    tip_height: u64,
-    /// The failure since the archive last grew.
-    failure: Option<ArchiveError>,
-    should_stop: bool,
-    has_stopped: bool,
+    /// Held while the stored marker may differ from [`Status::progress`].
+    marker_lock: Arc<Mutex<()>>,
 }
 
 impl<A: Application> Archiver<A> {
@@ -67,6 +73,7 @@ impl<A: Application> Archiver<A> {
             serve_objects(archive.clone(), network.clone(), topology.clone()),
         );
         metrics::counter!("rubicon_archiver_lost_blocks_total").increment(0);
+        metrics::counter!("rubicon_archiver_repairs_total").increment(0);
         let archiver = Self {
             shards: topology.list_archived_shards(network.local_id(), genesis.shard_count()),
             history: History::new(
@@ -76,34 +83,28 @@ impl<A: Application> Archiver<A> {
                 genesis,
                 topology.clone(),
                 Some(archive),
-            ),
+            )
+            .skip_damaged_objects(),
             runtime: runtime.clone(),
             network,
             topology,
             load_opening_state,
             status: watch::Sender::default(),
+            marker_lock: Arc::default(),
         };
         runtime.spawn("archiver", archiver.clone().archive_chain());
         runtime.spawn("archiver_status", archiver.clone().report_status());
+        runtime.spawn("archiver_marker", archiver.clone().watch_marker());
+        runtime.spawn("archiver_reports", archiver.clone().serve_reports());
+        for scope in [Scope::Held, Scope::Pruned] {
+            runtime.spawn("archive_scrubber", scrub_archive(archiver.clone(), scope));
+        }
         archiver
     }
 
     /// Returns the reason why the archive does not keep up with the chain, if there is one.
     pub fn check_readiness(&self) -> Result<(), String> {
-        let status = self.status.borrow();
-        match (
-            &status.failure,
-            status.tip_height.saturating_sub(status.fetched_height),
-        ) {
-            (Some(error), _) => Err(error.to_string()),
-            _ if status.progress.is_none() => {
-                Err("the archiver has not opened the archive yet".into())
-            }
-            (_, lag) if lag > MAX_READY_LAG_BLOCKS => {
-                Err(format!("the archiver is {lag} master blocks behind"))
-            }
-            _ => Ok(()),
-        }
+        self.status.borrow().check_readiness()
     }
 
     /// Writes the buffered blocks, and archives no more.
@@ -160,16 +161,98 @@ impl<A: Application> Archiver<A> {
             let tip_height = self.history.fetch_master_height().await;
             self.status.send_modify(|status| {
                 status.tip_height = tip_height.unwrap_or(status.tip_height);
-                let lag = status.tip_height.saturating_sub(status.fetched_height);
-                metrics::gauge!("rubicon_archiver_lag_blocks").set(lag as f64);
+                let is_ready = status.check_readiness().is_ok();
+                metrics::gauge!("rubicon_archiver_ready").set(u8::from(is_ready));
+                metrics::gauge!("rubicon_archiver_lag_blocks").set(status.get_lag() as f64);
+                metrics::gauge!("rubicon_archiver_incomplete_heights")
+                    .set(status.count_lost_heights() as f64);
             });
-            self.send_acknowledgement();
             self.runtime.sleep(ACKNOWLEDGEMENT_INTERVAL).await;
         }
     }
 
-    /// Acknowledges `progress`, which must be durable.
-    fn publish_progress(&self, progress: &ArchiveProgress) {
+    /// Answers the indexers, which pass the reports on to clients.
+    async fn serve_reports(self) {
+        let mut requests = self.network.serve(Channel::ArchiverReport);
+        while let Some((_, _, responder)) = requests.recv().await {
+            let status = self.status.borrow();
+            let report = ArchiverReport {
+                master_height: status.get_archived_height(),
+                incomplete_height_count: status.count_lost_heights(),
+                failure: status.check_readiness().err(),
+            };
+            responder.respond(encode(&report).into());
+        }
+    }
+
+    /// Repeats the acknowledgement for as long as the storage still has the marker.
+    async fn watch_marker(self) {
+        while !self.status.borrow().should_stop {
+            let check = async { self.check_marker().await.map(drop) };
+            let result = self.runtime.timeout(MARKER_TIMEOUT, check).await;
+            let result = result.unwrap_or_else(|| {
+                let reason = format!("it has not answered within {MARKER_TIMEOUT:?}");
+                Err(ArchiveError::Unavailable(reason))
+            });
+            match &result {
+                Ok(()) => self.send_acknowledgement(),
+                Err(error) => error.report_failure(),
+            }
+            self.status
+                .send_modify(|status| status.outage = result.err());
+            self.runtime.sleep(ACKNOWLEDGEMENT_INTERVAL).await;
+        }
+    }
+
+    /// Compares the stored marker with the last one written, and returns the lock on it. If it is
+    /// older or missing, this retracts the acknowledgement and clears [`Status::progress`].
+    async fn check_marker(&self) -> Result<MutexGuard<'_, ()>> {
+        let lock = self.marker_lock.lock().await;
+        let Some(expected) = self.status.borrow().progress.clone() else {
+            return Ok(lock);
+        };
+        let archive = self.history.archive();
+        match archive.read_marker(self.get_name()).await {
+            // It is higher if a write was reported as failed, but took effect.
+            Ok(Some(stored))
+                if (stored.epoch, stored.master_height)
+                    >= (expected.epoch, expected.master_height) =>
+            {
+                return Ok(lock);
+            }
+            Ok(stored) => {
+                tracing::error!(
+                    stored_height = stored.map(|stored| stored.master_height),
+                    expected_height = expected.master_height,
+                    "the archive was lost or rolled back; refilling it from the replicas"
+                );
+                self.status.send_modify(|status| {
+                    status.progress = None;
+                    status.refill_target =
+                        (status.refill_target).max((expected.epoch, expected.master_height));
+                });
+                self.send_acknowledgement();
+            }
+            // Unlike an old marker, a damaged one says nothing about the other objects.
+            Err(error @ ArchiveError::Invalid { .. }) => {
+                error.report_failure();
+                archive.write_progress(self.get_name(), &expected).await?;
+            }
+            Err(error) => return Err(error),
+        }
+        metrics::counter!("rubicon_archiver_repairs_total").increment(1);
+        Ok(lock)
+    }
+
+    /// Stores `progress` as the marker, and acknowledges it.
+    async fn write_marker(
+        &self,
+        _lock: MutexGuard<'_, ()>,
+        progress: &ArchiveProgress,
+    ) -> Result<()> {
+        (self.history.archive())
+            .write_progress(self.get_name(), progress)
+            .await?;
         metrics::gauge!("rubicon_archiver_master_height").set(progress.master_height as f64);
         self.status.send_modify(|status| {
             if status.progress.replace(progress.clone()).as_ref() != Some(progress) {
@@ -178,18 +261,23 @@ impl<A: Application> Archiver<A> {
             status.fetched_height = progress.master_height;
         });
         self.send_acknowledgement();
+        Ok(())
     }
 
+    /// While blocks are known to be missing, it acknowledges none, so that replicas stop pruning.
     fn send_acknowledgement(&self) {
-        let Some(payload) = self
-            .status
-            .borrow()
-            .progress
-            .as_ref()
-            .map(|progress| Bytes::from(encode(progress)))
-        else {
-            return;
-        };
+        let status = self.status.borrow();
+        let payload = Bytes::from(match &status.progress {
+            Some(progress) if status.damage.is_empty() => encode(progress),
+            None if status.refill_target == (0, 0) => return,
+            _ => encode(&ArchiveProgress {
+                epoch: self.history.verifier().latest_epoch().number(),
+                shards: (self.shards.iter())
+                    .map(|shard| (shard, ShardProgress::default()))
+                    .collect(),
+                ..ArchiveProgress::default()
+            }),
+        });
         for (node, entry) in self.topology.iter() {
             if matches!(entry.role, Role::Collator { .. } | Role::Verifier { .. }) {
                 self.network

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 use rubicon_engine::{Application, ShardState};
 use rubicon_master::MasterState;
@@ -13,8 +14,8 @@ use super::{
     buffer::{Buffer, FetchedBlocks},
 };
 use crate::{
-    ArchivedMasterBlock, History, Result, is_idle,
-    master_blocks::{MASTER_STREAM, MasterObject},
+    ArchiveError, ArchivedMasterBlock, History, Result, is_idle,
+    master_blocks::{FullEntry, MASTER_STREAM},
     progress::ArchiveProgress,
     shard_blocks::{ShardObject, format_block_stream},
     snapshots::SnapshotId,
@@ -23,12 +24,52 @@ use crate::{
 
 const MAX_CONCURRENT_WRITES: usize = 16;
 
+/// Appends to the streams of one archiver and epoch.
+pub(super) struct BlockWriter {
+    master_writer: StreamWriter,
+    shard_writers: BTreeMap<ShardId, StreamWriter>,
+}
+
+impl BlockWriter {
+    pub fn new(archiver: &Archiver<impl Application>, epoch: u32) -> Self {
+        let archive = archiver.history.archive();
+        let create_writer = |name: &str| StreamWriter::new(Stream::new(archive, epoch, name));
+        Self {
+            master_writer: create_writer(MASTER_STREAM),
+            shard_writers: (archiver.shards.iter())
+                .map(|shard| (shard, create_writer(&format_block_stream(shard))))
+                .collect(),
+        }
+    }
+
+    /// Writes the shard blocks before the master blocks that list them.
+    pub async fn write_blocks(
+        &mut self,
+        shard_entries: &BTreeMap<ShardId, Vec<(u64, Bytes)>>,
+        master_entries: &[FullEntry],
+    ) -> Result<()> {
+        let mut writes = Vec::new();
+        for (shard, writer) in &mut self.shard_writers {
+            let entries = shard_entries.get(shard);
+            writes.extend(
+                entries.map(|entries| writer.append_entries::<ShardObject>(entries).boxed()),
+            );
+        }
+        stream::iter(writes)
+            .buffer_unordered(MAX_CONCURRENT_WRITES)
+            .try_collect::<()>()
+            .await?;
+        self.master_writer
+            .append_master_entries(master_entries)
+            .await
+    }
+}
+
 /// After an error it is dropped, and a new one resumes from the archive, as after a crash.
 pub(super) struct EpochWriter<'a, A> {
     archiver: &'a Archiver<A>,
     buffer: Buffer,
-    master_writer: StreamWriter,
-    shard_writers: BTreeMap<ShardId, StreamWriter>,
+    block_writer: BlockWriter,
     /// The state after the last buffered master block, or after a later one.
     state: Option<Arc<MasterState>>,
 }
@@ -37,27 +78,32 @@ impl<'a, A: Application> EpochWriter<'a, A> {
     /// Resumes where the archive ends for the archiver's shards.
     pub async fn resume(archiver: &'a Archiver<A>) -> Result<Self> {
         let reader = archiver.history.reader();
-        let progress = reader.merge_markers(archiver.shards).await?;
+        let lock = archiver.check_marker().await?;
+        reader.clear_cache();
+        let mut progress = reader.merge_markers(archiver.shards).await?;
         reader.write_epoch_starts().await?;
-        let create_writer =
-            |name: &str| StreamWriter::new(Stream::new(reader.archive(), progress.epoch, name));
-        let mut writer = Self {
-            archiver,
-            master_writer: create_writer(MASTER_STREAM),
-            shard_writers: archiver
-                .shards
-                .iter()
-                .map(|shard| (shard, create_writer(&format_block_stream(shard))))
-                .collect(),
-            state: None,
-            buffer: Buffer::new(progress, false, archiver.runtime.monotonic_us()),
-        };
-        if writer.buffer.progress.master_height == 0 {
-            writer.state = Some(Arc::new(MasterState::genesis(reader.genesis())));
-            writer.write_opening_states().await?;
+        let mut state = None;
+        if progress.master_height == 0 {
+            state = Some(Arc::new(MasterState::genesis(reader.genesis())));
+            for (&shard, shard_progress) in &mut progress.shards {
+                if !archiver.write_opening_state(progress.epoch, shard).await? {
+                    tracing::warn!(
+                        shard = shard.0,
+                        "genesis_state_directory has no valid opening state to archive"
+                    );
+                } else if progress.epoch == reader.genesis().config.epoch {
+                    // A migrated or recovered chain also gets a snapshot of its current epoch.
+                    shard_progress.replay_message_count = Some(0);
+                }
+            }
         }
-        writer.commit_progress().await?;
-        Ok(writer)
+        archiver.write_marker(lock, &progress).await?;
+        Ok(Self {
+            archiver,
+            block_writer: BlockWriter::new(archiver, progress.epoch),
+            state,
+            buffer: archiver.create_buffer(progress),
+        })
     }
 
     /// Archives blocks until another epoch starts, or the archiver is told to stop.
@@ -80,6 +126,12 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             if history.verifier().latest_epoch().number() > start.epoch {
                 break;
             }
+            self.check_continuity()?;
+            status.send_modify(|status| {
+                for shard in std::mem::take(&mut status.due_snapshots) {
+                    self.buffer.request_snapshot(shard, runtime.monotonic_us());
+                }
+            });
             if let Some(Some(fetched)) = fetched {
                 let master_block = fetched.master_block.clone();
                 self.buffer.push_blocks(fetched, runtime.monotonic_us())?;
@@ -112,24 +164,23 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         };
     }
 
-    /// Writes the shard blocks before the master blocks that list them, and the marker last.
+    /// Fails if the archive has lost what this writer continues from.
+    fn check_continuity(&self) -> Result<()> {
+        match self.archiver.status.borrow().progress {
+            Some(_) => Ok(()),
+            None => Err(ArchiveError::Unavailable(
+                "it was lost or rolled back, and is being refilled".into(),
+            )),
+        }
+    }
+
+    /// Writes the blocks, and then the marker.
     async fn write_blocks(&mut self) -> Result<()> {
         if let Some(state) = &self.state {
             self.buffer.attach_state(state.clone());
         }
-        let mut writes = Vec::new();
-        for (shard, writer) in &mut self.shard_writers {
-            let entries = self.buffer.shard_entries.get(shard);
-            writes.extend(
-                entries.map(|entries| writer.append_entries::<ShardObject>(entries).boxed()),
-            );
-        }
-        stream::iter(writes)
-            .buffer_unordered(MAX_CONCURRENT_WRITES)
-            .try_collect::<()>()
-            .await?;
-        self.master_writer
-            .append_entries::<MasterObject>(&self.buffer.master_entries)
+        self.block_writer
+            .write_blocks(&self.buffer.shard_entries, &self.buffer.master_entries)
             .await?;
         self.commit_progress().await
     }
@@ -137,14 +188,10 @@ impl<'a, A: Application> EpochWriter<'a, A> {
     /// Stores and acknowledges the progress, and empties the buffer.
     async fn commit_progress(&mut self) -> Result<()> {
         let (archiver, progress) = (self.archiver, self.buffer.progress.clone());
-        archiver
-            .history
-            .archive()
-            .write_progress(archiver.get_name(), &progress)
-            .await?;
-        archiver.publish_progress(&progress);
-        let has_failed = archiver.status.borrow().failure.is_some();
-        self.buffer = Buffer::new(progress, has_failed, archiver.runtime.monotonic_us());
+        let lock = archiver.check_marker().await?;
+        self.check_continuity()?;
+        archiver.write_marker(lock, &progress).await?;
+        self.buffer = archiver.create_buffer(progress);
         Ok(())
     }
 
@@ -177,49 +224,34 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         }
         Ok(())
     }
+}
 
-    async fn write_opening_states(&mut self) -> Result<()> {
-        let Archiver {
-            runtime,
-            history,
-            shards,
-            load_opening_state,
-            ..
-        } = self.archiver;
-        for shard in Vec::from(*shards) {
-            let (load, header) = (
-                load_opening_state.clone(),
-                history.reader().genesis().get_header(shard),
-            );
-            let is_valid = move |bytes: &[u8]| {
-                ShardState::<A::Executor>::from_snapshot(bytes)
-                    .is_ok_and(|state| *state.final_header() == header)
-            };
-            let Some(bytes) = runtime
-                .compute(Priority::Background, move || {
-                    load(shard).filter(|bytes| is_valid(bytes))
-                })
-                .await
-            else {
-                tracing::warn!(
-                    shard = shard.0,
-                    "genesis_state_directory has no valid opening state to archive"
-                );
-                continue;
-            };
-            let id = SnapshotId {
-                epoch: self.buffer.progress.epoch,
-                shard,
-                height: 0,
-                master_height: 0,
-            };
-            history.archive().write_snapshot(id, &bytes).await?;
-            // A migrated or recovered chain also gets a snapshot of its current epoch.
-            if id.epoch == history.reader().genesis().config.epoch {
-                self.buffer.record_snapshot(shard);
-            }
-        }
-        Ok(())
+impl<A: Application> Archiver<A> {
+    fn create_buffer(&self, progress: ArchiveProgress) -> Buffer {
+        let is_unready = self.check_readiness().is_err();
+        Buffer::new(progress, is_unready, self.runtime.monotonic_us())
+    }
+
+    /// Returns `false` if this machine has no valid opening state of `shard`.
+    pub(super) async fn write_opening_state(&self, epoch: u32, shard: ShardId) -> Result<bool> {
+        let load = self.load_opening_state.clone();
+        let header = self.history.reader().genesis().get_header(shard);
+        let is_valid = move |bytes: &Bytes| {
+            ShardState::<A::Executor>::from_snapshot(bytes)
+                .is_ok_and(|state| *state.final_header() == header)
+        };
+        let load_valid = move || load(shard).filter(is_valid);
+        let Some(bytes) = self.runtime.compute(Priority::Background, load_valid).await else {
+            return Ok(false);
+        };
+        let id = SnapshotId {
+            epoch,
+            shard,
+            height: 0,
+            master_height: 0,
+        };
+        self.history.archive().write_snapshot(id, &bytes).await?;
+        Ok(true)
     }
 }
 

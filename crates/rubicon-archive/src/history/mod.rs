@@ -19,18 +19,20 @@ use std::{
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Block};
 use rubicon_master::{FinalityVerifier, MasterState};
 use rubicon_network::Network;
 use rubicon_runtime::{Priority, Runtime};
-use rubicon_types::{Genesis, Header, Topology};
+use rubicon_types::{Genesis, Header, NodeId, Topology};
 
 use crate::{
     Archive, ArchiveError, ArchiveReader, ArchivedMasterBlock, Result,
+    error::ignore_invalid,
     import::IMPORT_EPOCH,
     is_idle,
-    protocol::{Answer, HistoryRequest, MasterBlocks},
+    protocol::{Answer, ArchiverReport, HistoryRequest, MasterBlocks},
     remote::RemoteArchive,
     storage::Backend,
 };
@@ -65,6 +67,8 @@ struct Shared<A> {
     is_master_archived: AtomicBool,
     /// The same for each shard.
     is_shard_archived: Vec<AtomicBool>,
+    /// Whether a block that only a damaged object holds counts as lost.
+    skips_damaged_objects: AtomicBool,
 }
 
 /// One search of the replicas and the archive.
@@ -108,7 +112,14 @@ impl<A: Application> History<A> {
             unheld_heights: Mutex::default(),
             is_master_archived: AtomicBool::new(false),
             is_shard_archived,
+            skips_damaged_objects: AtomicBool::new(false),
         }))
+    }
+
+    /// Stops waiting for the repair of damaged objects, because an archiver must reach new blocks.
+    pub(crate) fn skip_damaged_objects(self) -> Self {
+        self.0.skips_damaged_objects.store(true, Ordering::Relaxed);
+        self
     }
 
     /// The reader of the archive alone. Its calls do not retry.
@@ -128,19 +139,14 @@ impl<A: Application> History<A> {
 
     /// The master block at `height`, from 1, once it is final. `None` if it is lost.
     pub async fn wait_for_master_block(&self, height: u64) -> Option<Arc<ArchivedMasterBlock>> {
-        let cached = self.0.master_blocks.lock().get(&height).cloned();
-        if let Some(block) = cached.filter(|block| !self.verifier().is_dropped(&block.summary)) {
+        if let Some(block) = self.get_cached_master_block(height) {
             return Some(block);
         }
         let read_archive = || self.reader().read_master_block(height);
         if self.0.unheld_heights.lock().contains(&height) {
             return self.retry_archive(read_archive).await;
         }
-        let search = Search {
-            request: HistoryRequest::MasterBlocks { height },
-            is_archived: &self.0.is_master_archived,
-            is_v1: self.is_v1_height(height),
-        };
+        let search = self.create_master_search(height);
         let list_holders = || self.0.peers.list_master_holders(&self.0.topology);
         let verify = |blocks| self.verify_master_blocks(height, blocks);
         let result = self
@@ -190,16 +196,7 @@ impl<A: Application> History<A> {
         if is_idle(header) {
             return self.retry_archive(read_archive).await;
         }
-        let (shard, height) = (header.shard, header.height);
-        let search = Search {
-            request: HistoryRequest::Block {
-                shard,
-                height,
-                hash: header.hash(),
-            },
-            is_archived: &self.0.is_shard_archived[shard.index()],
-            is_v1: header.epoch == IMPORT_EPOCH,
-        };
+        let (shard, search) = (header.shard, self.create_shard_search(header));
         let list_holders = || self.0.peers.list_shard_holders(&self.0.topology, shard);
         let verify = |bytes: Vec<u8>| self.verify_shard_block(header, bytes.into());
         self.search_sources(search, list_holders, verify, read_archive)
@@ -207,11 +204,93 @@ impl<A: Application> History<A> {
             .ok()
     }
 
+    /// Asks each validator once for master block `height`.
+    pub(crate) async fn ask_for_master_block(
+        &self,
+        height: u64,
+    ) -> Round<Arc<ArchivedMasterBlock>> {
+        if let Some(block) = self.get_cached_master_block(height) {
+            return Round::Found(block);
+        }
+        let holders = self.0.peers.list_master_holders(&self.0.topology);
+        let verify = |blocks| self.verify_master_blocks(height, blocks);
+        self.ask_replicas(&self.create_master_search(height), &holders, verify)
+            .await
+    }
+
+    /// Asks each replica once for the block with the final `header`.
+    pub(crate) async fn ask_for_shard_block(
+        &self,
+        header: &Header,
+    ) -> Round<(Bytes, Arc<Block<A::Executor>>)> {
+        let holders = (self.0.peers).list_shard_holders(&self.0.topology, header.shard);
+        let verify = |bytes: Vec<u8>| self.verify_shard_block(header, bytes.into());
+        self.ask_replicas(&self.create_shard_search(header), &holders, verify)
+            .await
+    }
+
+    /// The lowest master height that a validator claims to hold; 1 if none answers.
+    pub(crate) async fn find_first_held_height(&self) -> u64 {
+        let holders = self.0.peers.list_master_holders(&self.0.topology);
+        let accept = |_: MasterBlocks| std::future::ready(Ok(()));
+        match self
+            .ask_replicas(&self.create_master_search(1), &holders, accept)
+            .await
+        {
+            Round::Lost { next_height } | Round::Pruned { next_height } => next_height,
+            _ => 1,
+        }
+    }
+
+    /// Each archiver's name, and its report unless it is unreachable.
+    pub async fn fetch_archiver_reports(&self) -> Vec<(String, Option<ArchiverReport>)> {
+        let Shared {
+            topology, peers, ..
+        } = &*self.0;
+        let fetch = |node: NodeId| async move {
+            let name = topology.nodes[node.index()].name.clone();
+            (name, peers.fetch_archiver_report(node).await)
+        };
+        join_all(topology.list_archivers().into_iter().map(fetch)).await
+    }
+
+    /// The first master height after protocol version 1, which pruned without an archive.
+    pub fn get_v1_end_height(&self) -> u64 {
+        match self.reader().genesis().config.epoch {
+            IMPORT_EPOCH => (self.verifier().get_epoch(IMPORT_EPOCH + 1))
+                .map_or(u64::MAX, |epoch| epoch.parent_height + 1),
+            _ => 1,
+        }
+    }
+
     /// Whether master block `height` belongs to protocol version 1.
     pub(crate) fn is_v1_height(&self, height: u64) -> bool {
-        self.reader().genesis().config.epoch == IMPORT_EPOCH
-            && (self.verifier().get_epoch(IMPORT_EPOCH + 1))
-                .is_none_or(|epoch| height <= epoch.parent_height)
+        height < self.get_v1_end_height()
+    }
+
+    fn get_cached_master_block(&self, height: u64) -> Option<Arc<ArchivedMasterBlock>> {
+        let cached = self.0.master_blocks.lock().get(&height).cloned();
+        cached.filter(|block| !self.verifier().is_dropped(&block.summary))
+    }
+
+    fn create_master_search(&self, height: u64) -> Search<'_> {
+        Search {
+            request: HistoryRequest::MasterBlocks { height },
+            is_archived: &self.0.is_master_archived,
+            is_v1: self.is_v1_height(height),
+        }
+    }
+
+    fn create_shard_search(&self, header: &Header) -> Search<'_> {
+        Search {
+            request: HistoryRequest::Block {
+                shard: header.shard,
+                height: header.height,
+                hash: header.hash(),
+            },
+            is_archived: &self.0.is_shard_archived[header.shard.index()],
+            is_v1: header.epoch == IMPORT_EPOCH,
+        }
     }
 
     /// Returns the requested data, or if it is lost, the lowest height above it that a replica has.
@@ -243,7 +322,7 @@ impl<A: Application> History<A> {
                         true,
                     );
                 }
-                Round::Pruned => match read_archive().await {
+                Round::Pruned { .. } => match read_archive().await {
                     Ok(Some(value)) => break (value, true),
                     Ok(None) => {}
                     Err(error) => {
@@ -301,15 +380,24 @@ impl<A: Application> History<A> {
             () if peers.is_lost(holders, &lacking, timeout) => Round::Lost {
                 next_height: lowest_height,
             },
-            () if !lacking.is_empty() => Round::Pruned,
+            () if !lacking.is_empty() => Round::Pruned {
+                next_height: lowest_height,
+            },
             () if is_pending => Round::Pending,
             () => Round::Failed,
         }
     }
 
-    async fn retry_archive<T, F: Future<Output = Result<T>>>(&self, read: impl Fn() -> F) -> T {
+    pub(crate) async fn retry_archive<T, F: Future<Output = Result<Option<T>>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Option<T> {
         loop {
-            match read().await {
+            let mut result = read().await;
+            if self.0.skips_damaged_objects.load(Ordering::Relaxed) {
+                result = ignore_invalid(result);
+            }
+            match result {
                 Ok(value) => return value,
                 Err(error) => error.report_failure(),
             }
@@ -368,14 +456,16 @@ impl<A: Application> History<A> {
 }
 
 /// The result of asking every holder once.
-enum Round<T> {
+pub(crate) enum Round<T> {
     Found(T),
     /// No replica has the data.
     Lost {
         next_height: u64,
     },
     /// Some replicas lack the data, and the others failed or are behind.
-    Pruned,
+    Pruned {
+        next_height: u64,
+    },
     /// The replicas that answered have not reached the data.
     Pending,
     /// No replica gave a valid answer.

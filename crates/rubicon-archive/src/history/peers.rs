@@ -9,9 +9,11 @@ use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{ApprovedEpochStart, Hash, NodeId, ShardId, Topology, decode, encode};
 
-use crate::protocol::{Answer, HistoryRequest, HistoryResponse};
+use crate::protocol::{Answer, ArchiverReport, HistoryRequest, HistoryResponse};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Half of the time that a client gives an indexer to describe itself.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica that takes longer for a valid answer is asked last afterwards. It exceeds a tick,
 /// for which a request for the next master block waits.
 const SLOW_RESPONSE_US: u64 = 1_200_000;
@@ -129,6 +131,16 @@ impl Peers {
             Channel::History,
             encode(request).into(),
             REQUEST_TIMEOUT,
+        );
+        decode(&response.await.ok()?).ok()
+    }
+
+    pub async fn fetch_archiver_report(&self, archiver: NodeId) -> Option<ArchiverReport> {
+        let response = (self.network).request(
+            archiver,
+            Channel::ArchiverReport,
+            Default::default(),
+            REPORT_TIMEOUT,
         );
         decode(&response.await.ok()?).ok()
     }

@@ -1,0 +1,314 @@
+//! Reads the archive back, and refills what is missing or damaged from the replicas.
+//!
+//! Two scrubbers run, so that a long pass over old blocks cannot delay the check of those that the
+//! replicas still hold. They check checksums and headers; readers verify the rest.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use bytes::Bytes;
+use rubicon_engine::Application;
+use rubicon_types::{Header, ShardId, TICK_MS};
+
+use super::{Archiver, POLL_INTERVAL, writer::BlockWriter};
+use crate::{
+    ArchiveError, ArchiveReader, Result,
+    history::{FAILURE_DELAY, Round},
+    is_idle,
+    master_blocks::FullEntry,
+    progress::ArchiveProgress,
+    shard_blocks::describe_block,
+};
+
+/// What checking one master block costs, in bytes read.
+const MASTER_BLOCK_COST_BYTES: u64 = 4 << 10;
+/// A pass sleeps once per this many bytes.
+const PACING_BYTES: u64 = 1 << 20;
+/// Fetched blocks are written once they reach this size, or span this many master blocks.
+const MAX_REFILL_BYTES: usize = 32 << 20;
+const MAX_REFILL_HEIGHTS: u64 = 128;
+
+/// The master heights that one scrubber checks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Scope {
+    /// Those that a validator still holds.
+    Held,
+    /// The lower ones.
+    Pruned,
+}
+
+impl Scope {
+    fn get_bytes_per_s(self) -> u64 {
+        match self {
+            Self::Held => 64 << 20,
+            Self::Pruned => 8 << 20,
+        }
+    }
+
+    /// The pause after a pass that read `byte_count` bytes for `height_count` master blocks. It
+    /// bounds the average read rate, unless a block could then be pruned before its first check.
+    fn compute_pause(self, byte_count: u64, height_count: u64) -> Duration {
+        Duration::from_secs(match self {
+            Self::Held => (byte_count >> 20)
+                .min(height_count * TICK_MS / 1000 / 4)
+                .max(10),
+            Self::Pruned => (byte_count >> 16).clamp(60, 24 * 3600),
+        })
+    }
+}
+
+/// Repeats passes over `scope` until the archiver stops.
+pub(super) async fn scrub_archive<A: Application>(archiver: Archiver<A>, scope: Scope) {
+    while !archiver.status.borrow().should_stop {
+        let progress = archiver.status.borrow().progress.clone();
+        let result = match progress {
+            Some(progress) => Pass::new(&archiver, scope, progress).run().await,
+            None => Ok(POLL_INTERVAL),
+        };
+        let pause = result.inspect_err(ArchiveError::report_failure);
+        archiver.runtime.sleep(pause.unwrap_or(FAILURE_DELAY)).await;
+    }
+}
+
+/// Fetched blocks that wait to be written.
+#[derive(Default)]
+struct Refill {
+    master_entries: Vec<FullEntry>,
+    shard_entries: BTreeMap<ShardId, Vec<(u64, Bytes)>>,
+    byte_count: usize,
+    /// The master height at which the first of them was missing.
+    first_height: Option<u64>,
+}
+
+struct Pass<'a, A> {
+    archiver: &'a Archiver<A>,
+    scope: Scope,
+    /// What the archive must hold.
+    progress: ArchiveProgress,
+    /// It has no cached object from before this pass.
+    reader: ArchiveReader<A>,
+    refill: Refill,
+    /// The master heights of which a block exists nowhere.
+    lost_heights: Vec<Range<u64>>,
+    byte_count: u64,
+}
+
+impl<'a, A: Application> Pass<'a, A> {
+    fn new(archiver: &'a Archiver<A>, scope: Scope, progress: ArchiveProgress) -> Self {
+        Self {
+            archiver,
+            scope,
+            progress,
+            reader: archiver.history.reader().clone_without_cache(),
+            refill: Refill::default(),
+            lost_heights: Vec::new(),
+            byte_count: 0,
+        }
+    }
+
+    /// Returns the pause before the next pass.
+    async fn run(mut self) -> Result<Duration> {
+        let (history, status) = (&self.archiver.history, &self.archiver.status);
+        let end_height = self.progress.master_height + 1;
+        let first_height = history.get_v1_end_height().min(end_height);
+        let held_height = (history.find_first_held_height().await).clamp(first_height, end_height);
+        let heights = match self.scope {
+            Scope::Held => held_height..end_height,
+            Scope::Pruned => first_height..held_height,
+        };
+        let mut height = heights.start;
+        while height < heights.end {
+            if !self.is_current() {
+                status.send_modify(|status| drop(status.damage.remove(&self.scope)));
+                return Ok(POLL_INTERVAL);
+            }
+            height = self.check_master_block(height, heights.end).await;
+            let is_due = |first_height| height >= first_height + MAX_REFILL_HEIGHTS;
+            if self.refill.byte_count >= MAX_REFILL_BYTES
+                || self.refill.first_height.is_some_and(is_due)
+            {
+                self.write_refill().await?;
+            }
+        }
+        self.write_refill().await?;
+        status.send_modify(|status| status.set_lost_heights(&heights, &self.lost_heights));
+        if self.scope == Scope::Held {
+            self.reader.write_epoch_starts().await?;
+            self.check_snapshots().await?;
+        }
+        Ok((self.scope).compute_pause(self.byte_count, heights.end - heights.start))
+    }
+
+    /// Whether the writer still claims `progress`, and no epoch has started since.
+    fn is_current(&self) -> bool {
+        let epoch = self.reader.verifier().latest_epoch().number();
+        let status = self.archiver.status.borrow();
+        epoch == self.progress.epoch && status.get_archived_height() >= self.progress.master_height
+    }
+
+    /// Checks master block `height` and its shard blocks, and returns the next height to check.
+    async fn check_master_block(&mut self, height: u64, end_height: u64) -> u64 {
+        let (history, reader) = (&self.archiver.history, &self.reader.clone());
+        let read = || reader.find_unverified_block(height);
+        let headers = match history.retry_archive(read).await {
+            Some((block, _)) => block.headers,
+            None => {
+                let ask = || history.ask_for_master_block(height);
+                let name = format!("master block {height}");
+                match self.fetch_missing_block(height, name, ask).await {
+                    Ok(block) => {
+                        let full = block.full.clone();
+                        self.refill.byte_count += borsh::object_length(&full).unwrap_or(0);
+                        let entry = full.map(|block| FullEntry { block, state: None });
+                        self.refill.master_entries.extend(entry);
+                        block.headers.clone()
+                    }
+                    Err(held_height) => {
+                        let end_height = held_height.clamp(height + 1, end_height);
+                        let find_next = || reader.find_next_master_object(height, end_height);
+                        let next_height = history.retry_archive(find_next).await;
+                        let next_height = next_height.unwrap_or(end_height);
+                        self.record_loss(height..next_height);
+                        return next_height;
+                    }
+                }
+            }
+        };
+        for header in &headers {
+            if self.archiver.shards.contains(header.shard) && !is_idle(header) {
+                self.check_shard_block(height, header).await;
+            }
+        }
+        self.pace_reads(MASTER_BLOCK_COST_BYTES).await;
+        height + 1
+    }
+
+    async fn check_shard_block(&mut self, master_height: u64, header: &Header) {
+        let history = &self.archiver.history;
+        let read = || self.reader.read_encoded_block(header);
+        if let Some(bytes) = history.retry_archive(read).await {
+            return self.pace_reads(bytes.len() as u64).await;
+        }
+        let ask = || history.ask_for_shard_block(header);
+        let name = describe_block(header);
+        match self.fetch_missing_block(master_height, name, ask).await {
+            Ok((bytes, _)) => {
+                self.refill.byte_count += bytes.len();
+                let entries = self.refill.shard_entries.entry(header.shard).or_default();
+                entries.push((header.height, bytes));
+            }
+            Err(_) => self.record_loss(master_height..master_height + 1),
+        }
+    }
+
+    /// Returns the block `name` from the replicas, or if it is lost, the next height that they have.
+    async fn fetch_missing_block<T, F: Future<Output = Round<T>>>(
+        &mut self,
+        master_height: u64,
+        name: String,
+        ask: impl Fn() -> F,
+    ) -> Result<T, u64> {
+        let archiver = self.archiver;
+        // A replica's outage does not reopen an earlier verdict.
+        let was_lost = archiver.status.borrow().is_lost(master_height);
+        if !was_lost {
+            self.start_refill(master_height, &name);
+        }
+        loop {
+            match ask().await {
+                Round::Found(block) => {
+                    self.start_refill(master_height, &name);
+                    return Ok(block);
+                }
+                Round::Lost { next_height } => return Err(next_height),
+                Round::Pruned { next_height } if was_lost => return Err(next_height),
+                _ => archiver.runtime.sleep(FAILURE_DELAY).await,
+            }
+        }
+    }
+
+    /// Fails readiness and retracts the acknowledgement until the refill is written.
+    fn start_refill(&mut self, master_height: u64, name: &str) {
+        if self.refill.first_height.is_none() {
+            self.refill.first_height = Some(master_height);
+            tracing::error!(name, "an archived block is missing or damaged");
+            metrics::counter!("rubicon_archiver_repairs_total").increment(1);
+            (self.archiver.status)
+                .send_modify(|status| drop(status.damage.insert(self.scope, name.to_owned())));
+            self.archiver.send_acknowledgement();
+        }
+    }
+
+    /// Counts `byte_count` bytes as read, and sleeps to keep the scope's rate.
+    async fn pace_reads(&mut self, byte_count: u64) {
+        let unpaced_bytes = self.byte_count % PACING_BYTES + byte_count;
+        self.byte_count += byte_count;
+        if unpaced_bytes >= PACING_BYTES {
+            let delay_us = unpaced_bytes * 1_000_000 / self.scope.get_bytes_per_s();
+            self.archiver
+                .runtime
+                .sleep(Duration::from_micros(delay_us))
+                .await;
+        }
+    }
+
+    fn record_loss(&mut self, heights: Range<u64>) {
+        if !self.archiver.status.borrow().is_lost(heights.start) {
+            tracing::error!(
+                master_heights = ?heights,
+                "the archive lacks blocks that no replica has; restore them from a backup"
+            );
+        }
+        match self.lost_heights.last_mut() {
+            Some(last) if last.end >= heights.start => last.end = heights.end,
+            _ => self.lost_heights.push(heights),
+        }
+        let last = &self.lost_heights[self.lost_heights.len() - 1..];
+        (self.archiver.status).send_modify(|status| status.set_lost_heights(&last[0], last));
+    }
+
+    async fn write_refill(&mut self) -> Result<()> {
+        let refill = std::mem::take(&mut self.refill);
+        if refill.byte_count > 0 && self.is_current() {
+            BlockWriter::new(self.archiver, self.progress.epoch)
+                .write_blocks(&refill.shard_entries, &refill.master_entries)
+                .await?;
+        }
+        (self.archiver.status).send_modify(|status| drop(status.damage.remove(&self.scope)));
+        Ok(())
+    }
+
+    /// Restores each opening state, and asks the writer for a snapshot of each shard whose newest
+    /// one is damaged or precedes a lost block.
+    async fn check_snapshots(&mut self) -> Result<()> {
+        let archiver = self.archiver;
+        for (shard, shard_progress) in self.progress.shards.clone() {
+            let ids = self.reader.list_snapshot_ids(shard).await?;
+            let mut intact_heights = Vec::new();
+            for (index, id) in ids.iter().enumerate() {
+                if (index == 0 || id.height == 0)
+                    && let Some(byte_count) = self.reader.archive().check_snapshot(*id).await?
+                {
+                    intact_heights.push(id.master_height);
+                    self.pace_reads(byte_count).await;
+                }
+            }
+            if !intact_heights.contains(&0)
+                && (archiver.write_opening_state(self.progress.epoch, shard)).await?
+            {
+                metrics::counter!("rubicon_archiver_repairs_total").increment(1);
+                tracing::error!(shard = shard.0, "wrote a missing or damaged opening state");
+                intact_heights.push(0);
+            }
+            let newest_height = ids.first().map_or(0, |id| id.master_height);
+            let is_usable = intact_heights.contains(&newest_height)
+                && newest_height >= archiver.status.borrow().get_lost_end_height();
+            if !is_usable && shard_progress.replay_message_count.is_some() {
+                tracing::warn!(shard = shard.0, "no archived snapshot is usable");
+                archiver.status.send_modify(|status| {
+                    status.due_snapshots.insert(shard);
+                });
+            }
+        }
+        Ok(())
+    }
+}

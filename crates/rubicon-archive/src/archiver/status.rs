@@ -1,0 +1,113 @@
+//! What an archiver knows about its archive, and what it tells others. This module has no I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use rubicon_types::ShardId;
+
+use super::scrubber::Scope;
+use crate::{ArchiveError, progress::ArchiveProgress};
+
+/// An archiver that has fetched no block within this many master blocks of the tip is not ready.
+const MAX_READY_LAG_BLOCKS: u64 = 100;
+
+#[derive(Default)]
+pub(super) struct Status {
+    /// The marker that was written last; `None` until the writer has resumed from the archive.
+    pub progress: Option<ArchiveProgress>,
+    pub fetched_height: u64,
+    pub tip_height: u64,
+    /// The writer's failure since the archive last grew.
+    pub failure: Option<ArchiveError>,
+    /// The failure of the last periodic read of the marker.
+    pub outage: Option<ArchiveError>,
+    /// The epoch and master height that the archive had reached before it was lost or rolled back.
+    pub refill_target: (u32, u64),
+    /// The block that each scrubber is refilling.
+    pub damage: BTreeMap<Scope, String>,
+    /// The shards for which a scrubber has found no usable snapshot.
+    pub due_snapshots: BTreeSet<ShardId>,
+    /// The master heights of which a block is neither in the archive nor on a replica. Disjoint.
+    lost_heights: Vec<Range<u64>>,
+    pub should_stop: bool,
+    pub has_stopped: bool,
+}
+
+impl Status {
+    pub fn check_readiness(&self) -> Result<(), String> {
+        if let Some(error) = self.outage.as_ref().or(self.failure.as_ref()) {
+            return Err(error.to_string());
+        }
+        let Some(progress) = &self.progress else {
+            return Err("the archiver has not opened the archive yet".into());
+        };
+        if (progress.epoch, progress.master_height) < self.refill_target {
+            return Err(format!(
+                "the archive was lost or rolled back, and is refilled up to master block {} of {}",
+                progress.master_height, self.refill_target.1
+            ));
+        }
+        match (self.damage.values().next(), self.get_lag()) {
+            (Some(name), _) => Err(format!("the archive lacks {name}, and is being refilled")),
+            (_, lag) if lag > MAX_READY_LAG_BLOCKS => {
+                Err(format!("the archiver is {lag} master blocks behind"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The number of final master blocks that are not fetched yet.
+    pub fn get_lag(&self) -> u64 {
+        self.tip_height.saturating_sub(self.fetched_height)
+    }
+
+    pub fn get_archived_height(&self) -> u64 {
+        (self.progress.as_ref()).map_or(0, |progress| progress.master_height)
+    }
+
+    /// Records that within `checked`, exactly the heights in `lost` are lost.
+    pub fn set_lost_heights(&mut self, checked: &Range<u64>, lost: &[Range<u64>]) {
+        let unchecked = self.lost_heights.iter().flat_map(|range| {
+            [
+                range.start..range.end.min(checked.start),
+                range.start.max(checked.end)..range.end,
+            ]
+        });
+        let ranges = unchecked.chain(lost.iter().cloned());
+        self.lost_heights = ranges.filter(|range| !range.is_empty()).collect();
+    }
+
+    pub fn is_lost(&self, master_height: u64) -> bool {
+        (self.lost_heights.iter()).any(|range| range.contains(&master_height))
+    }
+
+    pub fn count_lost_heights(&self) -> u64 {
+        let ranges = self.lost_heights.iter();
+        ranges.map(|range| range.end - range.start).sum()
+    }
+
+    /// The master height from which none is lost.
+    pub fn get_lost_end_height(&self) -> u64 {
+        let ranges = self.lost_heights.iter();
+        ranges.map(|range| range.end).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pass_replaces_only_the_lost_heights_that_it_checked() {
+        let mut status = Status::default();
+        status.set_lost_heights(&(1..100), &[10..20, 30..40]);
+        status.set_lost_heights(&(15..35), &[]);
+        assert_eq!(status.lost_heights, [10..15, 35..40]);
+        assert_eq!(
+            (status.count_lost_heights(), status.get_lost_end_height()),
+            (10, 40)
+        );
+    }
+}

@@ -1,0 +1,122 @@
+//! An archive that is lost, rolled back or damaged is noticed and refilled.
+
+use std::{
+    fs,
+    sync::{Arc, Mutex},
+};
+
+use rubicon_archive::{
+    Archiver,
+    protocol::{ArchiveProgress, HistoryRequest},
+};
+use rubicon_ledger::PaymentsApplication;
+use rubicon_network::Channel;
+use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
+use rubicon_types::decode;
+
+use super::{
+    ArchiveDirectory, assert_states_restore, create_archived_parameters, start_remote_history,
+    start_traffic, wait_for_pruning,
+};
+
+/// Waits until `archiver` has noticed damage. While the replicas serve no shard block, it must stay
+/// unready and acknowledge less than `archived_height`. Afterwards the archive must be complete.
+async fn assert_refill(
+    cluster: &Cluster,
+    directory: &ArchiveDirectory,
+    archiver: &Archiver<PaymentsApplication>,
+    archived_height: u64,
+) {
+    let acknowledged_height = Arc::new(Mutex::new(u64::MAX));
+    let observed_height = acknowledged_height.clone();
+    cluster.set_filter(move |delivery| {
+        if delivery.channel == Channel::ArchiveProgress {
+            let progress: ArchiveProgress = decode(&delivery.payload).unwrap();
+            *observed_height.lock().unwrap() = progress.master_height;
+        }
+        let is_block_request = delivery.channel == Channel::History
+            && matches!(decode(&delivery.payload), Ok(HistoryRequest::Block { .. }));
+        (!is_block_request).then_some(delivery.payload)
+    });
+    cluster.sleep_ms(12_000).await;
+    let reason = archiver.check_readiness().unwrap_err();
+    assert!(reason.contains("refilled"), "{reason}");
+    assert!(*acknowledged_height.lock().unwrap() < archived_height);
+    cluster.clear_filter();
+    let is_ready = || archiver.check_readiness().is_ok();
+    cluster
+        .wait_until("the archive is refilled", 20_000, is_ready)
+        .await;
+    directory.assert_complete(cluster).await;
+}
+
+fn create_unpruned_parameters() -> ChainParameters {
+    ChainParameters {
+        history_roles: create_archived_parameters().history_roles,
+        ..ChainParameters::default()
+    }
+}
+
+#[test]
+fn archive_that_is_rolled_back_or_lost_under_a_running_archiver_is_refilled() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(1, create_unpruned_parameters(), async |cluster| {
+        let archiver = directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        directory.wait_until_archived(cluster, 10_000).await;
+        for backup in [directory.create_backup(), Vec::new()] {
+            cluster.wait_for_blocks(2, 5_000).await;
+            let height = directory.wait_until_archived(cluster, 10_000).await;
+            directory.restore_backup(&backup);
+            assert_refill(cluster, &directory, &archiver, height).await;
+        }
+    });
+}
+
+#[test]
+fn missing_and_damaged_objects_are_refilled_also_after_a_restart() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(2, create_unpruned_parameters(), async |cluster| {
+        let archiver = directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        let height = directory.wait_until_archived(cluster, 10_000).await;
+        let paths = ["progress", "master", "shard-0/blocks", "shard-0/snapshots"]
+            .map(|pattern| directory.list_objects(pattern).remove(0));
+        paths
+            .iter()
+            .for_each(|path| ArchiveDirectory::flip_bit(path));
+        assert_refill(cluster, &directory, &archiver, height).await;
+        assert_eq!(directory.list_objects("damaged/").len(), 3);
+
+        // The marker stays, and claims blocks that are gone.
+        paths[1..].iter().try_for_each(fs::remove_file).unwrap();
+        let archiver = directory.start_archiver(cluster, 0);
+        assert_refill(cluster, &directory, &archiver, height).await;
+    });
+}
+
+#[test]
+fn loss_of_pruned_blocks_is_reported_until_a_backup_is_restored() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(3, create_archived_parameters(), async |cluster| {
+        directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        for _ in 0..3 {
+            wait_for_pruning(cluster).await;
+        }
+        let path = &directory.list_objects("shard-0/blocks")[0];
+        let history = start_remote_history(cluster);
+        for is_damaged in [true, false] {
+            ArchiveDirectory::flip_bit(path);
+            directory.start_archiver(cluster, 0);
+            cluster.sleep_ms(20_000).await;
+            let report = history.fetch_archiver_reports().await.remove(0).1.unwrap();
+            assert_eq!(
+                (report.incomplete_height_count > 0, report.failure),
+                (is_damaged, None)
+            );
+            // A new snapshot keeps the current state recoverable.
+            assert_states_restore(&directory.create_reader(cluster)).await;
+        }
+    });
+}
