@@ -22,6 +22,9 @@ pub enum AdmissionError {
 /// Evidence cannot be served.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EvidenceError {
+    /// Other long absence proofs were being built for the whole timeout.
+    #[error("shard {0} is busy with other long absence proofs; retry later")]
+    Busy(ShardId),
     /// The credits have not all been executed.
     #[error("shard {0} has not executed all of these credits")]
     Incomplete(ShardId),

@@ -1,23 +1,19 @@
 //! Builds the evidence from which a client derives results. It runs outside the actor.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use rubicon_api::evidence::{
-    AccountEntry, AccountEvidence, Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence,
+    AccountEvidence, Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence,
 };
 use rubicon_api::proto::PaymentResult;
-use rubicon_engine::{Application, Executor, ExternalOf, ShardState};
+use rubicon_engine::{Application, ExternalOf};
 use rubicon_master::MasterState;
 use rubicon_replica::{FinalBlock, ReadError};
 use rubicon_runtime::Priority;
 use rubicon_types::{
-    AccountState, Address, BounceList, CreditSet, Header, ProcessingPosition, SearchStep,
-    SettlementSearch, encode,
+    Address, BounceList, CreditSet, Header, ProcessingPosition, SearchStep, SettlementSearch,
+    encode,
 };
 
 use crate::{
@@ -37,15 +33,13 @@ const OLD_BLOCK_TIMEOUT: Duration = Duration::from_millis(25);
 const MAX_RECENT_AGE: u64 = 8;
 /// The limit on the encoded evidence of one response, within gRPC's default of 4 MiB per message.
 const MAX_EVIDENCE_BYTES: usize = 3 << 20;
-/// The accounts that one response proves while it holds the state's lock.
-const MAX_PROVED_ACCOUNTS: usize = 1024;
 
 /// What is left of [`MAX_EVIDENCE_BYTES`].
-struct ByteBudget(usize);
+pub(crate) struct ByteBudget(pub usize);
 
 impl ByteBudget {
     /// Subtracts the encoded size of `item` if it fits, and returns whether it does.
-    fn reserve_item(&mut self, item: &impl borsh::BorshSerialize) -> bool {
+    pub fn reserve_item(&mut self, item: &impl borsh::BorshSerialize) -> bool {
         let remaining_bytes = borsh::object_length(item)
             .ok()
             .and_then(|length| self.0.checked_sub(length));
@@ -128,11 +122,8 @@ impl<A: Application> Admission<A> {
                 .outcomes
                 .extend((!proof.leaves.is_empty()).then_some(proof));
         }
-        if !request.accounts.is_empty() {
-            let budget = ByteBudget(MAX_EVIDENCE_BYTES);
-            evidence
-                .accounts
-                .push(self.prove_accounts(request.accounts, budget).await?);
+        for address in request.accounts {
+            evidence.accounts.push(self.prove_account(address).await?);
         }
         Ok(evidence)
     }
@@ -157,8 +148,7 @@ impl<A: Application> Admission<A> {
         };
         self.wait_for_replica(read_master, reader_height.unwrap_or(0))
             .await?;
-        self.prove_accounts([address].into(), ByteBudget(usize::MAX))
-            .await
+        self.prove_account(address).await
     }
 
     /// Proves which of `credits`, whose recipients must be in this shard, bounced.
@@ -259,43 +249,15 @@ impl<A: Application> Admission<A> {
             .prove_header(&source.block.header, source.finality.master_height)
             .await?;
         let build_tree = move || Arc::new(ProvableBlock::new(evidence, &source.block));
-        Ok(self
-            .context
-            .runtime
-            .compute(Priority::Critical, build_tree)
-            .await)
+        // Streams wait for the trees of new blocks. Anyone can ask for an old one.
+        let priority = match height + MAX_RECENT_AGE >= self.get_final_height() {
+            true => Priority::Critical,
+            false => Priority::Background,
+        };
+        Ok(self.context.runtime.compute(priority, build_tree).await)
     }
 
-    /// Proves the first of `addresses` that fit `budget`, in the newest final state.
-    async fn prove_accounts(
-        &self,
-        addresses: BTreeSet<Address>,
-        mut budget: ByteBudget,
-    ) -> Result<AccountEvidence, EvidenceError> {
-        let read_accounts = |state: &ShardState<A::Executor>, master_height| {
-            let entries = addresses
-                .into_iter()
-                .take(MAX_PROVED_ACCOUNTS)
-                .map(|address| (address, prove_entry(state, &address)));
-            let accounts = entries
-                .take_while(|entry| budget.reserve_item(entry))
-                .collect();
-            (accounts, state.final_header().clone(), master_height)
-        };
-        let (accounts, header, master_height) = self
-            .context
-            .shard
-            .read_state(read_accounts)
-            .await
-            .ok_or_else(|| self.describe_lag())?;
-        let block = match header.height {
-            0 => None,
-            _ => Some(self.prove_header(&header, master_height).await?),
-        };
-        Ok(AccountEvidence { block, accounts })
-    }
-
-    async fn prove_header(
+    pub(crate) async fn prove_header(
         &self,
         header: &Header,
         master_height: u64,
@@ -332,21 +294,7 @@ impl<A: Application> Admission<A> {
         self.context.shard.watch_status().borrow().final_height
     }
 
-    fn describe_lag(&self) -> EvidenceError {
+    pub(crate) fn describe_lag(&self) -> EvidenceError {
         AdmissionError::NotSynced(self.context.shard.shard()).into()
-    }
-}
-
-fn prove_entry<E: Executor>(state: &ShardState<E>, address: &Address) -> AccountEntry {
-    match state
-        .get_final_account(address)
-        .zip(state.prove_final_account(address))
-    {
-        Some((account, proof)) => {
-            let mut bytes = Vec::new();
-            account.write_to(&mut bytes);
-            AccountEntry::Present(bytes, proof)
-        }
-        None => AccountEntry::Absent(state.prove_final_absence(address)),
     }
 }

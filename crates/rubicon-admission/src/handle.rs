@@ -43,6 +43,8 @@ pub enum PaymentQuery<X> {
 pub struct Admission<A: Application> {
     pub(crate) context: Arc<AdmissionContext<A>>,
     pub(crate) outcome_cache: Arc<Mutex<OutcomeCache>>,
+    /// Held while an absence proof is built in steps.
+    pub(crate) long_proof_lock: Arc<tokio::sync::Mutex<()>>,
     commands: mpsc::Sender<Command<ExternalOf<A>>>,
 }
 
@@ -67,6 +69,7 @@ impl<A: Application> Admission<A> {
         Self {
             context,
             outcome_cache: Arc::default(),
+            long_proof_lock: Arc::default(),
             commands,
         }
     }

@@ -11,10 +11,11 @@
 //! | `check` | Reads the senders' final state, and verifies signatures in batches |
 //! | `outcome_window` | Knows the outcomes of recent final blocks, fed by `follower` |
 //! | `dispatcher`, `session` | Create results, and buffer them for each client |
-//! | `evidence` | Proves outcomes, accounts and settlement, with the trees in `outcome_cache` |
+//! | `evidence`, `account_proofs` | Prove outcomes, accounts and settlement, with the trees in `outcome_cache` |
 //!
 //! `docs/overload.md` describes the behaviour under load.
 
+mod account_proofs;
 mod actor;
 mod check;
 mod context;

@@ -1,7 +1,7 @@
 //! The API's Protobuf codec, which counts a request's payments before decoding it.
 //!
 //! An empty payment has 2 encoded bytes and 32 decoded ones, so a limit on the encoded size alone would
-//! let one request allocate over 64 MB.
+//! let one request allocate over 64 MB. Every other request is small; see `methods.rs`.
 
 use std::any::TypeId;
 

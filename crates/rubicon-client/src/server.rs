@@ -5,14 +5,14 @@ use std::{sync::OnceLock, time::Duration};
 use tonic::{
     Code,
     service::interceptor::InterceptedService,
-    transport::{Channel, ClientTlsConfig, Endpoint},
+    transport::{ClientTlsConfig, Endpoint},
 };
 
 use crate::{
     ClientError,
     proto::{MAX_RESPONSE_BYTES, rubicon_client::RubiconClient},
 };
-use rubicon_api::credential::CredentialInterceptor;
+use rubicon_api::{credential::CredentialInterceptor, response_budget::MeteredChannel};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -22,7 +22,7 @@ pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 
-pub(crate) type Stub = RubiconClient<InterceptedService<Channel, CredentialInterceptor>>;
+pub(crate) type Stub = RubiconClient<InterceptedService<MeteredChannel, CredentialInterceptor>>;
 
 /// An API server. Connections are opened on first use and reopened after a failure.
 #[derive(Debug)]
@@ -98,8 +98,11 @@ impl Server {
     /// A new connection, on which each call buffers at most `window_bytes` of unread responses.
     pub fn open_stub_with_window(&self, window_bytes: u32) -> Stub {
         let endpoint = (self.endpoint.clone()).initial_stream_window_size(window_bytes);
-        RubiconClient::with_interceptor(endpoint.connect_lazy(), self.credential.clone())
-            .max_decoding_message_size(MAX_RESPONSE_BYTES)
+        RubiconClient::with_interceptor(
+            MeteredChannel(endpoint.connect_lazy()),
+            self.credential.clone(),
+        )
+        .max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 }
 

@@ -39,5 +39,5 @@ pub use executor::{Cost, DECLARATION_EXCEEDED, Executor, Outbox, SlotContext};
 pub use queue::{InboundQueue, InboundSlice, Segment, SliceContent};
 pub use record::decode_record_header;
 pub use rubicon_types::{AccountState, varint};
-pub use state::{AccountDirectory, ShardState, StateSnapshot};
+pub use state::{AccountDirectory, PartialAbsenceProof, ShardState, StateSnapshot};
 pub use workers::SlotPool;

@@ -1,9 +1,7 @@
 //! Block exports, with their buffers charged to the port's byte budget.
 
-use std::sync::Arc;
-
 use futures::{StreamExt, stream::BoxStream};
-use parking_lot::Mutex;
+use rubicon_api::response_budget::{call_with_budget, charge_current_budget, get_current_budget};
 use rubicon_client::{
     ClientError, ExportBudget,
     proto::{ExportBlocksRequest, ExportedBlock},
@@ -24,11 +22,14 @@ impl Gateway {
     ) -> Result<BoxStream<'static, Result<ExportedBlock, ClientError>>, Status> {
         let export_permit = self.0.limits.admit_export(&request)?;
         let byte_permit = Caller::current().reserve_bytes(UPSTREAM_WINDOW_BYTES as usize)?;
-        let byte_permit = Arc::new(Mutex::new(byte_permit));
-        let producer_permit = byte_permit.clone();
+        let answer_budget = get_current_budget();
         let budget = ExportBudget {
             window_bytes: UPSTREAM_WINDOW_BYTES,
-            reserve_bytes: Box::new(move |total| Ok(producer_permit.lock().grow_to(total)?)),
+            reserve_bytes: Box::new(move |total| {
+                Ok(call_with_budget(answer_budget.clone(), || {
+                    charge_current_budget(total / 3)
+                })?)
+            }),
         };
         let blocks = self.0.client.export_blocks_with_budget(request, budget);
         // The last block stays buffered after the producer has ended.

@@ -22,7 +22,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Limit, TlsConfig, TlsError, caller::Connection, connection::ConnectionService, tls::Certificate,
+    Limit, TlsConfig, TlsError, caller::Connection, connection::ConnectionService,
+    large_answer::LargeAnswer, tls::Certificate,
 };
 
 const LISTEN_BACKLOG: u32 = 16_384;
@@ -77,6 +78,7 @@ pub struct Peers {
 pub(crate) struct Port {
     pub connections: Limit,
     pub bytes: Limit,
+    pub large_answers: Limit,
     /// The answers that clients are waiting for.
     pub work_count: AtomicUsize,
     pub drain_deadline: CancellationToken,
@@ -93,6 +95,7 @@ impl Port {
         Arc::new(Self {
             connections: Limit::new(connections_name, max_connections as usize),
             bytes: Limit::from_mib(bytes_name, config.max_buffered_mib as usize),
+            large_answers: LargeAnswer::create_limit(config.max_buffered_mib as usize),
             work_count: AtomicUsize::new(0),
             drain_deadline: CancellationToken::new(),
             drained: CancellationToken::new(),

@@ -10,7 +10,7 @@ use std::{
 
 use axum::{
     Json, Router,
-    body::Body,
+    body::{Body, HttpBody},
     http::{HeaderMap, HeaderValue, Request, StatusCode, header},
     response::{IntoResponse, Response},
 };
@@ -20,7 +20,11 @@ use hyper_util::{
     server::conn::auto,
 };
 use parking_lot::Mutex;
-use rubicon_api::credential::CREDENTIAL_HEADER;
+use rubicon_api::{
+    MethodLimits,
+    credential::CREDENTIAL_HEADER,
+    response_budget::{self, ResponseBudget},
+};
 use rubicon_types::NodeId;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -35,6 +39,7 @@ use tower::ServiceExt;
 use crate::{
     Caller, Permit,
     caller::Connection,
+    large_answer::LargeAnswer,
     request_body::{BodyOutcome, Framing, RequestBody},
     response_body::ResponseBody,
     shares::Priority,
@@ -49,8 +54,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 const MAX_READ_BUFFER_BYTES: u32 = 32 << 10;
 /// The charge for a request's task, headers and initial buffers.
 const REQUEST_BYTES: usize = 24 << 10;
-/// The gRPC methods whose request is a stream.
-const STREAMING_METHODS: [&str; 2] = ["/Submit", "/ServerReflectionInfo"];
+/// A status message travels in a header. One above the client's limit would end the whole connection.
+const MAX_STATUS_MESSAGE_BYTES: usize = 1024;
 const RETRY_AFTER_S: u32 = 1;
 
 pub(crate) struct ConnectionService {
@@ -140,22 +145,22 @@ impl ConnectionService {
         self: Arc<Self>,
         request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
-        let framing = select_framing(&request);
-        let response = self.route_request(request, framing).await;
-        Ok(response.unwrap_or_else(|refusal| match framing {
-            Framing::Http => create_http_refusal(&refusal),
-            _ => refusal.into_http(),
-        }))
+        let is_grpc = is_grpc_request(request.headers());
+        let response = self.route_request(request).await;
+        Ok(match is_grpc {
+            true => truncate_status_message(response.unwrap_or_else(Status::into_http)),
+            false => response.unwrap_or_else(|refusal| create_http_refusal(&refusal)),
+        })
     }
 
-    async fn route_request(
-        &self,
-        request: Request<Incoming>,
-        framing: Framing,
-    ) -> Result<Response, Status> {
+    async fn route_request(&self, request: Request<Incoming>) -> Result<Response, Status> {
         if self.connection.port.is_draining() {
             return Err(Status::unavailable("the server is stopping"));
         }
+        let framing = match is_grpc_request(request.headers()) {
+            true => Framing::Grpc(MethodLimits::find(request.uri().path())?),
+            false => Framing::Http,
+        };
         self.connection.record_activity();
         let caller = self.authenticate_request(request.headers());
         let _permit = caller.reserve_bytes(REQUEST_BYTES)?;
@@ -163,13 +168,22 @@ impl ConnectionService {
         let (head, body) = request.into_parts();
         let body = RequestBody::new(body, framing, caller.clone(), Arc::downgrade(&outcome))?;
         let handler = self.router.clone().oneshot(Request::from_parts(head, body));
+        // The results of payments are bounded, and must not compete with exports.
+        let large_answer = (!framing.is_stream()).then(|| LargeAnswer::new(&caller));
+        let budget = large_answer.clone().map(|answer| answer as _);
+        let handler = response_budget::run_with_budget(budget, handler);
         let Ok(response) = caller.clone().run_handler(handler).await;
+        if let Some(answer) = &large_answer {
+            // A refusal can still be the response, instead of cutting it off.
+            answer.charge_message(response.size_hint().lower() as usize)?;
+        }
         match outcome.refusal.get() {
             Some(refusal) => Err(refusal.clone()),
             None => Ok(response.map(|inner| {
                 Body::new(ResponseBody {
                     inner,
                     caller,
+                    large_answer,
                     _permit,
                 })
             })),
@@ -207,12 +221,15 @@ pub fn is_grpc_request(headers: &HeaderMap) -> bool {
         .is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
 }
 
-fn select_framing(request: &Request<Incoming>) -> Framing {
-    let path = request.uri().path();
-    match is_grpc_request(request.headers()) {
-        false => Framing::Http,
-        true if STREAMING_METHODS.iter().any(|name| path.ends_with(name)) => Framing::GrpcStream,
-        true => Framing::GrpcMessage,
+/// An error may quote its request, so its length is the client's choice.
+fn truncate_status_message(response: Response) -> Response {
+    match Status::from_header_map(response.headers()) {
+        Some(status) if status.message().len() > MAX_STATUS_MESSAGE_BYTES => {
+            let message = status.message();
+            let end = message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES);
+            Status::new(status.code(), format!("{}...", &message[..end])).into_http()
+        }
+        _ => response,
     }
 }
 

@@ -1,14 +1,16 @@
 //! The API and admin ports of every role: limits, deadlines, authentication, TLS and draining.
 //!
 //! An [`Acceptor`] serves a router. It charges every request, body and response to the port's byte
-//! budget, so handlers need no accounting for those. A handler bounds anything else that it keeps with
-//! a [`Limit`], with [`Caller::reserve_bytes`] or with [`UnansweredPayments`].
+//! budgets, and also what a handler receives from other servers, so handlers need no accounting for those.
+//! It refuses a gRPC method that [`rubicon_api::METHOD_LIMITS`] lacks. A handler bounds anything else that it
+//! keeps with a [`Limit`], with [`Caller::reserve_bytes`] or with [`UnansweredPayments`].
 //!
 //! `docs/overload.md` states the limits, and who is refused or disconnected at one.
 
 mod acceptor;
 mod caller;
 mod connection;
+mod large_answer;
 mod limit;
 mod request_body;
 mod response_body;

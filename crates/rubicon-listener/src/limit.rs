@@ -46,7 +46,7 @@ impl Limit {
         Self::with_capacity(name, max_mib, capacity)
     }
 
-    fn with_capacity(name: &'static str, value: usize, capacity: Capacity) -> Self {
+    pub(crate) fn with_capacity(name: &'static str, value: usize, capacity: Capacity) -> Self {
         Self(Arc::new(Shared {
             name,
             value,
@@ -76,14 +76,18 @@ impl Limit {
         unit_count: usize,
         priority: Priority,
     ) -> Result<Permit, Status> {
-        let mut permit = Permit {
+        let mut permit = self.create_empty_permit(caller, priority);
+        permit.resize(unit_count)?;
+        Ok(permit)
+    }
+
+    pub(crate) fn create_empty_permit(&self, caller: &Caller, priority: Priority) -> Permit {
+        Permit {
             limit: self.clone(),
             caller: caller.clone(),
             unit_count: 0,
             priority,
-        };
-        permit.resize(unit_count)?;
-        Ok(permit)
+        }
     }
 
     fn update_shares<T>(&self, caller: &Caller, update: impl FnOnce(&mut Shares) -> T) -> T {
@@ -131,10 +135,10 @@ impl Permit {
         }
     }
 
-    /// Raises the number of units to `unit_count`, or to a quarter of a connection's share if that
-    /// is less, so that an item of any size can pass. A failure changes nothing.
-    pub fn grow_to(&mut self, unit_count: usize) -> Result<(), Status> {
-        let max_count = self.limit.capacity().per_connection / 4;
+    /// Raises the number of units to `unit_count`, or to a connection's whole share if that is
+    /// less, so that an item of any size can pass alone. A failure changes nothing.
+    pub(crate) fn grow_to(&mut self, unit_count: usize) -> Result<(), Status> {
+        let max_count = self.limit.capacity().per_connection;
         self.resize(unit_count.min(max_count).max(self.unit_count))
     }
 

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming};
-use rubicon_api::proto::MAX_REQUEST_BYTES;
+use rubicon_api::{MessageParser, MethodLimits};
 use tokio::time::{Sleep, sleep};
 use tonic::Status;
 
@@ -18,20 +18,23 @@ use crate::{Caller, Permit, WorkGuard, connection::STREAM_WINDOW_BYTES};
 /// How long a body, or one message of a stream, may take, plus its size at [`MIN_BYTES_PER_S`].
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_PER_S: usize = 256 << 10;
-/// A decoder's buffer grows by doubling, and keeps its size until the request ends.
+/// An HTTP body's buffer grows by doubling, and keeps its size until the request ends.
 const BUFFER_GROWTH_FACTOR: usize = 2;
 /// What an HTTP body's chunk occupies at least, since it keeps the buffer that it was read into.
 const MIN_CHUNK_BYTES: usize = 8 << 10;
-/// A compression flag and a big-endian length.
-const MESSAGE_HEADER_BYTES: usize = 5;
 
 /// How a request's body is divided into messages.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Framing {
     Http,
-    GrpcMessage,
-    /// The client may pause between messages.
-    GrpcStream,
+    Grpc(&'static MethodLimits),
+}
+
+impl Framing {
+    /// Whether the client sends many messages, and may pause between them.
+    pub fn is_stream(self) -> bool {
+        matches!(self, Self::Grpc(method) if method.has_request_stream)
+    }
 }
 
 /// What a body reports to its request until the response starts.
@@ -42,40 +45,6 @@ pub(crate) struct BodyOutcome {
     pub refusal: OnceLock<Status>,
     /// The charge of a body that was dropped.
     permit: OnceLock<Permit>,
-}
-
-/// Finds the boundaries of gRPC messages.
-#[derive(Default)]
-struct MessageParser {
-    header: Vec<u8>,
-    remaining_bytes: usize,
-    max_message_bytes: usize,
-}
-
-impl MessageParser {
-    /// Returns whether `bytes` completes a message.
-    fn parse_bytes(&mut self, mut bytes: &[u8]) -> bool {
-        let mut has_completed = false;
-        while let [first, ..] = bytes {
-            let count = self.remaining_bytes.clamp(1, bytes.len());
-            match self.remaining_bytes {
-                0 => self.header.push(*first),
-                _ => self.remaining_bytes -= count,
-            }
-            if let Ok([_, length @ ..]) = <[u8; MESSAGE_HEADER_BYTES]>::try_from(&self.header[..]) {
-                self.header.clear();
-                self.remaining_bytes = u32::from_be_bytes(length) as usize;
-                self.max_message_bytes = self.max_message_bytes.max(self.remaining_bytes);
-            }
-            bytes = &bytes[count..];
-            has_completed |= self.is_at_boundary();
-        }
-        has_completed
-    }
-
-    fn is_at_boundary(&self) -> bool {
-        self.header.is_empty() && self.remaining_bytes == 0
-    }
 }
 
 pub(crate) struct RequestBody {
@@ -125,17 +94,19 @@ impl RequestBody {
     fn charge_data(&mut self, data: &[u8]) -> Result<(), Status> {
         self.received_bytes += data.len();
         let mut window_bytes = 0;
-        if self.framing == Framing::Http {
-            self.buffer_bytes += BUFFER_GROWTH_FACTOR * data.len().max(MIN_CHUNK_BYTES);
-        } else {
-            let has_completed = self.parser.parse_bytes(data);
-            // The decoder rejects a longer message, with a more exact error.
-            let message_bytes = self.parser.max_message_bytes.min(MAX_REQUEST_BYTES);
-            self.buffer_bytes = BUFFER_GROWTH_FACTOR * message_bytes;
-            if self.framing == Framing::GrpcStream {
-                self.deadline.take_if(|_| has_completed);
-                // The handler may stop reading now, and the client then fills the HTTP/2 window.
-                window_bytes = self.received_bytes.min(STREAM_WINDOW_BYTES as usize);
+        match self.framing {
+            Framing::Http => {
+                self.buffer_bytes += BUFFER_GROWTH_FACTOR * data.len().max(MIN_CHUNK_BYTES)
+            }
+            Framing::Grpc(method) => {
+                let has_completed = self.parser.parse_bytes(data);
+                method.check_request_size(self.parser.max_message_bytes)?;
+                self.buffer_bytes = method.memory_factor * self.parser.max_message_bytes;
+                if method.has_request_stream {
+                    self.deadline.take_if(|_| has_completed);
+                    // The handler may stop reading now, and the client then fills the HTTP/2 window.
+                    window_bytes = self.received_bytes.min(STREAM_WINDOW_BYTES as usize);
+                }
             }
         }
         self.permit.resize(self.buffer_bytes + window_bytes)
@@ -143,12 +114,12 @@ impl RequestBody {
 
     /// Completes if the client has not sent what it owes in time.
     fn poll_deadline(&mut self, context: &mut Context<'_>) -> Poll<Status> {
-        if self.framing == Framing::GrpcStream && self.parser.is_at_boundary() {
+        if self.framing.is_stream() && self.parser.is_at_boundary() {
             self.permit.shrink_to(self.buffer_bytes);
             return Poll::Pending;
         }
         let (timeout, timer) = self.deadline.get_or_insert_with(|| {
-            let transfer_s = self.parser.remaining_bytes.min(MAX_REQUEST_BYTES) / MIN_BYTES_PER_S;
+            let transfer_s = self.parser.remaining_bytes / MIN_BYTES_PER_S;
             let timeout = RECEIVE_TIMEOUT + Duration::from_secs(transfer_s as u64);
             (timeout, Box::pin(sleep(timeout)))
         });
@@ -198,32 +169,6 @@ impl Drop for RequestBody {
     fn drop(&mut self) {
         if let (Some(outcome), Ok(empty)) = (self.outcome.upgrade(), self.caller.reserve_bytes(0)) {
             (outcome.permit).get_or_init(|| std::mem::replace(&mut self.permit, empty));
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn boundaries_are_found_at_any_chunk_size() {
-        let bytes = [&[0, 0, 0, 0, 3, 7, 7, 7][..], &[0; 5], &[0, 0, 0, 1, 0, 7]].concat();
-        for chunk_bytes in 1..=bytes.len() {
-            let (mut parser, mut end) = (MessageParser::default(), 0);
-            for chunk in bytes.chunks(chunk_bytes) {
-                let offsets = end + 1..=end + chunk.len();
-                end += chunk.len();
-                assert_eq!(
-                    parser.parse_bytes(chunk),
-                    offsets.contains(&8) || offsets.contains(&13)
-                );
-                assert_eq!(parser.is_at_boundary(), end == 8 || end == 13);
-            }
-            assert_eq!(
-                (parser.max_message_bytes, parser.remaining_bytes),
-                (256, 255)
-            );
         }
     }
 }

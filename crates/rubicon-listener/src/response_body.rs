@@ -2,22 +2,28 @@
 
 use std::{
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll},
 };
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
+use rubicon_api::response_budget::{self, ResponseBudget};
 
-use crate::{Caller, Permit, shares::Priority};
+use crate::{
+    Caller, Permit,
+    large_answer::{COPY_COUNT, LargeAnswer, MIN_LARGE_BYTES},
+    shares::Priority,
+};
 
-/// A stream has the source of a chunk and its successor in memory too.
-const COPY_COUNT: usize = 3;
 /// What a queued chunk occupies besides its data.
 const CHUNK_OVERHEAD_BYTES: usize = 512;
 
 struct ChargedBytes {
     bytes: Bytes,
     _permit: Permit,
+    /// The last chunk outlives its body.
+    _large_answer: Option<Arc<LargeAnswer>>,
 }
 
 impl AsRef<[u8]> for ChargedBytes {
@@ -29,6 +35,7 @@ impl AsRef<[u8]> for ChargedBytes {
 pub(crate) struct ResponseBody {
     pub inner: axum::body::Body,
     pub caller: Caller,
+    pub large_answer: Option<Arc<LargeAnswer>>,
     /// The fixed charge of the request.
     pub _permit: Permit,
 }
@@ -36,13 +43,27 @@ pub(crate) struct ResponseBody {
 impl ResponseBody {
     fn charge_frame(&self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, axum::Error> {
         let budget = &self.caller.connection.port.bytes;
-        let data_bytes = frame.data_ref().map_or(0, Bytes::len);
+        let mut data_bytes = frame.data_ref().map_or(0, Bytes::len);
+        if let Some(answer) = &self.large_answer
+            && data_bytes >= MIN_LARGE_BYTES
+        {
+            answer
+                .charge_message(data_bytes)
+                .map_err(axum::Error::new)?;
+            data_bytes = 0;
+        }
         // A chunk of any size must fit, beside its predecessors that are being written.
         let byte_count = (COPY_COUNT * data_bytes + CHUNK_OVERHEAD_BYTES)
             .min(budget.capacity().per_connection / 4);
         let permit = budget.acquire_units(&self.caller, byte_count, Priority::Required);
         let _permit = permit.map_err(axum::Error::new)?;
-        Ok(frame.map_data(|bytes| Bytes::from_owner(ChargedBytes { bytes, _permit })))
+        Ok(frame.map_data(|bytes| {
+            Bytes::from_owner(ChargedBytes {
+                bytes,
+                _permit,
+                _large_answer: self.large_answer.clone(),
+            })
+        }))
     }
 }
 
@@ -54,7 +75,9 @@ impl Body for ResponseBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let frame = std::task::ready!(Pin::new(&mut self.inner).poll_frame(context));
+        let budget = self.large_answer.clone().map(|answer| answer as _);
+        let poll_inner = || Pin::new(&mut self.inner).poll_frame(context);
+        let frame = std::task::ready!(response_budget::call_with_budget(budget, poll_inner));
         Poll::Ready(frame.map(|frame| self.charge_frame(frame?)))
     }
 

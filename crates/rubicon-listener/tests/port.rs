@@ -36,7 +36,11 @@ fn start_port(config: PortConfig, router: Router) -> (Acceptor, SocketAddr) {
     );
     let (server, router) = (
         acceptor.clone(),
-        router.route("/echo", post(async |body: Bytes| body)),
+        ["/echo", "/rubicon.v1.Rubicon/{method}"]
+            .into_iter()
+            .fold(router, |router, path| {
+                router.route(path, post(async |body: Bytes| body))
+            }),
     );
     tokio::spawn(async move { server.serve_connections(listener, router).await });
     (acceptor, address)
@@ -66,6 +70,14 @@ async fn read_status(stream: &mut TcpStream) -> Option<u16> {
     str::from_utf8(&line[9..]).unwrap().parse().ok()
 }
 
+fn create_grpc_request(method: &str) -> Request<()> {
+    let request = Request::post(format!("http://server/rubicon.v1.Rubicon/{method}"));
+    request
+        .header("content-type", "application/grpc")
+        .body(())
+        .unwrap()
+}
+
 async fn assert_ordinary_request_succeeds(address: SocketAddr) {
     let mut stream = send_text(
         address,
@@ -86,12 +98,9 @@ async fn unfinished_messages_are_refused_above_the_byte_budget_and_the_rest_at_t
     tokio::spawn(connection);
     let (mut streams, responses) = (Vec::new(), FuturesUnordered::new());
     for _ in 0..50 {
-        let request =
-            Request::post("http://server/echo").header("content-type", "application/grpc");
+        let request = create_grpc_request("Submit");
         sender = sender.ready().await.unwrap();
-        let (response, mut stream) = sender
-            .send_request(request.body(()).unwrap(), false)
-            .unwrap();
+        let (response, mut stream) = sender.send_request(request, false).unwrap();
         // The header of a message of 1 MiB.
         stream
             .send_data(Bytes::from_static(&[0, 0, 16, 0, 0]), false)
@@ -146,22 +155,63 @@ async fn idle_connections_and_unfinished_bodies_yield_but_a_waiting_client_does_
 }
 
 #[tokio::test]
+async fn oversized_and_unlisted_requests_are_refused_before_their_contents_arrive() {
+    let quote_request =
+        async || tonic::Status::invalid_argument("é".repeat(1 << 19)).into_http::<Body>();
+    let router = Router::new().route(
+        "/rubicon.v1.Rubicon/SubmitConfigChange",
+        post(quote_request),
+    );
+    let (_, address) = start_port(create_small_config(), router);
+    let (sender, connection) = h2::client::handshake(send_text(address, "").await)
+        .await
+        .unwrap();
+    tokio::spawn(connection);
+    let truncated = format!("{}...", "é".repeat(512));
+    for (method, expected) in [
+        ("SubmitConfigChange", truncated.as_str()),
+        (
+            "GetTrace",
+            "the GetTrace request has 1048576 bytes; the limit is 20480",
+        ),
+        (
+            "GetMore",
+            "no method has the path /rubicon.v1.Rubicon/GetMore",
+        ),
+    ] {
+        let mut sender = sender.clone().ready().await.unwrap();
+        let (response, mut stream) = sender
+            .send_request(create_grpc_request(method), false)
+            .unwrap();
+        // The header of a message of 1 MiB.
+        stream
+            .send_data(Bytes::from_static(&[0, 0, 16, 0, 0]), false)
+            .unwrap();
+        let status = tonic::Status::from_header_map(response.await.unwrap().headers());
+        assert_eq!(status.unwrap().message(), expected);
+    }
+}
+
+#[tokio::test]
 async fn unread_responses_count_against_the_byte_budget() {
     const RESPONSE_BYTES: usize = 64 << 20;
-    let router = Router::new().route("/large", get(Bytes::from(vec![0; RESPONSE_BYTES])));
-    let (_, address) = start_port(create_small_config(), router);
+    let response = Bytes::from(vec![0; RESPONSE_BYTES]);
+    let (_, address) = start_port(
+        create_small_config(),
+        Router::new().route("/large", get(response)),
+    );
     let mut readers = Vec::new();
     for index in 0..12 {
         readers.push(send_text(address, "GET /large HTTP/1.0\r\n\r\n").await);
-        assert_eq!(read_status(&mut readers[index]).await, Some(200));
+        // One such response takes the whole budget for large answers.
+        let expected = if index == 0 { 200 } else { 429 };
+        assert_eq!(read_status(&mut readers[index]).await, Some(expected));
     }
-    let mut complete_count = 0;
-    for mut reader in readers {
-        let byte_count = tokio::io::copy(&mut reader, &mut tokio::io::sink()).await;
-        complete_count += usize::from(byte_count.is_ok_and(|count| count > RESPONSE_BYTES as u64));
-    }
-    // A client has 12 MiB, and each of these responses is charged a little over 1.5 MiB.
-    assert_eq!(complete_count, 7);
+    assert_ordinary_request_succeeds(address).await;
+    let byte_count = tokio::io::copy(&mut readers[0], &mut tokio::io::sink()).await;
+    assert!(byte_count.unwrap() > RESPONSE_BYTES as u64);
+    let mut next_reader = send_text(address, "GET /large HTTP/1.0\r\n\r\n").await;
+    assert_eq!(read_status(&mut next_reader).await, Some(200));
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ mod proofs;
 mod streams;
 mod submit;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rubicon_api::{
     parse_field,
@@ -15,14 +15,17 @@ use rubicon_engine::{Application, Executor};
 use rubicon_listener::Limit;
 use rubicon_replica::ReadError;
 use rubicon_types::{Address, Genesis, Hash, Role, ShardId, Topology};
+use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream};
 
 use crate::{Admission, AdmissionError, OUTCOME_WINDOW_MS, PaymentQuery};
 
 /// Concurrent WatchRouting streams.
 const MAX_WATCHERS: usize = 4096;
-/// Concurrent ExportBlocks streams. Each holds at most two blocks.
+/// Concurrent ExportBlocks streams.
 const MAX_EXPORTS: usize = 64;
+/// Blocks that are loaded for an export at the same time. Their size is known only afterwards.
+const MAX_RUNNING_EXPORTS: usize = 3;
 /// Concurrent status, settlement, account and master block reads.
 const MAX_READS: usize = 1024;
 
@@ -35,6 +38,7 @@ pub struct CollatorService<A: Application> {
     shards: BTreeMap<ShardId, Admission<A>>,
     watchers: Limit,
     exports: Limit,
+    running_exports: Arc<Semaphore>,
     reads: Limit,
 }
 
@@ -101,6 +105,7 @@ impl<A: Application> CollatorService<A> {
                 .collect(),
             watchers: Limit::new("max_subscriptions", MAX_WATCHERS),
             exports: Limit::new("max_exports", MAX_EXPORTS),
+            running_exports: Arc::new(Semaphore::new(MAX_RUNNING_EXPORTS)),
             reads: Limit::new("max_reads", MAX_READS),
         }
     }

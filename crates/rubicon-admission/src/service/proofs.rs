@@ -14,6 +14,7 @@ use crate::{EvidenceError, evidence::READ_TIMEOUT};
 impl From<EvidenceError> for Status {
     fn from(error: EvidenceError) -> Self {
         match error {
+            EvidenceError::Busy(_) => Self::resource_exhausted(error.to_string()),
             EvidenceError::Incomplete(_) => Self::not_found(error.to_string()),
             EvidenceError::Pruned(_) => Self::out_of_range(error.to_string()),
             EvidenceError::Unavailable(message) => Self::unavailable(message),

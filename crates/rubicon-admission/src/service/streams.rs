@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use rubicon_api::proto;
+use rubicon_api::{
+    proto,
+    response_budget::{charge_current_budget, get_current_budget, run_with_budget},
+};
 use rubicon_consensus::MasterChain;
 use rubicon_engine::Application;
 use rubicon_replica::{ReadError, ShardHandle};
@@ -69,11 +72,28 @@ impl<A: Application> CollatorService<A> {
         };
         let heights =
             request.from_height.max(1)..=request.to_height.unwrap_or(u64::MAX).min(end_height);
+        let running_exports = self.running_exports.clone();
         let blocks = stream::iter(heights).then(move |height| {
-            let shard = shard.clone();
+            let (shard, running_exports) = (shard.clone(), running_exports.clone());
             async move {
-                let exported = export_block(&shard, height, request.headers_only).await;
-                exported.map_err(|error| describe_read_error(shard.shard(), height, &error))
+                let mut statuses = shard.watch_status();
+                drop(
+                    statuses
+                        .wait_for(|status| status.final_height >= height)
+                        .await,
+                );
+                let running = running_exports.acquire_owned().await;
+                // A cancelled call does not stop a running job, so the permit belongs to a task.
+                let export = tokio::spawn(run_with_budget(get_current_budget(), async move {
+                    let exported = export_block(&shard, height, request.headers_only).await;
+                    drop(running);
+                    let block = exported
+                        .map_err(|error| describe_read_error(shard.shard(), height, &error))?;
+                    charge_current_budget(block.trace.len()).map(|()| block)
+                }));
+                export
+                    .await
+                    .map_err(|error| Status::internal(error.to_string()))?
             }
         });
         Ok(permit.attach(blocks))

@@ -1,11 +1,13 @@
 //! The flooded chain: its genesis, its ports and its accounts, which are all in shard 0.
 
+use std::sync::OnceLock;
+
 use rubicon_client::get_unix_time_ms;
 use rubicon_deploy::{ChainSpec, Deployment, RoleKind};
 use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
 use rubicon_types::{Address, Hash, SecretKey, ShardId, Topology, derive_account_key};
 
-use crate::flood::Flood;
+use crate::{flood::Flood, reads::History};
 
 const SEED: u64 = 47;
 const SHARD_COUNT: u8 = 2;
@@ -36,6 +38,8 @@ pub fn create_spec(flood: Flood, payment_count: usize) -> (ChainSpec, Vec<Secret
 
 pub struct Chain {
     pub id: Hash,
+    /// Set by [`create_history`](crate::reads::create_history).
+    pub history: OnceLock<History>,
     topology: Topology,
     keys: Vec<SecretKey>,
 }
@@ -46,6 +50,7 @@ impl Chain {
             id: deployment.genesis.compute_chain_id(),
             topology: deployment.topology.clone(),
             keys,
+            history: OnceLock::new(),
         }
     }
 

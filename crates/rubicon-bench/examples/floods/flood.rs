@@ -62,6 +62,14 @@ pub enum Flood {
     BlockBytes,
     /// Such payouts of 1 unit to new addresses.
     NewAccounts,
+    /// 64 readers at each API of the largest blocks, at 1 MB/s each.
+    LargeExports,
+    /// 64 readers at each API of absent accounts in a bucket of 200,000.
+    LongProofs,
+    /// 64 readers at each API of statement pages with 1,000 payouts of 255 transfers.
+    LongStatements,
+    /// 64 callers at each API of every other gRPC method, with its costliest request.
+    CostlyRequests,
 }
 
 /// How often each answer was given.
@@ -79,10 +87,21 @@ impl Flood {
             Self::BlockWorkViaHttp | Self::NewAccounts => (&[Gateway], 1),
             Self::Exports => (&[Gateway], 300),
             Self::EmptyPayments => (&[Gateway, Collator], 16),
+            Self::LargeExports | Self::CostlyRequests => (&[Gateway, Collator, Indexer], 64),
+            Self::LongProofs => (&[Gateway, Collator], 64),
+            Self::LongStatements => (&[Gateway, Indexer], 64),
             Self::BlockWork => (&[Collator], 100),
             Self::BlockWorkViaGateway => (&[Gateway], 100),
             Self::Unfunded | Self::BlockBytes => (&[Collator], 1),
         }
+    }
+
+    /// Whether the flood reads what [`create_history`](crate::reads::create_history) makes.
+    pub fn reads_history(self) -> bool {
+        matches!(
+            self,
+            Self::LargeExports | Self::LongProofs | Self::LongStatements | Self::CostlyRequests
+        )
     }
 
     /// Starts the workers, which run until their runtime is dropped.
@@ -142,6 +161,12 @@ impl Worker {
                 self.submit_batches(stream::iter([vec![Bytes::new(); 2_000_000]]))
                     .await
             }
+            flood if flood.reads_history() => {
+                for answer in crate::reads::send_requests(flood, &self.chain, self.role).await? {
+                    self.count_answer(format!("{} {answer}", self.role));
+                }
+                Ok(())
+            }
             Flood::BlockWorkViaHttp => self.post_payouts().await,
             _ => {
                 self.submit_batches(
@@ -187,7 +212,7 @@ impl Worker {
         body: &Bytes,
     ) -> Result<()> {
         let url = format!(
-            "{}/rubicon.v1.Rubicon/GetStatus",
+            "{}/rubicon.v1.Rubicon/Submit",
             self.chain.get_url(self.role)
         );
         loop {
@@ -195,7 +220,8 @@ impl Worker {
             sender = sender.ready().await?;
             let (response, mut stream) = sender.send_request(request.body(())?, false)?;
             stream.send_data(body.clone(), false)?;
-            let code = response.await?.headers()["grpc-status"].clone();
+            let (head, mut body) = response.await?.into_parts();
+            let code = body.trailers().await?.unwrap_or(head.headers)["grpc-status"].clone();
             stream.send_reset(h2::Reason::CANCEL);
             self.count_answer(format!("gRPC {}", code.to_str()?));
             sleep(self.restart_delay).await;

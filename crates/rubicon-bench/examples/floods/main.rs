@@ -6,6 +6,7 @@
 mod chain;
 mod flood;
 mod ordinary;
+mod reads;
 
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
@@ -85,6 +86,9 @@ fn run_flood(flood: Flood, arguments: &Arguments) -> Result<()> {
     };
     let (flood_runtime, client_runtime) = (create_runtime()?, create_runtime()?);
     let chain = Arc::new(Chain::new(supervisor.deployment(), keys));
+    if flood.reads_history() {
+        flood_runtime.block_on(reads::create_history(&chain))?;
+    }
     let restart_delay = Duration::from_millis(arguments.restart_delay_ms);
     let tally = flood_runtime.block_on(async { flood.start(&chain, restart_delay) });
     let measure_latency = async {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use rubicon_types::{
-    Address, Hash,
+    AbsenceProof, Address, Hash,
     absence::{BUCKET_COUNT, extend_bucket, get_bucket_index},
     merkle::Tree,
 };
@@ -75,14 +75,50 @@ impl AddressBuckets {
         self.table = table;
     }
 
-    /// The indexes of the accounts in `bucket` of the current or an earlier `table`, ascending.
-    pub fn list_indexes(&self, table: &BucketTable, bucket: usize) -> Vec<usize> {
-        let (mut indexes, mut index) = (Vec::new(), table.last_indexes[bucket]);
-        while index != NO_INDEX {
-            indexes.push(index as usize);
-            index = self.previous_indexes[index as usize];
+    /// Adds up to `max_count` addresses to `proof`, and returns whether it is then complete.
+    pub fn extend_proof(
+        &self,
+        proof: &mut PartialAbsenceProof,
+        max_count: usize,
+        get_address: impl Fn(usize) -> Address,
+    ) -> bool {
+        for _ in 0..max_count {
+            let index = proof.next_index as usize;
+            let Some(&previous_index) = self.previous_indexes.get(index) else {
+                break;
+            };
+            proof.reversed.addresses.push(get_address(index));
+            proof.next_index = previous_index;
         }
-        indexes.reverse();
-        indexes
+        proof.next_index == NO_INDEX
+    }
+}
+
+/// An absence proof that is built in steps, because clients can make a bucket as large as they like.
+///
+/// A final account keeps its index and its predecessor, so any later state can continue the proof.
+#[derive(Debug)]
+pub struct PartialAbsenceProof {
+    /// Its addresses are the newest ones, newest first.
+    reversed: AbsenceProof,
+    next_index: u32,
+}
+
+impl PartialAbsenceProof {
+    pub(super) fn new(table: &BucketTable, address: &Address) -> Self {
+        let bucket = get_bucket_index(address);
+        Self {
+            reversed: AbsenceProof {
+                addresses: Vec::new(),
+                siblings: table.tree.prove_leaf(bucket),
+            },
+            next_index: table.last_indexes[bucket],
+        }
+    }
+
+    /// The proof. It is invalid unless it has been extended until complete.
+    pub fn finish(mut self) -> AbsenceProof {
+        self.reversed.addresses.reverse();
+        self.reversed
     }
 }

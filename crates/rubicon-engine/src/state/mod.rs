@@ -14,7 +14,7 @@ mod tree;
 use std::{collections::VecDeque, fmt};
 
 use rubicon_types::{
-    AbsenceProof, Address, DecodeError, Header, ProcessingPosition, ShardId, absence,
+    AbsenceProof, Address, DecodeError, Header, ProcessingPosition, ShardId,
     state_tree::{
         ARITY, AccountProof, LEAF_BYTES, LEAVES_PER_NODE, count_parent_levels, encode_leaf,
     },
@@ -22,7 +22,9 @@ use rubicon_types::{
 
 use self::accounts::{Accounts, Changes, Entry, Hashing, Undo};
 pub(crate) use self::open::OpenAccounts;
-pub use self::{directory::AccountDirectory, snapshot::StateSnapshot};
+pub use self::{
+    buckets::PartialAbsenceProof, directory::AccountDirectory, snapshot::StateSnapshot,
+};
 use crate::{
     AccountState, Block, BlockError, BuildError, BuildStatus, Executor, builder::OpenBlock,
     error::check_field,
@@ -154,22 +156,23 @@ impl<E: Executor> ShardState<E> {
     /// The proof against [`final_header`](Self::final_header) that the account `address` does not
     /// exist. It is invalid if the account exists.
     pub fn prove_final_absence(&self, address: &Address) -> AbsenceProof {
-        let Accounts {
-            entries, buckets, ..
-        } = &self.accounts;
-        let table = self
-            .list_undo_logs(0)
-            .next()
-            .map_or(&buckets.table, |undo| &undo.bucket_table);
-        let bucket = absence::get_bucket_index(address);
-        let indexes = buckets.list_indexes(table, bucket);
-        AbsenceProof {
-            addresses: indexes
-                .into_iter()
-                .map(|index| entries[index].address)
-                .collect(),
-            siblings: table.tree.prove_leaf(bucket),
-        }
+        let mut proof = self.start_absence_proof(address);
+        self.extend_absence_proof(&mut proof, usize::MAX);
+        proof.finish()
+    }
+
+    /// Starts what [`prove_final_absence`](Self::prove_final_absence) does at once.
+    pub fn start_absence_proof(&self, address: &Address) -> PartialAbsenceProof {
+        let oldest_undo = self.list_undo_logs(0).next();
+        let table = oldest_undo.map_or(&self.accounts.buckets.table, |undo| &undo.bucket_table);
+        PartialAbsenceProof::new(table, address)
+    }
+
+    /// Adds up to `max_count` addresses to `proof`, which this state or an earlier one of the shard
+    /// started. Returns whether the proof is complete.
+    pub fn extend_absence_proof(&self, proof: &mut PartialAbsenceProof, max_count: usize) -> bool {
+        let get_address = |index: usize| self.accounts.entries[index].address;
+        (self.accounts.buckets).extend_proof(proof, max_count, get_address)
     }
 
     /// What the open block holds, if there is one.

@@ -40,21 +40,32 @@ async fn upstream_windows_and_buffered_blocks_are_charged_to_the_byte_budget() {
     let address = start_gateway(&chain_info, config).await;
     let mut stub = RubiconClient::connect(format!("http://{address}"))
         .await
-        .unwrap();
-    let response = stub.export_blocks(create_request()).await;
-    let mut first_export = response.unwrap().into_inner();
-    let (_, responder) = standby.exports.accept_call().await;
+        .unwrap()
+        .max_decoding_message_size(usize::MAX);
+    let mut exports = Vec::new();
+    for _ in 0..2 {
+        let response = stub.export_blocks(create_request()).await;
+        exports.push((
+            response.unwrap().into_inner(),
+            standby.exports.accept_call().await.1,
+        ));
+    }
     let other_exports = open_exports(&mut stub).await;
     assert!((16..24).contains(&other_exports.len()));
 
-    // The block does not fit beside the windows, so the gateway drops it and its upstream call.
+    // Large answers have 64 MiB, so only one such block fits. The gateway drops the other's upstream call.
     let block = ExportedBlock {
         height: 1000,
-        trace: vec![0; 1 << 20].into(),
+        trace: vec![0; 12 << 20].into(),
         ..ExportedBlock::default()
     };
+    let [(first_export, first_responder), (second_export, responder)] = &mut exports[..] else {
+        unreachable!()
+    };
+    first_responder.send(Ok(block.clone())).unwrap();
+    assert!(wait_for(first_export.message()).await.unwrap().as_ref() == Some(&block));
     responder.send(Ok(block)).unwrap();
     wait_for(responder.closed()).await;
-    let refusal = wait_for(first_export.message()).await.unwrap_err();
+    let refusal = wait_for(second_export.message()).await.unwrap_err();
     assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
 }
