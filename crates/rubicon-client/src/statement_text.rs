@@ -67,7 +67,7 @@ pub fn encode_csv(page: &StatementJson, has_header: bool) -> Vec<u8> {
 }
 
 /// Prefixes an apostrophe if a spreadsheet could parse `reference` as a formula, number, date or Boolean.
-fn escape_reference(reference: &str) -> String {
+pub fn escape_reference(reference: &str) -> String {
     let prefix = String::from_iter(
         reference
             .chars()
@@ -78,7 +78,7 @@ fn escape_reference(reference: &str) -> String {
         && VALUE_KEYWORDS
             .iter()
             .any(|keyword| keyword.starts_with(&prefix));
-    match prefix.is_empty() || is_keyword {
+    match (prefix.is_empty() && !reference.is_empty()) || is_keyword {
         true => format!("'{reference}"),
         false => reference.to_owned(),
     }
@@ -131,7 +131,7 @@ mod tests {
         ] {
             assert_eq!(escape_reference(reference), format!("'{reference}"));
         }
-        for reference in ["inv-7", "a1", "market 7"] {
+        for reference in ["", "inv-7", "a1", "market 7"] {
             assert_eq!(escape_reference(reference), reference);
         }
     }

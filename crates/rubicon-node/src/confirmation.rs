@@ -1,8 +1,9 @@
 //! The operators' confirmation that a validator's data directory is its newest.
 
-use std::{fs, io, path::Path, sync::Arc, time::SystemTime};
+use std::{fs, io, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
+use rubicon_api::get_unix_time_ms;
 use rubicon_consensus::StoredHeights;
 use rubicon_store::{CONFIRMATION_FILE, FileDisk, Store};
 use rubicon_types::Hash;
@@ -17,14 +18,11 @@ const FIRST_START_LIFETIME_S: u64 = 24 * 3600;
 
 /// Writes the contents of a [`FIRST_START_FILE`] that expires. An empty one does not.
 pub fn write_first_start_expiry(file: &mut dyn io::Write) -> io::Result<()> {
-    writeln!(file, "{}", get_unix_time_s() + FIRST_START_LIFETIME_S)
-}
-
-fn get_unix_time_s() -> u64 {
-    SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_secs()
+    writeln!(
+        file,
+        "{}",
+        get_unix_time_ms() / 1000 + FIRST_START_LIFETIME_S
+    )
 }
 
 /// Deletes the file with which `rubicon genesis` allows one start from an empty data directory,
@@ -35,7 +33,7 @@ pub(crate) fn consume_first_start(config_path: &Path, data_directory: &Path) -> 
         .ok()
         .and_then(|text| text.trim().parse::<u64>().ok());
     match fs::remove_file(&path) {
-        Ok(()) if expires_at_s.is_some_and(|time_s| time_s < get_unix_time_s()) => {
+        Ok(()) if expires_at_s.is_some_and(|time_s| time_s < get_unix_time_ms() / 1000) => {
             tracing::warn!(path = %path.display(), "file ignored, as it has expired");
         }
         Ok(()) if open_log(data_directory)?.is_none() => write_confirmation(data_directory)?,

@@ -59,6 +59,16 @@ impl FromStr for Address {
         if parsed.hrp() != PREFIX {
             return Err(AddressError("expected the prefix rub1"));
         }
+        // `byte_iter` drops the padding, which would give each account 16 spellings. The 52nd
+        // character must be the last, and encode 0b00000 or 0b10000.
+        if !matches!(
+            parsed.data_part_ascii_no_checksum().get(51..),
+            Some([b'q' | b'Q' | b's' | b'S'])
+        ) {
+            return Err(AddressError(
+                "expected a 32-byte key and 4 zero bits of padding",
+            ));
+        }
         let bytes: Vec<u8> = parsed.byte_iter().collect();
         bytes
             .try_into()
@@ -78,5 +88,34 @@ impl<'de> Deserialize<'de> for Address {
         <String as Deserialize>::deserialize(deserializer)?
             .parse()
             .map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bech32::{ByteIterExt, Fe32, Fe32IterExt};
+
+    use super::*;
+
+    #[test]
+    fn only_zero_padding_is_accepted() {
+        for address in [Address([6; 32]), Address([7; 32])] {
+            assert_eq!(address.to_string().to_uppercase().parse(), Ok(address));
+            for padding in 0..16 {
+                let mut elements = Vec::from_iter(address.0.into_iter().bytes_to_fes());
+                elements[51] = Fe32::try_from(elements[51].to_u8() | padding).unwrap();
+                let text = String::from_iter(
+                    elements
+                        .into_iter()
+                        .with_checksum::<Bech32m>(&PREFIX)
+                        .chars(),
+                );
+                assert_eq!(
+                    text.parse().ok(),
+                    (padding == 0).then_some(address),
+                    "{text}"
+                );
+            }
+        }
     }
 }

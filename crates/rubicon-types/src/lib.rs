@@ -52,7 +52,7 @@ pub use keys::{
     verify_signatures_with_library,
 };
 pub use limits::{CREDIT_WORK, DEBIT_WORK, Limits};
-pub use money::{Currency, Issuer, MoneyConfig};
+pub use money::{Currency, Issuer, MoneyConfig, format_amount};
 pub use outcome_leaf::{
     Charge, OutcomeLeaf, build_outcome_tree, hash_outcome_leaves, verify_outcomes,
 };

@@ -44,6 +44,20 @@ pub struct Currency {
     pub decimals: u8,
 }
 
+/// Formats `amount` smallest units for people: `15.00 EUR`, or `1500` on a chain without a currency.
+pub fn format_amount(amount: impl Into<i128>, currency: Option<&Currency>) -> String {
+    let amount: i128 = amount.into();
+    let Some(Currency { code, decimals }) = currency else {
+        return amount.to_string();
+    };
+    let decimals = usize::from(*decimals);
+    let digits = format!("{:01$}", amount.unsigned_abs(), decimals + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - decimals);
+    let sign = if amount < 0 { "-" } else { "" };
+    let decimal_mark = if decimals > 0 { "." } else { "" };
+    format!("{sign}{whole}{decimal_mark}{fraction} {code}")
+}
+
 impl MoneyConfig {
     /// Whether no field is set.
     pub fn is_empty(&self) -> bool {
@@ -83,6 +97,25 @@ impl MoneyConfig {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn amount_is_formatted_with_every_decimal_and_the_code() {
+        for (amount, code, decimals, expected) in [
+            (150_000, "EUR", 2, "1500.00 EUR"),
+            (0, "EUR", 2, "0.00 EUR"),
+            (-5, "EUR", 2, "-0.05 EUR"),
+            (750, "KWD", 3, "0.750 KWD"),
+            (1500, "JPY", 0, "1500 JPY"),
+            (i128::from(u64::MAX), "ETH", 18, "18.446744073709551615 ETH"),
+        ] {
+            let currency = Currency {
+                code: code.into(),
+                decimals,
+            };
+            assert_eq!(format_amount(amount, Some(&currency)), expected);
+        }
+        assert_eq!(format_amount(1500_u64, None), "1500");
+    }
 
     #[test]
     fn issuer_and_currency_can_be_set_only_once() {

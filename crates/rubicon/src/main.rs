@@ -9,6 +9,7 @@ mod client_arguments;
 mod commands;
 mod interruption;
 mod json_log;
+mod money_arguments;
 mod output;
 mod parquet_export;
 mod payment_record;

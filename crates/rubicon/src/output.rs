@@ -7,6 +7,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
+pub use rubicon_client::statement_text::format_time;
 use serde::Serialize;
 
 /// The reader closed standard output. The process exits with status 0.
@@ -46,12 +47,6 @@ fn print_line(line: &str) -> Result<()> {
         io::ErrorKind::BrokenPipe => OutputClosed.into(),
         _ => error.into(),
     })
-}
-
-/// Formats Unix milliseconds as an RFC 3339 time in UTC, to the second.
-pub fn format_time(time_ms: u64) -> String {
-    let time = jiff::Timestamp::from_second((time_ms / 1000) as i64);
-    time.unwrap_or(jiff::Timestamp::MAX).to_string()
 }
 
 /// Aligns `rows` in columns under `header`.

@@ -1,8 +1,9 @@
 //! The file that lists each row's result.
 
-use std::{borrow::Cow, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use rubicon_client::statement_text::escape_reference;
 use rubicon_ledger::AccountSigner;
 use rubicon_types::{Hash, Signature};
 
@@ -63,7 +64,7 @@ pub fn write_results(
                 row.number,
                 row.recipient,
                 row.amount,
-                escape_formula(&row.reference),
+                escape_reference(&row.reference),
                 status,
                 id,
             ))?;
@@ -71,12 +72,4 @@ pub fn write_results(
         Ok(writer.flush()?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// Keeps a spreadsheet from evaluating `text`.
-fn escape_formula(text: &str) -> Cow<'_, str> {
-    match text.starts_with(['=', '+', '-', '@']) {
-        true => format!("'{text}").into(),
-        false => text.into(),
-    }
 }

@@ -90,11 +90,11 @@ mod tests {
         };
         assert_eq!(
             format_account(&AccountJson::new(Address([1; 32]), &response)),
-            "5 (block 7 of shard 0, at 1970-01-01T00:01:00Z)"
+            "5 (block 7 of shard 0, at 1970-01-01T00:01:00.000Z)"
         );
         assert_eq!(format_age_warning(60_000, 0), None);
         assert_eq!(format_age_warning(60_000, 90_000), None);
         let warning = format_age_warning(60_000, 91_000).unwrap();
-        assert!(warning.contains("00:01:00Z") && warning.contains("00:01:31Z"));
+        assert!(warning.contains("00:01:00.000Z") && warning.contains("00:01:31.000Z"));
     }
 }

@@ -10,9 +10,12 @@ use rubicon_deploy::{
     read_limits_file,
 };
 use rubicon_ledger::check_recipient;
-use rubicon_types::{Address, Currency, EpochConfig, VoteScheme};
+use rubicon_types::{EpochConfig, VoteScheme};
 
-use crate::spreadsheet::{BALANCES, read_sheet};
+use crate::{
+    money_arguments::MoneyArguments,
+    spreadsheet::{BALANCES, read_sheet},
+};
 
 /// The arguments of `rubicon genesis`.
 #[derive(clap::Args)]
@@ -68,18 +71,8 @@ pub struct Arguments {
     /// The fee per transfer.
     #[arg(long, value_name = "AMOUNT", default_value_t = 1)]
     fee: u64,
-    /// The account that mints and burns [default: none; the supply is fixed].
-    #[arg(long, value_name = "ADDRESS")]
-    issuer: Option<Address>,
-    /// The account that receives the fees [default: the issuer].
-    #[arg(long, value_name = "ADDRESS")]
-    fee_account: Option<Address>,
-    /// The currency's code, such as USD.
-    #[arg(long, value_name = "CODE", requires = "decimals")]
-    currency: Option<String>,
-    /// The digits after the currency's decimal point: 2 if the smallest unit is a cent.
-    #[arg(long, value_name = "N", requires = "currency")]
-    decimals: Option<u8>,
+    #[command(flatten)]
+    money: MoneyArguments,
     /// The accounts in a shard up to which a transfer of any amount opens another.
     #[arg(long, value_name = "N", default_value_t = EpochConfig::DEFAULT_FREE_ACCOUNT_COUNT)]
     free_account_count: u64,
@@ -219,9 +212,8 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
     if let Some(path) = &arguments.limits {
         spec.limits = read_limits_file(path)?;
     }
-    spec.money.fee_account = arguments.fee_account.or(arguments.issuer);
-    spec.money.currency = (arguments.currency.clone().zip(arguments.decimals))
-        .map(|(code, decimals)| Currency { code, decimals });
+    spec.money.fee_account = arguments.money.fee_account.or(arguments.money.issuer);
+    spec.money.currency = arguments.money.get_currency();
     spec.money.validate()?;
     if let Some(path) = &arguments.balances {
         let get_currency = || {
@@ -233,8 +225,13 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
         let rows = read_sheet(path, &BALANCES, &get_currency)?.rows;
         spec.opening_balances = rows.iter().map(|row| (row.recipient, row.amount)).collect();
     }
-    (arguments.issuer.iter().chain(&arguments.fee_account)).try_for_each(check_recipient)?;
-    if let Some(address) = arguments.issuer {
+    (arguments
+        .money
+        .issuer
+        .iter()
+        .chain(&arguments.money.fee_account))
+    .try_for_each(check_recipient)?;
+    if let Some(address) = arguments.money.issuer {
         spec.set_issuer(address);
     }
     Ok(spec)

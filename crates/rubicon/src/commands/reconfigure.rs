@@ -11,12 +11,12 @@ use rubicon_client::Client;
 use rubicon_deploy::{Deployment, files};
 use rubicon_ledger::check_recipient;
 use rubicon_recovery::read_validator_keys;
-use rubicon_types::{Address, ConfigChange, Currency, EpochConfig, Issuer, SignedConfigChange};
+use rubicon_types::{ConfigChange, EpochConfig, Issuer, SignedConfigChange};
 use serde::Serialize;
 use serde_json::{Map, Value};
 use tokio::time::timeout;
 
-use crate::client_arguments::ApiArguments;
+use crate::{client_arguments::ApiArguments, money_arguments::MoneyArguments};
 
 /// For the inclusion in a master block, and again for the adoption by every shard.
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -44,18 +44,8 @@ struct ValueArguments {
     /// A new block limit, named as in genesis.json. Repeats
     #[arg(long = "limit", value_name = "NAME=N", value_parser = parse_limit)]
     limits: Vec<(String, u64)>,
-    /// The account that mints and burns. It can be set only once
-    #[arg(long, value_name = "ADDRESS")]
-    issuer: Option<Address>,
-    /// The account that receives the fees
-    #[arg(long, value_name = "ADDRESS")]
-    fee_account: Option<Address>,
-    /// The currency's code, such as USD. It can be set only once
-    #[arg(long, value_name = "CODE", requires = "decimals")]
-    currency: Option<String>,
-    /// The digits after the currency's decimal point: 2 if the smallest unit is a cent
-    #[arg(long, value_name = "N", requires = "currency")]
-    decimals: Option<u8>,
+    #[command(flatten)]
+    money: MoneyArguments,
 }
 
 #[derive(clap::Subcommand)]
@@ -167,16 +157,15 @@ async fn propose_change(client: &Client, values: &ValueArguments) -> Result<Sign
     change.next.limits = serde_json::from_value(limits.into()).context("invalid --limit")?;
     change.next.fee = values.fee.unwrap_or(change.next.fee);
     let money = &mut change.next.money;
-    if let Some((address, genesis_supply)) = values.issuer.zip(client.genesis().sum_supply()) {
+    if let Some((address, genesis_supply)) = values.money.issuer.zip(client.genesis().sum_supply())
+    {
         money.issuer = Some(Issuer {
             address,
             genesis_supply,
         });
     }
-    if let Some((code, decimals)) = values.currency.clone().zip(values.decimals) {
-        money.currency = Some(Currency { code, decimals });
-    }
-    money.fee_account = values.fee_account.or(money.fee_account);
+    money.currency = values.money.get_currency().or(money.currency.take());
+    money.fee_account = values.money.fee_account.or(money.fee_account);
     validate_change(&change)?;
     Ok(change.into())
 }
