@@ -52,7 +52,8 @@ enum Command {
     Pay(commands::pay::Arguments),
     /// List the payments of commands that were interrupted, failed or had an idempotency key.
     Sent(commands::sent::Arguments),
-    /// Print a signed payment without sending it. With --chain-id, it needs no network.
+    /// Print a signed payment without sending it. With --chain-id and an amount in smallest units,
+    /// it needs no network.
     Sign(commands::sign::Arguments),
     /// Print an account's final balance.
     Balance(commands::balance::Arguments),

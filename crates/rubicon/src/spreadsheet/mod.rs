@@ -4,11 +4,13 @@
 //! - Every line that contains an address is one row, or an error.
 //! - No row has more cells than the header.
 //! - An amount and the cell after it must not also read as one number.
+//! - An amount has one possible unit; see [`units`].
 
 mod amount;
 mod records;
 #[cfg(test)]
 mod tests;
+mod units;
 
 use std::{cell::LazyCell, path::Path};
 
@@ -19,8 +21,12 @@ use rubicon_types::{Address, Hash};
 
 pub use self::amount::parse_amount;
 use self::{
-    amount::{CurrencySource, is_split_number},
+    amount::{
+        CurrencySource, UnknownCurrency, fetch_named_currency, is_split_number,
+        parse_amount_with_default,
+    },
     records::{DELIMITERS, Record, read_records, remove_comments},
+    units::{HeaderUnit, check_units, is_currency_column, select_code, split_header_unit},
 };
 
 const RECIPIENT_NAMES: &[&str] = &["to", "address", "recipient"];
@@ -32,7 +38,7 @@ const MAX_REPORTED_ERRORS: usize = 20;
 pub struct Schema {
     /// The columns, for error messages.
     description: &'static str,
-    amount_names: &'static [&'static str],
+    amount_name: &'static str,
     reference_names: &'static [&'static str],
     min_amount: u64,
     /// Whether a line that starts with `#` and contains no address is a comment.
@@ -42,7 +48,7 @@ pub struct Schema {
 /// The file of `rubicon pay --batch`.
 pub const PAYOUTS: Schema = Schema {
     description: "to, amount and optionally reference",
-    amount_names: &["amount"],
+    amount_name: "amount",
     reference_names: &["reference", "ref", "memo"],
     min_amount: 1,
     has_comments: false,
@@ -51,7 +57,7 @@ pub const PAYOUTS: Schema = Schema {
 /// The file of `rubicon genesis --balances`.
 pub const BALANCES: Schema = Schema {
     description: "address and balance",
-    amount_names: &["balance"],
+    amount_name: "balance",
     reference_names: &[],
     min_amount: 0,
     has_comments: true,
@@ -82,16 +88,25 @@ struct Columns {
     recipient: usize,
     amount: usize,
     reference: Option<usize>,
+    currencies: Vec<usize>,
     count: usize,
+    /// The amount column's name, without its unit.
+    amount_name: String,
+    header_unit: Option<HeaderUnit>,
 }
 
 impl Columns {
-    const WITHOUT_HEADER: Self = Self {
-        recipient: 0,
-        amount: 1,
-        reference: None,
-        count: 2,
-    };
+    fn without_header(schema: &Schema) -> Self {
+        Self {
+            recipient: 0,
+            amount: 1,
+            reference: None,
+            currencies: Vec::new(),
+            count: 2,
+            amount_name: schema.amount_name.to_owned(),
+            header_unit: None,
+        }
+    }
 
     fn is_read(&self, index: usize) -> bool {
         [Some(self.recipient), Some(self.amount), self.reference].contains(&Some(index))
@@ -126,15 +141,27 @@ fn parse_sheet(bytes: &[u8], schema: &Schema, get_currency: CurrencySource<'_>) 
     let other_cells = (records.iter())
         .flat_map(|record| record.cells.iter().enumerate())
         .filter_map(|(index, cell)| (!columns.is_read(index)).then_some(cell));
-    let notes = headings
-        .iter()
-        .flat_map(|record| &record.cells)
+    // Declaring the unit that the amounts already had does not make the file another batch.
+    let amount_header = headings
+        .last()
+        .map(|header| header.get_cell(columns.amount));
+    let notes = (headings.iter().flat_map(|record| &record.cells))
+        .map(|cell| match Some(cell) == amount_header {
+            true => &columns.amount_name,
+            false => cell,
+        })
         .chain(other_cells);
     let notes: Vec<_> = notes.filter(|cell| !cell.is_empty()).collect();
     let header = headings.last().into_iter().flat_map(|record| &record.cells);
+    if let Some(HeaderUnit::Currency(code)) = &columns.header_unit {
+        let subject = format!("the column {:?}", amount_header.unwrap_or_default());
+        fetch_named_currency(subject, code, get_currency)?;
+    }
+    let rows = parse_rows(records, &columns, schema, get_currency)?;
+    check_units(headings, records, &columns, get_currency)?;
     Ok(Sheet {
         column_names: header.map(str::to_owned).collect(),
-        rows: parse_rows(records, &columns, schema, get_currency)?,
+        rows,
         notes_hash: Hash::of_value("rubicon/sheet-notes", &notes),
     })
 }
@@ -150,7 +177,7 @@ fn find_layout(text: &str, schema: &Schema) -> Result<(char, Columns, usize)> {
             if record.count_address_lines() > 0 {
                 let starts_with_address = record.get_cell(0).to_lowercase().starts_with("rub1");
                 if index == 0 && record.cells.len() == 2 && starts_with_address {
-                    return Ok((delimiter, Columns::WITHOUT_HEADER, 0));
+                    return Ok((delimiter, Columns::without_header(schema), 0));
                 }
                 context.get_or_insert(format!("row {} has an address; above it, ", record.number));
                 break;
@@ -168,6 +195,13 @@ fn find_layout(text: &str, schema: &Schema) -> Result<(char, Columns, usize)> {
 }
 
 fn parse_header(record: &StringRecord, schema: &Schema) -> Result<Option<Columns>> {
+    let describe_conflict = |first: usize, second: usize| {
+        anyhow!(
+            "the columns {:?} and {:?} mean the same; rename the one to ignore",
+            &record[first],
+            &record[second]
+        )
+    };
     let find_column = |names: &[&str]| {
         let is_named = |index: &usize| {
             names
@@ -175,25 +209,37 @@ fn parse_header(record: &StringRecord, schema: &Schema) -> Result<Option<Columns
                 .any(|name| record[*index].eq_ignore_ascii_case(name))
         };
         match (0..record.len()).filter(is_named).collect::<Vec<_>>()[..] {
-            [first, second, ..] => bail!(
-                "the columns {:?} and {:?} mean the same; rename the one to ignore",
-                &record[first],
-                &record[second]
-            ),
+            [first, second, ..] => Err(describe_conflict(first, second)),
             ref indexes => Ok(indexes.first().copied()),
         }
     };
-    let (Some(recipient), Some(amount)) = (
-        find_column(RECIPIENT_NAMES)?,
-        find_column(schema.amount_names)?,
-    ) else {
+    let Some(recipient) = find_column(RECIPIENT_NAMES)? else {
         return Ok(None);
     };
+    let mut with_unit = (record.iter().enumerate())
+        .filter_map(|(index, cell)| Some((index, split_header_unit(cell, schema.amount_name)?)));
+    let (amount, amount_name, header_unit) = match (
+        find_column(&[schema.amount_name])?,
+        with_unit.next(),
+        with_unit.next(),
+    ) {
+        (Some(index), ..) => (index, &record[index], None),
+        (None, Some((index, (name, unit))), None) => (index, name, Some(unit)),
+        (None, Some((first, _)), Some((second, _))) => {
+            return Err(describe_conflict(first, second));
+        }
+        (None, None, _) => return Ok(None),
+    };
+    let currencies =
+        (0..record.len()).filter(|&index| index != amount && is_currency_column(&record[index]));
     Ok(Some(Columns {
         recipient,
         amount,
         reference: find_column(schema.reference_names)?,
+        currencies: currencies.collect(),
         count: record.len(),
+        amount_name: amount_name.to_owned(),
+        header_unit,
     }))
 }
 
@@ -210,6 +256,7 @@ fn parse_rows(
             .and_then(|()| parse_row(record, columns, schema, get_currency));
         match row {
             Ok(row) => rows.push(row),
+            Err(error) if error.is::<UnknownCurrency>() => return Err(error),
             Err(error) => errors.push(format!("\n  row {}: {error}", record.number)),
         }
     }
@@ -283,8 +330,9 @@ fn parse_row(
     Ok(Row {
         number: record.number,
         recipient: parse_recipient(record.get_cell(columns.recipient))?,
-        amount: parse_amount(
+        amount: parse_amount_with_default(
             record.get_cell(columns.amount),
+            select_code(record, columns, get_currency)?,
             schema.min_amount,
             get_currency,
         )?,

@@ -200,6 +200,10 @@ fn notes_hash_covers_titles_and_other_columns_but_not_formatting() {
         original,
         hash_notes("2027;;\r\n\r\nperiod;to;amount\r\n\"May\";@;1 000\r\n")
     );
+    assert_eq!(
+        original,
+        hash_notes("2027\nperiod,to,amount (smallest units)\nMay,@,1000")
+    );
     assert_ne!(original, hash_notes("2027\nperiod,to,amount\nJune,@,1000"));
     assert_ne!(original, hash_notes("2028\nperiod,to,amount\nMay,@,1000"));
 }
@@ -237,5 +241,104 @@ fn amounts_are_in_currency_units_only_with_the_code() {
             (Err(error), Err(cause)) => assert!(error.to_string().contains(cause), "{error}"),
             (actual, _) => assert_eq!(actual.ok(), expected.ok(), "{text}"),
         }
+    }
+}
+
+#[test]
+fn declared_unit_applies_to_plain_amounts() {
+    for (template, expected) in [
+        ("to,amount,currency\n@,1500,EUR\n@,0.5,eur", [150_000, 50]),
+        (
+            "Currency Code;to;amount\nEUR;@;1.500,00\n;@;2 EUR",
+            [150_000, 200],
+        ),
+        ("to,Amount (EUR)\n@,1500\n@,20.50 EUR", [150_000, 2050]),
+        ("to,amount_eur,ccy\n@,1500,EUR\n@,20,", [150_000, 2000]),
+        (
+            "to,amount in cents,currency\n@,1500,EUR\n@,20,EUR",
+            [1500, 20],
+        ),
+        (
+            "Payouts in EUR\nto,amount (smallest units)\n@,1500\n@,20 EUR",
+            [1500, 2000],
+        ),
+        (
+            "MAY 2027\nto,amount,name,team\n@,1500,Bob,ENG\n@,20,Bob,OPS",
+            [1500, 20],
+        ),
+    ] {
+        let rows = parse_template(template).unwrap();
+        assert_eq!([rows[0].1, rows[1].1], expected, "{template:?}");
+    }
+}
+
+#[test]
+fn foreign_mixed_or_implied_unit_is_refused() {
+    for (template, expected) in [
+        ("to,amount,currency\n@,1500,EUR", "no amount with decimals"),
+        ("to,amount,currency\n@,1500,JPY", "row 2: the row is in JPY"),
+        (
+            "to,amount,currency\n@,15.00 EUR,USD",
+            "row 2: the row is in USD",
+        ),
+        (
+            "to,amount (cents),currency\n@,15,USD",
+            "row 2: the row is in USD",
+        ),
+        (
+            "to,amount,currency\n@,1.50,EUR\n@,20,",
+            "row 3: the currency is empty",
+        ),
+        ("to,amount (USD)\n@,15", "\"amount (USD)\" is in USD"),
+        ("to,amount (EUR thousands)\n@,15", "is in EUR thousands"),
+        ("to,amount (EUR),amount (USD)\n@,1,2", "mean the same"),
+        (
+            "to,amount\n@,1500.50 EUR\n@,2000",
+            "because row 2 has \"1500.50 EUR\"",
+        ),
+        ("All amounts in EUR\nto,amount\n@,20", "row 1 names EUR"),
+        ("Payroll (€)\nto,amount\n@,20", "row 1 names €"),
+        ("to,amount,unit\n@,20,usd\n@,5,JPY", "row 2 names usd"),
+        ("to,amount,\n@,20,Ada\n@,5,Eur", "row 3 names Eur"),
+    ] {
+        let message = parse_template(template).unwrap_err().to_string();
+        assert!(message.contains(expected), "{template:?}: {message}");
+    }
+}
+
+#[test]
+fn unreachable_api_makes_no_row_invalid() {
+    let text = format!("to,amount\n{RECIPIENT},5 EUR");
+    let error =
+        parse_sheet(text.as_bytes(), &PAYOUTS, &|| bail!("cannot reach the API")).unwrap_err();
+    assert_eq!(
+        format!("{error:#}"),
+        "an amount in currency units needs the chain's currency: cannot reach the API"
+    );
+}
+
+#[test]
+fn point_is_the_decimal_mark_of_a_currency_with_three_decimals() {
+    let get_currency = || {
+        Ok(rubicon_types::Currency {
+            code: "KWD".into(),
+            decimals: 3,
+        })
+    };
+    for (text, expected) in [
+        ("0.750 KWD", Some(750)),
+        ("0,750 KWD", Some(750)),
+        ("12.500 KWD", Some(12_500)),
+        ("1,250.000 KWD", Some(1_250_000)),
+        ("1.250,000 KWD", Some(1_250_000)),
+        ("12,500 KWD", None),
+        ("1.250.000 KWD", None),
+        ("12.500", None),
+    ] {
+        assert_eq!(
+            parse_amount(text, 1, &get_currency).ok(),
+            expected,
+            "{text}"
+        );
     }
 }
