@@ -14,7 +14,7 @@ pub mod response_budget;
 mod summary;
 mod time;
 
-pub use error::ClientError;
+pub use error::{ClientError, ResumePoint};
 pub use framing::MessageParser;
 pub use key_file::{KeyFileError, is_key_file_exposed, read_key_file, write_key_file};
 pub use locator::{Refusal, parse_field};

@@ -44,8 +44,8 @@ pub use pay::{PayOptions, SentPayment};
 pub use proof::{Claim, Proof};
 pub use routing::RoutingReceiver;
 pub use rubicon_api::{
-    ClientError, Code, KeyFileError, READ_TIMEOUT, get_unix_time_ms, is_key_file_exposed,
-    parse_field, proto, read_key_file, write_key_file,
+    ClientError, Code, KeyFileError, READ_TIMEOUT, ResumePoint, get_unix_time_ms,
+    is_key_file_exposed, parse_field, proto, read_key_file, write_key_file,
 };
 pub use rubicon_ledger::{
     Account, AccountSigner, Action, ForwardingRule, KeySet, Outcome, PaymentContent, Recipient,

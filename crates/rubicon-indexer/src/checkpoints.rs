@@ -14,6 +14,8 @@ const MAX_UNSEALED_BYTES: u64 = 128 << 20;
 /// The most indexing that a restart repeats, while there are new rows and while there are none.
 const BUSY_INTERVAL: Duration = Duration::from_secs(30);
 const IDLE_INTERVAL: Duration = Duration::from_secs(600);
+/// While no block arrives, the replicas may be lost, and new rows the last record of their payments.
+const STALLED_INTERVAL: Duration = Duration::from_secs(5);
 /// Each uncompacted flush slows every read, so the follower waits at this many.
 const MAX_UNCOMPACTED_FLUSHES: usize = 20;
 
@@ -35,10 +37,15 @@ impl Checkpoints {
         }
     }
 
-    pub fn is_due(&self) -> bool {
+    pub fn is_due(&self, is_stalled: bool) -> bool {
+        let interval = if is_stalled {
+            STALLED_INTERVAL
+        } else {
+            BUSY_INTERVAL
+        };
         match self.database.count_unsealed_bytes() {
             0 => self.sealed_at.elapsed() >= IDLE_INTERVAL,
-            bytes => bytes >= MAX_UNSEALED_BYTES || self.sealed_at.elapsed() >= BUSY_INTERVAL,
+            bytes => bytes >= MAX_UNSEALED_BYTES || self.sealed_at.elapsed() >= interval,
         }
     }
 

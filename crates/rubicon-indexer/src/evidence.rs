@@ -193,7 +193,7 @@ impl Reader<'_> {
             let may_be_in_gap = tip
                 .gaps
                 .last()
-                .is_some_and(|gap| gap.1 > credits.source.master_height);
+                .is_some_and(|gap| gap.last_height > credits.source.master_height);
             return if may_be_in_gap { unavailable } else { Ok(None) };
         };
         let run_start_height = self

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_ledger::Payments;
-use rubicon_types::{ShardId, encode};
+use rubicon_types::{ShardId, TICK_MS, encode};
 
 use crate::{
     History,
@@ -12,6 +12,7 @@ use crate::{
     database::Database,
     error::Result,
     fork::ForkGuard,
+    gaps::Gap,
     inbound::{Inbound, limit_caches},
     ingest::TracedBlock,
     keys::encode_master_key,
@@ -61,7 +62,7 @@ pub(crate) async fn follow_chain(
             () = tokio::time::sleep(POLL_INTERVAL) => None,
         };
         let tip = database.get_tip();
-        if (tip.get_summary()).is_some_and(|summary| history.verifier().is_dropped(summary)) {
+        if database.is_dropped() {
             return Ok(Exit::Dropped);
         }
         if prefetcher.epoch != history.verifier().latest_epoch().number() {
@@ -74,6 +75,7 @@ pub(crate) async fn follow_chain(
         if forks.check_chain().is_err() {
             return checkpoints.close().await.map(|()| Exit::Halted);
         }
+        let is_stalled = next.is_none();
         if let Some(next) = next {
             index_master_block(database, history, &mut inbounds, next).await?;
         }
@@ -82,7 +84,7 @@ pub(crate) async fn follow_chain(
         {
             database.run_job(|reader| reader.expire_blocks()).await?;
         }
-        if checkpoints.is_due() {
+        if checkpoints.is_due(is_stalled) {
             checkpoints.start_checkpoint().await?;
         }
     }
@@ -104,7 +106,15 @@ async fn index_master_block(
         inbound.add_segment(master.summary.height, segment);
         let mut shard_tip = shard_tip.clone();
         if master.summary.height > tip.get_master_height() + 1 {
-            shard_tip.add_gap(tip.get_master_height() + 1, master.summary.height - 1);
+            let next_header = master.headers.iter().find(|header| header.shard == shard);
+            let end_time_ms = next_header.map_or(master.summary.time_ms + TICK_MS, |header| {
+                header.chain_time_ms
+            });
+            Gap::new(
+                tip.get_master_height() + 1..=master.summary.height - 1,
+                shard_tip.chain_time_ms + 1..=end_time_ms - 1,
+            )
+            .merge_into(&mut shard_tip.gaps);
         }
         let indexer = ShardIndexer {
             database,
@@ -129,7 +139,12 @@ async fn index_master_block(
         );
         database.insert_rows(&database.content, vec![row]);
     }
+    let has_all_blocks = next.loaded.blocks.iter().all(Option::is_some);
+    let lost_heights = next.requested_height..=master.summary.height - u64::from(has_all_blocks);
     database.update_tip(|tip| {
+        if !lost_heights.is_empty() {
+            Gap::new(lost_heights, 0..=master.summary.time_ms).merge_into(&mut tip.lost_blocks);
+        }
         tip.master_block = Some(Arc::new((master.summary.clone(), master.proof.clone())));
         for (shard, new) in shard_tips {
             // The anchor may have changed meanwhile.

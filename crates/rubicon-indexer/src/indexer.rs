@@ -20,9 +20,11 @@ use crate::{
     History, IndexerError,
     balances::{maintain_anchors, write_opening_anchors},
     database::Database,
+    dropped::count_dropped_files,
     error::Result,
     follower::{Exit, follow_chain},
     fork::ForkGuard,
+    gaps::{count_incomplete_heights, wait_for_restored_block},
     service::Limits,
     tip::Tip,
     v1,
@@ -86,9 +88,8 @@ impl Indexer {
     pub fn open(config: IndexerConfig, history: History) -> Result<Self, IndexerError> {
         fs::create_dir_all(config.get_index_directory())?;
         let lock = DirectoryLock::acquire(&config.data_directory)?;
-        let genesis = history.reader().genesis();
-        let database = match config.open_database(genesis) {
-            Err(IndexerError::Damaged(reason)) => config.replace_database(genesis, &reason),
+        let database = match config.open_database(&history) {
+            Err(IndexerError::Damaged(reason)) => config.replace_database(&history, &reason),
             result => result,
         };
         Ok(Self(Arc::new(Shared {
@@ -147,6 +148,9 @@ impl Indexer {
             let exit = tokio::select! {
                 exit = index_blocks => exit,
                 Err(error) = maintain_anchors(&database, history) => Err(error),
+                height = wait_for_restored_block(&database, history) => Err(IndexerError::Damaged(
+                    format!("it lacks blocks at master height {height}, which the archive has again"),
+                )),
                 never = self.report_progress() => match never {},
                 reason = database.damage.wait() => Err(IndexerError::Damaged(reason.clone())),
             };
@@ -157,6 +161,7 @@ impl Indexer {
                     () = self.wait_for_recovery() => {}
                 },
                 Ok(Exit::Dropped) => {
+                    self.save_dropped_payments(&database).await?;
                     self.start_rebuild("a recovery dropped final blocks".to_owned())
                         .await?
                 }
@@ -177,6 +182,10 @@ impl Indexer {
             let lag_ms = tip.compute_lag_ms(self.get_time_ms()).unwrap_or(0);
             metrics::gauge!("rubicon_indexer_master_height").set(tip.get_master_height() as f64);
             metrics::gauge!("rubicon_indexer_lag_seconds").set(Duration::from_millis(lag_ms));
+            metrics::gauge!("rubicon_indexer_incomplete_heights")
+                .set(count_incomplete_heights(&tip, &self.0.history) as f64);
+            metrics::gauge!("rubicon_indexer_dropped_payment_files")
+                .set(count_dropped_files(&self.0.config.data_directory) as f64);
             tokio::time::sleep(METRICS_INTERVAL).await;
         }
     }
@@ -189,13 +198,27 @@ impl Indexer {
         }
     }
 
+    async fn save_dropped_payments(&self, database: &Arc<Database>) -> Result<()> {
+        let directory = self.0.config.data_directory.clone();
+        let job = database.run_job(move |reader| {
+            let epoch = reader.tip.get_summary().map_or(0, |summary| summary.epoch);
+            reader.save_dropped_payments(&directory, epoch + 1)
+        });
+        match job.await {
+            Err(IndexerError::Damaged(reason)) => {
+                tracing::error!(
+                    reason,
+                    "cannot read the payments that a recovery has undone"
+                );
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
     async fn start_rebuild(&self, reason: String) -> Result<()> {
         let shared = self.0.clone();
-        let replace = move || {
-            shared
-                .config
-                .replace_database(shared.history.reader().genesis(), &reason)
-        };
+        let replace = move || shared.config.replace_database(&shared.history, &reason);
         self.0
             .database
             .send_replace(Arc::new(spawn_blocking(replace).await??));
@@ -237,11 +260,12 @@ impl IndexerConfig {
     }
 
     /// Opens the newest generation.
-    fn open_database(&self, genesis: &Genesis) -> Result<Database> {
-        let expected = self.create_empty_tip(genesis);
+    fn open_database(&self, history: &History) -> Result<Database> {
+        let expected = self.create_empty_tip(history.reader().genesis());
         let database = Database::open(
             &self.get_database_directory(self.delete_old_generations()?),
             expected.clone(),
+            history.verifier().clone(),
         )?;
         let found = database.get_tip();
         if found.chain_id != expected.chain_id {
@@ -259,11 +283,11 @@ impl IndexerConfig {
         Ok(database)
     }
 
-    fn replace_database(&self, genesis: &Genesis, reason: &str) -> Result<Database> {
+    fn replace_database(&self, history: &History, reason: &str) -> Result<Database> {
         tracing::error!(reason, "rebuilding the index from the archive");
         metrics::counter!("rubicon_indexer_rebuilds_total").increment(1);
         fs::create_dir(self.get_database_directory(self.delete_old_generations()? + 1))?;
         File::open(self.get_index_directory())?.sync_all()?;
-        self.open_database(genesis)
+        self.open_database(history)
     }
 }

@@ -9,6 +9,7 @@
 //!           5 shard:u8 H(account reference) location    empty
 //!           6 shard:u8 H(account) location              the balance before the location
 //!           7 shard:u8 H(account) location              SlotRow of one key change
+//!           255                                         GapDetails Vec<ApprovedEpochStart>
 //! content   master_height:u64                           FinalityProof
 //!           block 0 0:u32                               BlockRow
 //!           block 1 page:u32                            32 StoredMessages, in execution order
@@ -28,6 +29,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Address, Hash, ShardId, SourceBlock, decode};
 
 pub(crate) const TIP_KEY: [u8; 1] = [0];
+pub(crate) const TIP_DETAILS_KEY: [u8; 1] = [255];
 const BLOCK_TAG: u8 = 1;
 const PAYMENT_TAG: u8 = 2;
 const ORDINAL_BITS: u32 = 24;

@@ -10,20 +10,24 @@
 //! | `indexer` | Opens, runs and rebuilds the database |
 //! | `follower`, `prefetch`, `source`, `inbound`, `ingest` | Turn final blocks into rows |
 //! | `fork`, `retention`, `balances` | Halt on a fork, expire old blocks, derive balances |
+//! | `gaps`, `dropped` | Track missing history, save the payments that a recovery undoes |
 //! | `database`, `checkpoints`, `keys`, `rows`, `tip` | Store rows |
-//! | `reader`, `evidence`, `statement`, `trace`, `export` | Answer queries |
+//! | `reader`, `evidence`, `statement`, `cursor`, `trace`, `export` | Answer queries |
 //! | `scan`, `message_rows` | List executed messages from the archive alone |
 //! | `service` | The gRPC calls |
 //! | `v1` | Moves the history of a 0.3.0 indexer to the archive |
 
 mod balances;
 mod checkpoints;
+mod cursor;
 mod database;
+mod dropped;
 mod error;
 mod evidence;
 mod export;
 mod follower;
 mod fork;
+mod gaps;
 mod inbound;
 mod indexer;
 mod ingest;

@@ -95,19 +95,28 @@ pub(crate) fn list_messages(
     })
 }
 
+pub(crate) fn get_action_name(action: &Action) -> &'static str {
+    match action {
+        Action::Transfers(_) => "debit",
+        Action::Mint(_) => "mint",
+        Action::Burn(_) => "burn",
+        Action::Close => "close",
+        Action::SetForwarding { .. } => "set_forwarding",
+        Action::SetKeys(_) => "set_keys",
+    }
+}
+
 fn list_payment_rows(
     payment: &SignedPayment,
     outcome: Outcome,
     mut fee: u64,
 ) -> impl Iterator<Item = MessageRow> {
-    let (kind, amount) = match payment.action() {
-        Action::Transfers(_) => ("debit", 0),
-        Action::Mint(_) => ("mint", 0),
-        Action::Burn(amount) => ("burn", amount),
-        Action::Close => ("close", 0),
-        Action::SetForwarding { .. } => ("set_forwarding", 0),
-        Action::SetKeys(_) => ("set_keys", 0),
+    let action = payment.action();
+    let amount = match action {
+        Action::Burn(amount) => amount,
+        _ => 0,
     };
+    let kind = get_action_name(&action);
     let transfers = payment
         .recipients()
         .map(|recipient| (Some(recipient.address), recipient.amount));

@@ -24,6 +24,8 @@ const MAX_PREFETCHED_MESSAGES: u32 = 600_000;
 /// A master block that is ready to be indexed.
 pub(crate) struct Prefetched {
     pub loaded: LoadedMasterBlock,
+    /// The master blocks from this height up to, but excluding, `loaded` are lost.
+    pub requested_height: u64,
     /// For each indexed shard.
     pub segments: Vec<InboundSegment>,
     _permit: OwnedSemaphorePermit,
@@ -82,7 +84,7 @@ async fn start_loads(history: History, tip: Arc<Tip>, loads: mpsc::Sender<Load>)
     let mut height = retry_archive(|| find_start_height(history.reader(), &tip)).await;
     while let Ok(slot) = loads.reserve().await {
         let master = history.wait_for_next_master_block(height).await;
-        height = master.summary.height + 1;
+        let requested_height = std::mem::replace(&mut height, master.summary.height + 1);
         let permit = permits
             .clone()
             .acquire_many_owned(count_messages(&master).min(MAX_PREFETCHED_MESSAGES));
@@ -91,6 +93,7 @@ async fn start_loads(history: History, tip: Arc<Tip>, loads: mpsc::Sender<Load>)
             history.clone(),
             tip.clone(),
             master,
+            requested_height,
             permit,
         )));
     }
@@ -108,12 +111,14 @@ async fn load_blocks(
     history: History,
     tip: Arc<Tip>,
     master: Arc<ArchivedMasterBlock>,
+    requested_height: u64,
     permit: OwnedSemaphorePermit,
 ) -> Result<Prefetched> {
     let loaded = LoadedMasterBlock::load(&history, master).await?;
     let split = move || Prefetched {
         segments: split_segments(&loaded, tip.list_shards(), tip.shard_count),
         loaded,
+        requested_height,
         _permit: permit,
     };
     Ok(spawn_blocking(split).await?)

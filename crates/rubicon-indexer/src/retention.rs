@@ -3,6 +3,7 @@
 use crate::{
     ArchiveReader,
     error::Result,
+    gaps::Gap,
     keys::encode_block_prefix,
     reader::{Order, Reader},
     rows::BlockEntry,
@@ -66,7 +67,8 @@ impl Reader<'_> {
                 if let Some((location, block)) = expired {
                     shard.expired_height = location.height();
                     shard.incomplete_height = shard.incomplete_height.max(location.height());
-                    shard.add_gap(1, block.master_height);
+                    Gap::new(1..=block.master_height, 0..=block.chain_time_ms)
+                        .merge_into(&mut shard.gaps);
                 }
             }
         });

@@ -10,7 +10,10 @@ use rubicon_api::{
 use rubicon_ledger::SignedPayment;
 use rubicon_listener::{Limit, Permit};
 use rubicon_types::{Address, Hash, ShardId, encode};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::{Mutex, Semaphore},
+    time::{Instant, timeout},
+};
 use tonic::{Code, Request, Response, Status, codegen::BoxStream};
 
 use crate::{
@@ -32,6 +35,8 @@ const MAX_SUBSCRIPTIONS: usize = 4096;
 const MAX_EXPORTS: usize = 128;
 /// The longest time between two reads of a subscription.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the rate at which clients can make the indexer ask the archivers.
+const ARCHIVER_STATUS_LIFETIME: Duration = Duration::from_millis(100);
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -41,6 +46,8 @@ pub(crate) struct Limits {
     calls: Limit,
     subscriptions: Limit,
     exports: Limit,
+    /// The last answers of the archivers, and when they arrived.
+    archivers: Mutex<Option<(Instant, Vec<proto::ArchiverStatus>)>>,
 }
 
 impl Default for Limits {
@@ -51,6 +58,7 @@ impl Default for Limits {
             calls: Limit::new("reads", MAX_CALLS),
             subscriptions: Limit::new("subscriptions", MAX_SUBSCRIPTIONS),
             exports: Limit::new("exports", MAX_EXPORTS),
+            archivers: Mutex::default(),
         }
     }
 }
@@ -66,9 +74,39 @@ impl Indexer {
         let now_ms = self.get_time_ms();
         let job = move |reader: &mut Reader<'_>| {
             let _permit = permit;
+            if reader.database.is_dropped() {
+                let message = "a recovery has dropped indexed blocks; the index is being rebuilt";
+                return Err(IndexerError::new_request(Code::Unavailable, message));
+            }
             read(reader, now_ms)
         };
         self.get_database().run_job(job).await
+    }
+
+    async fn describe_archivers(&self) -> Vec<proto::ArchiverStatus> {
+        let mut cache = self.0.limits.archivers.lock().await;
+        if let Some((received_at, statuses)) = &*cache
+            && received_at.elapsed() < ARCHIVER_STATUS_LIFETIME
+        {
+            return statuses.clone();
+        }
+        let reports = self.0.history.fetch_archiver_reports().await.into_iter();
+        let statuses = reports.map(|(name, report)| {
+            let state = match &report {
+                None => proto::ArchiverState::Unreachable,
+                Some(report) if report.failure.is_some() => proto::ArchiverState::Failing,
+                Some(_) => proto::ArchiverState::Ok,
+            };
+            let report = report.unwrap_or_default();
+            proto::ArchiverStatus {
+                name,
+                state: state.into(),
+                master_height: report.master_height,
+                incomplete_height_count: report.incomplete_height_count,
+                failure: report.failure.unwrap_or_default(),
+            }
+        });
+        cache.insert((Instant::now(), statuses.collect())).1.clone()
     }
 
     async fn answer_call<T: Send + 'static>(
@@ -250,6 +288,8 @@ impl Rubicon for Indexer {
         &self,
         _: Request<proto::GetIndexerStatusRequest>,
     ) -> Reply<proto::GetIndexerStatusResponse> {
+        let _permit = self.0.limits.calls.acquire_permit()?;
+        let archivers = self.describe_archivers().await;
         let (tip, now_ms) = (self.get_database().get_tip(), self.get_time_ms());
         let state = match (self.0.forks.check_chain(), tip.check_lag(now_ms)) {
             (Err(_), _) => IndexerState::Halted,
@@ -258,6 +298,7 @@ impl Rubicon for Indexer {
         };
         let indexers = vec![proto::IndexerStatus {
             url: String::new(),
+            archivers,
             shards: tip.list_shards().0,
             state: state.into(),
             master_height: tip.get_master_height(),

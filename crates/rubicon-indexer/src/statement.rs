@@ -17,6 +17,7 @@ use crate::{
     IndexerError,
     error::Result,
     keys::{AccountIndex, Location},
+    message_rows::get_action_name,
     reader::{Execution, Order, Reader},
     rows::{MessageBody, StoredTransfer},
 };
@@ -28,16 +29,6 @@ const MAX_PAGE_ITEMS: usize = 10_000;
 
 fn describe_invalid(message: String) -> IndexerError {
     IndexerError::new_request(Code::InvalidArgument, message)
-}
-
-/// A cursor is a location, so it stays valid on another indexer and after a rebuild.
-fn parse_cursor(cursor: &[u8]) -> Result<Option<Location>> {
-    match cursor.len() {
-        0 | 8 => Ok(Location::from_key(cursor)),
-        length => Err(describe_invalid(format!(
-            "cursor has {length} bytes; expected 0 or 8"
-        ))),
-    }
 }
 
 fn check_filters(request: &GetStatementRequest) -> Result<()> {
@@ -65,16 +56,18 @@ impl Reader<'_> {
         let account = Address(parse_field("address", &request.address)?);
         let shard = self.get_shard(&account);
         let tip = self.tip.get_shard(shard)?;
-        let describe_gap = |&(first_master_height, last_master_height)| HistoryGap {
-            first_master_height,
-            last_master_height,
-        };
+        let gaps = (tip.gaps.iter())
+            .filter(|gap| gap.overlaps_times(request.from_time_ms, request.to_time_ms))
+            .map(|gap| HistoryGap {
+                first_master_height: gap.first_height,
+                last_master_height: gap.last_height,
+            });
         let mut page = StatementPage {
             next_cursor: request.cursor.clone(),
             height: tip.height,
             chain_time_ms: tip.chain_time_ms,
             is_lagging: self.tip.check_lag(now_ms).is_err(),
-            gaps: tip.gaps.iter().map(describe_gap).collect(),
+            gaps: gaps.collect(),
             ..StatementPage::default()
         };
         let limit = match request.limit {
@@ -87,7 +80,7 @@ impl Reader<'_> {
             Order::OldestFirst
         };
         let range = self.select_locations(shard, request)?;
-        let (mut entry_locations, mut item_count) = (Vec::new(), 0);
+        let (mut entry_locations, mut item_count, mut last_location) = (Vec::new(), 0, None);
         for location in self.list_locations(&account, &request.reference, range.clone(), order) {
             let location = location?;
             page.has_more = page.entries.len() == limit as usize || item_count >= MAX_PAGE_ITEMS;
@@ -99,10 +92,13 @@ impl Reader<'_> {
                 page.entries.push(entry);
                 entry_locations.push(location);
             }
-            page.next_cursor = Bytes::copy_from_slice(&location.0.to_be_bytes());
+            last_location = Some(location);
             item_count += 1;
         }
-        if entry_locations.is_empty() {
+        if let Some(location) = last_location {
+            page.next_cursor = self.create_cursor(shard, location)?;
+        }
+        if entry_locations.is_empty() && request.reference.is_empty() {
             let start = if request.newest_first {
                 range.end
             } else {
@@ -117,7 +113,7 @@ impl Reader<'_> {
 
     /// The locations beyond the cursor of `request` and within its times.
     fn select_locations(
-        &self,
+        &mut self,
         shard: ShardId,
         request: &GetStatementRequest,
     ) -> Result<Range<Location>> {
@@ -131,7 +127,10 @@ impl Reader<'_> {
                 *bound = self.search_blocks(shard, |block| block.chain_time_ms >= time_ms)?;
             }
         }
-        match (parse_cursor(&request.cursor)?, request.newest_first) {
+        match (
+            self.resolve_cursor(shard, &request.cursor)?,
+            request.newest_first,
+        ) {
             (None, _) => {}
             (Some(cursor), false) => range.start = range.start.max(cursor.next()),
             (Some(cursor), true) if cursor.height() <= tip.height => {
@@ -232,8 +231,9 @@ impl Reader<'_> {
                 .filter(|execution| execution.row.outcome.consumes_sequence())
                 .map(describe_debit),
         };
+        let id = self.create_entry_id(shard, location)?;
         Ok(entry.map(|entry| LedgerEntry {
-            id: [&[shard.0][..], &location.0.to_be_bytes()].concat().into(),
+            id,
             account: Bytes::copy_from_slice(&account.0),
             shard: shard.0.into(),
             height: block.id.height,
@@ -279,6 +279,7 @@ fn describe_debit(Execution { row, payment, .. }: Execution) -> LedgerEntry {
         kind: kind.into(),
         payment_id: Bytes::copy_from_slice(&payment.id().0),
         counterparty: only_transfer.unwrap_or_default().recipient,
+        action: get_action_name(&payment.action()).to_owned(),
         transfers,
         amount,
         fee: row.charge.fee,

@@ -8,7 +8,7 @@ use rubicon_api::Code;
 use rubicon_master::{BlockSummary, FinalityProof};
 use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet};
 
-use crate::{IndexerError, error::Result, keys::Location, rows::BlockHead};
+use crate::{IndexerError, error::Result, gaps::Gap, keys::Location, rows::BlockHead};
 
 /// An indexer whose newest master block is older than this is lagging.
 const MAX_LAG_MS: u64 = 5000;
@@ -26,7 +26,13 @@ pub(crate) struct Tip {
     /// No retained block is at a lower master height.
     pub first_master_height: u64,
     pub shards: BTreeMap<ShardId, ShardTip>,
+    /// The master heights at which a block of any shard was lost. Stored with [`GapDetails`].
+    #[borsh(skip)]
+    pub lost_blocks: Vec<Gap>,
 }
+
+/// [`Tip::lost_blocks`], and the times of these and of each shard's gaps.
+pub(crate) type GapDetails = (Vec<Gap>, Vec<(u64, Option<u64>)>);
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ShardTip {
@@ -41,8 +47,8 @@ pub(crate) struct ShardTip {
     pub expired_height: u64,
     /// No entry above this height is missing.
     pub incomplete_height: u64,
-    /// The first and last master height of each part in which entries may be missing, ascending.
-    pub gaps: Vec<(u64, u64)>,
+    /// Each part in which entries may be missing, ascending.
+    pub gaps: Vec<Gap>,
     /// The block after which every account has a balance row.
     pub anchor: Option<Anchor>,
 }
@@ -74,6 +80,28 @@ impl Tip {
             master_block: None,
             first_master_height: 0,
             shards: shards.iter().map(create_shard).collect(),
+            lost_blocks: Vec::new(),
+        }
+    }
+
+    pub fn get_gap_details(&self) -> GapDetails {
+        let gaps = self.shards.values().flat_map(|shard| &shard.gaps);
+        let times = self.lost_blocks.iter().chain(gaps).map(|gap| gap.times_ms);
+        (self.lost_blocks.clone(), times.collect())
+    }
+
+    /// A database of version 0.4.0 has no `details`. Each of its unexpired gaps counts as lost.
+    pub fn set_gap_details(&mut self, details: Option<GapDetails>) {
+        let Some((lost_blocks, times)) = details else {
+            let gaps = self.shards.values().flat_map(|shard| &shard.gaps);
+            return gaps
+                .filter(|gap| gap.first_height > 1 || self.retention_ms == u64::MAX)
+                .for_each(|gap| gap.merge_into(&mut self.lost_blocks));
+        };
+        self.lost_blocks = lost_blocks;
+        let gaps = self.shards.values_mut().flat_map(|shard| &mut shard.gaps);
+        for (gap, times_ms) in self.lost_blocks.iter_mut().chain(gaps).zip(times) {
+            gap.times_ms = times_ms;
         }
     }
 
@@ -172,19 +200,7 @@ impl ShardTip {
     /// Records that entries of the newest block, which is at `master_height`, are missing.
     pub fn mark_incomplete(&mut self, master_height: u64) {
         self.incomplete_height = self.height;
-        self.add_gap(master_height, master_height);
-    }
-
-    /// Adds the master heights from `first` to `last` to the gaps.
-    pub fn add_gap(&mut self, mut first: u64, mut last: u64) {
-        self.gaps.retain(|gap| {
-            let is_merged = gap.0 <= last + 1 && first <= gap.1 + 1;
-            if is_merged {
-                (first, last) = (first.min(gap.0), last.max(gap.1));
-            }
-            !is_merged
-        });
-        self.gaps.push((first, last));
-        self.gaps.sort_unstable();
+        let times_ms = self.chain_time_ms..=self.chain_time_ms;
+        Gap::new(master_height..=master_height, times_ms).merge_into(&mut self.gaps);
     }
 }

@@ -18,5 +18,5 @@ pub use payment::{
 };
 pub use result::ResultJson;
 pub use statement::{EntryJson, StatementJson, TraceJson};
-pub use status::{ChainStatusJson, IndexerStatusJson, ShardStatusJson};
+pub use status::{ArchiverStatusJson, ChainStatusJson, IndexerStatusJson, ShardStatusJson};
 pub use supply::SupplyJson;

@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::{
     Client,
-    proto::{IndexerStatus, MasterSummary},
+    proto::{ArchiverState, IndexerStatus, MasterSummary},
 };
 
 /// A shard whose newest final block is older than this is stalled.
@@ -32,6 +32,40 @@ pub struct ChainStatusJson {
     pub shards: Vec<ShardStatusJson>,
     /// Every indexer of the deployment.
     pub indexers: Vec<IndexerStatusJson>,
+    /// Every archiver of the deployment. Indexers report them, so this is empty if none answers.
+    pub archivers: Vec<ArchiverStatusJson>,
+}
+
+/// How far one archiver has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct ArchiverStatusJson {
+    /// Its name in the topology.
+    pub name: String,
+    /// `ok`, `failing` or `unreachable`.
+    pub state: String,
+    /// It has archived its shards up to this master height.
+    pub master_height: u64,
+    /// The master heights of which a block is neither in the archive nor on a replica.
+    pub incomplete_height_count: u64,
+    /// Why it is failing; otherwise empty.
+    pub failure: String,
+}
+
+/// Describes each archiver once, by the report of an indexer that reached it if there is one.
+fn list_archivers(indexers: &[IndexerStatus]) -> Vec<ArchiverStatusJson> {
+    let mut statuses = Vec::from_iter(indexers.iter().flat_map(|indexer| &indexer.archivers));
+    statuses.sort_by_key(|status| (&status.name, status.state() == ArchiverState::Unreachable));
+    statuses.dedup_by_key(|status| &status.name);
+    let archivers = statuses.into_iter().map(|status| ArchiverStatusJson {
+        name: status.name.clone(),
+        state: (status.state().as_str_name())
+            .trim_start_matches("ARCHIVER_STATE_")
+            .to_lowercase(),
+        master_height: status.master_height,
+        incomplete_height_count: status.incomplete_height_count,
+        failure: status.failure.clone(),
+    });
+    archivers.collect()
 }
 
 /// How far one indexer has got.
@@ -134,6 +168,7 @@ impl ChainStatusJson {
                 .all(|shard| shard.age_ms <= MAX_HEALTHY_AGE_MS),
             shards,
             indexers: indexers.iter().map(IndexerStatusJson::from).collect(),
+            archivers: list_archivers(indexers),
         }
     }
 }

@@ -17,13 +17,19 @@ const RETRY_AFTER_MS: u32 = 1000;
 pub(crate) struct ApiError {
     #[serde(skip)]
     status: StatusCode,
-    /// `invalid_request`, `not_found`, `pruned`, `limit_reached`, `not_served` or `unavailable`.
+    /// `invalid_request`, `not_found`, `pruned`, `history_dropped`, `limit_reached`, `not_served` or `unavailable`.
     error: &'static str,
     /// The cause.
     message: String,
     /// Present if repeating the request can help: the delay before doing so.
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_ms: Option<u32>,
+    /// With `history_dropped`: discard the statement entries whose `height` is above this one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resume_height: Option<u64>,
+    /// With `history_dropped`: the cursor to resume from afterwards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resume_cursor: Option<String>,
 }
 
 impl ApiError {
@@ -35,6 +41,7 @@ impl ApiError {
 impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let (status, name) = match error.code {
+            _ if error.resume_point.is_some() => (StatusCode::GONE, "history_dropped"),
             Code::InvalidArgument => (StatusCode::BAD_REQUEST, "invalid_request"),
             Code::NotFound => (StatusCode::NOT_FOUND, "not_found"),
             Code::OutOfRange => (StatusCode::GONE, "pruned"),
@@ -46,6 +53,8 @@ impl From<ClientError> for ApiError {
             status,
             error: name,
             retry_after_ms: error.is_retryable().then_some(RETRY_AFTER_MS),
+            resume_height: error.resume_point.as_ref().map(|point| point.height),
+            resume_cursor: error.resume_point.map(|point| hex::encode(point.cursor)),
             message: error.message,
         }
     }

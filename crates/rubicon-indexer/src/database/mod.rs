@@ -15,16 +15,17 @@ use lsm_tree::{
     config::{BlockSizePolicy, CompressionPolicy, FilterPolicy},
 };
 use rubicon_api::Code;
-use rubicon_types::encode;
+use rubicon_master::FinalityVerifier;
+use rubicon_types::{ApprovedEpochStart, encode};
 use tokio::sync::{SetOnce, watch};
 
 use crate::{
     IndexerError,
     error::Result,
-    keys::{TIP_KEY, encode_master_key, locate_index_row},
+    keys::{TIP_DETAILS_KEY, TIP_KEY, encode_master_key, locate_index_row},
     reader::Reader,
     rows::decode_row,
-    tip::Tip,
+    tip::{GapDetails, Tip},
 };
 
 const FORMAT_VERSION: u32 = 2;
@@ -39,6 +40,8 @@ pub(crate) struct Database {
     pub index: AnyTree,
     pub content: AnyTree,
     pub tip: watch::Sender<Arc<Tip>>,
+    /// Knows the epoch of every indexed block, because each checkpoint stores its epoch starts.
+    pub verifier: FinalityVerifier,
     /// The first damage that a read found.
     pub damage: SetOnce<String>,
     sequence_numbers: SequenceNumberCounter,
@@ -47,7 +50,7 @@ pub(crate) struct Database {
 
 impl Database {
     /// Opens the database in `directory`, or creates it with `empty_tip`.
-    pub fn open(directory: &Path, empty_tip: Tip) -> Result<Self> {
+    pub fn open(directory: &Path, empty_tip: Tip, verifier: FinalityVerifier) -> Result<Self> {
         let sequence_numbers = SequenceNumberCounter::default();
         let cache = Arc::new(Cache::with_capacity_bytes(CACHE_BYTES));
         let files = Arc::new(DescriptorTable::new(MAX_OPEN_FILES));
@@ -74,11 +77,22 @@ impl Database {
             .get_highest_persisted_seqno()
             .max(content.get_highest_persisted_seqno());
         sequence_numbers.set(highest.map_or(1, |highest| highest + 1));
-        let tip = match index.get(TIP_KEY, LATEST)? {
+        let chain_id = empty_tip.chain_id;
+        let mut tip = match index.get(TIP_KEY, LATEST)? {
             Some(bytes) => decode_tip(&bytes)?,
             None => empty_tip,
         };
+        let details = index.get(TIP_DETAILS_KEY, LATEST)?;
+        let details: Option<(GapDetails, Vec<ApprovedEpochStart>)> =
+            details.as_deref().map(decode_tip).transpose()?;
+        let (gap_details, starts) = details.unzip();
+        tip.set_gap_details(gap_details);
+        if let Some(starts) = starts.filter(|_| tip.chain_id == chain_id) {
+            (verifier.add_epoch_starts(&starts))
+                .map_err(|error| IndexerError::Damaged(error.to_string()))?;
+        }
         let database = Self {
+            verifier,
             index,
             content,
             tip: watch::Sender::new(Arc::new(tip)),
@@ -93,6 +107,11 @@ impl Database {
 
     pub fn get_tip(&self) -> Arc<Tip> {
         self.tip.borrow().clone()
+    }
+
+    /// Whether a recovery has dropped the newest indexed master block.
+    pub fn is_dropped(&self) -> bool {
+        (self.get_tip().get_summary()).is_some_and(|summary| self.verifier.is_dropped(summary))
     }
 
     pub fn update_tip(&self, update: impl FnOnce(&mut Tip)) {
@@ -141,7 +160,15 @@ impl Database {
     pub fn seal_checkpoint(&self) -> Arc<Tip> {
         let tip = self.get_tip();
         let row = (TIP_KEY.into(), encode(&(FORMAT_VERSION, &tip)).into());
-        self.insert_rows(&self.index, vec![row]);
+        let details = encode(&(
+            FORMAT_VERSION,
+            tip.get_gap_details(),
+            self.verifier.list_epoch_starts(),
+        ));
+        self.insert_rows(
+            &self.index,
+            vec![row, (TIP_DETAILS_KEY.into(), details.into())],
+        );
         self.content.rotate_memtable();
         self.index.rotate_memtable();
         tip
@@ -173,7 +200,7 @@ impl Database {
     }
 }
 
-fn decode_tip(bytes: &[u8]) -> Result<Tip> {
+fn decode_tip<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     match bytes.strip_prefix(&FORMAT_VERSION.to_le_bytes()) {
         Some(tip) => decode_row(tip),
         None => Err(IndexerError::Damaged(format!(

@@ -1,8 +1,10 @@
 use rubicon_ledger::Outcome;
-use rubicon_types::{Address, Charge, Hash, ShardId, SourceBlock};
+use rubicon_master::derive_validator_keys;
+use rubicon_types::{Address, Charge, EpochConfig, Genesis, Hash, SecretKey, ShardId, SourceBlock};
 
 use super::*;
 use crate::{
+    gaps::Gap,
     keys::{
         AccountIndex, BlockPart, Location, encode_account_prefix, encode_block_prefix,
         encode_content_key, encode_index_key, encode_payment_key,
@@ -24,7 +26,7 @@ fn create_tip() -> Tip {
         stored_run: 2..3,
         expired_height: 4,
         incomplete_height: 5,
-        gaps: vec![(1, 6)],
+        gaps: vec![Gap::new(1..=6, 0..=3)],
         anchor: Some(Anchor {
             height: 7,
             chain_time_ms: 6,
@@ -38,6 +40,7 @@ fn create_tip() -> Tip {
         master_block: None,
         first_master_height: 7,
         shards: [(SHARD, shard)].into(),
+        lost_blocks: Vec::new(),
     }
 }
 
@@ -138,7 +141,21 @@ fn keys_and_rows_match_their_golden_bytes() {
 #[test]
 fn compaction_deletes_exactly_the_index_rows_of_expired_blocks() {
     let directory = tempfile::tempdir().unwrap();
-    let database = Database::open(directory.path(), create_tip()).unwrap();
+    let genesis = Genesis {
+        name: String::new(),
+        is_test_chain: true,
+        config: EpochConfig {
+            validators: vec![derive_validator_keys(&SecretKey::from_seed(&[1; 32]))],
+            ..EpochConfig::new(0)
+        },
+        shards: Vec::new(),
+    };
+    let database = Database::open(
+        directory.path(),
+        create_tip(),
+        FinalityVerifier::new(&genesis),
+    )
+    .unwrap();
     database.insert_rows(
         &database.index,
         [create_index_rows(4), create_index_rows(5)].concat(),
@@ -152,5 +169,6 @@ fn compaction_deletes_exactly_the_index_rows_of_expired_blocks() {
         .iter(LATEST, None)
         .map(|row| lsm_tree::Guard::into_inner(row).unwrap());
     assert_eq!(rows.next().unwrap().0, TIP_KEY);
+    assert_eq!(rows.next_back().unwrap().0, TIP_DETAILS_KEY);
     assert_eq!(Vec::from_iter(rows), create_index_rows(5));
 }

@@ -1,13 +1,13 @@
 //! A lagging or paused indexer, a fork, and a recovery that drops final blocks.
 
 use rubicon_client::{
-    Code,
+    Client, ClientError, Code,
     proto::{
         GetStatusRequest, IndexerState, PaymentLocator, WatchAccountRequest,
         rubicon_server::Rubicon,
     },
 };
-use rubicon_types::{ApprovedEpochStart, EpochConfig, EpochStart, ShardSet, StartReason};
+use rubicon_types::{ApprovedEpochStart, EpochStart, Hash, ShardSet, StartReason};
 use tempfile::tempdir;
 use tokio::net::TcpListener;
 use tonic::Request;
@@ -89,12 +89,15 @@ async fn fork_halts_the_indexer_across_restarts_until_a_recovery_drops_its_branc
         branch.submit_payment(0, create_transfers(&[(1, amount)]));
         branch.run_ticks(tick_count);
     }
-    chain
+    let running = chain
         .cluster
         .start_indexer(chain.cluster.create_config(directory.path()))
-        .await
-        .stop()
         .await;
+    let page = running
+        .indexer
+        .get_statement(Request::new(create_statement_request(1)));
+    let cursor = page.await.unwrap().into_inner().next_cursor;
+    running.stop().await;
     let last_block = fork
         .cluster
         .replica
@@ -112,7 +115,7 @@ async fn fork_halts_the_indexer_across_restarts_until_a_recovery_drops_its_branc
         .lock()
         .unwrap()
         .master_blocks
-        .push(last_block.clone());
+        .push(last_block);
     assert!(
         wait_until(async || running.indexer.check_readiness().err())
             .await
@@ -136,33 +139,100 @@ async fn fork_halts_the_indexer_across_restarts_until_a_recovery_drops_its_branc
         .await;
     assert_eq!(page.unwrap_err().code(), Code::Unavailable);
 
-    let previous = chain.cluster.genesis.first_epoch();
-    let start = EpochStart {
-        previous_id: previous.id,
-        reason: StartReason::Recovery,
-        config: EpochConfig {
-            epoch: 2,
-            ..EpochConfig::clone(&previous.config)
-        }
-        .into(),
-        parent_height: 4,
-        parent_hash: last_block.block.hash(),
-        dropped_blocks: vec![
-            chain.cluster.replica.lock().unwrap().master_blocks[2]
-                .block
-                .hash(),
-        ],
-    };
-    let approvals = vec![start.approve(0, &get_key(VALIDATOR_KEY_INDEX))];
-    let mut recovered = std::mem::take(&mut *fork.cluster.replica.lock().unwrap());
-    recovered
-        .epoch_starts
-        .push(ApprovedEpochStart { start, approvals });
-    *chain.cluster.replica.lock().unwrap() = recovered;
+    let dropped_hash = chain.cluster.replica.lock().unwrap().master_blocks[2]
+        .block
+        .hash();
+    recover_onto(&chain, &fork, vec![dropped_hash]);
     running.wait_for_height(4).await;
     let entries = read_entries(&client, create_statement_request(1)).await;
     assert_eq!(
         Vec::from_iter(entries.iter().map(|entry| entry.amount)),
         [20]
     );
+    // Both branches have an entry with this epoch, height and ordinal.
+    let error = read_amounts(&client, &cursor).await.unwrap_err();
+    let point = error.resume_point.unwrap();
+    assert_eq!((point.height, point.cursor), (0, Vec::new()));
+}
+
+/// Gives the replica of `chain` the blocks of `kept`, and starts epoch 2 after the last of them.
+fn recover_onto(chain: &MockChain, kept: &MockChain, dropped_blocks: Vec<Hash>) {
+    let mut recovered = std::mem::take(&mut *kept.cluster.replica.lock().unwrap());
+    let (previous, parent) = (
+        chain.cluster.genesis.first_epoch(),
+        &recovered.master_blocks.last().unwrap().block,
+    );
+    let start = EpochStart {
+        previous_id: previous.id,
+        reason: StartReason::Recovery,
+        config: previous.config.create_successor().into(),
+        parent_height: parent.height,
+        parent_hash: parent.hash(),
+        dropped_blocks,
+    };
+    let approvals = vec![start.approve(0, &get_key(VALIDATOR_KEY_INDEX))];
+    recovered
+        .epoch_starts
+        .push(ApprovedEpochStart { start, approvals });
+    *chain.cluster.replica.lock().unwrap() = recovered;
+}
+
+/// The amounts of the entries of account 1 after `cursor`.
+async fn read_amounts(client: &Client, cursor: &[u8]) -> Result<Vec<u64>, ClientError> {
+    let mut request = create_statement_request(1);
+    request.cursor = cursor.to_vec().into();
+    let entries = client.get_statement(&request).await?.entries;
+    Ok(entries.iter().map(|entry| entry.amount).collect())
+}
+
+#[tokio::test]
+async fn recovery_fails_cursors_into_dropped_blocks_and_saves_their_payments() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    let config = chain.cluster.create_config(directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let mut pages = client.watch_account(create_watch_request());
+    let (mut cursors, mut ids) = (Vec::new(), Vec::new());
+    for amount in [100, 201] {
+        ids.push(
+            *chain
+                .submit_payment(0, create_transfers(&[(1, amount)]))
+                .id(),
+        );
+        chain.run_ticks(3);
+        while cursors.len() < ids.len() {
+            let page = pages.recv().await.unwrap().unwrap();
+            cursors.extend(page.entries.first().map(|_| page.next_cursor));
+        }
+    }
+    chain
+        .cluster
+        .replica
+        .lock()
+        .unwrap()
+        .master_blocks
+        .truncate(3);
+    recover_onto(&chain, &chain, Vec::new());
+
+    let error = loop {
+        match pages.recv().await {
+            Ok(page) => assert_eq!(page.unwrap().entries, []),
+            Err(error) => break error,
+        }
+    };
+    let point = error.resume_point.unwrap();
+    assert_eq!((error.code, point.height), (Code::OutOfRange, 3));
+    // The first 8 bytes of a cursor are the cursor of version 0.4.0.
+    for cursor in [&point.cursor[..], &cursors[0], &cursors[0][..8]] {
+        assert!(read_amounts(&client, cursor).await.unwrap().is_empty());
+    }
+    for cursor in [&cursors[1], &cursors[1][..8]] {
+        let error = read_amounts(&client, cursor).await.unwrap_err();
+        assert_eq!(error.resume_point.unwrap(), point);
+    }
+    assert_eq!(read_amounts(&client, &[]).await.unwrap(), [100]);
+
+    let text = std::fs::read_to_string(directory.path().join("dropped/epoch-2.jsonl")).unwrap();
+    let line: serde_json::Value = serde_json::from_str(&text).unwrap();
+    assert_eq!(line["id"], ids[1].to_string());
+    assert_eq!(line["transfers"][0]["amount"], "201");
 }

@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use rubicon_client::{
     Code,
-    proto::{ExportBlocksRequest, PaymentLocator, PaymentStatus},
+    proto::{ExportBlocksRequest, PaymentLocator, PaymentStatus, rubicon_server::Rubicon},
 };
 use rubicon_indexer::IndexerConfig;
 use tempfile::tempdir;
@@ -149,6 +149,9 @@ async fn expired_history_is_deleted_and_reported_as_unavailable() {
             (page.opening_balance, page.closing_balance),
             (Some(OPENING_BALANCE + 1000), Some(OPENING_BALANCE + 1005))
         );
+        let mut request = create_statement_request(1);
+        request.from_time_ms = Some(page.entries[0].chain_time_ms);
+        assert_eq!(client.get_statement(&request).await.unwrap().gaps, []);
     }
 }
 
@@ -212,4 +215,57 @@ async fn history_that_was_pruned_without_an_archive_is_unavailable_and_never_unk
             .map(|entry| (entry.amount, entry.balance)),
     );
     assert_eq!((list_gaps(&page), entries), (vec![(1, 2)], vec![(5, None)]));
+}
+
+#[tokio::test]
+async fn gap_affects_only_its_times_and_is_filled_when_the_archive_returns() {
+    let (mut chain, directory, moved) = (
+        MockChain::start().await,
+        tempdir().unwrap(),
+        tempdir().unwrap(),
+    );
+    chain.run_ticks(2);
+    let config = chain.cluster.create_config(directory.path());
+    chain.cluster.start_indexer(config).await.stop().await;
+    let before_ms = chain.time_ms;
+    chain.submit_payment(0, create_transfers(&[(1, 9)]));
+    chain.run_ticks(4);
+    chain.cluster.archive_and_prune().await;
+    chain.run_ticks(2);
+    let cluster = &chain.cluster;
+    let path =
+        (cluster.archive_directory.path()).join(cluster.genesis.compute_chain_id().to_string());
+    std::fs::rename(&path, &moved).unwrap();
+    let config = cluster.create_config(directory.path());
+    cluster.start_indexer(config).await.stop().await;
+
+    let running = cluster
+        .start_indexer(cluster.create_config(directory.path()))
+        .await;
+    for (times_ms, expected) in [
+        ((None, Some(before_ms + 1)), &[][..]),
+        ((Some(before_ms + 600), Some(before_ms + 601)), &[(3, 6)]),
+        ((Some(before_ms + 2400), None), &[(3, 6)]),
+        ((Some(before_ms + 3000), None), &[]),
+    ] {
+        let mut request = create_statement_request(1);
+        (request.from_time_ms, request.to_time_ms) = times_ms;
+        let page = running
+            .indexer
+            .get_statement(tonic::Request::new(request))
+            .await;
+        assert_eq!(list_gaps(page.unwrap().get_ref()), expected);
+    }
+    running.stop().await;
+
+    std::fs::rename(&moved, &path).unwrap();
+    let (_running, client) = cluster
+        .connect_indexer(cluster.create_config(directory.path()))
+        .await;
+    let page = crate::cluster::wait_until(async || {
+        let page = client.get_statement(&create_statement_request(1)).await;
+        page.ok().filter(|page| !page.entries.is_empty())
+    })
+    .await;
+    assert_eq!((page.entries[0].amount, page.gaps), (9, Vec::new()));
 }

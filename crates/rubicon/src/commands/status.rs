@@ -18,8 +18,8 @@ use crate::{
 /// The arguments of `rubicon status`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A payment. Without it, every shard and indexer is shown, and the exit code is 1 if one is
-    /// stalled or behind
+    /// A payment. Without it, every shard, indexer and archiver is shown, and the exit code is 1 if
+    /// one is stalled, behind or failing
     payment_id: Option<Hash>,
     #[command(flatten)]
     state: StateDirectory,
@@ -59,6 +59,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 indexer.url,
                 indexer.state
             );
+        }
+        for archiver in &status.archivers {
+            let message = format!("{} is {}: {}", archiver.name, archiver.state, archiver.failure);
+            ensure!(archiver.state == "ok", "{}", message.trim_end_matches(": "));
         }
         printed
     })
@@ -136,8 +140,16 @@ fn format_chain(status: &ChainStatusJson) -> String {
             indexer.lag_ms.to_string(),
         ]
     });
+    let archivers = status.archivers.iter().map(|archiver| {
+        [
+            archiver.name.clone(),
+            archiver.state.clone(),
+            archiver.master_height.to_string(),
+            archiver.incomplete_height_count.to_string(),
+        ]
+    });
     format!(
-        "chain {} ({})\nmaster height {}, {} validators\n\n{}\n\n{}",
+        "chain {} ({})\nmaster height {}, {} validators\n\n{}\n\n{}\n\n{}",
         status.name,
         status.chain_id,
         status.master_height,
@@ -146,6 +158,10 @@ fn format_chain(status: &ChainStatusJson) -> String {
         format_table(
             ["INDEXER", "STATE", "SHARDS", "MASTER_HEIGHT", "LAG_MS"],
             indexers
+        ),
+        format_table(
+            ["ARCHIVER", "STATE", "MASTER_HEIGHT", "INCOMPLETE_HEIGHTS"],
+            archivers
         )
     )
 }

@@ -225,6 +225,20 @@ fn shard_without_replicas_is_revived_from_the_archive() {
     chain.settle_payment(payer, payee, 4_000);
     change_fee(4);
     chain.assert_credits(payee, &[1, 20, 300, 4_000]);
+    let archiver = &common::parse_json(&chain.run_client("status --json"))["archivers"][0];
+    assert_eq!(archiver["state"], "unreachable");
+    let url = chain.deployment().get_gateway_url().unwrap();
+    let fetch_statement = |resource: &str, cursor: &Value| {
+        let cursor = cursor.as_str().unwrap_or_default();
+        let request = ureq::get(format!(
+            "{url}/v1/accounts/{}/{resource}?cursor={cursor}",
+            payee.address
+        ));
+        let response = request.config().http_status_as_error(false).build().call();
+        let text = response.unwrap().body_mut().read_to_string().unwrap();
+        common::parse_json(text.rsplit("data:").next().unwrap())
+    };
+    let dropped_page = fetch_statement("statement", &Value::Null);
     chain.kill_replicas();
     chain.wipe_disks(&lost);
     chain.assert_refusal("recover resume", "with 1 payments");
@@ -232,6 +246,15 @@ fn shard_without_replicas_is_revived_from_the_archive() {
     chain.start_all();
     let id = chain.settle_payment(payer, payee, 50_000);
     chain.assert_credits(payee, &[1, 20, 300, 50_000]);
+    for resource in ["statement", "events"] {
+        let error = fetch_statement(resource, &dropped_page["next_cursor"]);
+        assert_eq!(error["error"], "history_dropped");
+        let entries = dropped_page["entries"].as_array().unwrap().iter();
+        let is_kept = |entry: &Value| entry["height"].as_u64() <= error["resume_height"].as_u64();
+        assert!(entries.map(is_kept).eq([true, true, true, false]));
+        let entry = &fetch_statement("statement", &error["resume_cursor"])["entries"][0];
+        assert_eq!(entry["amount"], "50000");
+    }
     // The first revision has survived two recoveries, and the second was dropped with its block.
     assert_eq!(
         chain.send_payment(payer, payee, 1, common::TIMEOUT)["fee"],

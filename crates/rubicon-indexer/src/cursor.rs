@@ -1,0 +1,206 @@
+//! Statement cursors and entry ids. They are the same on every indexer and after a rebuild.
+//!
+//! ```text
+//! cursor    = location:u64 epoch:u32 master_height:u64 block_hash[..8]
+//! entry id  = shard:u8 cursor
+//! ```
+//!
+//! Integers are big-endian. A recovery can reuse heights, and a fork can do so within one epoch, so
+//! a cursor identifies its block. Up to version 0.4.0 a cursor was only the location. Entries from
+//! before protocol version 3 keep that form in their ids, because consumers deduplicate by id.
+
+use bytes::{Buf, BufMut, Bytes};
+use rubicon_api::{ClientError, Code, ResumePoint};
+use rubicon_master::FinalityVerifier;
+use rubicon_types::{ShardId, StartReason, TICK_MS};
+
+use crate::{
+    IndexerError,
+    error::Result,
+    keys::{BlockPart, Location, MAX_ORDINAL, encode_block_prefix},
+    reader::{Order, Reader},
+    rows::{BlockEntry, BlockRow},
+};
+
+const LOCATION_BYTES: usize = 8;
+const HASH_BYTES: usize = 8;
+const CURSOR_BYTES: usize = LOCATION_BYTES + 4 + 8 + HASH_BYTES;
+/// The first protocol version whose entry ids contain a whole cursor.
+const FULL_ID_PROTOCOL_VERSION: u32 = 3;
+
+impl Reader<'_> {
+    /// The cursor after the message at `location`, whose block must be stored.
+    pub fn create_cursor(&mut self, shard: ShardId, location: Location) -> Result<Bytes> {
+        let block = self.get_block(shard, location.height())?.id;
+        let header = self
+            .read_part::<BlockRow>(block, BlockPart::Header)?
+            .head
+            .header;
+        let mut cursor = Vec::with_capacity(CURSOR_BYTES);
+        cursor.put_u64(location.0);
+        cursor.put_u32(header.epoch);
+        cursor.put_u64(block.master_height);
+        cursor.put_slice(&header.hash().0[..HASH_BYTES]);
+        Ok(cursor.into())
+    }
+
+    pub fn create_entry_id(&mut self, shard: ShardId, location: Location) -> Result<Bytes> {
+        let mut cursor = self.create_cursor(shard, location)?;
+        let epoch = self
+            .get_verifier()
+            .get_epoch(cursor.slice(LOCATION_BYTES..).get_u32());
+        let epoch = epoch.ok_or_else(|| describe_delay("the epoch of an indexed block"))?;
+        if epoch.config.protocol_version < FULL_ID_PROTOCOL_VERSION {
+            cursor.truncate(LOCATION_BYTES);
+        }
+        Ok([&[shard.0], &cursor[..]].concat().into())
+    }
+
+    /// The location of `cursor`, unless that is empty.
+    ///
+    /// # Errors
+    ///
+    /// `OUT_OF_RANGE` with a [`ResumePoint`] if a recovery has dropped its block.
+    pub fn resolve_cursor(&mut self, shard: ShardId, cursor: &[u8]) -> Result<Option<Location>> {
+        let mut fields = cursor;
+        let location = match cursor.len() {
+            0 => return Ok(None),
+            LOCATION_BYTES | CURSOR_BYTES => Location(fields.get_u64()),
+            length => {
+                let message = format!(
+                    "cursor has {length} bytes; expected 0, {LOCATION_BYTES} or {CURSOR_BYTES}"
+                );
+                return Err(IndexerError::new_request(Code::InvalidArgument, message));
+            }
+        };
+        let kept_master_height = match fields.is_empty() {
+            true => self.check_location(shard, location)?,
+            false => {
+                let (epoch, master_height) = (fields.get_u32(), fields.get_u64());
+                match self.check_epoch(epoch, master_height)? {
+                    None if self.has_other_block(shard, location, cursor)? => Some(0),
+                    kept_master_height => kept_master_height,
+                }
+            }
+        };
+        match kept_master_height {
+            None => Ok(Some(location)),
+            Some(height) => Err(ClientError::from(self.find_resume_point(shard, height)?).into()),
+        }
+    }
+
+    /// If `epoch` ended below `master_height`: a master height up to which that branch is kept.
+    fn check_epoch(&self, epoch: u32, master_height: u64) -> Result<Option<u64>> {
+        if epoch > self.get_verifier().latest_epoch().number() {
+            return Err(describe_delay(&format!("epoch {epoch} of the cursor")));
+        }
+        let next_epoch = self.get_verifier().get_epoch(epoch + 1);
+        let is_dropped = next_epoch.is_some_and(|next| next.parent_height < master_height);
+        Ok(is_dropped.then(|| self.get_common_height(epoch + 1)))
+    }
+
+    /// A master height that every branch which the start of `epoch` dropped has in common with the
+    /// chain. The start does not say where a fork began.
+    fn get_common_height(&self, epoch: u32) -> u64 {
+        let starts = self.get_verifier().list_epoch_starts().into_iter();
+        starts
+            .map(|approved| approved.start)
+            .find(|start| start.config.epoch == epoch && start.dropped_blocks.is_empty())
+            .map_or(0, |start| start.parent_height)
+    }
+
+    /// Whether the index shows that the chain has another block than `cursor` at its height.
+    fn has_other_block(
+        &mut self,
+        shard: ShardId,
+        location: Location,
+        cursor: &[u8],
+    ) -> Result<bool> {
+        let tip = self.tip.get_shard(shard)?;
+        if !tip.get_locations().contains(&location) {
+            return Ok(false);
+        }
+        let start = Location::new(location.height(), 0);
+        Ok(
+            match self.find_block(shard, start..start.next(), Order::OldestFirst)? {
+                Some(_) => self.create_cursor(shard, location)? != cursor,
+                None => tip.get_complete_locations().contains(&location),
+            },
+        )
+    }
+
+    /// Like [`check_epoch`](Self::check_epoch), for a cursor of version 0.4.0. It counts as dropped
+    /// if a recovery can have dropped a block at its height. A shard makes one block per tick at most.
+    fn check_location(&self, shard: ShardId, location: Location) -> Result<Option<u64>> {
+        let (tip, height) = (self.tip.get_shard(shard)?, location.height());
+        for approved in self.get_verifier().list_epoch_starts() {
+            let start = approved.start;
+            if start.reason != StartReason::Recovery {
+                continue;
+            }
+            let (all, split) = (
+                tip.get_locations(),
+                self.search_blocks(shard, |block| block.master_height > start.parent_height)?,
+            );
+            let kept = self.find_block(shard, all.start..split, Order::NewestFirst)?;
+            let resumed = self.find_block(shard, split..all.end, Order::OldestFirst)?;
+            let is_ambiguous = match (kept, resumed) {
+                (Some((kept, _)), _) if height <= kept.height() => false,
+                (Some((kept, before)), Some((_, after))) => {
+                    let elapsed_ms = after.chain_time_ms.saturating_sub(before.chain_time_ms);
+                    height <= kept.height() + elapsed_ms / TICK_MS
+                }
+                // Unless the recovery precedes the retention window.
+                _ => !(tip.expired_height > 0 && tip.gaps[0].last_height > start.parent_height),
+            };
+            if is_ambiguous {
+                return Ok(Some(self.get_common_height(start.config.epoch)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The end of the last stored block of `shard` up to `master_height`.
+    fn find_resume_point(&mut self, shard: ShardId, master_height: u64) -> Result<ResumePoint> {
+        if self.tip.get_master_height() < master_height {
+            return Err(describe_delay(&format!(
+                "the recovery at master height {master_height}"
+            )));
+        }
+        let tip = self.tip.get_shard(shard)?;
+        let end = self.search_blocks(shard, |block| block.master_height > master_height)?;
+        let last = self.find_block(shard, tip.get_locations().start..end, Order::NewestFirst)?;
+        Ok(match last.map(|(location, _)| location.height()) {
+            Some(height) => ResumePoint {
+                cursor: self
+                    .create_cursor(shard, Location::new(height, MAX_ORDINAL))?
+                    .into(),
+                height,
+            },
+            None => ResumePoint {
+                cursor: Vec::new(),
+                height: tip.expired_height,
+            },
+        })
+    }
+
+    /// The first stored block at `locations` in `order`.
+    fn find_block(
+        &self,
+        shard: ShardId,
+        locations: std::ops::Range<Location>,
+        order: Order,
+    ) -> Result<Option<(Location, BlockEntry)>> {
+        let mut rows = self.list_rows(&encode_block_prefix(shard), locations, order);
+        rows.next().transpose()
+    }
+
+    fn get_verifier(&self) -> &FinalityVerifier {
+        &self.database.verifier
+    }
+}
+
+fn describe_delay(what: &str) -> IndexerError {
+    let message = format!("the indexer has not reached {what}");
+    IndexerError::new_request(Code::Unavailable, message)
+}
