@@ -108,6 +108,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive; its log gives the error"
+      - alert: RubiconArchiverUnready
+        expr: rubicon_archiver_ready == 0 or (up{job="rubicon"} == 0 and on (instance) max_over_time(rubicon_archiver_ready[7d]))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is down or does not archive; blocks that only replicas hold can be lost"
+      - alert: RubiconArchiveDamaged
+        expr: rubicon_archiver_repairs_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found archive objects missing or damaged since its start; check the storage"
+      - alert: RubiconPaymentsDropped
+        expr: rubicon_indexer_dropped_payment_files > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A recovery has undone final payments; {{ $labels.instance }} lists them in dropped/ in its data directory"
       - alert: RubiconLogOverBudget
         expr: rubicon_unarchived_budget_ratio > 0.5
         for: 1m
@@ -120,10 +136,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no room for more unarchived blocks; payments stop if a quorum needs it"
       - alert: RubiconHistoryLost
-        expr: rubicon_archiver_lost_blocks_total > 0 or rubicon_indexer_incomplete_blocks_total > 0
+        expr: rubicon_archiver_lost_blocks_total > 0 or rubicon_archiver_incomplete_heights > 0 or rubicon_indexer_incomplete_heights > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} found blocks that were destroyed before they were archived"
+          summary: "{{ $labels.instance }} lacks blocks that neither the archive nor a replica has"
       - alert: RubiconIndexerLagging
         expr: rubicon_indexer_lag_seconds > 30
         for: 1m

@@ -37,6 +37,15 @@ tests:
       - {series: 'rubicon_storage_full{instance="b"}', values: '0x200'}
       - {series: 'rubicon_archiver_lost_blocks_total{instance="a"}', values: '2x200'}
       - {series: 'rubicon_archiver_lost_blocks_total{instance="b"}', values: '0x200'}
+      - {series: 'rubicon_archiver_ready{job="rubicon",instance="a"}', values: '1x60'}
+      - {series: 'rubicon_archiver_ready{instance="b"}', values: '1x200'}
+      - {series: 'rubicon_archiver_ready{instance="c"}', values: '0x200'}
+      - {series: 'rubicon_archiver_repairs_total{instance="a"}', values: '1x200'}
+      - {series: 'rubicon_archiver_repairs_total{instance="b"}', values: '0x200'}
+      - {series: 'rubicon_indexer_dropped_payment_files{instance="a"}', values: '1x200'}
+      - {series: 'rubicon_indexer_dropped_payment_files{instance="b"}', values: '0x200'}
+      - {series: 'rubicon_archiver_incomplete_heights{instance="c"}', values: '4x200'}
+      - {series: 'rubicon_indexer_incomplete_heights{instance="d"}', values: '4x200'}
       - {series: 'rubicon_indexer_lag_seconds{instance="a"}', values: '48x200'}
       - {series: 'rubicon_indexer_lag_seconds{instance="b"}', values: '1x200'}
       - {series: 'rubicon_indexer_rebuilds_total{instance="a"}', values: '1x200'}
@@ -155,10 +164,31 @@ tests:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: "a has no room for more unarchived blocks; payments stop if a quorum needs it"}
       - eval_time: 2h
-        alertname: RubiconHistoryLost
+        alertname: RubiconArchiverUnready
+        exp_alerts:
+          - exp_labels: {severity: critical, job: rubicon, instance: a}
+            exp_annotations: {summary: "a is down or does not archive; blocks that only replicas hold can be lost"}
+          - exp_labels: {severity: critical, instance: c}
+            exp_annotations: {summary: "c is down or does not archive; blocks that only replicas hold can be lost"}
+      - eval_time: 2h
+        alertname: RubiconArchiveDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a found archive objects missing or damaged since its start; check the storage"}
+      - eval_time: 2h
+        alertname: RubiconPaymentsDropped
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: "a found blocks that were destroyed before they were archived"}
+            exp_annotations: {summary: "A recovery has undone final payments; a lists them in dropped/ in its data directory"}
+      - eval_time: 2h
+        alertname: RubiconHistoryLost
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: c}
+            exp_annotations: {summary: "c lacks blocks that neither the archive nor a replica has"}
+          - exp_labels: {severity: critical, instance: d}
+            exp_annotations: {summary: "d lacks blocks that neither the archive nor a replica has"}
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a lacks blocks that neither the archive nor a replica has"}
       - eval_time: 2h
         alertname: RubiconIndexerLagging
         exp_alerts:

@@ -32,6 +32,28 @@ class ApiError(Exception):
     """A request got no answer. A payment in it may still execute."""
 
 
+class HistoryDroppedError(Exception):
+    """A recovery has undone statement entries. It is no ApiError, because a retry cannot help.
+
+    Discard the entries whose `height` is above `resume_height`, and resume from `resume_cursor`.
+    """
+
+    def __init__(self, answer: JsonObject) -> None:
+        """Read the gateway's `history_dropped` error."""
+        super().__init__(answer["message"])
+        self.resume_height: int = answer["resume_height"]
+        self.resume_cursor: str = answer["resume_cursor"]
+
+
+def _check_answer(url: str, answer: JsonObject) -> JsonObject:
+    """Return `answer`, or raise the error in it."""
+    if answer.get("error") == "history_dropped":
+        raise HistoryDroppedError(answer)
+    if "error" in answer:
+        raise ApiError(f"{url}: {answer['message']}")
+    return answer
+
+
 class ProofError(Exception):
     """A receipt does not prove its claim on the given chain."""
 
@@ -223,9 +245,7 @@ class Client:
         try:
             with urllib.request.urlopen(url, timeout=REQUEST_TIMEOUT_S) as response:
                 for page in (json.loads(line[5:]) for line in response if line[:5] == b"data:"):
-                    if "error" in page:
-                        raise ApiError(f"{url}: {page['message']}")
-                    yield page
+                    yield _check_answer(url, page)
         except (OSError, HTTPException) as error:
             raise ApiError(f"{url}: {error}") from error
         raise ApiError(f"{url}: the stream ended")
@@ -285,6 +305,4 @@ class Client:
                 answer: JsonObject = json.load(response)
         except (OSError, HTTPException, ValueError) as error:
             raise ApiError(f"{request.full_url}: {error}") from error
-        if "error" in answer:
-            raise ApiError(f"{request.full_url}: {answer['message']}")
-        return answer
+        return _check_answer(request.full_url, answer)
