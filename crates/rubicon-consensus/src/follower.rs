@@ -90,7 +90,7 @@ async fn maintain_subscription(chain: Arc<Chain>, preferred_provider: u16) {
             }
         }
         if needs_substitute {
-            let candidate = node.select_peer();
+            let candidate = node.select_substitute(Some(provider));
             if subscribe(&chain, candidate).await {
                 tracing::debug!(provider, candidate, "master provider replaced");
                 provider = candidate;

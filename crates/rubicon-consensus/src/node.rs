@@ -132,10 +132,16 @@ impl Node {
 
     /// Selects a random validator, preferring a reachable one other than the local process.
     pub fn select_peer(&self) -> u16 {
+        self.select_substitute(None)
+    }
+
+    /// Like [`Self::select_peer`], but also avoids `failed_peer`, which may still count as reachable.
+    pub fn select_substitute(&self, failed_peer: Option<u16>) -> u16 {
         let count = self.validator_nodes.len() as u64;
         let start = self.runtime.random_u64() % count;
         (start..start + count)
             .map(|index| (index % count) as u16)
+            .filter(|&peer| Some(peer) != failed_peer)
             .find(|&peer| self.get_node(peer) != self.network.local_id() && self.is_reachable(peer))
             .unwrap_or(start as u16)
     }
