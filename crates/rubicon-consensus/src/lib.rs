@@ -23,6 +23,8 @@ mod record;
 mod refresh;
 mod schedule;
 mod submission;
+#[doc(hidden)]
+pub mod test_messages;
 mod v1;
 mod validator;
 mod voter;

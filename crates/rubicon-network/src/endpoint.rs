@@ -23,6 +23,10 @@ use crate::relays::MulticastState;
 use crate::transport::Dialer;
 use crate::{Channel, EpochScope, Identity, Lane, RequestError};
 
+/// What the simulation charges for receiving and decoding a message, besides its cost per byte.
+/// Handlers charge for the signatures that they verify.
+const DELIVERY_COST_US: u64 = 10;
+
 /// Handles [`FrameKind::Relay`] and [`FrameKind::Forward`] frames.
 type MulticastHandler = fn(&Arc<Endpoint>, NodeId, Frame) -> Result<(), Rejection>;
 
@@ -170,6 +174,9 @@ impl Endpoint {
                 .check_message(origin, channel, byte_count, now_us)?;
             let cost_us = channel.get_policy().compute_cost_us(byte_count);
             self.gate.charge_cost(origin, channel, cost_us, now_us);
+            let byte_cost_us = channel.get_policy().compute_byte_cost_us(byte_count);
+            self.runtime
+                .charge_cpu_time(DELIVERY_COST_US + byte_cost_us);
         }
         Ok(())
     }

@@ -50,6 +50,33 @@ pub(crate) fn run_process(
     })?
 }
 
+impl NodeSetup {
+    /// Opens the data directory and the peer port of a collator or verifier.
+    pub fn open_node_parts(&self, runtime: &Runtime) -> Result<NodeParts> {
+        let (config, genesis, topology) = (&self.config, &self.genesis, &self.topology);
+        let disk = FileDisk::open(&config.data_directory)?;
+        let network = self.bind_network(runtime)?;
+        Ok(NodeParts {
+            runtime: runtime.clone(),
+            network,
+            disk: Arc::new(disk),
+            store_config: StoreConfig {
+                budget_bytes: config.disk_budget_bytes(),
+                ..StoreConfig::default()
+            },
+            genesis: Arc::new(genesis.clone()),
+            topology: Arc::new(topology.clone()),
+            signing_key: self.validator_key.as_ref().unwrap_or(&self.key).clone(),
+            load_genesis_state: config.create_genesis_loader(),
+            inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
+            slot_pool: Some(Arc::new(SlotPool::new(
+                runtime.build_thread_count(),
+                rubicon_runtime::set_helper_thread_priority,
+            )?)),
+        })
+    }
+}
+
 pub(crate) async fn start_node(
     application: &impl Application,
     runtime: &Runtime,
@@ -61,26 +88,7 @@ pub(crate) async fn start_node(
         topology,
         ..
     } = setup;
-    let disk = FileDisk::open(&config.data_directory)?;
-    let network = setup.bind_network(runtime)?;
-    let parts = NodeParts {
-        runtime: runtime.clone(),
-        network,
-        disk: Arc::new(disk),
-        store_config: StoreConfig {
-            budget_bytes: config.disk_budget_bytes(),
-            ..StoreConfig::default()
-        },
-        genesis: Arc::new(genesis.clone()),
-        topology: Arc::new(topology.clone()),
-        signing_key: setup.validator_key.as_ref().unwrap_or(&setup.key).clone(),
-        load_genesis_state: config.create_genesis_loader(),
-        inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
-        slot_pool: Some(Arc::new(SlotPool::new(
-            runtime.build_thread_count(),
-            rubicon_runtime::set_helper_thread_priority,
-        )?)),
-    };
+    let parts = setup.open_node_parts(runtime)?;
     let node = Node::start(application, parts)
         .await
         .with_context(|| format!("data_directory {}", config.data_directory.display()))?;

@@ -41,6 +41,8 @@ struct State {
     /// The last id given to a task or timer.
     last_id: u64,
     processes: Vec<ProcessStatus>,
+    /// The time until which each process that has been charged polls no task.
+    busy_until_us: BTreeMap<ProcessId, u64>,
     /// Every task except the root and the one being polled.
     tasks: BTreeMap<u64, Task>,
     ready_tasks: BTreeSet<u64>,
@@ -74,6 +76,7 @@ impl Executor {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             last_id: ROOT_TASK_ID,
             processes: Vec::new(),
+            busy_until_us: BTreeMap::new(),
             tasks: BTreeMap::new(),
             ready_tasks: BTreeSet::from([ROOT_TASK_ID]),
             timers: BTreeMap::new(),
@@ -106,6 +109,12 @@ impl Executor {
                 .filter(|(_, task)| task.process == process);
             state.ready_tasks.extend(tasks.map(|(id, _)| *id));
         }
+    }
+
+    pub(crate) fn charge_cpu_time(&self, process: ProcessId, duration_us: u64) {
+        let state = &mut *self.state.lock();
+        let busy_until_us = state.busy_until_us.entry(process).or_default();
+        *busy_until_us = state.elapsed_us.max(*busy_until_us) + duration_us;
     }
 
     pub(crate) fn spawn(self: &Arc<Self>, process: ProcessId, future: BoxFuture<'static, ()>) {
@@ -174,7 +183,14 @@ impl Executor {
         let Some(mut task) = state.tasks.remove(&task_id) else {
             return;
         };
-        let status = state.processes[task.process];
+        let mut status = state.processes[task.process];
+        if let Some(&busy_until_us) = state.busy_until_us.get(&task.process)
+            && busy_until_us > state.elapsed_us
+            && status == ProcessStatus::Running
+        {
+            (state.timers).insert((busy_until_us, task_id), task.waker.clone());
+            status = ProcessStatus::Paused;
+        }
         drop(state);
         let is_pending = match status {
             ProcessStatus::Running => task

@@ -165,6 +165,14 @@ impl Runtime {
         }
     }
 
+    /// Accounts for work that the calling task does inline. In simulation, no task of the process is
+    /// polled for `duration_us`. In production the work takes its own time, and this does nothing.
+    pub fn charge_cpu_time(&self, duration_us: u64) {
+        if let Backend::Simulated(backend) = &self.backend {
+            backend.charge_cpu_time(duration_us);
+        }
+    }
+
     /// Returns a random number: cryptographically secure in production, seeded in simulation.
     pub fn random_u64(&self) -> u64 {
         match &self.backend {

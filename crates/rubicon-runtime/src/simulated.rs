@@ -163,6 +163,10 @@ impl SimulatedBackend {
         self.delay_output(output, delay_us)
     }
 
+    pub(crate) fn charge_cpu_time(&self, duration_us: u64) {
+        self.executor.charge_cpu_time(self.process, duration_us);
+    }
+
     pub(crate) fn get_cpu(&self) -> SimulatedCpu {
         self.cores.lock().cpu
     }

@@ -104,6 +104,11 @@ impl History {
         }
     }
 
+    pub(crate) fn allow_conflicting_votes(&self, id: NodeId) {
+        self.record_corruption(id, Channel::Consensus);
+        self.record_data_loss(id);
+    }
+
     pub(crate) fn record_data_loss(&self, id: NodeId) {
         self.0.lock().nodes_with_data_loss.insert(id);
     }

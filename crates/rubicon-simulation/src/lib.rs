@@ -8,6 +8,7 @@
 //! `docs/testing.md` lists the checks and explains how to debug a seed.
 
 mod archive;
+mod byzantine;
 mod chain;
 mod client;
 mod cluster;
@@ -21,12 +22,14 @@ mod random_archive;
 mod random_scenario;
 mod reconfiguration;
 mod settlement;
+mod test_peer;
 mod traffic;
 
 use rubicon_runtime::simulate;
 use rubicon_types::Hash;
 
 pub use archive::{ArchiveDirectory, assert_blocks_match, assert_states_restore};
+pub use byzantine::Misbehavior;
 pub use chain::{ChainParameters, TestChain};
 pub use client::{Clients, PaymentIndex};
 pub use cluster::{Cluster, ClusterState};
@@ -34,6 +37,7 @@ pub use events::EventCounts;
 pub use faults::Fault;
 pub use history::History;
 pub use random_scenario::run_seed;
+pub use test_peer::{Flood, TestPeer};
 pub use traffic::Traffic;
 
 /// What a successful run did.

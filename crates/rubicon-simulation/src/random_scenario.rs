@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use rubicon_network::simulated::LinkConditions;
+use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_replica::{DEFAULT_INBOUND_CACHE_BYTES, SliceFault};
 use rubicon_runtime::SimulatedCpu;
 use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, Role, VoteScheme};
@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::message_faults::MessageFaults;
 use crate::random_archive::RandomArchive;
-use crate::{ChainParameters, Cluster, Fault, Report, Traffic, run_scenario};
+use crate::{ChainParameters, Cluster, Fault, Flood, Misbehavior, Report, Traffic, run_scenario};
 
 const FAULT_KIND_COUNT: u64 = 14;
 
@@ -41,6 +41,8 @@ pub fn run_seed(seed: u64) -> Report {
         cluster.clear_filter();
         if cluster.draw_percent(50) {
             check_progress_without(cluster, &faulty_validators).await;
+        } else {
+            check_progress_under_misbehavior(cluster, &faulty_validators).await;
         }
         if let Some(archive) = archive {
             archive.assert_complete(cluster).await;
@@ -69,6 +71,50 @@ async fn check_progress_without(cluster: &Cluster, faulty_validators: &[u16]) {
     cluster
         .wait_for_blocks(MAX_UNFINALIZED_BLOCKS as u64 + 1, TIMEOUT_MS)
         .await;
+}
+
+/// The faulty validators and one collator must not stop the master chain or another collator's shard.
+async fn check_progress_under_misbehavior(cluster: &Cluster, faulty_validators: &[u16]) {
+    const DURATION_MS: u64 = 8_000;
+    /// The bound of P4.
+    const MAX_GAP_MS: u64 = 5_000;
+    cluster
+        .wait_for_blocks(MAX_UNFINALIZED_BLOCKS as u64 + 1, 15_000)
+        .await;
+    let nodes = cluster.chain.list_nodes();
+    let is_ready = |id: &NodeId| cluster.get_node(*id).is_some_and(|node| node.is_ready());
+    cluster
+        .wait_until("every node is ready", 30_000, || nodes.iter().all(is_ready))
+        .await;
+    let collator = cluster.get_owner(cluster.choose_item(&cluster.chain.list_shards()));
+    let is_byzantine = |id| {
+        cluster
+            .chain
+            .get_validator(id)
+            .map_or(id == collator, |validator| {
+                faulty_validators.contains(&validator)
+            })
+    };
+    let draw_routes = |id| draw_subset(cluster, Channel::ALL.iter().map(|channel| (id, *channel)));
+    let misbehavior = Misbehavior {
+        floods: (cluster.chain.topology.iter())
+            .filter(|(id, _)| is_byzantine(*id))
+            .map(|(id, entry)| (id, cluster.choose_item(&Flood::list_for_role(entry.role))))
+            .collect(),
+        withheld_routes: draw_subset(cluster, nodes.clone())
+            .into_iter()
+            .flat_map(draw_routes)
+            .collect(),
+        equivocation_targets: draw_subset(cluster, nodes),
+        replay_percent: cluster.choose_item(&[0, 0, 5, 40]),
+    };
+    let gap_ms = cluster
+        .run_misbehavior(misbehavior.clone(), DURATION_MS)
+        .await;
+    assert!(
+        gap_ms <= MAX_GAP_MS,
+        "no block for {gap_ms} ms under {misbehavior:?}"
+    );
 }
 
 fn draw_parameters(seed: u64) -> ChainParameters {

@@ -36,7 +36,7 @@ use borsh::BorshDeserialize;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_master::{
-    CertifiedHeader, Committees, Mempool, Proposal, QuorumCertificate, VoteSubject,
+    Certificate, CertifiedHeader, Committees, Mempool, Proposal, QuorumCertificate, VoteSubject,
 };
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
@@ -53,6 +53,11 @@ use rejoin::{RecoveryQuery, RecoveryQueryOutcome};
 const MAX_QUEUED_EVENTS: usize = 4096;
 /// Smaller jobs lose the gain of batch verification (`journal/shard-certificates.md`).
 const MIN_CERTIFICATES_PER_JOB: usize = 4;
+
+/// What the simulation charges for one Ed25519 signature in a batch.
+const SIGNATURE_COST_US: u64 = 22;
+/// The number of those that take as long as one BLS certificate.
+const SIGNATURES_PER_PAIRING: usize = 35;
 
 /// The state that a validator's tasks share.
 pub(crate) struct Validator {
@@ -143,6 +148,10 @@ impl Validator {
         &self.chain.node
     }
 
+    fn charge_signature_checks(&self, signature_count: usize) {
+        (self.node().runtime).charge_cpu_time(signature_count as u64 * SIGNATURE_COST_US);
+    }
+
     fn get_slack_ms(&self) -> u64 {
         self.slack_ms.load(Ordering::Relaxed)
     }
@@ -161,6 +170,12 @@ impl Validator {
         certificates: &[CertifiedHeader],
     ) -> Vec<CertifiedHeader> {
         let runtime = &self.node().runtime;
+        for certified in certificates {
+            self.charge_signature_checks(match &certified.certificate {
+                Certificate::Ed25519 { signatures, .. } => signatures.len(),
+                _ => SIGNATURES_PER_PAIRING,
+            });
+        }
         let job_length = certificates.len().div_ceil(runtime.thread_count());
         let chunks = certificates.chunks(job_length.max(MIN_CERTIFICATES_PER_JOB));
         let jobs = chunks.map(|chunk| {

@@ -62,7 +62,9 @@ async fn wait_for_batch(validator: &Validator, inbox: &mut Inbox) -> Option<(Nod
 
 fn insert_votes(validator: &Validator, mut votes: Vec<(NodeId, TickVote, u64)>) {
     let (node, committees) = (validator.node(), &validator.committees);
+    validator.charge_signature_checks(votes.len());
     if !committees.verify_tick_votes(votes.iter().map(|(_, vote, _)| vote)) {
+        validator.charge_signature_checks(2 * votes.len());
         votes.retain(|(origin, vote, _)| {
             let is_valid = !node.network.is_muted(*origin, Channel::Tick)
                 && committees.verify_tick_votes([vote]);

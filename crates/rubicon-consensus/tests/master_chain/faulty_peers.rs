@@ -6,12 +6,15 @@ use std::sync::{
 };
 
 use bytes::Bytes;
+use rubicon_consensus::test_messages::{
+    encode_quorum_certificate, encode_readiness, encode_shard_certificates, encode_tick_vote,
+};
 use rubicon_master::{
     CertifiedHeader, ConsensusVerifier, QuorumCertificate, Readiness, VoteSigner, VoteSubject,
 };
 use rubicon_network::{Channel, MUTE_DURATION_MS};
 use rubicon_runtime::simulate;
-use rubicon_types::{Hash, NodeId, ShardId, TICK_MS, VoteScheme, decode, encode};
+use rubicon_types::{Hash, NodeId, ShardId, TICK_MS, VoteScheme, decode};
 
 use crate::cluster::{Cluster, certify_header, create_header, derive_key};
 
@@ -25,22 +28,15 @@ fn certify_child(cluster: &Cluster, shard: usize) -> CertifiedHeader {
     )
 }
 
-fn encode_submission(certificates: Vec<CertifiedHeader>) -> Vec<u8> {
-    encode(&(0u8, certificates))
-}
-
 fn encode_invalid_nullification(cluster: &Cluster) -> Vec<u8> {
     let verifier = ConsensusVerifier::new(&cluster.genesis.first_epoch());
     let subject = VoteSubject::Nullify(1_000_000);
     let signature = verifier.sign_vote(&derive_key(3), &subject);
     let signatures = (0..4).map(|signer| (signer, signature)).collect();
-    encode(&(
-        3u8,
-        QuorumCertificate {
-            subject,
-            signatures,
-        },
-    ))
+    encode_quorum_certificate(QuorumCertificate {
+        subject,
+        signatures,
+    })
 }
 
 /// Sends `payload` to validator 0, and returns whether that mutes `sender`.
@@ -65,21 +61,22 @@ fn only_what_no_honest_peer_sends_gets_its_origin_muted() {
             let forge_height = |height| {
                 let mut certified = valid.clone();
                 certified.header.height = height;
-                encode_submission(vec![certified])
+                encode_shard_certificates(vec![certified])
             };
             let sign_readiness = |signer| {
-                encode(&(
-                    1u8,
-                    Readiness::sign(&epoch.id, &derive_key(signer), 0, ShardId(0), 0, 0, 0),
+                encode_readiness(Readiness::sign(
+                    &epoch.id,
+                    &derive_key(signer),
+                    0,
+                    ShardId(0),
+                    0,
+                    0,
+                    0,
                 ))
             };
             let sign_tick_vote = |signer| {
                 let signer = VoteSigner::new(&epoch, &derive_key(signer));
-                encode(&(
-                    0u8,
-                    signer.sign_tick_vote(3, [(ShardId(0), Hash::ZERO)].into()),
-                    0u64,
-                ))
+                encode_tick_vote(signer.sign_tick_vote(3, [(ShardId(0), Hash::ZERO)].into()))
             };
             for (case, payload, expected) in [
                 ("forged certificate", forge_height(2), true),
@@ -90,22 +87,22 @@ fn only_what_no_honest_peer_sends_gets_its_origin_muted() {
                 ),
                 (
                     "another collator's shard",
-                    encode_submission(vec![certify_child(&cluster, 1)]),
+                    encode_shard_certificates(vec![certify_child(&cluster, 1)]),
                     true,
                 ),
                 (
                     "too many certificates",
-                    encode_submission(vec![valid.clone(); 9]),
+                    encode_shard_certificates(vec![valid.clone(); 9]),
                     true,
                 ),
                 (
                     "valid certificate",
-                    encode_submission(vec![valid.clone()]),
+                    encode_shard_certificates(vec![valid.clone()]),
                     false,
                 ),
                 (
                     "replayed certificate",
-                    encode_submission(vec![valid.clone(); 8]),
+                    encode_shard_certificates(vec![valid.clone(); 8]),
                     false,
                 ),
                 ("valid readiness", sign_readiness(collator), false),
@@ -175,7 +172,7 @@ fn certificate_that_is_withheld_from_the_leader_does_not_depose_it() {
         for height in 1..=10 {
             let leader = cluster.get_leader();
             let network = &cluster.get_process((leader + 1) % 7).network;
-            let payload = Bytes::from(encode_submission(vec![certify_child(&cluster, 0)]));
+            let payload = Bytes::from(encode_shard_certificates(vec![certify_child(&cluster, 0)]));
             for node in (0..7).filter(|&node| node != leader) {
                 network.send(NodeId(node as u16), Channel::Submission, payload.clone());
             }

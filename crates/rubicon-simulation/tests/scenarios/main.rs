@@ -10,6 +10,7 @@ mod crashes;
 mod downloads;
 mod evidence;
 mod failover;
+mod floods;
 mod keys;
 mod mock_collator;
 mod providers;

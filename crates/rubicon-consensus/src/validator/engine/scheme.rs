@@ -58,6 +58,7 @@ impl Scheme {
         subject: &Subject<'_, D>,
         attestations: &[Attestation<Self>],
     ) -> bool {
+        self.validator.charge_signature_checks(attestations.len());
         let signatures: Option<Vec<_>> = attestations.iter().map(import_attestation).collect();
         let verifier = &self.validator.node().verifier;
         (import_subject(subject).zip(signatures))
@@ -86,8 +87,11 @@ impl certificate::Verifier for Scheme {
         _: &impl Strategy,
     ) -> bool {
         let verifier = &self.validator.node().verifier;
-        import_certificate(&subject, certificate)
-            .is_some_and(|certificate| verifier.verify_certificate(&certificate))
+        import_certificate(&subject, certificate).is_some_and(|certificate| {
+            self.validator
+                .charge_signature_checks(certificate.signatures.len());
+            verifier.verify_certificate(&certificate)
+        })
     }
 
     fn is_batchable() -> bool {
