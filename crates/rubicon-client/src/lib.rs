@@ -19,6 +19,7 @@ mod client;
 mod clock;
 mod epochs;
 pub mod evidence;
+mod export;
 mod external;
 mod hedging;
 mod history;
@@ -39,6 +40,7 @@ mod subscription;
 pub use bytes::Bytes;
 pub use client::{Client, DEFAULT_API_URL};
 pub use evidence::{ClaimedBlock, ProofError, ProvedAccount, Verifier};
+pub use export::ExportBudget;
 pub use external::{EncodedExternal, ProvedOutcome};
 pub use pay::{PayOptions, SentPayment};
 pub use proof::{Claim, Proof};
@@ -59,4 +61,4 @@ pub use rubicon_types::{
 pub use stream::{
     PaymentSender, Predecessors, ResultReceiver, SendQueue, StreamOptions, Submission,
 };
-pub use subscription::{ExportBudget, Subscription};
+pub use subscription::Subscription;

@@ -73,7 +73,7 @@ impl Export {
     }
 
     /// Fails with `OUT_OF_RANGE` at a block that is lost or not archived yet.
-    pub async fn read_next_block(&mut self) -> Result<Option<ExportedBlock>> {
+    pub async fn read_next_block(&mut self, include_proof: bool) -> Result<Option<ExportedBlock>> {
         let Some(height) = self.heights.next() else {
             return Ok(None);
         };
@@ -100,6 +100,10 @@ impl Export {
             header: encode(header).into(),
             trace,
             finalized_at_ms: 0,
+            master_proof: (master.prove_header(index).filter(|_| include_proof))
+                .map_or_else(Bytes::new, |inclusion| {
+                    encode(&(inclusion, &master.proof)).into()
+                }),
         };
         self.master = Some(master);
         Ok(Some(block))

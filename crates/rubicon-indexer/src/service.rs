@@ -340,10 +340,10 @@ impl Rubicon for Indexer {
             export,
             self.0.limits.exports.acquire_subscription()?,
         );
-        let blocks = stream::try_unfold(state, |(indexer, mut export, permit)| async move {
+        let blocks = stream::try_unfold(state, move |(indexer, mut export, permit)| async move {
             let running = indexer.0.limits.running_exports.acquire().await;
             indexer.0.forks.check_chain()?;
-            let block = timeout(READ_TIMEOUT, export.read_next_block()).await;
+            let block = timeout(READ_TIMEOUT, export.read_next_block(request.include_proof)).await;
             let block =
                 block.map_err(|_| Status::unavailable("the archive did not answer in time"))??;
             drop(running);

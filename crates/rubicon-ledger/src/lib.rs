@@ -22,6 +22,7 @@ mod test_accounts;
 mod trace;
 mod transfer;
 mod verdict;
+mod verified_trace;
 
 pub use account::{Account, ForwardingRule, Issuance};
 #[cfg(feature = "executor")]
@@ -44,6 +45,7 @@ pub use test_accounts::{TestAccounts, TestSigner};
 pub use trace::{create_outcome_leaf, list_bounces};
 pub use transfer::{FULL_SHARE_BASIS_POINTS, Transfer, TransferKind};
 pub use verdict::{Verdict, decide_displaced, decide_payment, is_expired_unused};
+pub use verified_trace::{VerifiedTrace, verify_trace};
 
 /// The engine of a payments shard.
 #[cfg(feature = "executor")]

@@ -1,7 +1,7 @@
 //! WatchRouting and ExportBlocks. Both produce a message only when the client has taken the last.
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_api::{
     proto,
     response_budget::{charge_current_budget, get_current_budget, run_with_budget},
@@ -96,6 +96,11 @@ impl<A: Application> CollatorService<A> {
                     .map_err(|error| Status::internal(error.to_string()))?
             }
         });
+        if request.include_proof {
+            let admission = self.find_shard(request.shard)?.clone();
+            let add_proof = move |block| add_master_proof(admission.clone(), block);
+            return Ok(permit.attach(blocks.and_then(add_proof)));
+        }
         Ok(permit.attach(blocks))
     }
 }
@@ -123,5 +128,16 @@ async fn export_block<A: Application>(
         signer_count: source.finality.signer_count,
         header: encode(&source.block.header).into(),
         trace,
+        master_proof: Bytes::new(),
     })
+}
+
+async fn add_master_proof<A: Application>(
+    admission: crate::Admission<A>,
+    mut block: proto::ExportedBlock,
+) -> Result<proto::ExportedBlock, Status> {
+    let header = rubicon_types::decode(&block.header).expect("export_block encoded the header");
+    let evidence = admission.prove_header(&header, block.master_height).await?;
+    block.master_proof = proto::FinalHeader::from(&evidence).master_proof;
+    Ok(block)
 }

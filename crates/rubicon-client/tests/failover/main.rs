@@ -1,6 +1,7 @@
 //! The SDK against collators that fail, fall silent or lag.
 
 mod byzantine;
+mod exports;
 #[path = "../mock/mod.rs"]
 mod mock;
 
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use mock::{
     Collator, answer_call, answer_statuses, create_payment, create_result, create_transfers,
-    evidence::{LATER_MASTER_HEIGHT, prove_account, prove_outcome},
+    evidence::{LATER_MASTER_HEIGHT, prove_account, prove_block, prove_outcome},
     read_payments, refuse_then_execute, send_results, start_collators, wait_for,
 };
 use rubicon_client::{
@@ -41,13 +42,6 @@ fn list_tags(payments: Vec<Bytes>) -> Vec<u8> {
 async fn receive_tags(receiver: &mut ResultReceiver) -> Vec<u64> {
     let results = wait_for(receiver.recv()).await.unwrap();
     results.iter().map(|result| result.index).collect()
-}
-
-fn create_block(height: u64) -> Result<ExportedBlock, Status> {
-    Ok(ExportedBlock {
-        height,
-        ..ExportedBlock::default()
-    })
 }
 
 #[tokio::test]
@@ -149,11 +143,12 @@ async fn export_leaves_a_stalled_standby_without_a_gap() {
 
     let (request, stalled_responder) = standby.exports.accept_call().await;
     assert_eq!((request.from_height, request.to_height), (1, Some(3)));
-    stalled_responder.send(create_block(1)).unwrap();
+    stalled_responder.send(Ok(prove_block(1))).unwrap();
+    assert_eq!(wait_for(blocks.recv()).await.unwrap().unwrap().height, 1);
     let (request, responder) = owner.exports.accept_call().await;
     assert_eq!(request.from_height, 2);
-    (2..4).for_each(|height| responder.send(create_block(height)).unwrap());
-    for height in 1..4 {
+    (2..4).for_each(|height| responder.send(Ok(prove_block(height))).unwrap());
+    for height in 2..4 {
         assert_eq!(
             wait_for(blocks.recv()).await.unwrap().unwrap().height,
             height

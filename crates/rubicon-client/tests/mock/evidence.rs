@@ -2,12 +2,13 @@
 
 use rubicon_client::{
     evidence::{Evidence, HeaderEvidence, OutcomeEvidence},
-    proto::{GetAccountResponse, PaymentResult, SubmitResponse},
+    proto::{ExportedBlock, GetAccountResponse, PaymentResult, SubmitResponse},
 };
 use rubicon_ledger::{Account, Outcome, SignedPayment};
 use rubicon_master::{FinalityVerifier, HeaderProof, MasterBlock};
 use rubicon_types::{
-    Address, Charge, Hash, Header, OutcomeLeaf, build_outcome_tree, encode,
+    Address, Charge, Hash, Header, OutcomeLeaf, ProcessingPosition, TraceWriter,
+    build_outcome_tree, decode, encode,
     state_tree::{AccountProof, LEAF_BYTES, encode_leaf},
 };
 
@@ -17,6 +18,7 @@ use super::{create_genesis, get_validator_key};
 /// and from the published states, whose parent hashes would otherwise show a fork.
 const OUTCOME_MASTER_HEIGHT: u64 = 1000;
 const ACCOUNT_MASTER_HEIGHT: u64 = 2000;
+const EXPORT_MASTER_HEIGHT: u64 = 2500;
 /// A master height above those of all evidence.
 pub const LATER_MASTER_HEIGHT: u64 = 3000;
 
@@ -118,5 +120,39 @@ pub fn prove_account(address: &Address, balance: u64, height: u64) -> GetAccount
         .into(),
         header: Some((&finalize_header(header, ACCOUNT_MASTER_HEIGHT + 2 * (height % 2))).into()),
         ..GetAccountResponse::default()
+    }
+}
+
+/// The empty block at `height` with its proof, as a descendant of those below it.
+pub fn prove_block(height: u64) -> ExportedBlock {
+    let parent_hash = match height {
+        1 => Hash::default(),
+        _ => decode::<Header>(&prove_block(height - 1).header)
+            .unwrap()
+            .hash(),
+    };
+    prove_child_block(height, parent_hash)
+}
+
+/// An empty block at `height` with `parent_hash`, and its proof.
+pub fn prove_child_block(height: u64, parent_hash: Hash) -> ExportedBlock {
+    let position = ProcessingPosition::default();
+    let header = Header {
+        epoch: 1,
+        height,
+        parent_hash,
+        externals_hash: Hash::of(&[]),
+        groups_hash: Hash::of(&0u64.to_le_bytes()),
+        position_hash: position.hash(),
+        ..Header::default()
+    };
+    let evidence = finalize_header(header.clone(), EXPORT_MASTER_HEIGHT + 2 * height);
+    ExportedBlock {
+        height,
+        master_height: evidence.master_height(),
+        header: encode(&header).into(),
+        trace: TraceWriter::new(&header, &position).finish(),
+        master_proof: encode(&(evidence.inclusion, evidence.finality)).into(),
+        ..ExportedBlock::default()
     }
 }

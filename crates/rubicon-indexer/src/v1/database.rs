@@ -23,14 +23,13 @@ use std::{collections::HashMap, path::Path, rc::Rc, sync::Arc};
 use bytes::Bytes;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use rubicon_archive::is_idle;
-use rubicon_ledger::{SignedPayment, list_credits};
+use rubicon_ledger::{SignedPayment, list_credits, verify_trace};
 use rubicon_master::FinalMasterBlock;
 use rubicon_types::{
     ByteReader, Charge, DecodeError, Genesis, Hash, Header, Message, ProcessingPosition, QueueKey,
     ShardId, SourceBlock, TraceWriter, TracedSource, decode, encode, varint,
 };
 
-use super::verify::verify_trace;
 use crate::IndexerError;
 
 const FORMAT_VERSION: u32 = 1;

@@ -4,7 +4,6 @@
 //! The index is then built from the archive like any other, with the same locations, and so the same cursors.
 
 mod database;
-mod verify;
 
 use std::{fs, path::Path, sync::Arc};
 
@@ -14,8 +13,10 @@ use rubicon_types::{Charge, Header, ShardId};
 use tokio::task::spawn_blocking;
 
 use self::database::HistoryDatabase;
-pub(crate) use self::verify::ImportedBlock;
 use crate::{ArchiveReader, error::Result, source::retry_archive};
+
+/// A block of which only the trace is left.
+pub(crate) type ImportedBlock = rubicon_ledger::VerifiedTrace;
 
 /// The fee that `payment` paid with `outcome`. A version 1 trace does not record it.
 pub(crate) fn derive_charge(
@@ -50,8 +51,10 @@ pub(crate) async fn read_imported_block(
         .get_epoch(header.epoch)
         .expect("the header is final")
         .id;
-    let block =
-        spawn_blocking(move || verify::verify_trace(bytes, &header, &chain_id, shard_count)).await;
+    let block = spawn_blocking(move || {
+        rubicon_ledger::verify_trace(bytes, &header, &chain_id, shard_count)
+    })
+    .await;
     let block = block.map_err(|error| ArchiveError::Unavailable(error.to_string()))?;
     block.map(Some).map_err(|error| ArchiveError::Invalid {
         name,

@@ -73,7 +73,7 @@ async fn new_and_long_stopped_indexers_get_pruned_history_from_the_archive() {
                 from_height: 3,
                 to_height: Some(12),
                 follow: true,
-                headers_only: false,
+                ..ExportBlocksRequest::default()
             };
             let mut blocks = client.export_blocks(request);
             for traces in &chain.traces[2..12] {

@@ -55,6 +55,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             to_height: arguments.to,
             follow: arguments.follow,
             headers_only: arguments.headers_only,
+            include_proof: false,
         });
         while let Some(block) = blocks.recv().await? {
             print_json(&BlockJson::new(

@@ -3,6 +3,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod exports;
 mod proxy;
 
 use std::{fs, path::Path};
@@ -417,4 +418,5 @@ async fn lies_cause_no_false_result_double_payment_or_frozen_account() {
     let lie_count = mutator.lock().unwrap().lie_count;
     println!("{lie_count} replies were false or withheld");
     assert!(lie_count >= 100);
+    exports::check_altered_traces(&honest).await;
 }

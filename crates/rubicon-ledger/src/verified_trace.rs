@@ -1,4 +1,4 @@
-//! Checks a version 1 trace against its final header.
+//! Checks a trace against its final header.
 //!
 //! The header commits to the externals, their outcomes, the plan and the emitted messages. Logical
 //! times and internal outcomes follow from those. It does not commit to the content of inbound
@@ -8,17 +8,20 @@ use std::collections::BTreeSet;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use rubicon_ledger::{Outcome, SignedPayment, Transfer, TransferKind};
 use rubicon_types::{
     BlockTrace, DecodeError, Hash, Header, Message, QueueDiff, ShardId, SliceBuilder, TraceEvent,
     TracedMessage, TracedSource, build_outcome_tree, v1,
 };
 
-/// A block of which only the trace is left.
-pub(crate) struct ImportedBlock {
+use crate::{Outcome, SignedPayment, Transfer, TransferKind, create_outcome_leaf, list_bounces};
+
+/// A trace that matches its header.
+pub struct VerifiedTrace {
+    /// The trace.
     pub trace: BlockTrace,
     /// In input order.
     pub payments: Vec<SignedPayment>,
+    /// The emitted messages.
     pub diff: QueueDiff,
     /// The master heights of the segments from which it executed messages.
     pub source_master_heights: BTreeSet<u64>,
@@ -30,12 +33,14 @@ fn check(is_valid: bool, field: &str) -> Result<(), DecodeError> {
         .ok_or_else(|| DecodeError(format!("the trace does not match the header's {field}")))
 }
 
-pub(super) fn verify_trace(
+/// Checks the encoded trace `bytes` against the final `header`. It cannot check the payloads and
+/// emission times of inbound messages, nor, after epoch 0, how externals are divided into groups.
+pub fn verify_trace(
     bytes: Bytes,
     header: &Header,
     chain_id: &Hash,
     shard_count: u8,
-) -> Result<ImportedBlock, DecodeError> {
+) -> Result<VerifiedTrace, DecodeError> {
     let trace = BlockTrace::decode(bytes)?;
     check(trace.header == *header, "hash")?;
     check(
@@ -43,13 +48,17 @@ pub(super) fn verify_trace(
         "position_hash",
     )?;
     let messages = list_messages(&trace)?;
+    check(
+        list_bounces(&trace)?.root() == header.bounces_root,
+        "bounces_root",
+    )?;
     let payments = decode_payments(&trace, &messages, chain_id)?;
     check_results(header, &messages, &payments)?;
     let source_master_heights = messages.iter().filter_map(|message| match message.source {
         TracedSource::Internal { key, .. } => Some(key.master_height),
         TracedSource::External { .. } => None,
     });
-    Ok(ImportedBlock {
+    Ok(VerifiedTrace {
         diff: check_diff(header, &messages, shard_count)?,
         source_master_heights: source_master_heights.collect(),
         payments,
@@ -57,7 +66,7 @@ pub(super) fn verify_trace(
     })
 }
 
-/// Decodes the events, and checks `groups_hash`.
+/// Returns the messages in logical-time order, and checks their phases, slots and `groups_hash`.
 fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeError> {
     fn append(plan: &mut Vec<u8>, value: impl BorshSerialize) {
         value
@@ -70,23 +79,67 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeErr
         Vec::with_capacity(message_count),
         Vec::with_capacity(message_count * 48),
     );
+    let has_phases = header.epoch != v1::EPOCH;
+    let queue_start = header.leading_external_count as usize;
+    let hashed_indexes = match has_phases {
+        true => queue_start..queue_start + header.internal_count as usize,
+        false => 0..message_count,
+    };
+    let (mut previous_event, mut account) = (None, None);
     for event in trace.events() {
-        match event? {
+        let event = event?;
+        let is_hashed = hashed_indexes.contains(&messages.len());
+        let is_in_order = match (previous_event.replace(event), event) {
+            (Some(TraceEvent::Message(previous)), TraceEvent::Message(next)) => {
+                previous.lt < next.lt
+            }
+            (None, TraceEvent::Group)
+            | (Some(TraceEvent::Group), TraceEvent::Slot(_))
+            | (Some(TraceEvent::Slot(_)), TraceEvent::Message(_))
+            | (Some(TraceEvent::Message(_)), _) => true,
+            _ => false,
+        };
+        check(is_in_order && messages.len() < message_count, "groups_hash")?;
+        let plan_length = plan.len();
+        match event {
             TraceEvent::Group => append(&mut plan, 0u8),
-            TraceEvent::Slot(address) => append(&mut plan, (1u8, address)),
+            TraceEvent::Slot(address) => {
+                account = Some(address);
+                append(&mut plan, (1u8, address));
+            }
             TraceEvent::Message(traced) => {
                 match traced.source {
-                    TracedSource::External { input_index, .. } => {
-                        append(&mut plan, (2u8, input_index))
+                    TracedSource::External { input_index, bytes } => {
+                        let is_leading = input_index < header.leading_external_count;
+                        check(
+                            is_leading == (messages.len() < queue_start),
+                            "leading_external_count",
+                        )?;
+                        check(
+                            SignedPayment::peek_sender(bytes) == account,
+                            "outcomes_root",
+                        )?;
+                        append(&mut plan, (2u8, input_index));
                     }
                     TracedSource::Internal { key, .. } => append(&mut plan, (3u8, key)),
                 }
                 messages.push(traced);
             }
         }
+        if !is_hashed {
+            plan.truncate(plan_length);
+        }
     }
     append(&mut plan, header.end_lt);
-    check(Hash::of(&plan) == header.groups_hash, "groups_hash")?;
+    check(
+        messages.len() == message_count && Hash::of(&plan) == header.groups_hash,
+        "groups_hash",
+    )?;
+    if has_phases {
+        let get_lt = |traced: &TracedMessage<'_>| traced.lt;
+        messages[..hashed_indexes.start].sort_unstable_by_key(get_lt);
+        messages[hashed_indexes.end..].sort_unstable_by_key(get_lt);
+    }
     Ok(messages)
 }
 
@@ -96,33 +149,35 @@ fn decode_payments(
     messages: &[TracedMessage<'_>],
     chain_id: &Hash,
 ) -> Result<Vec<SignedPayment>, DecodeError> {
-    let mut externals = vec![(&[][..], 0); trace.header.external_count as usize];
-    for message in messages {
-        if let TracedSource::External { input_index, bytes } = message.source {
-            check(input_index < trace.header.external_count, "external_count")?;
-            externals[input_index as usize] = (bytes, message.outcome);
-        }
+    let header = &trace.header;
+    let mut externals = Vec::from_iter(messages.iter().filter_map(|traced| match traced.source {
+        TracedSource::External { input_index, bytes } => Some((input_index, bytes, traced)),
+        TracedSource::Internal { .. } => None,
+    }));
+    externals.sort_unstable_by_key(|&(input_index, ..)| input_index);
+    let input_indexes = externals.iter().map(|&(input_index, ..)| input_index);
+    check(input_indexes.eq(0..header.external_count), "external_count")?;
+    let encodings = externals
+        .iter()
+        .map(|(_, bytes, _)| trace.bytes.slice_ref(bytes));
+    let payments: Vec<_> =
+        Result::from_iter(SignedPayment::decode_many(chain_id, encodings.collect()))?;
+    let mut hashed = Vec::new();
+    for payment in &payments {
+        hashed.extend_from_slice(match header.epoch {
+            v1::EPOCH => payment.as_bytes(),
+            _ => payment.signatures().as_flattened(),
+        });
     }
-    let concatenated = externals
-        .iter()
-        .map(|&(bytes, _)| bytes)
-        .collect::<Vec<_>>()
-        .concat();
+    check(Hash::of(&hashed) == header.externals_hash, "externals_hash")?;
+    let mut leaves = Vec::with_capacity(payments.len());
+    for ((.., traced), payment) in std::iter::zip(&externals, &payments) {
+        let leaf = create_outcome_leaf(traced, header.epoch, payment);
+        check(leaf.to_charge() == traced.charge, "outcomes_root")?;
+        leaves.push(leaf);
+    }
     check(
-        Hash::of(&concatenated) == trace.header.externals_hash,
-        "externals_hash",
-    )?;
-    let decode =
-        |&(bytes, _): &(&[u8], u8)| SignedPayment::decode(chain_id, trace.bytes.slice_ref(bytes));
-    let payments = externals
-        .iter()
-        .map(decode)
-        .collect::<Result<Vec<_>, _>>()?;
-    let outcomes = payments.iter().zip(&externals);
-    let leaves =
-        outcomes.map(|(payment, &(_, outcome))| v1::create_outcome_leaf(*payment.id(), outcome));
-    check(
-        build_outcome_tree(v1::EPOCH, leaves).root() == trace.header.outcomes_root,
+        build_outcome_tree(header.epoch, leaves).root() == header.outcomes_root,
         "outcomes_root",
     )?;
     Ok(payments)
@@ -135,7 +190,7 @@ fn check_results(
     payments: &[SignedPayment],
 ) -> Result<(), DecodeError> {
     let mut end_lt = header.end_lt;
-    for traced in messages.iter().rev() {
+    for (index, traced) in messages.iter().enumerate().rev() {
         let reserved_count = match traced.source {
             TracedSource::External { input_index, .. } => {
                 payments[input_index as usize].recipients().len() as u64
@@ -155,6 +210,10 @@ fn check_results(
                 1
             }
         };
+        // The queue may skip logical times after the last leading external, whose leaf has its time.
+        if index + 1 == header.leading_external_count as usize {
+            end_lt = traced.lt + 1 + reserved_count;
+        }
         check(
             end_lt.checked_sub(1 + reserved_count) == Some(traced.lt),
             "end_lt",

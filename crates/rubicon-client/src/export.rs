@@ -1,0 +1,325 @@
+//! Exports a shard's final blocks without gaps or repeats, from whichever server has them.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use rubicon_ledger::verify_trace;
+use rubicon_types::{Hash, Header, ShardId, TICK_MS, decode};
+use tokio::time::Instant;
+use tonic::Code;
+
+use crate::{
+    Client, ClientError, READ_TIMEOUT, Subscription,
+    evidence::HeaderEvidence,
+    proto::{ExportBlocksRequest, ExportedBlock},
+    routing::wait_for_value,
+    server::{Backoff, STREAM_WINDOW_BYTES, Server},
+    subscription::Output,
+};
+
+/// How long a final block may take to arrive before another collator is asked. It doubles after
+/// each stall and shrinks again with each block, so that large blocks cannot cause a livelock.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
+/// How long every server may fail before an export with `follow` does.
+const FOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
+/// How far a collator that never stalls, but is slower than the chain, may fall behind in all.
+const MAX_ACCUMULATED_DELAY: Duration = Duration::from_secs(5);
+/// After this many blocks from a shard's owner, the follower tries a standby again.
+const MAX_BLOCKS_FROM_OWNER: u64 = 100;
+/// The consumer holds one block while the next is read.
+const MAX_BUFFERED_BLOCKS: usize = 2;
+
+/// Bounds the memory of one block export.
+pub struct ExportBudget {
+    /// The HTTP/2 window: how much the server may send ahead.
+    pub window_bytes: u32,
+    /// Called as each block arrives, with the size of the window plus the most blocks of that size
+    /// that the export buffers. An error ends the export.
+    pub reserve_bytes: Box<dyn Fn(usize) -> Result<(), ClientError> + Send + Sync>,
+}
+
+impl Default for ExportBudget {
+    fn default() -> Self {
+        Self {
+            window_bytes: STREAM_WINDOW_BYTES,
+            reserve_bytes: Box::new(|_| Ok(())),
+        }
+    }
+}
+
+impl Client {
+    /// Streams a shard's final blocks in height order, from a standby where possible. Each header
+    /// is proved final, and each trace is checked against it by [`verify_trace`].
+    ///
+    /// It fails with `OUT_OF_RANGE` if the next block is pruned and no indexer serves it, or if a
+    /// recovery has dropped a delivered block. It fails with `UNAVAILABLE` once every server has
+    /// failed for [`READ_TIMEOUT`], or for 60 s with `request.follow`.
+    pub fn export_blocks(&self, request: ExportBlocksRequest) -> Subscription<ExportedBlock> {
+        self.export_blocks_with_budget(request, ExportBudget::default())
+    }
+
+    /// Like [`export_blocks`](Self::export_blocks), for a server that exports on behalf of others.
+    pub fn export_blocks_with_budget(
+        &self,
+        request: ExportBlocksRequest,
+        budget: ExportBudget,
+    ) -> Subscription<ExportedBlock> {
+        self.start_export(request, budget, true)
+    }
+
+    /// Like [`export_blocks`](Self::export_blocks), but checks only that each header names the
+    /// previous one. It is for an audit that replays every block, or another application's chain.
+    pub fn export_unverified_blocks(
+        &self,
+        request: ExportBlocksRequest,
+    ) -> Subscription<ExportedBlock> {
+        self.start_export(request, ExportBudget::default(), false)
+    }
+
+    fn start_export(
+        &self,
+        request: ExportBlocksRequest,
+        budget: ExportBudget,
+        is_verifying: bool,
+    ) -> Subscription<ExportedBlock> {
+        let client = self.clone();
+        Subscription::start(|output| async move {
+            let follower = BlockFollower {
+                shard: client.parse_shard(request.shard)?,
+                client,
+                request,
+                is_verifying,
+                output,
+                budget,
+                previous_hash: None,
+                fatal_error: None,
+                stall_timeout: MIN_STALL_TIMEOUT,
+            };
+            follower.run().await
+        })
+    }
+}
+
+struct BlockFollower {
+    client: Client,
+    shard: ShardId,
+    /// `from_height` is the next block to deliver.
+    request: ExportBlocksRequest,
+    is_verifying: bool,
+    output: Output<ExportedBlock>,
+    budget: ExportBudget,
+    /// The hash of the last delivered header.
+    previous_hash: Option<Hash>,
+    /// Ends the export, since another server would not help.
+    fatal_error: Option<ClientError>,
+    stall_timeout: Duration,
+}
+
+impl BlockFollower {
+    async fn run(mut self) -> Result<(), ClientError> {
+        self.request.from_height = self.request.from_height.max(1);
+        let mut failure_timeout = FOLLOW_TIMEOUT;
+        if !self.request.follow {
+            let height = self.client.get_summary().await?.shards[self.shard.index()].height;
+            self.request.to_height = Some(height.min(self.request.to_height.unwrap_or(height)));
+            // The server that is asked may not have that height yet.
+            (self.request.follow, failure_timeout) = (true, READ_TIMEOUT);
+        }
+        let (mut backoff, mut failure_duration) = (Backoff::default(), Duration::ZERO);
+        while !self.is_complete() {
+            let (start_height, start_time) = (self.request.from_height, Instant::now());
+            let outcome = self.read_from_any_server().await;
+            if self.request.from_height > start_height {
+                (backoff, failure_duration) = (Backoff::default(), Duration::ZERO);
+            } else if let Err(error) = outcome {
+                backoff.wait().await;
+                // The cap leaves out a long wait for a stopped chain.
+                failure_duration += start_time.elapsed().min(MAX_STALL_TIMEOUT);
+                if !error.is_retryable() || failure_duration > failure_timeout {
+                    return Err(error);
+                }
+            }
+        }
+        self.fatal_error.map_or(Ok(()), Err)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.fatal_error.is_some()
+            || (self.request.to_height).is_some_and(|height| self.request.from_height > height)
+    }
+
+    /// Tries the standbys, then the owner, then the indexers. The error lists every server's, and
+    /// is retryable if any collator's is.
+    async fn read_from_any_server(&mut self) -> Result<(), ClientError> {
+        let mut servers = self.client.list_shard_servers(self.shard);
+        servers.reverse();
+        let owner_index = servers.len() - 1;
+        if self.client.is_direct() {
+            servers.extend(self.client.list_indexers(self.shard).unwrap_or_default());
+        }
+        let (mut errors, start_height) = (Vec::new(), self.request.from_height);
+        for (index, server) in servers.iter().enumerate() {
+            if index > owner_index && self.request.from_height > start_height {
+                return Ok(());
+            }
+            let max_block_count = match index == owner_index && index > 0 {
+                true => MAX_BLOCKS_FROM_OWNER,
+                false => u64::MAX,
+            };
+            let Err(error) = self.read_from_server(server, max_block_count).await else {
+                return Ok(());
+            };
+            tracing::debug!(shard = %self.shard, url = server.url, %error, "export stream failed");
+            errors.push(error);
+        }
+        let reasons = std::iter::zip(&servers, &errors)
+            .map(|(server, error)| format!("{}: {error}", server.url));
+        let message = format!(
+            "cannot export block {} of shard {} ({})",
+            self.request.from_height,
+            self.shard,
+            Vec::from_iter(reasons).join("; ")
+        );
+        let error = errors[..=owner_index]
+            .iter()
+            .min_by_key(|error| !error.is_retryable());
+        Err(ClientError::new(
+            error.expect("a shard has a server").code,
+            message,
+        ))
+    }
+
+    async fn read_from_server(
+        &mut self,
+        server: &Server,
+        max_block_count: u64,
+    ) -> Result<(), ClientError> {
+        let mut stub = server.open_stub_with_window(self.budget.window_bytes);
+        let request = ExportBlocksRequest {
+            include_proof: self.request.include_proof || self.is_verifying,
+            ..self.request
+        };
+        let call = async {
+            let response = stub.export_blocks(request).await;
+            response.map(tonic::Response::into_inner)
+        };
+        let mut blocks = std::pin::pin!(futures::stream::once(call).try_flatten());
+        let describe = |problem: &str| ClientError::new(Code::Unavailable, problem);
+        let mut accumulated_delay = Duration::ZERO;
+        for _ in 0..max_block_count {
+            if self.is_complete() {
+                break;
+            }
+            if accumulated_delay > MAX_ACCUMULATED_DELAY {
+                return Err(describe("the blocks arrive slower than the chain grows"));
+            }
+            self.output.wait_for_capacity().await;
+            let height = self.request.from_height;
+            let wait_start = self.is_known_final(height).then(Instant::now);
+            let block = tokio::select! {
+                biased;
+                block = blocks.try_next() => block?.filter(|block| block.height == height),
+                () = self.wait_for_stall(height) => {
+                    self.stall_timeout = (self.stall_timeout * 2).min(MAX_STALL_TIMEOUT);
+                    return Err(describe("the block is final but did not arrive"));
+                }
+            };
+            let block = block.ok_or_else(|| describe("the block is missing from the stream"))?;
+            self.stall_timeout = (self.stall_timeout * 7 / 8).max(MIN_STALL_TIMEOUT);
+            let delay = wait_start.map_or(Duration::ZERO, |start| start.elapsed());
+            accumulated_delay =
+                (accumulated_delay + delay).saturating_sub(Duration::from_millis(TICK_MS));
+            self.deliver_block(block).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks `block` and passes it on. It fails if the server is at fault, and sets `fatal_error`
+    /// if no server could help.
+    async fn deliver_block(&mut self, mut block: ExportedBlock) -> Result<(), ClientError> {
+        let block_bytes = prost::Message::encoded_len(&block);
+        let total_bytes = self.budget.window_bytes as usize + MAX_BUFFERED_BLOCKS * block_bytes;
+        if let Err(error) = (self.budget.reserve_bytes)(total_bytes) {
+            self.fatal_error = Some(error);
+            return Ok(());
+        }
+        let header: Header = decode(&block.header).map_err(ClientError::from_response)?;
+        if (header.shard, header.height) != (self.shard, block.height) {
+            return Err(ClientError::from_response(format!(
+                "the header is that of block {} of shard {}",
+                header.height, header.shard
+            )));
+        }
+        block.shard = self.request.shard;
+        if self.is_verifying {
+            block.master_height = self.verify_block(&block, header.clone()).await?;
+        }
+        let previous_hash = self.previous_hash.replace(header.hash());
+        if previous_hash.is_some_and(|hash| hash != header.parent_hash) {
+            let message = format!(
+                "block {} of shard {}, in epoch {}, is not the child of the last exported block: \
+                 a recovery has dropped exported blocks. Export again from a height that it kept",
+                header.height, header.shard, header.epoch
+            );
+            self.fatal_error = Some(ClientError::new(Code::OutOfRange, message));
+            return Ok(());
+        }
+        if !self.request.include_proof {
+            block.master_proof.clear();
+        }
+        self.output.send(block).await;
+        self.request.from_height += 1;
+        Ok(())
+    }
+
+    /// Returns the height of the master block that made `block` final.
+    async fn verify_block(
+        &self,
+        block: &ExportedBlock,
+        header: Header,
+    ) -> Result<u64, ClientError> {
+        let (inclusion, finality) =
+            decode(&block.master_proof).map_err(ClientError::from_response)?;
+        let evidence = HeaderEvidence {
+            header,
+            inclusion,
+            finality,
+        };
+        let client = &self.client;
+        let proved = (client.verify_with(|verifier| verifier.verify_header(&evidence))).await?;
+        if !(self.request.headers_only && block.trace.is_empty()) {
+            let (trace, chain_id, shard_count) = (
+                block.trace.clone(),
+                *client.chain_id(),
+                client.shard_count(),
+            );
+            let verify =
+                move || verify_trace(trace, &evidence.header, &chain_id, shard_count).map(drop);
+            (tokio::task::spawn_blocking(verify).await)
+                .map_err(ClientError::from_response)?
+                .map_err(ClientError::from_response)?;
+        }
+        Ok(proved.master_height)
+    }
+
+    /// Always false behind a gateway, which fails over by itself.
+    fn is_known_final(&self, height: u64) -> bool {
+        self.client.is_direct()
+            && (self.client.watch_routing().borrow().as_ref())
+                .is_some_and(|summary| summary.shards[self.shard.index()].height >= height)
+    }
+
+    /// Completes once the block at `height` has been final for the stall timeout.
+    async fn wait_for_stall(&self, height: u64) {
+        if !self.client.is_direct() {
+            // The gateway fails over by itself.
+            return std::future::pending().await;
+        }
+        wait_for_value(&mut self.client.watch_routing(), |summary| {
+            summary.shards[self.shard.index()].height >= height
+        })
+        .await;
+        tokio::time::sleep(self.stall_timeout).await;
+    }
+}
