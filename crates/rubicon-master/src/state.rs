@@ -271,7 +271,7 @@ impl MasterState {
         if let Some(signed) = &block.config_change {
             next.revisions.record_change(block.height, &signed.change);
         }
-        if gap_ms >= OUTAGE_GAP_MS && config.epoch > 0 {
+        if gap_ms >= OUTAGE_GAP_MS && config.protocol_version >= 2 {
             next.outages.record_resumption(block.height, block.time_ms);
         }
         let is_overloaded = self.has_many_late_shards(block.time_ms);

@@ -159,6 +159,12 @@ impl EpochStart {
                 self.parent_height, previous.parent_height
             ));
         }
+        if self.config.protocol_version < previous.config.protocol_version {
+            return fail(format!(
+                "it has protocol_version {}; expected at least {}",
+                self.config.protocol_version, previous.config.protocol_version
+            ));
+        }
         if self.config.shards.len() != previous.config.shards.len() {
             return fail(format!(
                 "it has {} shards; expected {}",

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Limits, MAX_SHARDS, MoneyConfig, PublicKey, ShardSet, block_size};
 
-/// The protocol version of every epoch but epoch 0, which has version 1.
-pub const PROTOCOL_VERSION: u32 = 2;
+/// The latest protocol version, in which a new chain starts.
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// The signature scheme of shard votes and certificates.
 #[derive(
@@ -127,6 +127,11 @@ impl EpochConfig {
         }
     }
 
+    /// Whether the rules that protocol version 3 introduced apply.
+    pub fn has_v3_rules(&self) -> bool {
+        self.protocol_version >= 3
+    }
+
     /// The number of shards.
     pub fn shard_count(&self) -> u8 {
         self.shards.len() as u8
@@ -144,11 +149,17 @@ impl EpochConfig {
     /// A genesis and an epoch start must both pass it.
     pub fn validate(&self) -> Result<(), ConfigError> {
         let fail = |reason: String| Err(ConfigError(reason));
-        let expected_version = if self.epoch == 0 { 1 } else { PROTOCOL_VERSION };
-        if self.protocol_version != expected_version {
+        let versions = match self.epoch {
+            0 => 1..=1,
+            _ => 2..=PROTOCOL_VERSION,
+        };
+        if !versions.contains(&self.protocol_version) {
             return fail(format!(
-                "epoch {} has protocol_version {}; this program supports {expected_version}",
-                self.epoch, self.protocol_version
+                "epoch {} has protocol_version {}; this program supports {} to {}",
+                self.epoch,
+                self.protocol_version,
+                versions.start(),
+                versions.end()
             ));
         }
         self.validate_members()?;

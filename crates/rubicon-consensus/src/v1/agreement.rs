@@ -315,7 +315,10 @@ impl Agreement {
         EpochStart {
             previous_id: self.epoch.id,
             reason: StartReason::Migration,
-            config: Arc::new(self.epoch.config.create_successor()),
+            config: Arc::new(rubicon_types::EpochConfig {
+                protocol_version: 2,
+                ..self.epoch.config.create_successor()
+            }),
             parent_height: tip.height,
             parent_hash: tip.hash,
             dropped_blocks: Vec::new(),

@@ -257,8 +257,11 @@ fn first_block_of_an_epoch_puts_its_configuration_in_the_state() {
 
 #[test]
 fn genesis_and_epoch_start_keep_their_digests() {
-    let genesis = create_genesis(2, 4, VoteScheme::Ed25519);
-    let approved = approve_start(create_start(&genesis.first_epoch()), &[0, 1, 2]);
+    let mut genesis = create_genesis(2, 4, VoteScheme::Ed25519);
+    genesis.config.protocol_version = 2;
+    let mut start = create_start(&genesis.first_epoch());
+    Arc::make_mut(&mut start.config).protocol_version = 2;
+    let approved = approve_start(start, &[0, 1, 2]);
     let digests = [
         genesis.compute_chain_id(),
         approved.start.hash(),

@@ -183,7 +183,9 @@ fn stale_master_ref_moves_the_shard_only_to_a_standby_with_newer_data() {
 #[test]
 fn owner_with_old_chain_times_keeps_the_shard_only_if_it_reads_its_queue() {
     for does_owner_read in [true, false] {
-        let mut chain = Chain::new(1);
+        let mut genesis = create_genesis(1, 1, VoteScheme::Ed25519);
+        genesis.config.protocol_version = 2;
+        let mut chain = Chain::from_genesis(genesis);
         let mut master_heights = vec![0; 3];
         for index in 0..20 {
             chain.submit_readiness(1);

@@ -78,7 +78,7 @@ fn invalid_and_unsupported_changes_are_refused_with_the_reason() {
     type Edit = fn(&mut EpochConfig);
     let cases: [(Edit, &str); 8] = [
         (|config| config.limits.max_block_work *= 2, "a slice of"),
-        (|config| config.protocol_version += 1, "protocol_version 3"),
+        (|config| config.protocol_version += 1, "protocol_version 4"),
         (|config| config.validators.swap(0, 1), "change validators"),
         (|config| config.collators.swap(0, 1), "change collators"),
         (
@@ -179,7 +179,9 @@ fn included_change_applies_from_its_block_and_cannot_be_replayed() {
 #[test]
 fn change_and_revisions_keep_their_digests() {
     let mut revisions = Revisions::default();
-    let signed = sign_change(create_fee_change(&create_epoch(), &revisions, 5), 3);
+    let mut genesis = create_test_genesis();
+    genesis.config.protocol_version = 2;
+    let signed = sign_change(create_fee_change(&genesis.first_epoch(), &revisions, 5), 3);
     revisions.record_change(7, &signed.change);
     let digests = [
         signed.change.hash(),

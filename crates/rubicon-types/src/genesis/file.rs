@@ -1,4 +1,4 @@
-//! The JSON layout of a genesis, which formats 1 and 2 share.
+//! The JSON layout of a genesis, which all formats share.
 
 use serde::{Deserialize, Serialize};
 
@@ -96,10 +96,10 @@ impl TryFrom<GenesisFile> for Genesis {
     fn try_from(file: GenesisFile) -> Result<Self, String> {
         let (epoch, protocol_version, accounts) = match (file.format_version, file.accounts) {
             (v1::FORMAT_VERSION, None) if file.money.is_empty() => (0, 1, MIGRATED_ACCOUNT_RULES),
-            (GENESIS_FORMAT_VERSION, Some(accounts)) => (1, 2, accounts),
+            (version @ 2..=GENESIS_FORMAT_VERSION, Some(accounts)) => (1, version, accounts),
             (version, _) => {
                 return Err(format!(
-                    "format_version is {version}; expected 1 without the fields `accounts` and `money`, or {GENESIS_FORMAT_VERSION} with `accounts`"
+                    "format_version is {version}; expected 1 without the fields `accounts` and `money`, or 2 to {GENESIS_FORMAT_VERSION} with `accounts`"
                 ));
             }
         };

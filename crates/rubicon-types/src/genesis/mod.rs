@@ -12,7 +12,7 @@ use crate::{Epoch, EpochConfig, Hash, Header, ShardId};
 use file::GenesisFile;
 
 /// The format of a new genesis. A chain with format 1 begins in epoch 0, any other in epoch 1.
-pub const GENESIS_FORMAT_VERSION: u32 = 2;
+pub const GENESIS_FORMAT_VERSION: u32 = crate::PROTOCOL_VERSION;
 
 /// One shard's opening state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,12 +53,9 @@ impl Genesis {
         Ok(genesis)
     }
 
-    /// The version of the file format, which follows from the first epoch.
+    /// The version of the file format, which is the first epoch's protocol version.
     pub fn format_version(&self) -> u32 {
-        match self.config.epoch {
-            0 => v1::FORMAT_VERSION,
-            _ => GENESIS_FORMAT_VERSION,
-        }
+        self.config.protocol_version
     }
 
     /// Computes the chain id. This hashes the whole genesis, so callers keep the result.
