@@ -16,8 +16,8 @@ pub struct ArchiverReport {
     pub master_height: u64,
     /// The number of master heights of which a block is neither archived nor on a replica.
     pub incomplete_height_count: u64,
-    /// Why it is not ready.
-    pub failure: Option<String>,
+    /// Whether it is ready. The reason can name the storage, so clients do not get it.
+    pub is_ready: bool,
 }
 
 /// A request for final data. The response is a [`HistoryResponse`] of the type that each variant names.

@@ -94,7 +94,7 @@ impl Indexer {
         let statuses = reports.map(|(name, report)| {
             let state = match &report {
                 None => proto::ArchiverState::Unreachable,
-                Some(report) if report.failure.is_some() => proto::ArchiverState::Failing,
+                Some(report) if !report.is_ready => proto::ArchiverState::Failing,
                 Some(_) => proto::ArchiverState::Ok,
             };
             let report = report.unwrap_or_default();
@@ -103,7 +103,6 @@ impl Indexer {
                 state: state.into(),
                 master_height: report.master_height,
                 incomplete_height_count: report.incomplete_height_count,
-                failure: report.failure.unwrap_or_default(),
             }
         });
         cache.insert((Instant::now(), statuses.collect())).1.clone()

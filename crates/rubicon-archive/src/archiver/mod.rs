@@ -179,7 +179,7 @@ impl<A: Application> Archiver<A> {
             let report = ArchiverReport {
                 master_height: status.get_archived_height(),
                 incomplete_height_count: status.count_lost_heights(),
-                failure: status.check_readiness().err(),
+                is_ready: status.check_readiness().is_ok(),
             };
             responder.respond(encode(&report).into());
         }

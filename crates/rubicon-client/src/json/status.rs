@@ -47,8 +47,6 @@ pub struct ArchiverStatusJson {
     pub master_height: u64,
     /// The master heights of which a block is neither in the archive nor on a replica.
     pub incomplete_height_count: u64,
-    /// Why it is failing; otherwise empty.
-    pub failure: String,
 }
 
 /// Describes each archiver once, by the report of an indexer that reached it if there is one.
@@ -63,7 +61,6 @@ fn list_archivers(indexers: &[IndexerStatus]) -> Vec<ArchiverStatusJson> {
             .to_lowercase(),
         master_height: status.master_height,
         incomplete_height_count: status.incomplete_height_count,
-        failure: status.failure.clone(),
     });
     archivers.collect()
 }

@@ -61,8 +61,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             );
         }
         for archiver in &status.archivers {
-            let message = format!("{} is {}: {}", archiver.name, archiver.state, archiver.failure);
-            ensure!(archiver.state == "ok", "{}", message.trim_end_matches(": "));
+            ensure!(archiver.state == "ok", "{} is {}; see its log", archiver.name, archiver.state);
         }
         printed
     })

@@ -5,8 +5,9 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use object_store::{ObjectStoreExt, limit::LimitStore, memory::InMemory};
 use rubicon_archive::{
-    Archiver,
+    Archive, Archiver,
     protocol::{ArchiveProgress, HistoryRequest},
 };
 use rubicon_ledger::PaymentsApplication;
@@ -112,11 +113,45 @@ fn loss_of_pruned_blocks_is_reported_until_a_backup_is_restored() {
             cluster.sleep_ms(20_000).await;
             let report = history.fetch_archiver_reports().await.remove(0).1.unwrap();
             assert_eq!(
-                (report.incomplete_height_count > 0, report.failure),
-                (is_damaged, None)
+                (report.incomplete_height_count > 0, report.is_ready),
+                (is_damaged, true)
             );
             // A new snapshot keeps the current state recoverable.
             assert_states_restore(&directory.create_reader(cluster)).await;
         }
+    });
+}
+
+#[test]
+fn storage_that_stops_answering_fails_readiness_within_12_seconds() {
+    run_scenario(4, create_unpruned_parameters(), async |cluster| {
+        let (chain, store) = (
+            &cluster.chain,
+            Arc::new(LimitStore::new(InMemory::new(), 1)),
+        );
+        let (runtime, network) = cluster.start_process(chain.topology.list_archivers()[0]);
+        let archiver = Archiver::start(
+            PaymentsApplication,
+            runtime,
+            network,
+            chain.genesis.clone(),
+            chain.topology.clone(),
+            Archive::from_store(store.clone(), chain.chain_id),
+            Arc::new(|_| None),
+        );
+        let is_ready = || archiver.check_readiness().is_ok();
+        cluster
+            .wait_until("the archiver is ready", 5_000, is_ready)
+            .await;
+        // An unread response keeps the store's only permit.
+        store.put(&"other".into(), "".into()).await.unwrap();
+        let response = store.get(&"other".into()).await.unwrap();
+        cluster.sleep_ms(12_100).await;
+        let reason = archiver.check_readiness().unwrap_err();
+        assert!(reason.contains("has not answered"), "{reason}");
+        drop(response);
+        cluster
+            .wait_until("the archiver is ready", 5_000, is_ready)
+            .await;
     });
 }
