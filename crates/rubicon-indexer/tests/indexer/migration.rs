@@ -162,6 +162,8 @@ async fn migration_keeps_every_entry_and_cursor_and_archives_them_for_other_inde
             ),
             (Some(998_999), 200, vec![])
         );
+        let entries = read_entries(&client, fixture.create_request("payer")).await;
+        assert_eq!(entries[0].id[1..], request.cursor);
         fixture.check_evidence(&client).await;
     }
     assert!(
