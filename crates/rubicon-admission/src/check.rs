@@ -76,13 +76,15 @@ pub(crate) async fn check_batch<A: Application>(
     context: Arc<AdmissionContext<A>>,
     mut checks: Vec<Check<ExternalOf<A>>>,
 ) -> CheckedBatch<ExternalOf<A>> {
+    let senders = Vec::from_iter(
+        checks
+            .iter()
+            .map(|check| A::Executor::get_sender(&check.candidate.external)),
+    );
     let read_senders = |state: &ShardState<A::Executor>| {
-        for Check {
-            candidate, sender, ..
-        } in &mut checks
-        {
-            let account = state.get_final_account(&A::Executor::get_sender(&candidate.external));
-            *sender = account.map(|account| A::read_sender(account, &candidate.external));
+        for (check, account) in checks.iter_mut().zip(state.get_final_accounts(&senders)) {
+            check.sender =
+                account.map(|account| A::read_sender(account, &check.candidate.external));
         }
     };
     let state_block = read_final_state(&context.shard, read_senders).await;

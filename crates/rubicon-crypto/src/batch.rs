@@ -1,12 +1,15 @@
 //! The batch equation: `8 (Σ z R + Σ z h A - (Σ z s) B) = 0`, with a secret weight `z` per signature.
 
+use std::borrow::Borrow;
+
 use rand::RngExt;
 
 use crate::{
     BatchItem,
     field::{Field, Words},
     multiscalar::{Multiplier, sum_multiples},
-    point::{AffinePoints, CHAIN_COUNT, CompressedPoints, raise_to_root_exponent},
+    point::{AffinePoints, CHAIN_COUNT, CompressedPoints, raise_to_root_exponent, read_coordinate},
+    root_cache::RootCache,
     scalar::{ProductSum, Scalar},
     sha512::compute_challenges,
     simd::{Arithmetic, Row, Vector},
@@ -30,18 +33,25 @@ struct Terms<'a> {
 pub(crate) fn verify_batch<F: Field<Vector: Vector>>(
     prefix: &[u8],
     items: &[BatchItem<'_>],
+    cache: Option<&RootCache>,
 ) -> bool {
     let challenges = compute_challenges::<F::Vector>(prefix, items);
     let terms = F::Vector::call_outlined(
         #[inline(always)]
         || Terms::new(items, &challenges),
     );
-    let Some(terms) = terms else {
+    let Some(mut terms) = terms else {
         return false;
     };
     let points = F::Vector::call_outlined(
         #[inline(always)]
-        || decompress_points::<F>(&terms.encodings),
+        || {
+            let known_roots = match cache {
+                Some(cache) => terms.find_cached_roots::<F>(items.len(), cache),
+                None => Vec::new(),
+            };
+            decompress_points::<F>(&terms.encodings, &known_roots, items.len(), cache)
+        },
     );
     let Some(points) = points else {
         return false;
@@ -112,29 +122,92 @@ impl<'a> Terms<'a> {
             });
         }
     }
+
+    /// Moves the key terms whose root `cache` has to the end, and returns those roots in order.
+    #[inline(always)]
+    fn find_cached_roots<F: Field<Vector: Vector>>(
+        &mut self,
+        first_key: usize,
+        cache: &RootCache,
+    ) -> Vec<Row> {
+        // In a loop this short, the cache misses overlap.
+        let mut roots = Vec::from_iter(
+            self.encodings[first_key..]
+                .iter()
+                .map(|key| cache.guess_root(key)),
+        );
+        let mut unknown_count = 0;
+        for start in (0..roots.len()).step_by(F::Vector::LANE_COUNT) {
+            let lanes = start..roots.len().min(start + F::Vector::LANE_COUNT);
+            let keys = CompressedPoints::<F>::new(load_padded(
+                &self.encodings[first_key..][lanes.clone()],
+            ));
+            let (_, root_lanes) =
+                keys.check_root(&read_coordinate(load_padded(&roots[lanes.clone()])));
+            for index in lanes.filter(|index| root_lanes >> (index - start) & 1 == 0) {
+                roots.swap(unknown_count, index);
+                self.encodings[first_key..].swap(unknown_count, index);
+                self.multipliers[first_key..].swap(unknown_count, index);
+                unknown_count += 1;
+            }
+        }
+        roots.split_off(unknown_count)
+    }
+}
+
+/// Loads one of `rows` per lane, and the last one into the remaining lanes.
+#[inline(always)]
+fn load_padded<V: Vector>(rows: &[impl Borrow<Row>]) -> [V; 4] {
+    V::load_rows(|lane| rows[lane.min(rows.len() - 1)].borrow())
 }
 
 /// Returns `None` if a point is not on the curve. The last vector is padded with the last point.
+///
+/// `known_roots` are those of the last encodings. The other roots from `first_key` on go to `cache`.
 #[inline(always)]
 fn decompress_points<F: Field<Vector: Vector>>(
     encodings: &[&Row],
+    known_roots: &[Row],
+    first_key: usize,
+    cache: Option<&RootCache>,
 ) -> Option<Vec<AffinePoints<Words<F>>>> {
     let lane_count = F::Vector::LANE_COUNT;
+    let unknown_count = (encodings.len() - known_roots.len()).next_multiple_of(lane_count);
+    let (unknown, known) = encodings.split_at(unknown_count.min(encodings.len()));
     let mut points = Vec::with_capacity(encodings.len().div_ceil(lane_count));
     let (mut compressed, mut powers) = (Vec::new(), Vec::new());
-    for chains in encodings.chunks(CHAIN_COUNT * lane_count) {
+    for chains in unknown.chunks(CHAIN_COUNT * lane_count) {
         compressed.clear();
         powers.clear();
         for rows in chains.chunks(lane_count) {
-            let words = F::Vector::load_rows(|lane| rows[lane.min(rows.len() - 1)]);
-            let vector = CompressedPoints::<F>::new(words);
+            let vector = CompressedPoints::<F>::new(load_padded(rows));
             powers.push(vector.compute_base());
             compressed.push(vector);
         }
         raise_to_root_exponent(&mut powers);
         for (vector, power) in compressed.iter().zip(&powers) {
-            points.push(vector.decompress(power)?.pack());
+            let (root, start) = (vector.compute_root(power), points.len() * lane_count);
+            points.push(vector.decompress(&root)?.pack());
+            let key_terms = start.max(first_key)..unknown.len().min(start + lane_count);
+            if let Some(cache) = cache
+                && !key_terms.is_empty()
+            {
+                let digits = root.to_canonical_digits();
+                for term in key_terms {
+                    let get_digit = |index: usize| digits[index].as_lanes()[term - start];
+                    cache.store_root(unknown[term], std::array::from_fn(get_digit));
+                }
+            }
         }
+    }
+    let known_roots = &known_roots[known_roots.len() - known.len()..];
+    for (rows, roots) in known.chunks(lane_count).zip(known_roots.chunks(lane_count)) {
+        let vector = CompressedPoints::<F>::new(load_padded(rows));
+        points.push(
+            vector
+                .decompress(&read_coordinate(load_padded(roots)))?
+                .pack(),
+        );
     }
     Some(points)
 }

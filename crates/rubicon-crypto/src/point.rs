@@ -84,18 +84,24 @@ pub(crate) struct CompressedPoints<F> {
     even_lanes: u8,
 }
 
+/// The factor in the low 255 bits of `words`.
+#[inline(always)]
+pub(crate) fn read_coordinate<F: Field>(words: [F::Vector; 4]) -> F {
+    let mut digits = [words[0].keep_low_bits(51); 5];
+    unroll!(index in [1, 2, 3] {
+        let low_bits = 13 * index as u32;
+        let high = words[index].keep_low_bits(51 - low_bits).shift_left(low_bits);
+        digits[index] = words[index - 1].shift_right(64 - low_bits).add(high);
+    });
+    digits[4] = words[3].shift_right(12).keep_low_bits(51);
+    F::from_digits(digits)
+}
+
 impl<F: Field> CompressedPoints<F> {
     /// Reads the four words of each encoding. ZIP-215 accepts y >= p, and a sign bit on x = 0.
     #[inline(always)]
     pub fn new(words: [F::Vector; 4]) -> Self {
-        let mut digits = [words[0].keep_low_bits(51); 5];
-        unroll!(index in [1, 2, 3] {
-            let low_bits = 13 * index as u32;
-            let high = words[index].keep_low_bits(51 - low_bits).shift_left(low_bits);
-            digits[index] = words[index - 1].shift_right(64 - low_bits).add(high);
-        });
-        digits[4] = words[3].shift_right(12).keep_low_bits(51);
-        let (y, one) = (F::from_digits(digits), F::from_integer(1));
+        let (y, one) = (read_coordinate::<F>(words), F::from_integer(1));
         let y_squared = y.square().to_factor();
         Self {
             y,
@@ -113,25 +119,35 @@ impl<F: Field> CompressedPoints<F> {
         self.u.multiply(&self.v).to_factor()
     }
 
-    /// Returns `None` if a point is not on the curve. Otherwise x is u times `power`,
-    /// which is (uv)^((p - 5) / 8), or that times the square root of -1.
+    /// Returns u times `power`, which is (uv)^((p - 5) / 8). That is a root for a point on the curve.
     #[inline(always)]
-    pub fn decompress(&self, power: &F) -> Option<AffinePoints<F>> {
-        let Self {
-            y,
-            u,
-            v,
-            even_lanes,
-        } = self;
-        let root = u.multiply(power).to_factor();
-        let check = root.square().to_factor().multiply(v);
-        let root_lanes = check.subtract(u).find_zero_lanes();
-        if root_lanes | check.add(u).find_zero_lanes() != F::Vector::ALL_LANES {
+    pub fn compute_root(&self, power: &F) -> F {
+        self.u.multiply(power).to_factor()
+    }
+
+    /// Returns the lanes in which `root` is x or -x, and those in which it is a *root*: one of
+    /// these, or one of these times the square root of -1.
+    #[inline(always)]
+    pub fn check_root(&self, root: &F) -> (u8, u8) {
+        let check = root.square().to_factor().multiply(&self.v);
+        let exact_lanes = check.subtract(&self.u).find_zero_lanes();
+        (
+            exact_lanes,
+            exact_lanes | check.add(&self.u).find_zero_lanes(),
+        )
+    }
+
+    /// Returns `None` unless `root` is a root in every lane, which shows that the points are on the curve.
+    #[inline(always)]
+    pub fn decompress(&self, root: &F) -> Option<AffinePoints<F>> {
+        let Self { y, even_lanes, .. } = self;
+        let (exact_lanes, root_lanes) = self.check_root(root);
+        if root_lanes != F::Vector::ALL_LANES {
             return None;
         }
         let mut x = root.multiply(&F::from_constant(SQRT_MINUS_ONE)).to_factor();
         for (limb, root_limb) in x.as_limbs_mut().iter_mut().zip(root.as_limbs()) {
-            *limb = limb.replace_lanes(root_lanes, *root_limb);
+            *limb = limb.replace_lanes(exact_lanes, *root_limb);
         }
         let (z, t) = (F::from_integer(1), x.multiply(y));
         let addend = Points { x, y: *y, z, t }.to_addend();

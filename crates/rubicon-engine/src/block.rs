@@ -4,8 +4,8 @@ use std::fmt;
 
 use bytes::Bytes;
 use rubicon_types::{
-    Address, BounceList, Charge, Header, Message, OutcomeLeaf, ProcessingPosition, QueueDiff,
-    ShardId, Slice, merkle,
+    Address, BounceList, Charge, Header, OutcomeLeaf, ProcessingPosition, QueueDiff, ShardId,
+    Slice, merkle,
 };
 
 use crate::{Executor, diff::CreditIndex, hashing::StreamHasher, prefetch::prefetch, v1};
@@ -100,16 +100,22 @@ impl<E: Executor> Block<E> {
             })
     }
 
-    /// For each message of `slice`, the external that emitted it, if one did. The caller must check the
-    /// result: it is another external for a message of an internal one, and may be so in epoch 0.
-    pub fn guess_emitters(&self, slice: &Slice) -> Vec<Option<&E::External>> {
-        let guess_emitter = |message: Message<'_>| {
-            let end = self.external_lts.partition_point(|&lt| lt < message.lt);
-            self.externals[..end]
-                .last()
+    /// For each message of `slice`, which must be one of this block's, the external that emitted it, if one did.
+    pub fn list_emitters(&self, slice: &Slice) -> Vec<Option<&E::External>> {
+        let Some(first) = slice.iter().next() else {
+            return Vec::new();
+        };
+        let get_emitter = |&index: &u32| {
+            self.externals
+                .get(index as usize)
                 .inspect(|&external| prefetch(external))
         };
-        let emitters: Vec<_> = slice.iter().map(guess_emitter).collect();
+        let emitters = Vec::from_iter(
+            self.credits
+                .get_emitters(&first.destination)
+                .iter()
+                .map(get_emitter),
+        );
         for bytes in emitters.iter().flatten().map(|external| external.as_ref()) {
             prefetch(&bytes[..bytes.len().min(96)]);
         }

@@ -1,6 +1,6 @@
 //! Derives a block's queue diff from its externals and results. Building and decoding share it.
 
-use rubicon_types::{Message, QueueDiff, ShardId, Slice, SliceBuilder};
+use rubicon_types::{Address, Message, QueueDiff, ShardId, Slice, SliceBuilder};
 
 use crate::{
     Executor, Outbox,
@@ -11,15 +11,23 @@ use crate::{
 };
 
 /// Where the messages that the externals emitted are in the diff.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct CreditIndex {
     /// For each external, the end of its messages in `locations`.
     ends: Vec<u32>,
     /// Each message's destination shard and index in its slice.
     locations: Vec<(ShardId, u32)>,
+    /// By destination shard and index in the slice: the index of the external that emitted the
+    /// message, or `u32::MAX` if none did.
+    emitters: Vec<Vec<u32>>,
 }
 
 impl CreditIndex {
+    /// The [`emitters`](Self::emitters) of the slice that has the messages to `destination`.
+    pub fn get_emitters(&self, destination: &Address) -> &[u32] {
+        &self.emitters[destination.shard(self.emitters.len() as u8).index()]
+    }
+
     pub fn get_locations(&self, external_index: usize) -> &[(ShardId, u32)] {
         let start = external_index
             .checked_sub(1)
@@ -126,9 +134,22 @@ impl DiffBuilder {
             }
         }
         let ends = self.ends;
+        let mut external_indexes = Vec::with_capacity(locations.len());
+        for (external_index, &end) in (0..).zip(&ends) {
+            external_indexes.resize(end as usize, external_index);
+        }
+        external_indexes.resize(locations.len(), u32::MAX);
+        let get_emitter = |entry: &SortEntry| external_indexes[entry.emission_index as usize];
+        let emitters = (self.buckets.iter())
+            .map(|bucket| bucket.iter().map(get_emitter).collect())
+            .collect();
         (
             QueueDiff::new(shards.zip(slices)),
-            CreditIndex { ends, locations },
+            CreditIndex {
+                ends,
+                locations,
+                emitters,
+            },
         )
     }
 }

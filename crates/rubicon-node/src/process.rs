@@ -92,6 +92,18 @@ pub(crate) async fn start_node(
     let node = Node::start(application, parts)
         .await
         .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
+    if config.role == RoleKind::Verifier {
+        let state = node.master.get_state();
+        let shards = node
+            .replicas
+            .handles()
+            .iter()
+            .map(|handle| &state.shards[handle.shard().index()]);
+        let account_count: u64 = shards.map(|shard| shard.header.account_count).sum();
+        tokio::task::spawn_blocking(move || {
+            rubicon_crypto::reserve_key_cache(account_count as usize)
+        });
+    }
     let (api, api_task) = match config.role {
         RoleKind::Collator => {
             let service = CollatorService::new(

@@ -1,6 +1,7 @@
 //! Prints the microseconds per signature of each batch verifier on this processor, by batch size,
 //! and per payment id. Each figure is the best and the median of passes that alternate the rivals.
 //! With `RUBICON_KERNEL=avx2`, the library and the ids are those of a processor without AVX-512.
+//! With the argument `--cache-keys`, the kernels have a cache with every public key.
 
 use std::{hint::black_box, time::Instant};
 
@@ -36,6 +37,9 @@ fn print_costs(item_count: usize, rivals: &[Rival<'_>]) {
 }
 
 fn main() {
+    if std::env::args().any(|argument| argument == "--cache-keys") {
+        rubicon_crypto::reserve_key_cache(1 << 20);
+    }
     let create_check = |index| {
         let key = derive_account_key(1, index);
         SignatureCheck {

@@ -6,8 +6,14 @@ use curve25519_dalek::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use sha2::{Digest, Sha512};
 
-use super::{list_emulated_kernels, list_kernels};
-use crate::BatchItem;
+use super::{Emulated, list_emulated_kernels, list_kernels};
+use crate::{
+    BatchItem,
+    field::Radix51,
+    point::{CompressedPoints, read_coordinate},
+    root_cache::RootCache,
+    simd::Vector,
+};
 
 const PREFIX: &[u8] = b"prefix";
 const MESSAGE: &[u8] = b"message";
@@ -49,15 +55,39 @@ fn assert_verdict(items: &[BatchItem<'_>], expected: bool) {
             .is_ok()
     };
     assert_eq!(items.iter().all(verify_item), expected, "reference");
+    // The first use of a cache fills it, and the small one then has mostly other keys' roots.
     for kernel in list_kernels() {
-        let verdict = kernel.verify_batch(PREFIX, items);
-        assert_eq!(
-            verdict,
-            expected,
-            "{} on {} items",
-            kernel.name(),
-            items.len()
-        );
+        let [small, large] = [3, 4096].map(RootCache::new);
+        for cache in [None, Some(&small), Some(&small), Some(&large), Some(&large)] {
+            let verdict = (kernel.verify_batch)(PREFIX, items, cache);
+            assert_eq!(
+                verdict,
+                expected,
+                "{} on {} items",
+                kernel.name(),
+                items.len()
+            );
+        }
+    }
+}
+
+#[test]
+fn cached_roots_are_found_again_and_wrong_ones_are_replaced() {
+    let mut rng = StdRng::seed_from_u64(7);
+    let items = [(); 16].map(|()| draw_item(&mut rng));
+    for kernel in list_kernels() {
+        let cache = RootCache::new(1 << 16);
+        let read_roots = || items.map(|item| cache.guess_root(&item.public_key));
+        assert!((kernel.verify_batch)(PREFIX, &items, Some(&cache)));
+        let expected = read_roots();
+        cache.store_root(&items[3].public_key, [(1 << 51) - 1; 5]);
+        assert!((kernel.verify_batch)(PREFIX, &items, Some(&cache)));
+        assert_eq!(read_roots(), expected);
+        let keys = CompressedPoints::<Radix51<Emulated<8>>>::new(Emulated::load_rows(|lane| {
+            &items[lane].public_key
+        }));
+        let roots = read_coordinate(Emulated::load_rows(|lane| &expected[lane]));
+        assert_eq!(keys.check_root(&roots).1, u8::MAX);
     }
 }
 

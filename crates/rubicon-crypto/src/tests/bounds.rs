@@ -7,7 +7,7 @@ use num_bigint::BigUint;
 
 use crate::{
     field::{Field, Radix25, Radix51},
-    point::{Addend, CompressedPoints, Points, raise_to_root_exponent},
+    point::{Addend, CompressedPoints, Points, raise_to_root_exponent, read_coordinate},
     simd::{Arithmetic, Multiply32, Multiply52},
 };
 
@@ -142,7 +142,10 @@ fn decompress_any_point<F: Field<Vector = Interval>>() -> Addend<F> {
     let compressed = CompressedPoints::<F>::new([Interval::new(0, u64::MAX.into()); 4]);
     let mut powers = [compressed.compute_base()];
     raise_to_root_exponent(&mut powers);
-    let point = compressed.decompress(&powers[0]).unwrap();
+    let cached_root = read_coordinate([Interval::new(0, u64::MAX.into()); 4]);
+    let root = compute_union(&[compressed.compute_root(&powers[0]), cached_root]);
+    root.to_canonical_digits();
+    let point = compressed.decompress(&root).unwrap();
     point.pack();
     let sum = compute_union(&[point.addend.sum, point.addend.difference]);
     let product = compute_union(&[point.addend.product, point.negated_product]);

@@ -1,12 +1,14 @@
 //! A shard's accounts in order of creation, with their index and Merkle tree.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rubicon_types::{Address, Hash, absence::BUCKET_COUNT};
 
 use super::{
     buckets::{AddressBuckets, BucketTable},
+    find_by_index,
     index::AddressIndex,
+    index_filter::IndexFilter,
     pages::PagedArray,
     tree::{StateTree, TreeUndo},
 };
@@ -48,6 +50,20 @@ pub(crate) struct Undo<A> {
     pub(super) accounts: Vec<(u32, A)>,
     pub(super) tree: TreeUndo,
     pub(super) bucket_table: Arc<BucketTable>,
+    /// The indexes of `accounts`. It is built at the first read, so only an owner pays for it.
+    filter: OnceLock<IndexFilter>,
+}
+
+impl<A> Undo<A> {
+    /// The previous state of the account at `index`, if it was updated.
+    #[inline]
+    pub(super) fn get_account(&self, index: u32) -> Option<&A> {
+        let create_filter = || IndexFilter::new(self.accounts.iter().map(|&(index, _)| index));
+        match self.filter.get_or_init(create_filter).may_contain(index) {
+            true => find_by_index(&self.accounts, index),
+            false => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -151,6 +167,7 @@ impl<A: AccountState> Accounts<A> {
             accounts,
             tree,
             bucket_table,
+            filter: OnceLock::new(),
         })
     }
 

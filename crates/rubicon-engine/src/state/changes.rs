@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     AccountState,
-    prefetch::{pair_batches, prefetch},
+    prefetch::{BATCH_LENGTH, pair_batches, prefetch},
     varint,
 };
 
@@ -111,7 +111,15 @@ impl<A: AccountState> Changes<A> {
         let reader = &mut ByteReader::new(bytes);
         let mut changes = Self::default();
         let mut next_index = 0u64;
-        for _ in 0..varint::read(reader)? {
+        let updated_count = varint::read(reader)?;
+        let mut upcoming = guess_indexes::<A>(reader.remaining())
+            .take(updated_count as usize)
+            .map_while(|index| entries.get(index))
+            .map(|entry| prefetch(&entry.account))
+            .fuse();
+        upcoming.nth(BATCH_LENGTH);
+        for _ in 0..updated_count {
+            upcoming.next();
             let index = next_index.saturating_add(varint::read(reader)?);
             let entry = usize::try_from(index)
                 .ok()
@@ -136,4 +144,16 @@ impl<A: AccountState> Changes<A> {
         }
         Ok(changes)
     }
+}
+
+/// The indexes of the updates in `bytes`, for prefetching. They are right if the length of a
+/// change does not depend on the account.
+fn guess_indexes<A: AccountState>(bytes: &[u8]) -> impl Iterator<Item = usize> {
+    let (mut reader, mut next_index, account) = (ByteReader::new(bytes), 0usize, A::default());
+    std::iter::from_fn(move || {
+        let index = next_index.checked_add(varint::read(&mut reader).ok()? as usize)?;
+        A::read_change(&account, &mut reader).ok()?;
+        next_index = index.checked_add(1)?;
+        Some(index)
+    })
 }

@@ -5,6 +5,7 @@ mod buckets;
 mod changes;
 mod directory;
 mod index;
+mod index_filter;
 mod nodes;
 mod open;
 mod pages;
@@ -143,6 +144,15 @@ impl<E: Executor> ShardState<E> {
         self.get_account_before(0, self.accounts.find(address)?)
     }
 
+    /// Like [`get_final_account`](Self::get_final_account) for each of `addresses`, but faster.
+    pub fn get_final_accounts(&self, addresses: &[Address]) -> Vec<Option<&E::Account>> {
+        let mut accounts = Vec::with_capacity(addresses.len());
+        self.accounts.find_all(addresses, |found| {
+            accounts.push(found.and_then(|(index, _)| self.get_account_before(0, index)));
+        });
+        accounts
+    }
+
     /// The proof of the account `address` against [`tip_header`](Self::tip_header).
     pub fn prove_account(&self, address: &Address) -> Option<AccountProof> {
         self.prove_account_before(self.pending.len(), address, self.tip_header().account_count)
@@ -222,7 +232,7 @@ impl<E: Executor> ShardState<E> {
         }
         let previous = self
             .list_undo_logs(pending_index)
-            .find_map(|undo| find_by_index(&undo.accounts, index));
+            .find_map(|undo| undo.get_account(index));
         previous.or_else(|| Some(&self.accounts.entries.get(index as usize)?.account))
     }
 

@@ -37,7 +37,7 @@ pub(crate) fn compress_slice(block: &PaymentsBlock, slice: &Slice) -> Option<Byt
     let mut output = Vec::with_capacity(slice.as_bytes().len() * 2 / 3);
     let (mut fields, mut dictionary) = (FieldCodec::default(), HashMap::default());
     let (mut destination, mut lt) = (Address::default(), 0);
-    for (message, payment) in slice.iter().zip(block.guess_emitters(slice)) {
+    for (message, payment) in slice.iter().zip(block.list_emitters(slice)) {
         let transfer = Transfer::decode(message.payload).ok()?;
         let (flags_offset, mut flags) = (output.len(), 0);
         output.push(0);
