@@ -18,16 +18,13 @@ use crate::{
 pub(crate) const COPY_COUNT: usize = 3;
 /// The size from which a message counts as large.
 pub(crate) const MIN_LARGE_BYTES: usize = 128 << 10;
-/// The size of this budget relative to `max_buffered_mib`.
-const BUDGET_FACTOR: usize = 2;
 
 /// One request's charge, which follows its largest message. It lasts until the request ends, because
 /// a gRPC encoder or decoder keeps its buffer for that long.
 pub(crate) struct LargeAnswer(Mutex<Permit>);
 
 impl LargeAnswer {
-    pub fn create_limit(max_buffered_mib: usize) -> Limit {
-        let max_mib = BUDGET_FACTOR * max_buffered_mib;
+    pub fn create_limit(max_mib: usize) -> Limit {
         Limit::with_capacity(
             "large_answers_mib",
             max_mib,

@@ -11,14 +11,16 @@ use crate::{flood::Flood, reads::History};
 
 const SEED: u64 = 47;
 const SHARD_COUNT: u8 = 2;
-/// The first accounts are the flood's. Each ordinary payment has one of the rest.
+/// The first accounts are the flood's. Each ordinary payment has one of the next.
 pub const FLOOD_ACCOUNT_COUNT: usize = 4;
+/// The last accounts make the history. One sender alone cannot fill a block.
+pub const HISTORY_ACCOUNT_COUNT: usize = 64;
 
 pub fn create_spec(flood: Flood, payment_count: usize) -> (ChainSpec, Vec<SecretKey>) {
     let keys: Vec<_> = (0..)
         .map(|index| derive_account_key(SEED, index))
         .filter(|key| key.address().shard(SHARD_COUNT) == ShardId(0))
-        .take(FLOOD_ACCOUNT_COUNT + payment_count)
+        .take(FLOOD_ACCOUNT_COUNT + payment_count + HISTORY_ACCOUNT_COUNT)
         .collect();
     let mut spec = ChainSpec::for_test_chain(SEED, SHARD_COUNT, 4);
     spec.opening_balances = keys.iter().map(|key| (key.address(), 1 << 40)).collect();
@@ -64,6 +66,10 @@ impl Chain {
 
     pub fn get_socket_address(&self, role: RoleKind) -> &str {
         self.get_url(role).trim_start_matches("http://")
+    }
+
+    pub fn account_count(&self) -> usize {
+        self.keys.len()
     }
 
     pub fn get_address(&self, account_index: usize) -> Address {

@@ -87,7 +87,7 @@ fn run_flood(flood: Flood, arguments: &Arguments) -> Result<()> {
     let (flood_runtime, client_runtime) = (create_runtime()?, create_runtime()?);
     let chain = Arc::new(Chain::new(supervisor.deployment(), keys));
     if flood.reads_history() {
-        flood_runtime.block_on(reads::create_history(&chain))?;
+        flood_runtime.block_on(reads::create_history(flood, &chain))?;
     }
     let restart_delay = Duration::from_millis(arguments.restart_delay_ms);
     let tally = flood_runtime.block_on(async { flood.start(&chain, restart_delay) });

@@ -19,14 +19,17 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{chain::Chain, flood::Flood};
+use crate::{
+    chain::{Chain, HISTORY_ACCOUNT_COUNT},
+    flood::Flood,
+};
 
 const PAYOUT_COUNT: u64 = 4000;
 const TRANSFERS_PER_PAYOUT: u64 = 255;
 const RECIPIENT_COUNT: u64 = 200_000;
 const SLOW_BYTES_PER_S: f64 = 1e6;
 
-/// The payouts of account 0, with their results.
+/// The payouts, with their results.
 pub struct History(Vec<(SignedPayment, PaymentResult)>);
 
 /// An address in shard 0 and in bucket 0 of the absence proofs.
@@ -37,13 +40,17 @@ fn create_recipient(index: u64) -> Address {
 }
 
 /// Fills several blocks with payouts, which also fill one bucket and one statement.
-pub async fn create_history(chain: &Chain) -> Result<()> {
+pub async fn create_history(flood: Flood, chain: &Chain) -> Result<()> {
+    let sender_count = match flood {
+        Flood::LongStatements => 1,
+        _ => HISTORY_ACCOUNT_COUNT,
+    };
     let client = Client::connect_direct(&[chain.get_url(RoleKind::Gateway)]).await?;
     let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
     let sign_payout = |sequence| {
         let indexes = sequence * TRANSFERS_PER_PAYOUT..(sequence + 1) * TRANSFERS_PER_PAYOUT;
         chain.sign_payment(
-            0,
+            chain.account_count() - 1 - sequence as usize % sender_count,
             sequence,
             indexes.map(|index| create_recipient(index % RECIPIENT_COUNT)),
         )

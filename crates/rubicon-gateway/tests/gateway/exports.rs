@@ -53,7 +53,7 @@ async fn upstream_windows_and_buffered_blocks_are_charged_to_the_byte_budget() {
     let other_exports = open_exports(&mut stub).await;
     assert!((16..24).contains(&other_exports.len()));
 
-    // Large answers have 64 MiB, so only one such block fits. The gateway drops the other's upstream call.
+    // Large answers have 32 MiB, so only one such block fits. The gateway drops the other's upstream call.
     let block = ExportedBlock {
         height: 1000,
         trace: vec![0; 12 << 20].into(),
