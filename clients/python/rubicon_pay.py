@@ -218,13 +218,16 @@ class Client:
         if chain_id not in (None, self.chain_id):
             raise ApiError(f"the gateway's chain_id is {self.chain_id}; expected {chain_id}")
 
-    def get_account(self, address: str) -> JsonObject:
-        """Return the account's final `balance` (a decimal string) and `next_sequence`."""
-        return self._send_request(f"/v1/accounts/{address}")
+    def get_account(self, address: str, *, allow_stale: bool = False) -> JsonObject:
+        """Return the account's final `balance` (a decimal string) and `next_sequence`.
 
-    def get_supply(self) -> JsonObject:
-        """Return `supply`, `genesis_supply`, `minted` and `burned`, as decimal strings."""
-        return self._send_request("/v1/supply")
+        Raise ApiError if that state is over 30 s old, unless `allow_stale`.
+        """
+        return self._send_query(f"/v1/accounts/{address}", allow_stale=allow_stale)
+
+    def get_supply(self, *, allow_stale: bool = False) -> JsonObject:
+        """Return `supply`, `genesis_supply`, `minted` and `burned`, with their `block`."""
+        return self._send_query("/v1/supply", allow_stale=allow_stale)
 
     def get_status(self, payment_id: str) -> JsonObject:
         """Return what is known about a payment now."""
@@ -236,8 +239,7 @@ class Client:
 
     def get_statement(self, address: str, **parameters: str | int) -> JsonObject:
         """Return one page. `parameters` are the endpoint's, such as `cursor` or `reference`."""
-        query = urllib.parse.urlencode(parameters)
-        return self._send_request(f"/v1/accounts/{address}/statement?{query}")
+        return self._send_query(f"/v1/accounts/{address}/statement", **parameters)
 
     def watch_account(self, address: str, cursor: str = "") -> Iterator[JsonObject]:
         """Yield statement pages as they arise. After an ApiError, resume from `next_cursor`."""
@@ -281,7 +283,7 @@ class Client:
         lifetime_ms = 30_000 + secrets.randbelow(20_000)
         payment = Payment(
             transfers=action,
-            sequence=self.get_account(account)["next_sequence"],
+            sequence=self.get_account(account, allow_stale=True)["next_sequence"],
             expires_at_ms=self._send_request("/v1/status")["time_ms"] + lifetime_ms,
             reference=reference or secrets.token_hex(8),
         )
@@ -290,6 +292,13 @@ class Client:
             return self.submit_payment(payment.sign(self.chain_id, keys[0]))
         body = payment.prepare(self.chain_id, account, signers)
         return self.submit_payment(functools.reduce(payment.cosign, keys, body))
+
+    def _send_query(self, path: str, /, **parameters: str | int) -> JsonObject:
+        values = {
+            name: value if isinstance(value, str) else json.dumps(value)
+            for name, value in parameters.items()
+        }
+        return self._send_request(f"{path}?{urllib.parse.urlencode(values)}")
 
     def _send_request(self, path: str, body: JsonObject | None = None) -> JsonObject:
         data = None if body is None else json.dumps(body).encode()

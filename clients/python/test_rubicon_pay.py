@@ -93,7 +93,8 @@ def test_reference_appears_in_events_statement_and_receipt(devnet: tuple[Client,
     recipient, reference = get_address(Ed25519PrivateKey.generate()), "order 1&2"
     result = client.send_payment(read_key_file(accounts / "7.key"), recipient, 5, reference)
     pages = (page for page in client.watch_account(recipient) if page["entries"])
-    for page in next(pages), client.get_statement(recipient, reference=reference):
+    event = next(pages)
+    for page in event, client.get_statement(recipient, reference=reference, newest_first=True):
         assert [entry["payment_id"] for entry in page["entries"]] == [result["id"]]
     receipt, genesis_path = client.get_receipt(result["id"]), accounts.parent / "genesis.json"
     claim = verify_receipt(receipt, genesis_path, os.environ["RUBICON"])

@@ -44,6 +44,10 @@ pub(crate) fn describe_resolution(
         shard: shard.0.into(),
         height: block.height,
         master_height: block.master_height,
+        fee: match resolution {
+            Resolution::Executed(execution) => execution.fee,
+            _ => 0,
+        },
         ..PaymentResult::default()
     }
 }

@@ -15,7 +15,8 @@ use crate::fifo_multimap::FifoMultimap;
 pub const OUTCOME_WINDOW_MS: u64 = 90_000;
 /// The window is counted in blocks, so that an outage cannot age it before clients have resent.
 pub(crate) const WINDOW_BLOCKS: u64 = OUTCOME_WINDOW_MS / TICK_MS;
-/// Above this count the window is shorter than [`OUTCOME_WINDOW_MS`]. A payment takes 16 to 44 bytes.
+/// Above this count the window is shorter than [`OUTCOME_WINDOW_MS`]. A payment takes 16 to 44 bytes,
+/// and 16 more if its fee differs from the previous one's.
 const MAX_PAYMENTS: u64 = 24 << 20;
 
 /// A final block of this shard.
@@ -33,6 +34,7 @@ pub(crate) struct Execution {
     /// The index among the block's externals.
     pub index: usize,
     pub has_failed: bool,
+    pub fee: u64,
 }
 
 /// What final blocks say about a payment.
@@ -69,6 +71,15 @@ struct Segment {
     height: u64,
     id_end: u64,
     sender_end: u64,
+    /// Each external's index at which the fee changes, with the new fee. It starts at 0.
+    fee_runs: Vec<(usize, u64)>,
+}
+
+impl Segment {
+    fn get_fee(&self, index: usize) -> u64 {
+        let end = self.fee_runs.partition_point(|&(start, _)| start <= index);
+        self.fee_runs[..end].last().map_or(0, |&(_, fee)| fee)
+    }
 }
 
 /// Outcomes of a contiguous range of heights, which grows at either end.
@@ -136,6 +147,7 @@ impl OutcomeWindow {
             return;
         }
         let mut sequences = HashMap::with_capacity(externals.len());
+        let mut fee_runs = Vec::new();
         let mut ids = Vec::with_capacity(externals.len());
         for (index, (external, leaf)) in externals.enumerate() {
             let (summary, class) = (
@@ -143,6 +155,9 @@ impl OutcomeWindow {
                 A::classify_outcome(leaf.outcome),
             );
             if class != OutcomeClass::Skipped {
+                if fee_runs.last().map_or(0, |&(_, fee)| fee) != leaf.fee {
+                    fee_runs.push((index, leaf.fee));
+                }
                 let value = (index as u32) << 1 | u32::from(class == OutcomeClass::Failed);
                 ids.push((self.hasher.hash_one(summary.id), value));
                 let sequence = summary.sequence;
@@ -165,6 +180,7 @@ impl OutcomeWindow {
             height: block.height,
             id_end: self.ids.next_position(),
             sender_end: self.senders.next_position(),
+            fee_runs,
         });
         self.evict_old_blocks();
     }
@@ -195,7 +211,13 @@ impl OutcomeWindow {
             block: *self.blocks.get(&self.segments[segment].height)?,
             index: (value >> 1) as usize,
             has_failed: value & 1 == 1,
+            fee: self.segments[segment].get_fee((value >> 1) as usize),
         })
+    }
+
+    /// The fee of the executed external at `index` of the block that was inserted last.
+    pub fn get_last_fee(&self, index: usize) -> u64 {
+        (self.segments.back()).map_or(0, |segment| segment.get_fee(index))
     }
 
     /// The heights at which `sender` consumed sequence numbers, in no particular order.
@@ -289,7 +311,16 @@ mod tests {
             .iter()
             .map(|&(payment, outcome)| (payment, create_leaf(payment, outcome)))
             .collect();
-        window.insert_block::<PaymentsApplication>(summarize_block(height), leaves.into_iter());
+        let leaves = (leaves.into_iter().enumerate()).map(|(index, (payment, leaf))| {
+            (
+                payment,
+                OutcomeLeaf {
+                    fee: 10 + index as u64,
+                    ..leaf
+                },
+            )
+        });
+        window.insert_block::<PaymentsApplication>(summarize_block(height), leaves);
     }
 
     fn create_expiring(sequence: u64, expires_at_ms: u64) -> SignedPayment {
@@ -315,6 +346,7 @@ mod tests {
             block: summarize_block(1),
             index: 1,
             has_failed: true,
+            fee: 11,
         };
         assert_eq!(
             window.resolve_external(&summarize_payment(&second), &summarize_block(2), Some(2)),
@@ -407,6 +439,7 @@ mod tests {
             block: summarize_block(1),
             index: 0,
             has_failed: false,
+            fee: 10,
         };
         assert_eq!(
             window.resolve_external(&summarize_payment(&payment), &resumed, Some(1)),

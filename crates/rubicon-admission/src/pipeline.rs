@@ -251,6 +251,7 @@ impl<A: Application> AdmissionPipeline<A> {
                         block,
                         index,
                         has_failed: class == OutcomeClass::Failed,
+                        fee: outcomes.get_last_fee(index),
                     };
                     dispatcher.answer_submission::<A::Executor>(
                         submission,

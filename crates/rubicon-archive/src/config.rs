@@ -41,7 +41,7 @@ pub struct S3Config {
     pub region: String,
     /// The bucket's name.
     pub bucket: String,
-    /// A TOML file with `access_key_id` and `secret_access_key`.
+    /// A TOML file with `access_key_id`, `secret_access_key` and optionally `session_token`.
     pub credentials_file: PathBuf,
 }
 
@@ -50,6 +50,7 @@ pub struct S3Config {
 struct Credentials {
     access_key_id: String,
     secret_access_key: String,
+    session_token: Option<String>,
 }
 
 impl ArchiveConfig {
@@ -111,17 +112,39 @@ impl S3Config {
         let credentials: Credentials = toml::from_str(&text).map_err(|_| {
             ArchiveError::new_invalid(
                 path.display(),
-                "expected the TOML strings access_key_id and secret_access_key",
+                "expected the TOML strings access_key_id and secret_access_key, and optionally session_token",
             )
         })?;
         Ok(AwsCredential {
             key_id: credentials.access_key_id,
             secret_key: credentials.secret_access_key,
-            token: None,
+            token: credentials.session_token,
         })
     }
 }
 
 fn describe_io_error(path: &Path, error: &std::io::Error) -> ArchiveError {
     ArchiveError::Unavailable(format!("{}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credentials_may_have_a_session_token() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(
+            &file,
+            "access_key_id = 'a'\nsecret_access_key = 'b'\nsession_token = 'c'",
+        )
+        .unwrap();
+        let config = S3Config {
+            endpoint: String::new(),
+            region: String::new(),
+            bucket: String::new(),
+            credentials_file: file.path().into(),
+        };
+        assert_eq!(config.read_credential().unwrap().token.unwrap(), "c");
+    }
 }

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use rubicon_master::MasterState;
 use rubicon_types::{Genesis, Hash, ShardId};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tonic::Code;
 
 use crate::{
     ClientError, READ_TIMEOUT, RoutingReceiver, Verifier,
+    age::is_recent,
     evidence::MasterPosition,
+    hedging::EVIDENCE_TIMEOUT,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
     routing::{Routing, StateWatch},
     sequences::SequenceAllocators,
@@ -26,7 +28,12 @@ pub const DEFAULT_API_URL: &str = "http://127.0.0.1:7700";
 /// to the collators and follows owner changes ([`connect_direct`](Self::connect_direct)). Every
 /// method works in both modes, and must be called inside a Tokio runtime.
 #[derive(Clone, Debug)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<Shared>, ReadOptions);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct ReadOptions {
+    is_stale_allowed: bool,
+}
 
 #[derive(Debug)]
 struct Shared {
@@ -39,6 +46,8 @@ struct Shared {
     collators: Vec<Arc<Server>>,
     indexers: Vec<Arc<Server>>,
     routing: Routing,
+    /// Set once a direct client has waited for its first recent master state.
+    first_state_wait: OnceCell<()>,
     /// By shard, so that a stalled shard delays no other.
     call_limits: Vec<CallLimits>,
     /// By shard.
@@ -115,27 +124,42 @@ impl Client {
         let genesis = Arc::new(genesis);
         let verifier = Verifier::new(genesis.clone());
         let master_sources = gateway.iter().chain(&collators).cloned().collect();
-        Ok(Self(Arc::new(Shared {
-            chain_id: genesis.compute_chain_id(),
-            routing: Routing::new(master_sources, verifier.clone()),
-            verifier,
-            predecessors: genesis
-                .shards
-                .iter()
-                .map(|_| Predecessors::default())
-                .collect(),
-            sequence_allocators: SequenceAllocators::default(),
-            call_limits: genesis
-                .shards
-                .iter()
-                .map(|_| CallLimits::default())
-                .collect(),
-            genesis,
-            chain_info,
-            gateway,
-            collators,
-            indexers,
-        })))
+        Ok(Self(
+            Arc::new(Shared {
+                chain_id: genesis.compute_chain_id(),
+                routing: Routing::new(master_sources, verifier.clone()),
+                verifier,
+                predecessors: genesis
+                    .shards
+                    .iter()
+                    .map(|_| Predecessors::default())
+                    .collect(),
+                sequence_allocators: SequenceAllocators::default(),
+                call_limits: genesis
+                    .shards
+                    .iter()
+                    .map(|_| CallLimits::default())
+                    .collect(),
+                genesis,
+                chain_info,
+                gateway,
+                collators,
+                indexers,
+                first_state_wait: OnceCell::new(),
+            }),
+            ReadOptions::default(),
+        ))
+    }
+
+    /// Returns a clone whose reads of accounts and of the supply accept a state that is over 30 s
+    /// old by the local clock, if `is_stale_allowed`. By default they fail with `UNAVAILABLE`.
+    #[must_use]
+    pub fn allow_stale(&self, is_stale_allowed: bool) -> Self {
+        Self(self.0.clone(), ReadOptions { is_stale_allowed })
+    }
+
+    pub(crate) fn is_stale_allowed(&self) -> bool {
+        self.1.is_stale_allowed
     }
 
     /// Fails unless the chain has the id `expected`. The id is the hash of the genesis, against
@@ -193,6 +217,18 @@ impl Client {
     /// A master state at least as new as every block that this client has verified.
     pub(crate) async fn get_state(&self) -> Result<Arc<MasterState>, ClientError> {
         self.verifier().check_fork()?;
+        if self.is_direct() {
+            // The first collator to answer may replay an old state.
+            let wait_for_recent_state = async || {
+                let mut states = self.watch_states();
+                let recent_state = states.wait_for_state(|state| is_recent(state.time_ms));
+                drop(tokio::time::timeout(EVIDENCE_TIMEOUT, recent_state).await);
+            };
+            self.0
+                .first_state_wait
+                .get_or_init(wait_for_recent_state)
+                .await;
+        }
         let position = self.verifier().get_newest_position();
         let state = tokio::time::timeout(READ_TIMEOUT, self.wait_for_state(position)).await;
         state.map_err(|_| {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use rubicon_api::response_budget::get_current_budget;
 use rubicon_ledger::verify_trace;
 use rubicon_types::{Hash, Header, ShardId, TICK_MS, decode};
 use tokio::time::Instant;
@@ -27,26 +28,6 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_ACCUMULATED_DELAY: Duration = Duration::from_secs(5);
 /// After this many blocks from a shard's owner, the follower tries a standby again.
 const MAX_BLOCKS_FROM_OWNER: u64 = 100;
-/// The consumer holds one block while the next is read.
-const MAX_BUFFERED_BLOCKS: usize = 2;
-
-/// Bounds the memory of one block export.
-pub struct ExportBudget {
-    /// The HTTP/2 window: how much the server may send ahead.
-    pub window_bytes: u32,
-    /// Called as each block arrives, with the size of the window plus the most blocks of that size
-    /// that the export buffers. An error ends the export.
-    pub reserve_bytes: Box<dyn Fn(usize) -> Result<(), ClientError> + Send + Sync>,
-}
-
-impl Default for ExportBudget {
-    fn default() -> Self {
-        Self {
-            window_bytes: STREAM_WINDOW_BYTES,
-            reserve_bytes: Box::new(|_| Ok(())),
-        }
-    }
-}
 
 impl Client {
     /// Streams a shard's final blocks in height order, from a standby where possible. Each header
@@ -56,16 +37,16 @@ impl Client {
     /// recovery has dropped a delivered block. It fails with `UNAVAILABLE` once every server has
     /// failed for [`READ_TIMEOUT`], or for 60 s with `request.follow`.
     pub fn export_blocks(&self, request: ExportBlocksRequest) -> Subscription<ExportedBlock> {
-        self.export_blocks_with_budget(request, ExportBudget::default())
+        self.export_blocks_with_window(request, STREAM_WINDOW_BYTES)
     }
 
-    /// Like [`export_blocks`](Self::export_blocks), for a server that exports on behalf of others.
-    pub fn export_blocks_with_budget(
+    /// Like [`export_blocks`](Self::export_blocks), but the server may send only `window_bytes` ahead.
+    pub fn export_blocks_with_window(
         &self,
         request: ExportBlocksRequest,
-        budget: ExportBudget,
+        window_bytes: u32,
     ) -> Subscription<ExportedBlock> {
-        self.start_export(request, budget, true)
+        self.start_export(request, window_bytes, true)
     }
 
     /// Like [`export_blocks`](Self::export_blocks), but checks only that each header names the
@@ -74,13 +55,13 @@ impl Client {
         &self,
         request: ExportBlocksRequest,
     ) -> Subscription<ExportedBlock> {
-        self.start_export(request, ExportBudget::default(), false)
+        self.start_export(request, STREAM_WINDOW_BYTES, false)
     }
 
     fn start_export(
         &self,
         request: ExportBlocksRequest,
-        budget: ExportBudget,
+        window_bytes: u32,
         is_verifying: bool,
     ) -> Subscription<ExportedBlock> {
         let client = self.clone();
@@ -91,7 +72,7 @@ impl Client {
                 request,
                 is_verifying,
                 output,
-                budget,
+                window_bytes,
                 previous_hash: None,
                 fatal_error: None,
                 stall_timeout: MIN_STALL_TIMEOUT,
@@ -108,7 +89,7 @@ struct BlockFollower {
     request: ExportBlocksRequest,
     is_verifying: bool,
     output: Output<ExportedBlock>,
-    budget: ExportBudget,
+    window_bytes: u32,
     /// The hash of the last delivered header.
     previous_hash: Option<Hash>,
     /// Ends the export, since another server would not help.
@@ -170,6 +151,10 @@ impl BlockFollower {
             let Err(error) = self.read_from_server(server, max_block_count).await else {
                 return Ok(());
             };
+            if error.code == Code::ResourceExhausted && get_current_budget().is_some() {
+                self.fatal_error = Some(error);
+                return Ok(());
+            }
             tracing::debug!(shard = %self.shard, url = server.url, %error, "export stream failed");
             errors.push(error);
         }
@@ -195,7 +180,7 @@ impl BlockFollower {
         server: &Server,
         max_block_count: u64,
     ) -> Result<(), ClientError> {
-        let mut stub = server.open_stub_with_window(self.budget.window_bytes);
+        let mut stub = server.open_stub_with_window(self.window_bytes);
         let request = ExportBlocksRequest {
             include_proof: self.request.include_proof || self.is_verifying,
             ..self.request
@@ -238,12 +223,6 @@ impl BlockFollower {
     /// Checks `block` and passes it on. It fails if the server is at fault, and sets `fatal_error`
     /// if no server could help.
     async fn deliver_block(&mut self, mut block: ExportedBlock) -> Result<(), ClientError> {
-        let block_bytes = prost::Message::encoded_len(&block);
-        let total_bytes = self.budget.window_bytes as usize + MAX_BUFFERED_BLOCKS * block_bytes;
-        if let Err(error) = (self.budget.reserve_bytes)(total_bytes) {
-            self.fatal_error = Some(error);
-            return Ok(());
-        }
         let header: Header = decode(&block.header).map_err(ClientError::from_response)?;
         if (header.shard, header.height) != (self.shard, block.height) {
             return Err(ClientError::from_response(format!(

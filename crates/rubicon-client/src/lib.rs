@@ -15,6 +15,7 @@
 //! Another application than payments uses [`Client::submit_external`] and [`Client::get_account_state`].
 //! For high rates, use [`Client::connect_direct`] and [`Client::open_stream`].
 
+mod age;
 mod client;
 mod clock;
 mod epochs;
@@ -32,6 +33,7 @@ mod routing;
 mod sequences;
 mod server;
 mod settlement;
+mod statement;
 pub mod statement_text;
 mod status;
 mod stream;
@@ -40,7 +42,6 @@ mod subscription;
 pub use bytes::Bytes;
 pub use client::{Client, DEFAULT_API_URL};
 pub use evidence::{ClaimedBlock, ProofError, ProvedAccount, Verifier};
-pub use export::ExportBudget;
 pub use external::{EncodedExternal, ProvedOutcome};
 pub use pay::{PayOptions, SentPayment};
 pub use proof::{Claim, Proof};

@@ -1,6 +1,9 @@
 //! Reads of accounts and master blocks, verified before they are returned.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rubicon_ledger::Account;
@@ -9,15 +12,21 @@ use rubicon_types::{AccountState, Address, TICK_MS, decode};
 
 use crate::{
     Client, ClientError, Code,
+    age::{check_age, is_recent},
     evidence::{AccountEvidence, MasterPosition, ProvedAccount},
-    hedging::{call_for_evidence, repeat_attempts},
+    get_unix_time_ms,
+    hedging::{EVIDENCE_TIMEOUT, call_for_evidence, repeat_attempts},
     proto::{GetAccountRequest, GetAccountResponse, GetMasterBlockRequest, GetMasterBlockResponse},
-    server::Stub,
+    server::{Server, Stub},
 };
+
+/// Of the response, only `proof`, `header` and the encoding of an existing account are verified.
+type AccountAnswer<T> = (ProvedAccount<T>, GetAccountResponse);
 
 impl Client {
     /// Reads an account, or its absence, with a verified proof. The state is at least as new as
     /// every master block that this client has verified, so it reflects every returned result.
+    /// It is at most 30 s old; see [`allow_stale`](Self::allow_stale).
     pub async fn get_account(&self, address: &Address) -> Result<GetAccountResponse, ClientError> {
         let (proved, response) = self.fetch_account::<Account>(address).await?;
         let account = proved.account.as_ref();
@@ -44,11 +53,33 @@ impl Client {
         Ok(self.fetch_account(address).await?.0)
     }
 
-    /// Of the response, only `proof`, `header` and the encoding of an existing account are verified.
     async fn fetch_account<T: AccountState>(
         &self,
         address: &Address,
-    ) -> Result<(ProvedAccount<T>, GetAccountResponse), ClientError> {
+    ) -> Result<AccountAnswer<T>, ClientError> {
+        let mut answer = self.fetch_newest_account(address).await?;
+        let block = answer.0.block;
+        if self.is_stale_allowed() || check_age(&block, get_unix_time_ms()).is_ok() {
+            return Ok(answer);
+        }
+        // A chain that has just resumed may be about to make the shard's next block.
+        let mut states = self.watch_states();
+        let next_block = states.wait_for_state(|state| {
+            state.shards[usize::from(block.shard)].header.height > block.height
+        });
+        if tokio::time::timeout(EVIDENCE_TIMEOUT, next_block)
+            .await
+            .is_ok()
+        {
+            answer = self.fetch_newest_account(address).await?;
+        }
+        check_age(&answer.0.block, get_unix_time_ms()).map(|()| answer)
+    }
+
+    async fn fetch_newest_account<T: AccountState>(
+        &self,
+        address: &Address,
+    ) -> Result<AccountAnswer<T>, ClientError> {
         let shard = address.shard(self.shard_count());
         let has_verified_block = self.verifier().get_newest_position() != MasterPosition::default();
         let min_height = match self.is_direct() || has_verified_block {
@@ -57,9 +88,35 @@ impl Client {
         };
         let servers = self.list_shard_servers(shard);
         repeat_attempts(&servers, || {
-            call_for_evidence(&servers, |stub| self.ask_account(stub, address, min_height))
+            self.ask_replicas(&servers, address, min_height)
         })
         .await
+    }
+
+    /// Returns the first recent answer of `servers`, or else the newest.
+    async fn ask_replicas<T: AccountState>(
+        &self,
+        servers: &[Arc<Server>],
+        address: &Address,
+        min_height: u64,
+    ) -> Result<AccountAnswer<T>, ClientError> {
+        let old_answers = Mutex::new(Vec::new());
+        let outcome = call_for_evidence(servers, |stub| async {
+            let answer = self.ask_account(stub, address, min_height).await?;
+            if is_recent(answer.0.block.chain_time_ms) {
+                return Ok(answer);
+            }
+            (old_answers.lock().unwrap_or_else(PoisonError::into_inner)).push(answer);
+            Err(ClientError::new(Code::Unavailable, "the state is old"))
+        })
+        .await;
+        outcome.or_else(|error| {
+            let answers = (old_answers.into_inner()).unwrap_or_else(PoisonError::into_inner);
+            (answers
+                .into_iter()
+                .max_by_key(|answer| answer.0.block.height))
+            .ok_or(error)
+        })
     }
 
     async fn ask_account<T: AccountState>(
@@ -67,12 +124,14 @@ impl Client {
         mut stub: Stub,
         address: &Address,
         min_height: u64,
-    ) -> Result<(ProvedAccount<T>, GetAccountResponse), ClientError> {
+    ) -> Result<AccountAnswer<T>, ClientError> {
         let is_following = (self.routing().get_time_sample())
             .is_some_and(|sample| sample.get_age() <= Duration::from_millis(TICK_MS));
         let request = GetAccountRequest {
             address: Bytes::copy_from_slice(&address.0),
             include_proof: true,
+            // This client judges the age by its own clock.
+            allow_stale: true,
             reader_height: (self.is_direct() && is_following).then_some(min_height),
         };
         let mut response = stub.get_account(request).await?.into_inner();

@@ -113,7 +113,7 @@ impl Client {
     }
 
     async fn fetch_sender_account(&self, sender: &Address) -> Result<Account, ClientError> {
-        let proved = self.get_account_state(sender).await?;
+        let proved = self.allow_stale(true).get_account_state(sender).await?;
         proved.account.ok_or_else(|| {
             let message =
                 format!("account {sender} does not exist; it must receive a payment first");

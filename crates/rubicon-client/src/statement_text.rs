@@ -1,10 +1,17 @@
 //! Statements as CSV and text, shared by the gateway and the command line.
 
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 
-use crate::json::{EntryJson, StatementJson};
+use crate::{
+    ClientError,
+    json::{EntryJson, StatementJson},
+    proto::StatementPage,
+};
 
-const CSV_COLUMNS: [&str; 14] = [
+/// The page size for reading a whole statement: the largest that an indexer serves.
+pub const CSV_PAGE_LENGTH: u32 = 1000;
+const CSV_COLUMNS: [&str; 15] = [
     "id",
     "time",
     "kind",
@@ -19,6 +26,7 @@ const CSV_COLUMNS: [&str; 14] = [
     "counterparty",
     "transfers",
     "payment_id",
+    "action",
 ];
 /// A spreadsheet may parse a cell that starts with one of these, or its abbreviation, as a value.
 const VALUE_KEYWORDS: [&str; 14] = [
@@ -38,15 +46,69 @@ const VALUE_KEYWORDS: [&str; 14] = [
     "false",
 ];
 
-/// Why entries may be missing from `page`.
-pub fn list_warnings(page: &StatementJson) -> impl Iterator<Item = String> + use<> {
-    let gaps = (!page.gaps.is_empty())
-        .then(|| format!("History is unavailable at master heights {:?}.", page.gaps));
+/// Says which entries before `end_time_ms` an indexer lacks, if its newest block has `chain_time_ms`.
+pub fn describe_unindexed_period(chain_time_ms: u64, end_time_ms: u64) -> Option<String> {
+    (chain_time_ms.saturating_add(1) < end_time_ms).then(|| {
+        format!(
+            "The period ends at {}, but entries after {} are not listed yet.",
+            format_time(end_time_ms),
+            format_time(chain_time_ms)
+        )
+    })
+}
+
+/// Names the `gaps` of `page`, if it has any.
+pub fn describe_gaps(page: &StatementJson) -> Option<String> {
+    (!page.gaps.is_empty())
+        .then(|| format!("History is unavailable at master heights {:?}.", page.gaps))
+}
+
+/// Why entries before `end_time_ms`, or without it up to now, may be missing from `page`.
+pub fn list_warnings(
+    page: &StatementJson,
+    end_time_ms: Option<u64>,
+) -> impl Iterator<Item = String> + use<> {
     let lag = page.is_lagging.then(|| {
         let time = format_time(page.chain_time_ms);
         format!("The indexer is behind the chain: entries after {time} are not listed yet.")
     });
-    gaps.into_iter().chain(lag)
+    let lag = end_time_ms.map_or(lag, |time_ms| {
+        describe_unindexed_period(page.chain_time_ms, time_ms)
+    });
+    describe_gaps(page).into_iter().chain(lag)
+}
+
+/// Returns each page with its part of the CSV file. Trailing pages without entries are left out,
+/// so `has_more` is false for exactly the page that ends the file.
+pub fn encode_pages(
+    pages: impl Stream<Item = Result<StatementPage, ClientError>> + Send + Unpin,
+) -> impl Stream<Item = Result<(StatementJson, Vec<u8>), ClientError>> + Send + Unpin {
+    let state = (pages.fuse(), None::<StatementJson>, true);
+    Box::pin(stream::try_unfold(
+        state,
+        |(mut pages, mut current, has_header)| async move {
+            let mut next = None;
+            while next.is_none()
+                && let Some(page) = pages.try_next().await?
+            {
+                let page = StatementJson::from(&page);
+                match &mut current {
+                    None => current = Some(page),
+                    Some(current) if page.entries.is_empty() => {
+                        current.gaps.extend(page.gaps);
+                        current.gaps.sort_unstable();
+                        current.gaps.dedup();
+                    }
+                    Some(_) => next = Some(page),
+                }
+            }
+            Ok(current.map(|mut page| {
+                page.has_more = next.is_some();
+                let chunk = encode_csv(&page, has_header);
+                ((page, chunk), (pages, next, false))
+            }))
+        },
+    ))
 }
 
 /// Encodes the entries of `page` as CSV, after the column names if `has_header`.
@@ -84,7 +146,7 @@ pub fn escape_reference(reference: &str) -> String {
     }
 }
 
-fn format_csv_record(entry: &EntryJson) -> [String; 14] {
+fn format_csv_record(entry: &EntryJson) -> [String; 15] {
     let transfers = entry
         .transfers
         .iter()
@@ -104,6 +166,7 @@ fn format_csv_record(entry: &EntryJson) -> [String; 14] {
         format_optional(entry.counterparty),
         Vec::from_iter(transfers).join(" "),
         entry.payment_id.clone(),
+        format_optional(entry.action.as_ref()),
     ]
 }
 

@@ -1,6 +1,7 @@
 //! Subscriptions that resume after failures without gaps or repeats.
 
 use futures::Stream;
+use rubicon_api::response_budget::{get_current_budget, run_with_budget};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
@@ -15,7 +16,7 @@ impl<T: Send + 'static> Subscription<T> {
         produce: impl FnOnce(Output<T>) -> F,
     ) -> Self {
         let (sender, receiver) = mpsc::channel(1);
-        let producer = produce(Output(sender.clone()));
+        let producer = run_with_budget(get_current_budget(), produce(Output(sender.clone())));
         tokio::spawn(async move {
             tokio::select! {
                 () = sender.closed() => {}

@@ -1,9 +1,8 @@
 //! Block exports, with their buffers charged to the port's byte budget.
 
 use futures::{StreamExt, stream::BoxStream};
-use rubicon_api::response_budget::{call_with_budget, charge_current_budget, get_current_budget};
 use rubicon_client::{
-    ClientError, ExportBudget,
+    ClientError,
     proto::{ExportBlocksRequest, ExportedBlock},
 };
 use rubicon_listener::Caller;
@@ -22,17 +21,7 @@ impl Gateway {
     ) -> Result<BoxStream<'static, Result<ExportedBlock, ClientError>>, Status> {
         let export_permit = self.0.limits.admit_export(&request)?;
         let byte_permit = Caller::current().reserve_bytes(UPSTREAM_WINDOW_BYTES as usize)?;
-        let answer_budget = get_current_budget();
-        let budget = ExportBudget {
-            window_bytes: UPSTREAM_WINDOW_BYTES,
-            reserve_bytes: Box::new(move |total| {
-                Ok(call_with_budget(answer_budget.clone(), || {
-                    charge_current_budget(total / 3)
-                })?)
-            }),
-        };
-        let blocks = self.0.client.export_blocks_with_budget(request, budget);
-        // The last block stays buffered after the producer has ended.
+        let blocks = (self.0.client).export_blocks_with_window(request, UPSTREAM_WINDOW_BYTES);
         let blocks = (blocks.into_stream()).inspect(move |_| {
             let _permit = &byte_permit;
         });

@@ -8,6 +8,7 @@ use rubicon_client::{AccountSigner, Client, DEFAULT_API_URL, is_key_file_exposed
 use rubicon_types::{Address, Currency, Hash, SecretKey};
 
 use crate::spreadsheet::parse_amount;
+use crate::{chain_pins::ChainPin, state_directory::StateDirectory};
 
 /// Where the API is.
 #[derive(clap::Args)]
@@ -15,10 +16,12 @@ pub struct ApiArguments {
     /// The gateway's URL
     #[arg(long, value_name = "URL", default_value = DEFAULT_API_URL)]
     api: String,
-    /// Refuse a server of any other chain. Without it, results are verified against the genesis
-    /// that the server reports
+    /// Refuse a server of any other chain [default: the chain that the address served at its first
+    /// use; any chain for a loopback address]
     #[arg(long, value_name = "HEX", env = "RUBICON_CHAIN_ID")]
     pub chain_id: Option<Hash>,
+    #[command(flatten)]
+    state: StateDirectory,
 }
 
 impl ApiArguments {
@@ -45,11 +48,22 @@ impl ApiArguments {
 
     async fn connect(&self) -> Result<Client> {
         let client = Client::connect(&self.api).await?;
-        Ok(match &self.chain_id {
-            Some(chain_id) => client.pin_chain(chain_id)?,
-            None => client,
-        })
+        let pin = ChainPin::new(&self.state, &self.api)?;
+        if let Some(chain_id) = &self.chain_id {
+            let client = client.pin_chain(chain_id)?;
+            return pin.pin_first_chain(chain_id).map(|()| client);
+        }
+        pin.pin_first_chain(client.chain_id())?;
+        pin.check_chain(client.chain_id()).map(|()| client)
     }
+}
+
+/// How old the state that a command reads may be.
+#[derive(clap::Args)]
+pub struct AgeArguments {
+    /// Accept a state that is over 30 s old by this machine's clock
+    #[arg(long)]
+    pub allow_stale: bool,
 }
 
 /// The paying account and its keys.

@@ -5,6 +5,7 @@
 
 mod allocator;
 mod batch;
+mod chain_pins;
 mod client_arguments;
 mod commands;
 mod interruption;

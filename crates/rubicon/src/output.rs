@@ -23,7 +23,26 @@ pub struct OutputArguments {
     json: bool,
 }
 
+/// Formats an amount that JSON holds as a signed or 128-bit decimal string.
+pub fn format_decimal_amount(digits: &str, currency: Option<&rubicon_types::Currency>) -> String {
+    (digits.parse::<i128>()).map_or_else(
+        |_| digits.to_owned(),
+        |amount| rubicon_types::format_amount(amount, currency),
+    )
+}
+
 impl OutputArguments {
+    /// The currency in which text shows amounts. JSON needs none, which saves a call.
+    pub async fn fetch_currency(
+        &self,
+        client: &rubicon_client::Client,
+    ) -> anyhow::Result<Option<rubicon_types::Currency>> {
+        Ok(match self.json {
+            true => None,
+            false => client.fetch_config().await?.money.currency,
+        })
+    }
+
     /// Prints `value` as one line of JSON, or else the text that `format_text` makes of it.
     pub fn print_value<T: Serialize>(
         &self,

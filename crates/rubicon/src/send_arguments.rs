@@ -153,7 +153,10 @@ pub fn print_result(
     is_resent: bool,
 ) -> Result<()> {
     let report = Report {
-        result: ResultJson::from(&sent.result),
+        result: ResultJson {
+            fee: None,
+            ..ResultJson::from(&sent.result)
+        },
         from: sent.payment.sender(),
         fee: Amount(sent.result.fee),
         payment: PaymentJson::new(chain_id, &sent.payment),

@@ -3,16 +3,51 @@
 use std::{fs::DirBuilder, os::unix::fs::DirBuilderExt, path::PathBuf};
 
 use anyhow::{Context, Result};
+use clap::{Arg, ArgMatches, Command, value_parser};
 
-/// Where sent payments and paid batches are recorded.
-#[derive(clap::Args)]
+const ARGUMENT_ID: &str = "state_dir";
+
+/// Where sent payments, paid batches and pinned chains are recorded.
 pub struct StateDirectory {
-    /// Where sent payments and paid batches are recorded [default: ~/.local/state/rubicon]
-    #[arg(long, value_name = "DIR", env = "RUBICON_STATE_DIR")]
     state_dir: Option<PathBuf>,
 }
 
+/// Unlike the derived implementation, this lets several parts of one command flatten the argument.
+impl clap::Args for StateDirectory {
+    fn augment_args(command: Command) -> Command {
+        if (command.get_arguments()).any(|argument| argument.get_id() == ARGUMENT_ID) {
+            return command;
+        }
+        let help = "Where sent payments, paid batches and pinned chains are recorded \
+                    [default: ~/.local/state/rubicon]";
+        let argument = Arg::new(ARGUMENT_ID)
+            .long("state-dir")
+            .value_name("DIR")
+            .env("RUBICON_STATE_DIR");
+        command.arg(argument.value_parser(value_parser!(PathBuf)).help(help))
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+impl clap::FromArgMatches for StateDirectory {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self::new(matches.get_one(ARGUMENT_ID).cloned()))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|directory| *self = directory)
+    }
+}
+
 impl StateDirectory {
+    /// Uses `state_dir`, or else the user's default.
+    pub fn new(state_dir: Option<PathBuf>) -> Self {
+        Self { state_dir }
+    }
+
     /// The path of the subdirectory `name`, which may not exist.
     pub fn get_subdirectory(&self, name: &str) -> Result<PathBuf> {
         let root = (self.state_dir.clone())

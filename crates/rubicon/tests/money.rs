@@ -17,8 +17,32 @@ fn issuance_and_key_scenarios_pass() {
     let devnet = Devnet::start(directory, "--shards 2");
     thread::scope(|scope| {
         scope.spawn(|| check_issuer_changes_supply_and_collects_fees(&devnet, directory));
+        scope.spawn(|| check_signing_commands_obey_a_pin(&devnet, directory));
         scope.spawn(|| check_only_two_of_three_keys_pay(&devnet, directory));
     });
+}
+
+/// A loopback address gets no pin by itself, so the test writes one.
+fn check_signing_commands_obey_a_pin(devnet: &Devnet, directory: &Path) {
+    let url = devnet.deployment.get_gateway_url().unwrap();
+    let name = url.trim_start_matches("http://").replace(':', "_");
+    let pins = directory.join("pinned/known_chains");
+    fs::create_dir_all(&pins).unwrap();
+    let pin = serde_json::json!({ "format_version": 1, "chain_id": "ab".repeat(32) });
+    fs::write(pins.join(format!("{name}.json")), pin.to_string()).unwrap();
+    let address = create_address(9);
+    for command in [
+        format!("pay --to {address} --amount 1"),
+        format!("sign --to {address} --amount 1 --sequence 0 --expires-at-ms 1"),
+        format!("mint --to {address} --amount 1"),
+        format!("set-keys --key {address} --threshold 1"),
+        format!("forward --to {address} --share-basis-points 1"),
+        "burn --amount 1".to_owned(),
+        "collect-fees".to_owned(),
+    ] {
+        let arguments = format!("{command} --from chain/accounts/5.key --state-dir pinned");
+        devnet.run_failing_client(&arguments, "is pinned to abab");
+    }
 }
 
 fn parse_integer(value: &Value) -> i128 {
@@ -44,7 +68,13 @@ fn check_issuer_changes_supply_and_collects_fees(devnet: &Devnet, directory: &Pa
     }
     assert_eq!(devnet.get_balance(&recipient), "150000");
 
-    let supply = run_json("supply");
+    let mut supply = run_json("supply");
+    let block = supply.as_object_mut().unwrap().remove("block").unwrap();
+    let account = run_json(&format!("balance {issuer}"));
+    assert_eq!(block["shard"], account["shard"]);
+    assert!((Some(2)..=account["height"].as_u64()).contains(&block["height"].as_u64()));
+    let text = devnet.run_client(&format!("balance {recipient}"));
+    assert!(text.starts_with("1500.00 USD (block "), "{text}");
     let growth = parse_integer(&supply["supply"]) - parse_integer(&supply["genesis_supply"]);
     assert_eq!(growth, 149_600);
     let proof = devnet.run_client(&format!("balance {issuer} --proof"));

@@ -3,6 +3,7 @@
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::Amount;
 use crate::proto::{PaymentResult, PaymentStatus, Reason};
 
 /// What is known about a payment.
@@ -27,6 +28,9 @@ pub struct ResultJson {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     pub is_credit_unproved: bool,
+    /// The fee that an executed payment was charged. Absent under protocol version 1, which cannot prove it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fee: Option<Amount>,
     /// Why the payment is refused, failed or unknown.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
@@ -55,6 +59,7 @@ impl From<&PaymentResult> for ResultJson {
             is_debited: status.is_final().then_some(status.is_debited()),
             bounced_transfers: result.bounced_transfers.clone(),
             is_credit_unproved: result.is_credit_unproved,
+            fee: get_proved_fee(result),
             reason: (reason != Reason::None).then(|| reason.to_name()),
             message: describe_reason(reason)
                 .unwrap_or(describe_status(result))
@@ -74,10 +79,17 @@ impl From<&PaymentResult> for ResultJson {
     }
 }
 
+/// A leaf of protocol version 1 has neither a fee nor a logical time.
+fn get_proved_fee(result: &PaymentResult) -> Option<Amount> {
+    (result.status().is_executed() && result.logical_time != 0).then_some(Amount(result.fee))
+}
+
 fn describe_status(result: &PaymentResult) -> &'static str {
     match result.status() {
         PaymentStatus::Unknown => "no result is known; the payment may still execute",
-        PaymentStatus::Pending => "accepted, and not yet in a final block",
+        PaymentStatus::Pending => {
+            "received by the shard's owner, which may still execute or refuse it"
+        }
         PaymentStatus::Debited => "the debit is final, and the credits will follow",
         PaymentStatus::Settled if result.is_credit_unproved => {
             "every credit was executed, but protocol version 1 cannot prove that none bounced"

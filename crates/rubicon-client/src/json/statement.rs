@@ -5,7 +5,10 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::{Amount, ResultJson, TransferJson, payment::format_reference};
-use crate::proto::{LedgerEntry, PaymentTrace, StatementPage};
+use crate::{
+    proto::{LedgerEntry, PaymentTrace, StatementPage},
+    statement_text::list_warnings,
+};
 
 /// One message executed on one account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -14,6 +17,9 @@ pub struct EntryJson {
     pub id: String,
     /// `debit`, `credit`, `forward`, `bounce`, `mint` or `burn`.
     pub kind: String,
+    /// For the account's own payment: what it does, such as `debit`, `close` or `set_keys`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub action: Option<String>,
     /// The payment that caused the message.
     pub payment_id: String,
     /// The account.
@@ -69,6 +75,7 @@ impl From<&LedgerEntry> for EntryJson {
         Self {
             id: hex::encode(&entry.id),
             kind: kind.to_lowercase(),
+            action: (!entry.action.is_empty()).then(|| entry.action.clone()),
             payment_id: hex::encode(&entry.payment_id),
             account: parse_address(&entry.account),
             counterparty: parse_address(&entry.counterparty),
@@ -112,6 +119,19 @@ pub struct StatementJson {
     /// The first and last master height of each part of the chain that is outside the indexer's
     /// retention window, or that version 0.3.0 lost. Entries in them may be missing.
     pub gaps: Vec<[u64; 2]>,
+    /// For a period with an end: whether the indexer has all of it. Until then, entries may be missing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub is_period_complete: Option<bool>,
+}
+
+impl StatementJson {
+    /// Describes a page of the period that ends before `end_time_ms`.
+    pub fn new(page: &StatementPage, end_time_ms: Option<u64>) -> Self {
+        let mut json = Self::from(page);
+        json.is_period_complete =
+            end_time_ms.map(|_| list_warnings(&json, end_time_ms).count() == 0);
+        json
+    }
 }
 
 impl From<&StatementPage> for StatementJson {
@@ -123,6 +143,7 @@ impl From<&StatementPage> for StatementJson {
             height: page.height,
             chain_time_ms: page.chain_time_ms,
             is_lagging: page.is_lagging,
+            is_period_complete: None,
             opening_balance: page.opening_balance.map(Amount),
             closing_balance: page.closing_balance.map(Amount),
             gaps: page

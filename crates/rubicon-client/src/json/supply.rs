@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Amount;
-use crate::{Client, ClientError};
+use crate::{ClaimedBlock, Client, ClientError};
 
 /// All money of the chain: balances, amounts in flight and uncollected fees.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -20,6 +20,9 @@ pub struct SupplyJson {
     pub minted: String,
     /// The sum of all burns, likewise.
     pub burned: String,
+    /// The final block after which these were the totals. A proof file has it beside its claim.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub block: Option<ClaimedBlock>,
 }
 
 impl SupplyJson {
@@ -31,20 +34,29 @@ impl SupplyJson {
             genesis_supply: Amount(genesis_supply),
             minted: issuance.minted.to_string(),
             burned: issuance.burned.to_string(),
+            block: None,
         }
     }
 }
 
 impl Client {
-    /// The supply, from a proof of the issuer's account.
+    /// The supply, from a proof of the issuer's account, under the age rules of
+    /// [`get_account`](Self::get_account).
     pub async fn get_supply(&self) -> Result<SupplyJson, ClientError> {
-        let mut issuance = Issuance::default();
-        if let Some(issuer) = self.fetch_config().await?.money.issuer {
-            let account = self.get_account(&issuer.address).await?;
-            if account.exists {
-                issuance = Account::from_bytes(&account.account)?.issuance();
+        let mut issuer = self.fetch_config().await?.money.issuer;
+        loop {
+            // Without an issuer, any account's block dates the configuration that is read after it.
+            let address = issuer.map(|issuer| issuer.address).unwrap_or_default();
+            let proved = self.get_account_state::<Account>(&address).await?;
+            let previous_issuer = issuer;
+            issuer = self.fetch_config().await?.money.issuer;
+            if issuer == previous_issuer {
+                let account = issuer.and(proved.account).unwrap_or_default();
+                return Ok(SupplyJson {
+                    block: Some(proved.block),
+                    ..SupplyJson::new(self.genesis(), account.issuance())
+                });
             }
         }
-        Ok(SupplyJson::new(self.genesis(), issuance))
     }
 }

@@ -17,7 +17,7 @@ use crate::{
         AccountEvidence, ClaimedBlock, CreditTracker, Evidence, ProofError, SettlementEvidence,
         Verifier, check_condition,
     },
-    json::{Amount, PaymentJson, SupplyJson, integer},
+    json::{Amount, PaymentJson, ResultJson, SupplyJson, integer},
     proto::{PaymentResult, PaymentStatus, Receipt},
 };
 
@@ -56,6 +56,9 @@ pub enum Claim {
         /// With `settled`, for a debit under protocol version 1: a credit may have bounced.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_credit_unproved: bool,
+        /// The fee that was charged. Absent under protocol version 1, and in files of release 0.4.0.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        fee: Option<Amount>,
         /// The payment.
         payment: Box<PaymentJson>,
     },
@@ -117,7 +120,7 @@ impl Claim {
 
 impl Verifier {
     /// Succeeds only if the evidence of `proof` shows every one of its other fields. Returns its
-    /// claim, with `is_credit_unproved` set in a `settled` receipt of format version 1.
+    /// claim, with the `fee` and `is_credit_unproved` that an earlier release's receipt lacks.
     pub fn verify_proof(&self, proof: &Proof) -> Result<Claim, ProofError> {
         check_condition(proof.chain_id == self.chain_id, || {
             format!(
@@ -149,6 +152,13 @@ impl Verifier {
             }
         };
         let derived = self.derive_proof(&evidence)?;
+        if let Claim::Receipt { fee, .. } = &mut claim
+            && let Claim::Receipt {
+                fee: proved_fee, ..
+            } = derived.claim
+        {
+            *fee = fee.or(proved_fee);
+        }
         check_condition(
             (&derived.claim, derived.block) == (&claim, proof.block),
             || "the claim differs from what the evidence shows".to_owned(),
@@ -204,6 +214,7 @@ impl Verifier {
         let result = self.apply_settlements(&payment, executed, settlements)?;
         let claim = Claim::Receipt {
             status: result.status().to_name(),
+            fee: ResultJson::from(&result).fee,
             bounced_transfers: result.bounced_transfers,
             is_credit_unproved: result.is_credit_unproved,
             payment: Box::new(PaymentJson::new(&self.chain_id, &payment)),

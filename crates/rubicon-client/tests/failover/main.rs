@@ -1,5 +1,6 @@
 //! The SDK against collators that fail, fall silent or lag.
 
+mod age;
 mod byzantine;
 mod exports;
 #[path = "../mock/mod.rs"]

@@ -99,12 +99,29 @@ pub fn prove_execution(index: u64, payment: &SignedPayment) -> SubmitResponse {
 
 /// The proof that `address` is the only account at `height`, and has `balance`.
 pub fn prove_account(address: &Address, balance: u64, height: u64) -> GetAccountResponse {
+    // An hour after the start, so that it never gets old.
+    prove_account_at(
+        address,
+        balance,
+        height,
+        super::get_master_time_ms(3_600_000),
+    )
+}
+
+/// Like [`prove_account`], in a block with `chain_time_ms`.
+pub fn prove_account_at(
+    address: &Address,
+    balance: u64,
+    height: u64,
+    chain_time_ms: u64,
+) -> GetAccountResponse {
     let mut account = Account::default();
     account.balance = balance;
     let (encoding, sibling_leaf) = (account.to_bytes(), [0; LEAF_BYTES]);
     let header = Header {
         epoch: 1,
         height,
+        chain_time_ms,
         account_count: 1,
         state_root: Hash::of([encode_leaf(address, &encoding), sibling_leaf].as_flattened()),
         ..Header::default()

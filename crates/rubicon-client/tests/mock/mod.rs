@@ -14,9 +14,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use rubicon_client::proto::{
     ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
-    GetMasterBlockRequest, GetMasterBlockResponse, GetStatusRequest, MasterSummary, PaymentResult,
-    PaymentStatus, Reason, SubmitPaymentRequest, SubmitRequest, SubmitResponse,
-    WatchRoutingRequest,
+    GetMasterBlockRequest, GetMasterBlockResponse, GetStatementRequest, GetStatusRequest,
+    MasterSummary, PaymentResult, PaymentStatus, Reason, StatementPage, SubmitPaymentRequest,
+    SubmitRequest, SubmitResponse, WatchRoutingRequest,
     rubicon_server::{Rubicon, RubiconServer},
 };
 use rubicon_ledger::{Action, PaymentContent, SignedPayment};
@@ -136,6 +136,7 @@ pub struct Collator {
     pub master_blocks: Calls<GetMasterBlockRequest, GetMasterBlockResponse>,
     pub exports: Calls<ExportBlocksRequest, ExportedBlock>,
     pub accounts: Calls<GetAccountRequest, GetAccountResponse>,
+    pub statements: Calls<GetStatementRequest, StatementPage>,
     pub statuses: Calls<GetStatusRequest, PaymentResult>,
 }
 
@@ -217,6 +218,10 @@ impl Rubicon for Collator {
 
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
         self.accounts.wait_for_response(request).await
+    }
+
+    async fn get_statement(&self, request: Request<GetStatementRequest>) -> Reply<StatementPage> {
+        self.statements.wait_for_response(request).await
     }
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<PaymentResult> {
@@ -317,6 +322,7 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
             master_blocks: Calls::new(),
             exports: Calls::new(),
             accounts: Calls::new(),
+            statements: Calls::new(),
             statuses: Calls::new(),
         });
         collator.publish_summary(1, 0, 0);

@@ -1,6 +1,12 @@
 //! The endpoints about the chain as a whole.
 
-use axum::{Json, body::Body, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{HeaderName, header::CONTENT_TYPE},
+    response::IntoResponse,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_client::{
     Client, ClientError, Code,
@@ -12,11 +18,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{ApiError, Path, Query};
+use super::{ApiError, Path, Query, accounts::StateQuery};
 use crate::{Gateway, activity::Sample};
 
 /// Converting a large block takes a core for a noticeable time, so few do so at once.
 static CONVERSION_PERMITS: Semaphore = Semaphore::const_new(2);
+
+/// The height of an export's last block, by which a reader can tell that it has every line.
+pub(super) const LAST_HEIGHT_HEADER: HeaderName = HeaderName::from_static("rubicon-last-height");
 
 /// What a client needs in order to sign.
 #[derive(Serialize, ToSchema)]
@@ -36,6 +45,10 @@ pub(super) struct ChainJson {
     max_payment_lifetime_ms: u64,
     /// How long collators know outcomes by id. Older ones come from the indexer.
     outcome_window_ms: u64,
+    /// The master block after which these were the rules; 0 until the gateway has seen one.
+    master_height: u64,
+    /// The time of that block, in Unix milliseconds.
+    chain_time_ms: u64,
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -56,6 +69,7 @@ pub(super) struct ExportQuery {
 #[utoipa::path(get, path = "/v1/chain", tag = "chain", responses((status = 200, description = "The parameters", body = ChainJson)))]
 pub(super) async fn get_chain(State(gateway): State<Gateway>) -> Json<ChainJson> {
     let client = &gateway.0.client;
+    let summary = client.watch_routing().borrow().clone().unwrap_or_default();
     let config = client.get_revised_config();
     Json(ChainJson {
         chain_id: *client.chain_id(),
@@ -66,18 +80,22 @@ pub(super) async fn get_chain(State(gateway): State<Gateway>) -> Json<ChainJson>
         money: config.money,
         max_payment_lifetime_ms: config.max_payment_lifetime_ms,
         outcome_window_ms: client.chain_info().outcome_window_ms,
+        master_height: summary.master_height,
+        chain_time_ms: summary.time_ms,
     })
 }
 
 /// Returns how much money exists
-#[utoipa::path(get, path = "/v1/supply", tag = "chain", responses(
+#[utoipa::path(get, path = "/v1/supply", tag = "chain", params(StateQuery), responses(
     (status = 200, description = "The supply. The issuer's balance proof shows it", body = SupplyJson),
     (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_supply(
     State(gateway): State<Gateway>,
+    Query(query): Query<StateQuery>,
 ) -> Result<Json<SupplyJson>, ApiError> {
-    Ok(Json(gateway.0.client.get_supply().await?))
+    let client = gateway.0.client.allow_stale(query.allow_stale);
+    Ok(Json(client.get_supply().await?))
 }
 
 /// Returns the genesis file
@@ -123,7 +141,7 @@ pub(super) async fn check_readiness(
 
 /// Streams a shard's final blocks as JSON Lines, without gaps
 #[utoipa::path(get, path = "/v1/shards/{shard}/blocks", tag = "chain", params(("shard" = u32, Path), ExportQuery), responses(
-    (status = 200, description = "One block per line. A failure aborts the response; resume by height", content_type = "application/jsonl", body = BlockJson),
+    (status = 200, description = "One block per line, up to the Rubicon-Last-Height header. A failure aborts the response; resume by height", content_type = "application/jsonl", body = BlockJson),
     (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn export_blocks(
@@ -132,10 +150,16 @@ pub(super) async fn export_blocks(
     Query(query): Query<ExportQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
     let client = gateway.0.client.clone();
+    let mut to_height = query.to;
+    if !query.follow {
+        let index = client.parse_shard(shard)?.index();
+        let height = client.get_summary().await?.shards[index].height;
+        to_height = Some(height.min(to_height.unwrap_or(height)));
+    }
     let request = ExportBlocksRequest {
         shard,
         from_height: query.from,
-        to_height: query.to,
+        to_height,
         follow: query.follow,
         headers_only: query.headers_only,
         include_proof: false,
@@ -152,6 +176,7 @@ pub(super) async fn export_blocks(
         .and_then(move |block| convert_block(client.clone(), block));
     Ok((
         [(CONTENT_TYPE, "application/jsonl")],
+        to_height.map(|height| [(LAST_HEIGHT_HEADER, height)]),
         Body::from_stream(lines),
     ))
 }

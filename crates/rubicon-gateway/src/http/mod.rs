@@ -73,7 +73,12 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
         }))
         .allow_methods([Method::GET, Method::POST])
         .allow_headers([CONTENT_TYPE])
-        .expose_headers([RETRY_AFTER, statements::GAPS_HEADER]);
+        .expose_headers([
+            RETRY_AFTER,
+            statements::GAPS_HEADER,
+            statements::END_TIME_HEADER,
+            chain::LAST_HEIGHT_HEADER,
+        ]);
     Router::new()
         .merge(explorer::create_router())
         .route("/openapi.json", get(async || Json(Document::openapi())))

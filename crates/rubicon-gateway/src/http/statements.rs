@@ -1,22 +1,27 @@
 //! An account's statement, as pages and as a stream of events.
 
+use std::collections::BTreeSet;
+
 use axum::{
     Json,
     body::Body,
     extract::State,
-    http::{HeaderMap, HeaderName, header::CONTENT_TYPE},
+    http::{
+        HeaderMap, HeaderName,
+        header::{CONTENT_LENGTH, CONTENT_TYPE},
+    },
     response::{
         IntoResponse, Sse,
         sse::{Event, KeepAlive},
     },
 };
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture, stream};
+use futures::{StreamExt, TryStreamExt};
 use rubicon_client::{
     ClientError, Code,
     json::StatementJson,
     proto::{GetStatementRequest, WatchAccountRequest},
-    statement_text::{encode_csv, list_warnings},
+    statement_text::{CSV_PAGE_LENGTH, describe_gaps, encode_pages},
 };
 use rubicon_types::Address;
 use serde::Deserialize;
@@ -27,6 +32,8 @@ use crate::Gateway;
 
 /// Carries a statement's `gaps` beside its CSV form.
 pub(super) const GAPS_HEADER: HeaderName = HeaderName::from_static("rubicon-gaps");
+/// The exclusive end of the period that a CSV statement covers.
+pub(super) const END_TIME_HEADER: HeaderName = HeaderName::from_static("rubicon-to-time-ms");
 
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -46,6 +53,10 @@ pub(super) struct StatementQuery {
     reference: Option<String>,
     /// The same, for a reference that is not text.
     reference_hex: Option<String>,
+    /// CSV only: whether to accept a period in which some history is unavailable.
+    allow_gaps: bool,
+    /// CSV without `to_time_ms`: whether it may end at a block that is over 30 s old.
+    allow_stale: bool,
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -67,50 +78,62 @@ pub(super) async fn get_statement(
     Query(query): Query<StatementQuery>,
 ) -> Result<Json<StatementJson>, ApiError> {
     let request = create_request(&address, query)?;
-    Ok(Json(
-        (&gateway.0.client.get_statement(&request).await?).into(),
-    ))
+    let client = &gateway.0.client;
+    let page = (client.wait_for_statement(&request, request.to_time_ms())).await?;
+    Ok(Json(StatementJson::new(&page, request.to_time_ms)))
 }
 
 /// Returns every page of an account's statement as CSV
 #[utoipa::path(get, path = "/v1/accounts/{address}/statement.csv", tag = "accounts", params(("address" = String, Path), StatementQuery), responses(
-    (status = 200, description = "All entries outside the master heights in the Rubicon-Gaps header. The response is aborted if a later page fails", content_type = "text/csv", body = String),
-    (status = "default", description = "No answer, or the indexer lags", body = ApiError),
+    (status = 200, description = "All entries before the time in the Rubicon-To-Time-Ms header. A body that is shorter than its Content-Length was cut off", content_type = "text/csv", body = String),
+    (status = "default", description = "No answer, or entries may be missing", body = ApiError),
 ))]
 pub(super) async fn get_statement_csv(
     State(gateway): State<Gateway>,
     Path(address): Path<Address>,
     Query(query): Query<StatementQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
-    let request = create_request(&address, query)?;
+    let client = gateway.0.client.allow_stale(query.allow_stale);
+    let allow_gaps = query.allow_gaps;
+    let mut request = create_request(&address, query)?;
+    if request.limit == 0 {
+        request.limit = CSV_PAGE_LENGTH;
+    }
     let permit = gateway.0.limits.subscriptions.acquire_subscription()?;
-    let (first_page, next_request) = fetch_page(gateway.clone(), request).await?;
-    let later_pages = stream::try_unfold(next_request, move |request| {
-        let page = request.map(|request| fetch_page(gateway.clone(), request));
-        OptionFuture::from(page).map(Option::transpose)
+    let end_time_ms = client.resolve_statement_end(&request).await?;
+    // HTTP/1.0, which proxies use, shows a cut-off body only by its length. A first pass measures
+    // that, so that the gateway need not store the statement.
+    let mut first_pass = encode_pages(client.stream_statement(request.clone(), end_time_ms));
+    let (mut body_bytes, mut gaps) = (0, BTreeSet::new());
+    while let Some((page, chunk)) = first_pass.try_next().await? {
+        if let Some(message) = describe_gaps(&page).filter(|_| !allow_gaps) {
+            let message = format!("{message} To get the other entries, set allow_gaps=true");
+            return Err(ClientError::new(Code::OutOfRange, message).into());
+        }
+        gaps.extend(page.gaps);
+        body_bytes += chunk.len();
+    }
+    let second_pass = encode_pages(client.stream_statement(request, end_time_ms));
+    let mut remaining_bytes = Some(body_bytes);
+    let chunks = second_pass.map(move |item| {
+        let (page, chunk) = item?;
+        remaining_bytes = remaining_bytes.and_then(|bytes| bytes.checked_sub(chunk.len()));
+        match remaining_bytes.is_some_and(|bytes| (bytes > 0) == page.has_more) {
+            true => Ok(chunk),
+            false => Err(ClientError::from_response(
+                "the statement changed during the download",
+            )),
+        }
     });
-    let chunks = stream::iter([Ok(encode_csv(&first_page, true))])
-        .chain(later_pages.map_ok(|page| encode_csv(&page, false)));
     Ok((
         [(CONTENT_TYPE, "text/csv; charset=utf-8")],
-        [(GAPS_HEADER, serde_json::json!(first_page.gaps).to_string())],
+        [
+            (CONTENT_LENGTH, body_bytes as u64),
+            (END_TIME_HEADER, end_time_ms),
+        ],
+        [(GAPS_HEADER, serde_json::json!(gaps).to_string())],
         Body::from_stream(permit.attach(chunks.boxed())),
     ))
-}
-
-/// Returns one page, and the request for the next. Fails if the indexer lags.
-async fn fetch_page(
-    gateway: Gateway,
-    mut request: GetStatementRequest,
-) -> Result<(StatementJson, Option<GetStatementRequest>), ClientError> {
-    let page = gateway.0.client.get_statement(&request).await?;
-    let json = StatementJson::from(&page);
-    if page.is_lagging {
-        let message = Vec::from_iter(list_warnings(&json)).join(" ");
-        return Err(ClientError::new(Code::Unavailable, message));
-    }
-    request.cursor = page.next_cursor;
-    Ok((json, page.has_more.then_some(request)))
 }
 
 fn create_request(

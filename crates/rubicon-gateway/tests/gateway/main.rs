@@ -5,6 +5,7 @@ mod exports;
 #[path = "../../../rubicon-client/tests/mock/mod.rs"]
 mod mock;
 mod resends;
+mod statements;
 
 use std::{net::SocketAddr, num::NonZeroU32};
 

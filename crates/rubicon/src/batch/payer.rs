@@ -100,7 +100,7 @@ impl Payer<'_> {
             return Ok(());
         }
         let sender = self.signer.address();
-        let account = self.client.get_account(&sender).await?;
+        let account = self.client.allow_stale(true).get_account(&sender).await?;
         let config = self.client.fetch_config().await?;
         // The journal binds the batch to its signers, so wrong keys must fail before it is written.
         ensure!(

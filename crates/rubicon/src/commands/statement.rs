@@ -2,22 +2,26 @@
 
 use std::{io::Write, time::Duration};
 
-use anyhow::{Context, ensure};
+use anstream::eprintln;
+use anyhow::{Context, bail};
+use futures::TryStreamExt;
 use jiff::{civil::Date, tz::TimeZone};
 use rubicon_client::{
-    Client, ClientError,
-    json::StatementJson,
+    Client,
+    json::{Amount, StatementJson},
     proto::{GetStatementRequest, StatementPage, WatchAccountRequest},
-    statement_text::{encode_csv, format_optional, format_time, list_warnings},
+    statement_text::{
+        CSV_PAGE_LENGTH, describe_gaps, encode_pages, format_optional, format_time, list_warnings,
+    },
 };
-use rubicon_types::Address;
+use rubicon_types::{Address, Currency, format_amount};
+use tokio::time::timeout;
 
-use crate::client_arguments::ApiArguments;
-use crate::output::{OutputArguments, format_table};
+use crate::client_arguments::{AgeArguments, ApiArguments};
+use crate::output::{OutputArguments, format_decimal_amount, format_table};
 
-/// How long the indexer may take to reach the account's final height.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a page waits for the account's final block, and for the currency.
+const COLLATOR_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The arguments of `rubicon statement`.
 #[derive(clap::Args)]
@@ -27,9 +31,9 @@ pub struct Arguments {
     /// Resume after the page that printed this cursor
     #[arg(long, value_name = "HEX")]
     cursor: Option<String>,
-    /// The page size, at most 1,000
-    #[arg(long, value_name = "N", default_value_t = 100)]
-    limit: u32,
+    /// The page size, at most 1,000 [default: 100; with --csv, 1,000]
+    #[arg(long, value_name = "N")]
+    limit: Option<u32>,
     /// Start at the newest entry
     #[arg(long)]
     newest_first: bool,
@@ -49,6 +53,8 @@ pub struct Arguments {
     #[arg(long, conflicts_with_all = ["limit", "newest_first", "since", "before", "reference", "csv"])]
     follow: bool,
     #[command(flatten)]
+    age: AgeArguments,
+    #[command(flatten)]
     api: ApiArguments,
     #[command(flatten)]
     output: OutputArguments,
@@ -61,6 +67,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .map_err(|error| anyhow::anyhow!("invalid --cursor: {error}"))?
         .into();
     arguments.api.run_command(async |client| {
+        let client = client.allow_stale(arguments.age.allow_stale);
+        let currency = timeout(COLLATOR_TIMEOUT, arguments.output.fetch_currency(&client)).await;
+        let currency =
+            currency.unwrap_or_else(|_| Ok(client.get_revised_config().money.currency))?;
+        let print_page = |page: &StatementPage, end_time_ms| {
+            arguments
+                .output
+                .print_value(&StatementJson::new(page, end_time_ms), |page| {
+                    format_page(page, end_time_ms, currency.as_ref())
+                })
+        };
         if arguments.follow {
             let mut pages = client.watch_account(WatchAccountRequest {
                 address,
@@ -68,48 +85,36 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 send_heartbeats: false,
             });
             while let Some(page) = pages.recv().await? {
-                arguments.output.print_value(&(&page).into(), format_page)?;
+                print_page(&page, None)?;
             }
             return Ok(());
         }
         let request = GetStatementRequest {
             address,
             cursor,
-            limit: arguments.limit,
+            limit: (arguments.limit).unwrap_or(if arguments.csv { CSV_PAGE_LENGTH } else { 0 }),
             newest_first: arguments.newest_first,
             from_time_ms: arguments.since,
             to_time_ms: arguments.before,
             reference: arguments.reference.clone().unwrap_or_default().into(),
         };
         if arguments.csv {
-            return write_csv(&client, &arguments.address, request).await;
+            return write_csv(&client, request).await;
         }
-        let page = get_current_page(&client, &arguments.address, &request).await?;
-        arguments.output.print_value(&(&page).into(), format_page)
+        // Without a collator's answer, the page still says how far it is complete.
+        let end = timeout(COLLATOR_TIMEOUT, client.resolve_statement_end(&request)).await;
+        let end_time_ms = end.ok().and_then(Result::ok);
+        let page = (client.wait_for_statement(&request, end_time_ms.unwrap_or(0))).await?;
+        print_page(&page, end_time_ms)
     })
 }
 
-/// Reads a page that covers the payments that have settled by now. If the indexer stays behind or no
-/// collator answers, the page's `height` says what it covers.
-async fn get_current_page(
-    client: &Client,
-    address: &Address,
-    request: &GetStatementRequest,
-) -> Result<StatementPage, ClientError> {
-    let mut page = client.get_statement(request).await?;
-    let catch_up = async {
-        let final_height = client.get_account(address).await?.height;
-        while page.height < final_height {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            page = client.get_statement(request).await?;
-        }
-        Ok::<_, ClientError>(())
-    };
-    let _ = tokio::time::timeout(CATCH_UP_TIMEOUT, catch_up).await;
-    Ok(page)
-}
-
-fn format_page(page: &StatementJson) -> String {
+fn format_page(
+    page: &StatementJson,
+    end_time_ms: Option<u64>,
+    currency: Option<&Currency>,
+) -> String {
+    let format_money = |amount: Amount| format_amount(amount.0, currency);
     let header = [
         "TIME",
         "HEIGHT",
@@ -132,13 +137,13 @@ fn format_page(page: &StatementJson) -> String {
         [
             format_time(entry.chain_time_ms),
             entry.height.to_string(),
-            entry.kind.clone(),
+            entry.action.as_ref().unwrap_or(&entry.kind).clone(),
             entry.outcome.clone(),
-            entry.amount.to_string(),
-            entry.fee.to_string(),
-            entry.emitted_amount.to_string(),
-            entry.change.clone(),
-            format_optional(entry.balance),
+            format_money(entry.amount),
+            format_money(entry.fee),
+            format_money(entry.emitted_amount),
+            format_decimal_amount(&entry.change, currency),
+            format_optional(entry.balance.map(format_money)),
             format_optional(entry.reference.as_ref().or(entry.reference_hex.as_ref())),
             counterparty,
             entry.payment_id.clone(),
@@ -146,38 +151,42 @@ fn format_page(page: &StatementJson) -> String {
     });
     let mut lines = vec![format_table(header, rows)];
     if let (Some(opening), Some(closing)) = (page.opening_balance, page.closing_balance) {
+        let [opening, closing] = [opening, closing].map(format_money);
         lines.push(format!(
             "Opening balance {opening}, closing balance {closing}."
         ));
     }
-    lines.extend(list_warnings(page));
-    lines.push(match page.has_more {
+    let warnings = Vec::from_iter(list_warnings(page, end_time_ms));
+    let block = format!(
+        "height {}, at {}",
+        page.height,
+        format_time(page.chain_time_ms)
+    );
+    let last_line = match page.has_more {
         true => format!("More entries: --cursor {}", page.next_cursor),
-        false if page.gaps.is_empty() => format!("Complete up to height {}.", page.height),
-        false => format!("Up to height {}.", page.height),
-    });
+        false if warnings.is_empty() => format!("Complete up to {block}."),
+        false => format!("Incomplete. Indexed up to {block}."),
+    };
+    lines.extend(warnings.into_iter().chain([last_line]));
     lines.join("\n")
 }
 
-/// Writes every page as CSV. Fails afterwards if entries may be missing.
-async fn write_csv(
-    client: &Client,
-    address: &Address,
-    mut request: GetStatementRequest,
-) -> anyhow::Result<()> {
-    let mut has_header = true;
-    let mut page = get_current_page(client, address, &request).await?;
-    loop {
-        let json = StatementJson::from(&page);
-        std::io::stdout().write_all(&encode_csv(&json, std::mem::take(&mut has_header)))?;
-        if !page.has_more {
-            let warnings = Vec::from_iter(list_warnings(&json));
-            ensure!(warnings.is_empty(), "{}", warnings.join(" "));
-            return Ok(());
-        }
-        request.cursor = page.next_cursor;
-        page = client.get_statement(&request).await?;
+/// Writes every page as CSV. Fails if entries may be missing: afterwards if they are in a gap.
+async fn write_csv(client: &Client, request: GetStatementRequest) -> anyhow::Result<()> {
+    let end_time_ms = client.resolve_statement_end(&request).await?;
+    let (mut pages, mut gaps) = (
+        encode_pages(client.stream_statement(request, end_time_ms)),
+        None,
+    );
+    while let Some((page, chunk)) = pages.try_next().await? {
+        std::io::stdout().write_all(&chunk)?;
+        gaps = describe_gaps(&page).or(gaps);
     }
+    if let Some(message) = gaps {
+        bail!(message);
+    }
+    eprintln!("Complete for the time before {}.", format_time(end_time_ms));
+    Ok(())
 }
 
 /// Parses an RFC 3339 time, or a date as its first instant in UTC, to Unix milliseconds.
@@ -217,13 +226,26 @@ mod tests {
             closing_balance: Some(760),
             ..StatementPage::default()
         };
-        let text = format_page(&(&page).into());
+        let text = format_page(&(&page).into(), None, None);
         let cells = Vec::from_iter(text.lines().nth(1).unwrap().split_whitespace());
         assert_eq!(
             cells[2..],
             ["credit", "forwarded", "1000", "0", "250", "750", "760"]
         );
         assert!(text.contains("Opening balance 10, closing balance 760."));
+    }
+
+    #[test]
+    fn text_is_complete_only_if_the_indexer_has_reached_the_end_of_the_period() {
+        let page = StatementJson::from(&StatementPage {
+            height: 9,
+            chain_time_ms: 6000,
+            ..StatementPage::default()
+        });
+        let text = format_page(&page, Some(6001), None);
+        assert!(text.ends_with("Complete up to height 9, at 1970-01-01T00:00:06.000Z."));
+        let text = format_page(&page, Some(6002), None);
+        assert!(text.contains("not listed yet.\nIncomplete."), "{text}");
     }
 
     #[test]

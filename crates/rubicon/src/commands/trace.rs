@@ -1,11 +1,11 @@
 //! `rubicon trace`: follows a payment through every credit, forward and bounce.
 
 use rubicon_client::{json::TraceJson, proto::GetTraceRequest};
-use rubicon_types::Hash;
+use rubicon_types::{Currency, Hash, format_amount};
 
 use super::status::format_result;
 use crate::client_arguments::ApiArguments;
-use crate::output::{OutputArguments, format_table};
+use crate::output::{OutputArguments, format_decimal_amount, format_table};
 
 /// The arguments of `rubicon trace`.
 #[derive(clap::Args)]
@@ -28,11 +28,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 ..Default::default()
             })
             .await?;
-        arguments.output.print_value(&(&trace).into(), format_trace)
+        let currency = arguments.output.fetch_currency(&client).await?;
+        arguments.output.print_value(&(&trace).into(), |trace| {
+            format_trace(trace, currency.as_ref())
+        })
     })
 }
 
-fn format_trace(trace: &TraceJson) -> String {
+fn format_trace(trace: &TraceJson, currency: Option<&Currency>) -> String {
     let header = [
         "KIND", "ACCOUNT", "AMOUNT", "CHANGE", "OUTCOME", "SHARD", "HEIGHT",
     ];
@@ -40,8 +43,8 @@ fn format_trace(trace: &TraceJson) -> String {
         [
             entry.kind.clone(),
             entry.account.unwrap_or_default().to_string(),
-            entry.amount.to_string(),
-            entry.change.clone(),
+            format_amount(entry.amount.0, currency),
+            format_decimal_amount(&entry.change, currency),
             entry.outcome.clone(),
             entry.shard.to_string(),
             entry.height.to_string(),

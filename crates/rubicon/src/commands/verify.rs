@@ -4,9 +4,12 @@ use std::{fs, path::PathBuf};
 
 use anyhow::Context;
 use rubicon_client::{Claim, Proof, Verifier};
-use rubicon_types::Genesis;
+use rubicon_types::{Currency, Genesis, format_amount};
 
-use crate::{output::OutputArguments, send_arguments::format_action};
+use crate::{
+    output::{OutputArguments, format_time},
+    send_arguments::format_action,
+};
 
 /// The arguments of `rubicon verify`.
 #[derive(clap::Args)]
@@ -24,6 +27,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let read_genesis = || anyhow::Ok(Genesis::from_json(&fs::read(&arguments.genesis)?)?);
     let genesis = read_genesis().with_context(|| arguments.genesis.display().to_string())?;
+    let currency = genesis.config.money.currency.clone();
     let verify_file = || {
         let mut proof: Proof = serde_json::from_slice(&fs::read(&arguments.proof_file)?)?;
         proof.claim = Verifier::new(genesis.into()).verify_proof(&proof)?;
@@ -34,13 +38,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         serde_json::json!({ "is_valid": true, "claim": proof.claim, "block": proof.block });
     arguments
         .output
-        .print_value(&report, |_| format_proof(&proof))
+        .print_value(&report, |_| format_proof(&proof, currency.as_ref()))
 }
 
-fn format_proof(proof: &Proof) -> String {
+fn format_proof(proof: &Proof, currency: Option<&Currency>) -> String {
     let block = format!(
-        "block {} of shard {}",
-        proof.block.height, proof.block.shard
+        "block {} of shard {}, at {}",
+        proof.block.height,
+        proof.block.shard,
+        format_time(proof.block.chain_time_ms)
     );
     match &proof.claim {
         Claim::Balance {
@@ -54,9 +60,13 @@ fn format_proof(proof: &Proof) -> String {
             supply,
             ..
         } => {
-            let note = supply
-                .as_ref()
-                .map(|totals| format!(", and the supply was {}", totals.supply));
+            let balance = format_amount(balance.0, currency);
+            let note = supply.as_ref().map(|totals| {
+                format!(
+                    ", and the supply was {}",
+                    format_amount(totals.supply.0, currency)
+                )
+            });
             format!(
                 "valid: {address} had the balance {balance} after {block}{}",
                 note.unwrap_or_default()
@@ -66,6 +76,7 @@ fn format_proof(proof: &Proof) -> String {
             status,
             bounced_transfers,
             is_credit_unproved,
+            fee,
             payment,
         } => {
             let id = payment.id.unwrap_or_default();
@@ -79,9 +90,16 @@ fn format_proof(proof: &Proof) -> String {
                 } else {
                     ""
                 };
-                text += &format!("  to   {}  {}{note}\n", transfer.to, transfer.amount);
+                text += &format!(
+                    "  to   {}  {}{note}\n",
+                    transfer.to,
+                    format_amount(transfer.amount.0, currency)
+                );
             }
             text += &format_action(payment);
+            if let Some(fee) = fee {
+                text += &format!("  fee  {}\n", format_amount(fee.0, currency));
+            }
             if *is_credit_unproved {
                 text += "  the credit's outcome is unproved: under protocol version 1, it may have bounced\n";
             }

@@ -218,6 +218,7 @@ impl Scenario<'_> {
                 status,
                 bounced_transfers,
                 payment,
+                fee,
                 ..
             } = proof.claim
             else {
@@ -227,6 +228,9 @@ impl Scenario<'_> {
                 (status, &bounced_transfers),
                 (result.status().to_name(), &result.bounced_transfers)
             );
+            let expected_fee =
+                self.honest.get_config().fee * case.payment.recipients().len() as u64;
+            assert_eq!(fee.map(|fee| fee.0), Some(expected_fee));
             assert_eq!(payment.to_payment().unwrap(), case.payment);
         }
     }
