@@ -1,0 +1,41 @@
+# Old states, first use, and complete statements
+
+## Problem
+
+A review of 0.4.0 showed three true-looking wrong answers. With one collator replaying old proofs, 24 of 50 new clients returned a
+balance from before a payment that had settled 33 s earlier. A CSV statement requested right after a settlement lacked it in 7 of 10
+tries. Behind nginx, a download that stopped after 157,900 of 1,800,000 entries exited with 0.
+
+## Age
+
+The client's estimate of chain time cannot judge age, because a replaying server feeds that estimate. So age uses the wall clock,
+although everything else avoids it. To keep payments independent of the wall clock, the read of a sequence number accepts any age. The
+SDK tells a gateway to accept any age too, so that only one clock decides. Asking every collator on every read would double the
+cost of reads, so the others are asked only after an answer that is over three ticks old.
+
+## Cut-off downloads
+
+These options were compared by reasoning, not measured.
+
+| Option | Why not |
+|---|---|
+| A last row with a count | `curl --fail` still succeeds, and every existing parser gets a false entry |
+| Refuse HTTP/1.0 | It is what nginx sends by default |
+| Spool to a file, and send its length | Anonymous requests would fill the disk of a stateless gateway |
+| Read twice, and send the length (chosen) | It doubles the indexer's work, and delays the first byte |
+
+Two passes need a fixed period, which also gives the statement an end to report. If the second pass differs in length, the gateway
+fails before the declared length is reached. That needs one page of lookahead, since a statement can end with an empty page.
+
+## Exports
+
+A following export retried without limit while any collator's error was retryable, and asked the indexers only if every
+collator had pruned the block. One unavailable standby beside an owner that had pruned it therefore stalled it silently. This is the
+likely cause of a stall seen under overload; a mock reproduces it, and the run was not repeated.
+
+The indexer already checked version 1 traces against headers. That check now covers later versions, and the SDK uses it. A test that flips a bit in each byte
+of real traces found a hole in the first attempt: an oversized `sequence_count` saturated to the same leaf.
+
+A header does not commit to the content of inbound messages. Proving it needs every source slice with its header and proof,
+which replicas do not keep with a block, or hashing 82 more bytes per credit on the critical path. Neither was built. The benchmark's audit
+matches every credit with its source anyway, so it uses the export without proofs.
