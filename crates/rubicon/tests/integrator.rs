@@ -147,7 +147,7 @@ fn check_altered_proofs_fail(devnet: &Devnet, directory: &Path) {
         ),
         (
             format!("balance {recipient} --proof"),
-            "had the balance 4321",
+            "had the balance 43.21 USD",
         ),
     ] {
         let text = devnet.run_client(&arguments);

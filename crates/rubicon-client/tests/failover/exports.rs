@@ -51,7 +51,11 @@ async fn export_fails_at_a_block_that_does_not_follow_the_previous_one() {
     let mut blocks = client.export_blocks(create_follow_request());
     answer_call(&standby.exports, prove_block(1)).await;
     assert_eq!(wait_for(blocks.recv()).await.unwrap().unwrap().height, 1);
-    answer_call(&owner.exports, prove_child_block(2, Hash([9; 32]))).await;
+    answer_call(
+        &owner.exports,
+        prove_child_block(2, Hash([9; 32]), &Default::default()),
+    )
+    .await;
     let error = wait_for(blocks.recv()).await.unwrap_err();
     assert_eq!(error.code, Code::OutOfRange);
     assert!(error.message.contains("a recovery has dropped"), "{error}");

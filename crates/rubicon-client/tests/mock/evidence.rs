@@ -148,12 +148,15 @@ pub fn prove_block(height: u64) -> ExportedBlock {
             .unwrap()
             .hash(),
     };
-    prove_child_block(height, parent_hash)
+    prove_child_block(height, parent_hash, &ProcessingPosition::default())
 }
 
-/// An empty block at `height` with `parent_hash`, and its proof.
-pub fn prove_child_block(height: u64, parent_hash: Hash) -> ExportedBlock {
-    let position = ProcessingPosition::default();
+/// An empty block at `height` with `parent_hash` and `position`, and its proof.
+pub fn prove_child_block(
+    height: u64,
+    parent_hash: Hash,
+    position: &ProcessingPosition,
+) -> ExportedBlock {
     let header = Header {
         epoch: 1,
         height,
@@ -168,7 +171,7 @@ pub fn prove_child_block(height: u64, parent_hash: Hash) -> ExportedBlock {
         height,
         master_height: evidence.master_height(),
         header: encode(&header).into(),
-        trace: TraceWriter::new(&header, &position).finish(),
+        trace: TraceWriter::new(&header, position).finish(),
         master_proof: encode(&(evidence.inclusion, evidence.finality)).into(),
         ..ExportedBlock::default()
     }

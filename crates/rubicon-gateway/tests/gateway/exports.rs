@@ -54,15 +54,21 @@ async fn upstream_windows_and_buffered_blocks_are_charged_to_the_byte_budget() {
     assert!((16..24).contains(&other_exports.len()));
 
     // Large answers have 32 MiB, so only one such block fits. The gateway drops the other's upstream call.
-    let block = ExportedBlock {
-        height: 1000,
-        trace: vec![0; 12 << 20].into(),
-        ..ExportedBlock::default()
+    let range = rubicon_types::OpenRange {
+        account: Default::default(),
+        from: Default::default(),
+        pending_count: 1,
     };
+    let position = rubicon_types::ProcessingPosition {
+        open_ranges: vec![range; (12 << 20) / 61],
+        ..Default::default()
+    };
+    let mut block = mock::evidence::prove_child_block(1000, Default::default(), &position);
     let [(first_export, first_responder), (second_export, responder)] = &mut exports[..] else {
         unreachable!()
     };
     first_responder.send(Ok(block.clone())).unwrap();
+    block.master_proof.clear();
     assert!(wait_for(first_export.message()).await.unwrap().as_ref() == Some(&block));
     responder.send(Ok(block)).unwrap();
     wait_for(responder.closed()).await;

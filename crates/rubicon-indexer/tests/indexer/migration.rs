@@ -128,7 +128,7 @@ async fn migration_keeps_every_entry_and_cursor_and_archives_them_for_other_inde
             let to_old_fields = |entry| {
                 let mut json = serde_json::to_value(EntryJson::from(entry)).unwrap();
                 json.as_object_mut().unwrap().retain(|name, _| {
-                    !["id", "change", "balance", "transfers"].contains(&name.as_str())
+                    !["id", "action", "change", "balance", "transfers"].contains(&name.as_str())
                 });
                 json
             };
