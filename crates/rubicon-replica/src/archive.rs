@@ -19,16 +19,18 @@ use parking_lot::Mutex;
 use rubicon_engine::Application;
 use rubicon_shard::Finality;
 use rubicon_store::{Location, RecordKey, Store, StoreError};
-use rubicon_types::{Hash, ShardId, decode, encode};
+use rubicon_types::{Hash, MAX_UNFINALIZED_BLOCKS, ShardId, decode, encode};
 
 use crate::{
-    batch::Batch,
     prepared_block::PreparedBlock,
     protocol::{BlockBody, ProvenSlice},
 };
 
 /// While more than this waits for the disk, batches are not logged early and finality waits.
 pub(crate) const MAX_UNWRITTEN_BYTES: u64 = 128 << 20;
+
+/// A batch is old once this many blocks have become final since it was stored.
+const LIVE_BATCH_BLOCKS: usize = MAX_UNFINALIZED_BLOCKS + 2;
 
 const BATCH_KIND: u8 = 16;
 const BLOCK_KIND: u8 = 17;
@@ -50,6 +52,8 @@ struct Index {
     /// For each block that no archiver has acknowledged, by height and hash: the oldest segment
     /// with a part of it. `None` if the topology has no archiver.
     unarchived: Option<BTreeMap<(u64, Hash), u64>>,
+    /// The batches that are not old, each with the number of blocks that became final after it.
+    live_batches: BTreeMap<Hash, usize>,
 }
 
 pub(crate) struct Archive {
@@ -105,16 +109,26 @@ impl Archive {
             .find_map(|((height, _), first_segment)| (*first_segment < segment).then_some(*height))
     }
 
-    pub fn store_batch(&self, batch: &Batch<impl Application>) {
-        self.append_once((BATCH_KIND, 0, batch.hash), || batch.bytes.clone());
+    /// Stores a batch of a block that is not final yet.
+    pub fn store_batch(&self, hash: Hash, bytes: &Bytes) {
+        self.index.lock().live_batches.insert(hash, 0);
+        self.append_once((BATCH_KIND, 0, hash), || bytes.clone());
+    }
+
+    /// Whether one of `hashes` is in the log, and too old for a current replica to need it.
+    pub fn has_old_batch(&self, hashes: &[Hash]) -> bool {
+        let index = self.index.lock();
+        hashes.iter().any(|hash| {
+            !index.live_batches.contains_key(hash)
+                && index.locations.contains_key(&(BATCH_KIND, 0, *hash))
+        })
     }
 
     /// Appends whichever of the block's records are not yet in the log.
     pub fn store_block(&self, prepared: &PreparedBlock<impl Application>) {
-        prepared
-            .batches
-            .iter()
-            .for_each(|batch| self.store_batch(batch));
+        for batch in &prepared.batches {
+            self.append_once((BATCH_KIND, 0, batch.hash), || batch.bytes.clone());
+        }
         let (height, hash) = (prepared.block.header.height, prepared.hash);
         self.append_once((BLOCK_KIND, height, hash), || {
             encode(&prepared.to_body()).into()
@@ -187,6 +201,10 @@ impl Archive {
             (FINALITY_KIND, prepared.block.header.height, prepared.hash),
             || encode(finality).into(),
         );
+        self.index.lock().live_batches.retain(|_, block_count| {
+            *block_count += 1;
+            *block_count < LIVE_BATCH_BLOCKS
+        });
     }
 
     pub fn store_slice(&self, height: u64, destination: ShardId, slice: &ProvenSlice) {
@@ -280,9 +298,11 @@ impl Archive {
         let Index {
             locations,
             first_kept_segment,
+            live_batches,
             ..
         } = &mut *self.index.lock();
         locations.retain(|_, location| location.segment >= *first_kept_segment);
+        live_batches.retain(|hash, _| locations.contains_key(&(BATCH_KIND, 0, *hash)));
     }
 
     fn append_once(&self, key: Key, get_payload: impl FnOnce() -> Bytes) {

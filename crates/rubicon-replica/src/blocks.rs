@@ -1,7 +1,7 @@
 //! Reading final blocks and their batches from memory, the log or peers.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rubicon_engine::{AccountDirectory, Application, Block, Engine, EngineOf};
@@ -16,7 +17,7 @@ use rubicon_master::{CertifiedHeader, compute_quorum};
 use rubicon_runtime::Priority;
 use rubicon_shard::{BatchSummary, Finality, MAX_BLOCK_BATCHES};
 use rubicon_store::{Location, RecordKey};
-use rubicon_types::{Hash, NodeId, Revisions, ShardId};
+use rubicon_types::{Hash, NodeId, QueueDiff, Revisions, ShardId};
 
 use crate::{
     archive::Archive,
@@ -25,7 +26,7 @@ use crate::{
     peers::FetchError,
     prepared_block::PreparedBlock,
     process::Process,
-    protocol::{BlockResponse, CompactSlice, ProvenSlice, Request},
+    protocol::{BlockResponse, ProvenSlice, Request},
 };
 
 /// How long to look for an old master block or an old block's slices.
@@ -34,6 +35,8 @@ pub(crate) const BLOCK_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A collator's blocks are also read by admission and export; a verifier's only for their slices.
 const COLLATOR_RECENT_BLOCKS: usize = 8;
 const VERIFIER_RECENT_BLOCKS: usize = 2;
+/// The diffs of this many further blocks stay in memory, for destinations that are a little late.
+const RECENT_DIFFS: usize = 3;
 const DECODED_BLOCKS: usize = 2;
 
 pub(crate) fn create_finality(
@@ -91,6 +94,8 @@ pub(crate) struct BlockStore<A: Application> {
     pub archive: Archive,
     pub codec: BatchCodec,
     recent: Mutex<VecDeque<Arc<FinalBlock<A>>>>,
+    /// By height: the diffs of the last blocks that have left `recent`.
+    recent_diffs: Mutex<BTreeMap<u64, QueueDiff>>,
     /// The last blocks read from the log. The lock makes the readers of one block's slices decode it once.
     decoded: tokio::sync::Mutex<VecDeque<Arc<FinalBlock<A>>>>,
 }
@@ -145,6 +150,7 @@ impl<A: Application> BlockStore<A> {
             archive: Archive::new(process.store.clone(), id, records),
             codec: BatchCodec::new(process.chain_id, directory),
             recent: Mutex::default(),
+            recent_diffs: Mutex::default(),
             decoded: Default::default(),
             context: ShardContext::new(process, id),
         }
@@ -186,7 +192,14 @@ impl<A: Application> BlockStore<A> {
             true => VERIFIER_RECENT_BLOCKS,
         };
         // Freed after the lock is released.
-        let _evicted = push_block(&mut self.recent.lock(), block, capacity);
+        let evicted = push_block(&mut self.recent.lock(), block, capacity);
+        if let Some(evicted) = evicted.filter(|_| self.process.is_verifier()) {
+            let mut diffs = self.recent_diffs.lock();
+            diffs.insert(evicted.block.header.height, evicted.block.diff.clone());
+            if diffs.len() > RECENT_DIFFS {
+                diffs.pop_first();
+            }
+        }
         // A decoded block holds its whole diff, which must not stay after its readers have finished.
         let _expired = (self.decoded.try_lock().ok()).and_then(|mut decoded| decoded.pop_front());
     }
@@ -195,9 +208,12 @@ impl<A: Application> BlockStore<A> {
         find_block(&self.recent.lock(), height)
     }
 
-    /// Returns the final block at `height` from memory or the log. Only readers that are behind
-    /// need the log, so it is decoded at background priority.
-    pub async fn read_local_block(self: &Arc<Self>, height: u64) -> Option<Arc<FinalBlock<A>>> {
+    /// Returns the final block at `height` from memory, or decodes it from the log at `priority`.
+    async fn read_local_block(
+        self: &Arc<Self>,
+        priority: Priority,
+        height: u64,
+    ) -> Option<Arc<FinalBlock<A>>> {
         if let Some(block) = self.get_recent_block(height) {
             return Some(block);
         }
@@ -206,10 +222,10 @@ impl<A: Application> BlockStore<A> {
             return Some(block);
         }
         let (hash, finality) = self.archive.read_finality(height).await?;
+        metrics::counter!("rubicon_old_blocks_decoded_total").increment(1);
+        tracing::debug!(shard = self.id.0, height, "decoding an old block");
         let block = FinalBlock::new(
-            &self
-                .read_stored_block(Priority::Background, height, hash)
-                .await?,
+            &self.read_stored_block(priority, height, hash).await?,
             finality,
         );
         push_block(&mut decoded, block.clone(), DECODED_BLOCKS);
@@ -239,6 +255,7 @@ impl<A: Application> BlockStore<A> {
     /// `known` spares the look-up of the master block.
     pub async fn fetch_block_from(
         self: &Arc<Self>,
+        priority: Priority,
         peer: NodeId,
         height: u64,
         known: Option<(Hash, Finality)>,
@@ -276,10 +293,10 @@ impl<A: Application> BlockStore<A> {
         };
         let body = response.body;
         let batches = self
-            .collect_batches(&body.batch_hashes, known_batches, peer)
+            .collect_batches(priority, &body.batch_hashes, known_batches, peer)
             .await?;
         let prepared = self
-            .decode_block(self.get_priority(), hash, body.record, batches, Some(peer))
+            .decode_block(priority, hash, body.record, batches, Some(peer))
             .await;
         Ok((prepared.ok_or(FetchError::Failed)?, finality))
     }
@@ -294,7 +311,7 @@ impl<A: Application> BlockStore<A> {
             .fetch_hedged(
                 self.process
                     .peers
-                    .rank_providers(&self.get_holders().providers),
+                    .rank_providers(&self.get_holders().block_providers),
                 BLOCK_HEDGE_DELAY,
                 |peer| fetch(peer).map(Result::ok),
             )
@@ -323,12 +340,14 @@ impl<A: Application> BlockStore<A> {
         self: &Arc<Self>,
         height: u64,
     ) -> Result<Arc<FinalBlock<A>>, ReadError> {
-        if let Some(block) = self.read_local_block(height).await {
+        if let Some(block) = self.read_local_block(Priority::Service, height).await {
             return Ok(block);
         }
         let lacking_count = AtomicUsize::new(0);
         let fetch = async |peer| {
-            let fetched = self.fetch_block_from(peer, height, None, &[]).await;
+            let fetched = self
+                .fetch_block_from(Priority::Service, peer, height, None, &[])
+                .await;
             if self.get_holders().verifiers.contains_key(&peer)
                 && matches!(fetched, Err(FetchError::Absent))
             {
@@ -352,31 +371,43 @@ impl<A: Application> BlockStore<A> {
         height: u64,
         destination: ShardId,
     ) -> Option<ProvenSlice> {
-        if let Some(slice) = self.archive.read_slice(height, destination).await {
-            return Some(slice);
+        if let Some(recent) = self.get_recent_block(height) {
+            return ProvenSlice::from_diff(&recent.block.diff, destination);
         }
-        ProvenSlice::from_diff(
-            &self.read_local_block(height).await?.block.diff,
-            destination,
-        )
+        match self.read_stored_slice(height, destination).await {
+            None => (self.derive_slice(Priority::Background, height, destination)).await,
+            slice => slice,
+        }
     }
 
-    /// Like [`read_outgoing_slice`](Self::read_outgoing_slice), for a peer.
-    pub async fn read_compact_slice(
-        self: &Arc<Self>,
+    /// Returns a slice of a block that has left memory, if that needs no decoding.
+    pub async fn read_stored_slice(
+        &self,
         height: u64,
         destination: ShardId,
-    ) -> Option<CompactSlice> {
-        if let Some(slice) = self.archive.read_slice(height, destination).await {
-            return Some(slice.into());
+    ) -> Option<ProvenSlice> {
+        if let Some(diff) = self.recent_diffs.lock().get(&height) {
+            return ProvenSlice::from_diff(diff, destination);
         }
-        CompactSlice::from_block::<A>(&self.read_local_block(height).await?.block, destination)
+        self.archive.read_slice(height, destination).await
+    }
+
+    /// Returns a slice of the final block at `height`, which it may have to decode at `priority`.
+    pub async fn derive_slice(
+        self: &Arc<Self>,
+        priority: Priority,
+        height: u64,
+        destination: ShardId,
+    ) -> Option<ProvenSlice> {
+        let local = self.read_local_block(priority, height).await?;
+        ProvenSlice::from_diff(&local.block.diff, destination)
     }
 
     /// Returns the batches `hashes` in order, from `known`, the log or `peer`. Fails if one is
     /// unavailable, or if they exceed the number or size of one block's batches.
     pub async fn collect_batches(
-        &self,
+        self: &Arc<Self>,
+        priority: Priority,
         hashes: &[Hash],
         known: &[Arc<Batch<A>>],
         peer: NodeId,
@@ -384,27 +415,42 @@ impl<A: Application> BlockStore<A> {
         if hashes.len() > MAX_BLOCK_BATCHES {
             return Err(FetchError::Failed);
         }
-        let decode_batch = |bytes| self.codec.decode_batch(bytes).ok();
+        let find_batch = |hash: &Hash| known.iter().find(|batch| batch.hash == *hash).cloned();
+        let batches: Vec<_> = hashes.iter().map(find_batch).collect();
+        let mut missing = hashes.to_vec();
+        missing.retain(|hash| find_batch(hash).is_none());
+        let mut encodings = (self.collect_encoded_batches(&missing, peer).await?).into_iter();
+        let (shard, mut remaining_bytes) = (self.clone(), self.get_max_external_bytes());
+        let fill_gap = move |batch: Option<Arc<Batch<A>>>| {
+            let batch = batch.or_else(|| shard.codec.decode_batch(encodings.next()?).ok())?;
+            remaining_bytes = remaining_bytes.checked_sub(batch.byte_count())?;
+            Some(batch)
+        };
+        let decode = move || batches.into_iter().map(fill_gap).collect::<Option<_>>();
+        let batches = match missing.is_empty() {
+            true => decode(),
+            false => self.process.runtime.compute(priority, decode).await,
+        };
+        batches.ok_or(FetchError::Failed)
+    }
+
+    /// Like [`Self::collect_batches`], for the batches as they are stored.
+    pub async fn collect_encoded_batches(
+        &self,
+        hashes: &[Hash],
+        peer: NodeId,
+    ) -> Result<Vec<Bytes>, FetchError> {
         let mut remaining_bytes = self.get_max_external_bytes();
+        let mut charge_batch = |bytes: Bytes| {
+            remaining_bytes =
+                (remaining_bytes.checked_sub(bytes.len() as u64)).ok_or(FetchError::Failed)?;
+            Ok(bytes)
+        };
         let (mut batches, mut missing) = (Vec::new(), Vec::new());
         for hash in hashes {
-            let batch = match known.iter().find(|batch| batch.hash == *hash) {
-                Some(batch) => Some(batch.clone()),
-                None => self
-                    .archive
-                    .read_encoded_batch(hash)
-                    .await
-                    .and_then(decode_batch),
-            };
-            match &batch {
-                Some(batch) => {
-                    remaining_bytes = remaining_bytes
-                        .checked_sub(batch.byte_count())
-                        .ok_or(FetchError::Failed)?
-                }
-                None => missing.push(*hash),
-            }
-            batches.push(batch);
+            let stored = self.archive.read_encoded_batch(hash).await;
+            missing.extend(stored.is_none().then_some(*hash));
+            batches.push(stored.map(&mut charge_batch).transpose()?);
         }
         let mut fetched: Vec<Vec<u8>> = Vec::new();
         if !missing.is_empty() {
@@ -416,19 +462,14 @@ impl<A: Application> BlockStore<A> {
             fetched = self.process.peers.try_request_from(peer, &request).await?;
         }
         let mut fetched = fetched.into_iter();
-        let fill_gap = |(batch, hash): (Option<_>, &Hash)| {
-            batch.or_else(|| {
-                let batch = decode_batch(fetched.next()?.into())?;
-                remaining_bytes = remaining_bytes.checked_sub(batch.byte_count())?;
-                (batch.hash == *hash).then_some(batch)
-            })
+        let fill_gap = |(stored, hash): (Option<Bytes>, &Hash)| match stored {
+            Some(bytes) => Ok(bytes),
+            None => {
+                let bytes = fetched.next().filter(|bytes| Hash::of(bytes) == *hash);
+                charge_batch(bytes.ok_or(FetchError::Failed)?.into())
+            }
         };
-        batches
-            .into_iter()
-            .zip(hashes)
-            .map(fill_gap)
-            .collect::<Option<_>>()
-            .ok_or(FetchError::Failed)
+        batches.into_iter().zip(hashes).map(fill_gap).collect()
     }
 
     async fn decode_block(

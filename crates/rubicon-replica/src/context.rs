@@ -64,7 +64,8 @@ impl ShardContext {
     /// No block waits for a standby or for a replica that is catching up, so they yield the cores.
     pub fn get_priority(&self) -> Priority {
         let status = self.status.borrow();
-        match status.is_synced && (self.process.is_verifier() || status.owner_term.is_some()) {
+        let is_voting = self.process.is_verifier() && !self.process.backlog.is_catching_up();
+        match status.is_synced && (is_voting || status.owner_term.is_some()) {
             true => Priority::Critical,
             false => Priority::Background,
         }
@@ -72,6 +73,11 @@ impl ShardContext {
 
     pub fn final_height(&self) -> u64 {
         self.status.borrow().final_height
+    }
+
+    /// The number of final blocks that the local state lacks.
+    pub fn compute_lag(&self) -> u64 {
+        (self.read_master_entry(|entry| entry.header.height)).saturating_sub(self.final_height())
     }
 
     /// Waits until `condition` holds for the status.

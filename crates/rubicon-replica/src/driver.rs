@@ -13,9 +13,10 @@ use rubicon_engine::Application;
 use rubicon_master::{MasterState, OwnerEvent, Readiness};
 use rubicon_network::Channel;
 use rubicon_shard::{
-    Action, Event, InboundView, MachineStatus, Proposal, ShardConfig, ShardMachine, window::Size,
+    Action, BatchUse, Event, InboundView, MachineStatus, Proposal, ShardConfig, ShardMachine,
+    window::Size,
 };
-use rubicon_types::{Header, NodeId, encode};
+use rubicon_types::{Hash, Header, NodeId, encode};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -24,6 +25,7 @@ use crate::{
     chain::SharedChain,
     config::ReplicaRole,
     fetch,
+    intake::BatchQuota,
     mempool::SharedMempool,
     process::Process,
     protocol::Probe,
@@ -63,6 +65,8 @@ pub(crate) struct Driver<A: Application> {
     mailbox: mpsc::Receiver<Message>,
     master_state: watch::Receiver<Arc<MasterState>>,
     inbound_view: watch::Receiver<InboundView>,
+    catch_up: watch::Receiver<bool>,
+    batch_quota: BatchQuota,
     /// The outstanding actions.
     jobs: FuturesUnordered<BoxFuture<'static, Event<Batch<A>>>>,
     /// The armed timer, with its monotonic deadline.
@@ -90,6 +94,8 @@ impl<A: Application> Driver<A> {
             machine: ShardMachine::new(config, process.master.get_state()),
             master_state: process.master.watch_state(),
             inbound_view: snapshots.chain.inbound.watch_view(),
+            catch_up: process.backlog.watch_catch_up(),
+            batch_quota: BatchQuota::default(),
             mempool: watch::Sender::default(),
             jobs: FuturesUnordered::new(),
             timer: None,
@@ -115,6 +121,9 @@ impl<A: Application> Driver<A> {
                 && let Some(mempool) = self.get_mempool()
             {
                 mempool.record_certificate(status.certified_tick_ms);
+            }
+            if previous.is_behind != status.is_behind {
+                self.process.backlog.record_change(status.is_behind);
             }
             if previous != status {
                 self.publish_status(status);
@@ -158,6 +167,10 @@ impl<A: Application> Driver<A> {
                 let state = self.master_state.borrow().clone();
                 self.handle_event(Event::MasterChanged { state, is_synced });
             }
+            Ok(()) = self.catch_up.changed() => {
+                let is_catching_up = *self.catch_up.borrow();
+                self.handle_event(Event::CatchUpChanged(is_catching_up));
+            }
             Some(event) = self.jobs.next() => self.handle_event(event),
             Some(message) = self.mailbox.recv() => self.handle_message(message),
             Ok(()) = self.inbound_view.changed(), if self.machine.is_waiting_for_inbound() => self.inbound_view.mark_changed(),
@@ -183,30 +196,54 @@ impl<A: Application> Driver<A> {
                 proposal,
                 batch,
             } => {
-                let (shard, chain_time_ms, mut size) =
-                    (proposal.shard, proposal.chain_time_ms, Size::default());
-                // The network authenticates only the proposal.
-                let listed_hash = proposal.batch_hashes.last().copied();
+                let (shard, chain_time_ms) = (proposal.shard, proposal.chain_time_ms);
+                let listed_hash =
+                    (proposal.batch_hashes.last().copied()).filter(|_| !batch.is_empty());
                 self.handle_event(Event::ProposalReceived(origin, proposal));
-                if !self.machine.accepts_batches_from(origin) {
-                    return;
-                }
-                if !batch.is_empty()
-                    && let Ok(batch) = self.snapshots.chain.blocks.codec.decode_batch(batch)
-                    && Some(batch.hash) == listed_hash
-                {
-                    size = (batch.externals.iter())
-                        .map(self.snapshots.chain.create_external_meter())
-                        .sum();
-                    self.handle_event(Event::BatchReceived(batch));
-                }
-                if matches!(self.process.role, ReplicaRole::Verifier { .. }) {
-                    self.process
-                        .capacity
-                        .record_externals(shard, chain_time_ms, size);
+                let size = listed_hash.and_then(|hash| self.handle_batch(origin, hash, batch));
+                if self.process.is_verifier() && self.machine.accepts_batches_from(origin) {
+                    (self.process.capacity).record_externals(
+                        shard,
+                        chain_time_ms,
+                        size.unwrap_or_default(),
+                    );
                 }
             }
             Message::Support(event) => self.handle_event(Event::SupportChanged(event)),
+        }
+    }
+
+    /// Handles the attachment of a proposal that lists `hash`. The network authenticates only the
+    /// proposal. Returns the batch's size if it was decoded.
+    fn handle_batch(&mut self, origin: NodeId, hash: Hash, bytes: Bytes) -> Option<Size> {
+        let batch_use = self.machine.get_batch_use(origin, hash)?;
+        let (chain, now_ms) = (
+            &self.snapshots.chain,
+            self.process.read_clocks().monotonic_ms,
+        );
+        let max_block_bytes = chain.blocks.get_max_external_bytes();
+        if !(self.batch_quota).charge_batch(now_ms, bytes.len(), max_block_bytes) {
+            return None;
+        }
+        if batch_use == BatchUse::Store {
+            if Hash::of(&bytes) == hash {
+                self.store_batch(hash, &bytes);
+            }
+            return None;
+        }
+        let batch =
+            (chain.blocks.codec.decode_batch(bytes).ok()).filter(|batch| batch.hash == hash)?;
+        let size = (batch.externals.iter())
+            .map(chain.create_external_meter())
+            .sum();
+        self.handle_event(Event::BatchReceived(batch));
+        Some(size)
+    }
+
+    /// While the disk is behind, a batch is only appended with its block.
+    fn store_batch(&self, hash: Hash, bytes: &Bytes) {
+        if self.process.store.pending_bytes() < MAX_UNWRITTEN_BYTES {
+            self.snapshots.chain.blocks.archive.store_batch(hash, bytes);
         }
     }
 
@@ -293,9 +330,7 @@ impl<A: Application> Driver<A> {
             }
             Action::PrecheckSignatures(batch) => self.checks.precheck_batch(&batch),
             Action::LoadInboundInput(input) => self.snapshots.chain.inbound.demand_input(input),
-            // The batch is then appended with its block.
-            Action::StoreBatch(_) if process.store.pending_bytes() >= MAX_UNWRITTEN_BYTES => {}
-            Action::StoreBatch(batch) => shard.archive.store_batch(&batch),
+            Action::StoreBatch(batch) => self.store_batch(batch.hash, &batch.bytes),
             Action::TakeExternals(space) => {
                 self.follow_term();
                 let mempool = self.get_mempool().expect("only an owner takes externals");

@@ -21,7 +21,7 @@ use crate::{
 
 /// Fetches batches that `owner` has listed in a proposal.
 pub(crate) async fn fetch_batches<A: Application>(
-    shard: &BlockStore<A>,
+    shard: &Arc<BlockStore<A>>,
     owner: NodeId,
     hashes: &[Hash],
 ) -> Option<Vec<Arc<Batch<A>>>> {
@@ -31,7 +31,11 @@ pub(crate) async fn fetch_batches<A: Application>(
     providers.retain(|peer| *peer != owner);
     providers.insert(providers.len().min(1), owner);
     providers.truncate(3);
-    let fetch = |peer| shard.collect_batches(hashes, &[], peer).map(Result::ok);
+    let fetch = |peer| {
+        shard
+            .collect_batches(shard.get_priority(), hashes, &[], peer)
+            .map(Result::ok)
+    };
     peers.fetch_hedged(providers, HEDGE_DELAY, fetch).await
 }
 
@@ -65,21 +69,8 @@ pub(crate) async fn fetch_encoded_block(
     {
         return None;
     }
-    let request = Request::Batches {
-        shard: shard.id,
-        hashes: body.batch_hashes.clone(),
-    };
-    let batches: Vec<Vec<u8>> = process.peers.request_from(peer, &request).await?;
-    let byte_count: u64 = batches.iter().map(|batch| batch.len() as u64).sum();
-    let hashes = batches.iter().map(|batch| Hash::of(batch));
-    (byte_count <= shard.get_max_external_bytes() && hashes.eq(body.batch_hashes.iter().copied()))
-        .then(|| {
-            (
-                header.hash(),
-                body,
-                batches.into_iter().map(Bytes::from).collect(),
-            )
-        })
+    let batches = (shard.collect_encoded_batches(&body.batch_hashes, peer)).await;
+    Some((header.hash(), body, batches.ok()?))
 }
 
 /// The shard's blocks above `final_height` in the first of `master_heights` that has any.
@@ -130,7 +121,15 @@ pub(crate) async fn apply_final_block<A: Application>(
 ) -> Option<FinalTip> {
     let shard = &chain.blocks;
     metrics::counter!("rubicon_blocks_applied_total").increment(1);
-    let fetch = |peer| shard.fetch_block_from(peer, height, Some((hash, finality)), known_batches);
+    let fetch = |peer| {
+        shard.fetch_block_from(
+            shard.get_priority(),
+            peer,
+            height,
+            Some((hash, finality)),
+            known_batches,
+        )
+    };
     let prepared = match shard
         .read_stored_block(shard.get_priority(), height, hash)
         .await

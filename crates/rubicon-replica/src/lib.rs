@@ -10,13 +10,14 @@
 //! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments |
 //!
 //! `router` feeds the drivers from the network, and `server` answers peers' requests. `archival`
-//! serves archivers and indexers, and keeps what is not archived yet.
+//! serves archivers and indexers, and keeps what is not archived yet. Requests for old data wait in `service`.
 //!
 //! All I/O and time go through `Runtime`, `Network` and `Store`, so the same code runs in the seeded
 //! simulator.
 
 mod archival;
 mod archive;
+mod backlog;
 mod batch;
 mod blocks;
 mod capacity;
@@ -28,6 +29,7 @@ mod faults;
 mod fetch;
 mod handle;
 mod inbound;
+mod intake;
 mod mempool;
 mod offline;
 mod peers;
@@ -42,6 +44,7 @@ mod retention;
 mod router;
 mod segments;
 mod server;
+mod service;
 mod signatures;
 mod slices;
 mod snapshot;

@@ -3,13 +3,17 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use borsh::BorshDeserialize;
+use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rubicon_network::{Channel, Network, RequestError};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Hash, NodeId, Role, ShardId, ShardSet, decode, encode};
 
-use crate::{config::ReplicaConfig, protocol::Request};
+use crate::{
+    config::ReplicaConfig,
+    protocol::{Request, Response},
+};
 
 /// A request still unanswered after this long is also sent to the next peer.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(150);
@@ -25,6 +29,8 @@ const ACCEPTABLE_LATENCY_MS: u64 = 30;
 /// Otherwise the quickest of this many is chosen. Each one tried costs a connection.
 const MAX_COMPARED_PROVIDERS: usize = 4;
 const LATENCY_LIFETIME_MS: u64 = 60_000;
+/// A process spreads its shards' requests for blocks and snapshots over this many validators.
+const BLOCK_PROVIDER_COUNT: usize = 8;
 
 /// Why a peer did not deliver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +49,8 @@ pub(crate) struct ShardPeers {
     pub verifiers: BTreeMap<NodeId, u16>,
     /// Every holder but this process, in the order in which to ask them.
     pub providers: Vec<NodeId>,
+    /// The same, in the order in which to ask for blocks and snapshots.
+    pub block_providers: Vec<NodeId>,
 }
 
 impl ShardPeers {
@@ -66,13 +74,18 @@ impl ShardPeers {
                 Hash::of_value("rubicon/provider", &(local_id, index)),
             )
         });
-        let providers = verifiers
+        let providers: Vec<_> = verifiers
             .iter()
             .chain(&collators)
             .map(|(node, _)| *node)
             .filter(|node| *node != local_id)
             .collect();
+        let other_verifiers = verifiers.iter().filter(|(node, _)| *node != local_id);
+        let spread_count = other_verifiers.take(BLOCK_PROVIDER_COUNT).count();
+        let mut block_providers = providers.clone();
+        block_providers[..spread_count].rotate_left(shard.index() % spread_count.max(1));
         Self {
+            block_providers,
             collators,
             verifiers: verifiers.into_iter().collect(),
             providers,
@@ -190,28 +203,35 @@ impl Peers {
         self.try_request_from(peer, request).await.ok()
     }
 
-    /// Like [`Self::request_from`], with the reason for a failure.
+    /// Like [`Self::request_from`], with the reason for a failure. A busy peer is asked again
+    /// until [`REQUEST_TIMEOUT`].
     pub async fn try_request_from<T: BorshDeserialize>(
         &self,
         peer: NodeId,
         request: &Request,
     ) -> Result<T, FetchError> {
-        let response = self
-            .network
-            .request(
-                peer,
-                Channel::ShardData,
-                encode(request).into(),
-                REQUEST_TIMEOUT,
-            )
-            .await;
-        if response == Err(RequestError::Timeout) {
-            self.suspect_peer_for(peer, SILENT_SUSPECT_DURATION_MS);
+        let request = Bytes::from(encode(request));
+        let deadline_us = self.runtime.monotonic_us() + REQUEST_TIMEOUT.as_micros() as u64;
+        loop {
+            let response = (self.network)
+                .request(peer, Channel::ShardData, request.clone(), REQUEST_TIMEOUT)
+                .await;
+            let delay = match response.map(|bytes| decode(&bytes)) {
+                Ok(Ok(Response::Found(value))) => return Ok(value),
+                Ok(Ok(Response::Absent)) => return Err(FetchError::Absent),
+                Ok(Ok(Response::Busy { retry_after_ms })) => {
+                    RETRY_DELAY.max(Duration::from_millis(retry_after_ms.into()))
+                }
+                Err(RequestError::Timeout) => break,
+                _ => return Err(FetchError::Failed),
+            };
+            if self.runtime.monotonic_us() + delay.as_micros() as u64 >= deadline_us {
+                break;
+            }
+            self.runtime.sleep(delay).await;
         }
-        let answer = response
-            .ok()
-            .and_then(|bytes| decode::<Option<T>>(&bytes).ok());
-        answer.ok_or(FetchError::Failed)?.ok_or(FetchError::Absent)
+        self.suspect_peer_for(peer, SILENT_SUSPECT_DURATION_MS);
+        Err(FetchError::Failed)
     }
 
     /// Runs `fetch` against each of `peers` in turn until one succeeds. The next peer starts when

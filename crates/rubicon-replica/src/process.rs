@@ -3,10 +3,13 @@
 use std::sync::{Arc, atomic::AtomicBool};
 
 use rubicon_shard::Now;
-use rubicon_types::Hash;
+use rubicon_types::{Hash, Role};
 use tokio::sync::{Semaphore, watch};
 
-use crate::{capacity::Capacity, config::ReplicaConfig, faults::SliceFaults, peers::Peers};
+use crate::{
+    backlog::Backlog, capacity::Capacity, config::ReplicaConfig, faults::SliceFaults, peers::Peers,
+    service::ServiceQueue,
+};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 
@@ -15,6 +18,8 @@ pub(crate) struct Process {
     pub chain_id: Hash,
     pub peers: Peers,
     pub capacity: Arc<Capacity>,
+    pub backlog: Backlog,
+    pub service: ServiceQueue,
     /// Limits the snapshots that are downloaded at once.
     pub download_permits: Semaphore,
     pub slice_faults: SliceFaults,
@@ -26,7 +31,13 @@ pub(crate) struct Process {
 impl Process {
     pub fn new(config: ReplicaConfig) -> Self {
         let peers = Peers::new(&config);
+        let topology = &config.topology;
+        let shards = topology.list_shards(&config.epoch.config, config.network.local_id());
+        let archiver_flags =
+            (topology.nodes.iter()).map(|node| matches!(node.role, Role::Archiver { .. }));
         Self {
+            backlog: Backlog::new(shards.iter().count()),
+            service: ServiceQueue::new(config.runtime.clone(), archiver_flags),
             capacity: Capacity::start(&config, &peers),
             chain_id: config.genesis.compute_chain_id(),
             peers,

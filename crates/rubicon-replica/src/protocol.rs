@@ -12,7 +12,7 @@ pub const MAX_REQUESTED_SLICES: usize = 1024;
 /// Above the largest slice that any valid limits allow.
 const MAX_EXPANDED_SLICE_BYTES: usize = 64 << 20;
 
-/// A request for data. The response is an `Option` of the type that each variant names.
+/// A request for data. The response is a [`Response`] of the type that each variant names.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// The encodings of batches, in order: `Vec<Vec<u8>>`.
@@ -44,6 +44,20 @@ pub enum Request {
         height: Option<u64>,
         /// The offset of the chunk.
         offset: u64,
+    },
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Response<T> {
+    /// The provider lacks the data.
+    Absent,
+    /// The data.
+    Found(T),
+    /// The provider's service queue is full, and it has done no work for the request.
+    Busy {
+        /// When to repeat the request.
+        retry_after_ms: u16,
     },
 }
 

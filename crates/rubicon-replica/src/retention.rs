@@ -9,15 +9,17 @@
 //! to send a slice. It copies only what the log holds. `archival` keeps the store from requesting
 //! segments with unarchived final blocks.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use rubicon_engine::Application;
 use rubicon_runtime::Priority;
 use rubicon_store::{Pruner, StoreError};
-use rubicon_types::{Header, ShardId};
+use rubicon_types::{Header, QueueDiff, ShardId, TICK_MS};
+use tokio::sync::OnceCell;
 
 use crate::{
-    blocks::{BlockStore, HISTORY_TIMEOUT},
+    blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT},
     context::ShardMap,
     peers::RETRY_DELAY,
     protocol::ProvenSlice,
@@ -32,6 +34,10 @@ const MIN_REPLAY_COST: u64 = 200_000;
 /// Exceeds the distance from a replica's final block to any block that it has voted for: it votes
 /// only while synced (at most 8 blocks behind), and at most 4 blocks ahead.
 const MAX_VOTE_LEAD_BLOCKS: u64 = 16;
+/// While the process catches up, a repair waits this long. Running destinations consume their slices meanwhile.
+const MAX_REPAIR_DELAY: Duration = Duration::from_millis(4 * TICK_MS);
+/// If this many peers lack a block, it is probably pruned, and they store its slices instead.
+const MAX_BLOCK_ATTEMPTS: usize = 3;
 
 /// What to do about an outgoing slice that is needed, but not in the log.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +58,9 @@ async fn repair_outbox(snapshots: &Snapshots<impl Application>) -> Result<(), St
     let shard = &snapshots.chain.blocks;
     loop {
         shard.wait_for_status(|status| status.is_synced).await;
+        let mut catch_up = shard.process.backlog.watch_catch_up();
+        let wait = async { drop(catch_up.wait_for(|is_catching_up| !is_catching_up).await) };
+        shard.process.runtime.timeout(MAX_REPAIR_DELAY, wait).await;
         keep_outgoing_slices(snapshots, MissingSlicePolicy::Fetch).await;
         snapshots.outbox_repair.notified().await;
         // A synced state is on no local disk yet.
@@ -178,58 +187,79 @@ async fn keep_outgoing_slices(snapshots: &Snapshots<impl Application>, policy: M
                 }
             };
             if !is_kept {
-                for destination in header.destinations.iter() {
-                    keep_slice(snapshots, header, destination, master_height, policy).await;
-                }
+                keep_slices(snapshots, header, master_height, policy).await;
             }
         }
         master_height += 1;
     }
 }
 
-/// Returns once the slice is in a kept record, its destination no longer needs it, or `policy` defers it.
-async fn keep_slice(
+/// Returns once each slice of a block is in a kept record, is no longer needed, or is deferred by `policy`.
+async fn keep_slices(
     snapshots: &Snapshots<impl Application>,
     header: &Header,
-    destination: ShardId,
     master_height: u64,
     policy: MissingSlicePolicy,
 ) {
     let shard = &snapshots.chain.blocks;
-    let process = &shard.process;
-    let is_needed = || {
+    let (process, height) = (&shard.process, header.height);
+    let is_needed = |destination: ShardId| {
         process.master.watch_state().borrow().shards[destination.index()]
             .header
             .retain_from_master_height
             <= master_height
     };
-    while is_needed() && !shard.archive.is_slice_retained(header.height, destination) {
-        let slice = match shard.read_outgoing_slice(header.height, destination).await {
-            Some(slice) => Some(slice),
-            // A block that was voted for, and then skipped by a snapshot, has no finality record.
-            None => match shard
-                .read_stored_block(Priority::Background, header.height, header.hash())
-                .await
-            {
-                Some(stored) => ProvenSlice::from_diff(&stored.block.diff, destination),
-                None if policy == MissingSlicePolicy::Fetch => {
-                    fetch_slice(shard, header, destination).await
-                }
-                None => {
-                    if header.height <= shard.final_height() {
-                        snapshots.outbox_repair.notify_one();
+    let diff = OnceCell::new();
+    for destination in header.destinations.iter() {
+        while is_needed(destination) && !shard.archive.is_slice_retained(height, destination) {
+            let slice = match shard.read_stored_slice(height, destination).await {
+                Some(slice) => Some(slice),
+                None => match diff.get_or_init(|| load_diff(shard, header, policy)).await {
+                    Some(diff) => ProvenSlice::from_diff(diff, destination),
+                    None if policy == MissingSlicePolicy::Fetch => {
+                        fetch_slice(shard, header, destination).await
                     }
-                    // The block may be intact, and name accounts that the state does not have yet.
-                    shard.archive.copy_block(header.height, header.hash()).await;
-                    return;
-                }
-            },
-        };
-        match slice {
-            Some(slice) => shard
-                .archive
-                .store_slice(header.height, destination, &slice),
-            None => process.runtime.sleep(RETRY_DELAY).await,
+                    None => {
+                        if height <= shard.final_height() {
+                            snapshots.outbox_repair.notify_one();
+                        }
+                        // The block may be intact, and name accounts that the state does not have yet.
+                        shard.archive.copy_block(height, header.hash()).await;
+                        break;
+                    }
+                },
+            };
+            match slice {
+                Some(slice) => shard.archive.store_slice(height, destination, &slice),
+                None => process.runtime.sleep(RETRY_DELAY).await,
+            }
         }
     }
+}
+
+/// Derives the diff of a final block that is in memory, in the log or, if `policy` allows, at a peer.
+async fn load_diff(
+    shard: &Arc<BlockStore<impl Application>>,
+    header: &Header,
+    policy: MissingSlicePolicy,
+) -> Option<QueueDiff> {
+    let (height, priority, peers) = (header.height, Priority::Background, &shard.process.peers);
+    if let Some(recent) = shard.get_recent_block(height) {
+        return Some(recent.block.diff.clone());
+    }
+    // A block that was voted for, and then skipped by a snapshot, has no finality record.
+    let mut prepared = shard
+        .read_stored_block(priority, height, header.hash())
+        .await;
+    if prepared.is_none() && policy == MissingSlicePolicy::Fetch {
+        let mut providers = peers.rank_providers(&shard.get_holders().block_providers);
+        providers.truncate(MAX_BLOCK_ATTEMPTS);
+        let fetch =
+            |peer| (shard.fetch_block_from(priority, peer, height, None, &[])).map(Result::ok);
+        let fetched = peers
+            .fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch)
+            .await;
+        prepared = fetched.map(|(prepared, _)| prepared);
+    }
+    Some(prepared?.block.diff.clone())
 }

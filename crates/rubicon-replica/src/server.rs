@@ -1,16 +1,25 @@
 //! Answers peers' requests for batches, final blocks, slices and snapshots.
+//!
+//! What a current replica needs for its next block is answered at once. The rest takes a slot of
+//! the [service queue](crate::service).
 
 use std::{sync::Arc, time::Duration};
 
+use borsh::BorshSerialize;
 use rubicon_engine::Application;
-use rubicon_network::Channel;
-use rubicon_types::{Hash, ShardId, decode, encode};
+use rubicon_network::{Channel, Responder};
+use rubicon_runtime::Priority;
+use rubicon_types::{Hash, NodeId, ShardId, decode, encode};
 use tokio::sync::Semaphore;
 
 use crate::{
+    blocks::BlockStore,
     context::ShardMap,
     process::Process,
-    protocol::{BlockResponse, CompactSlice, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Request},
+    protocol::{
+        BlockResponse, CompactSlice, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Request, Response,
+    },
+    service::{Busy, RETRY_AFTER_MS, ServiceSlot},
     snapshot::{self, Snapshots},
 };
 
@@ -19,153 +28,233 @@ pub(crate) const FINALITY_TIMEOUT_MS: u64 = 400;
 const MAX_REQUESTS_PER_PEER: usize = 256;
 /// Each read of batches holds up to `max_external_bytes` in memory. A peer's further ones wait.
 const MAX_BATCH_READS_PER_PEER: usize = 8;
-/// Above the size of a request for one block's batches or [`MAX_REQUESTED_SLICES`] slices.
-const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// A slice response is closed once it is this large. The requester asks again for the rest.
 const SLICE_RESPONSE_BYTES: usize = 8 << 20;
 /// The slices that one peer's incomplete responses may hold. A response that would exceed it is closed.
 const MAX_SLICE_BYTES_PER_PEER: usize = 32 << 20;
+/// Standbys and verifiers that are current fetch the records of this many newest blocks.
+const LIVE_BLOCK_COUNT: u64 = 2;
+
+/// What one peer may hold.
+struct PeerPermits {
+    requests: Arc<Semaphore>,
+    batch_reads: Semaphore,
+    slice_bytes: Semaphore,
+}
 
 pub(crate) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl Application>>) {
     let shards = shards.clone();
     let (mut requests, process) = (process.network.serve(Channel::ShardData), process.clone());
-    let permits: Vec<_> = process
-        .topology
-        .nodes
-        .iter()
-        .map(|_| {
-            [
-                MAX_REQUESTS_PER_PEER,
-                MAX_BATCH_READS_PER_PEER,
-                MAX_SLICE_BYTES_PER_PEER,
-            ]
-            .map(|count| Arc::new(Semaphore::new(count)))
+    let create_permits = |_| {
+        Arc::new(PeerPermits {
+            requests: Arc::new(Semaphore::new(MAX_REQUESTS_PER_PEER)),
+            batch_reads: Semaphore::new(MAX_BATCH_READS_PER_PEER),
+            slice_bytes: Semaphore::new(MAX_SLICE_BYTES_PER_PEER),
         })
-        .collect();
+    };
+    let permits: Vec<_> = process.topology.nodes.iter().map(create_permits).collect();
     process.runtime.clone().spawn("server", async move {
         while let Some((peer, bytes, responder)) = requests.recv().await {
-            let [request_permits, batch_permits, slice_bytes] = permits[peer.index()].clone();
-            let (Some(Ok(request)), Ok(permit)) = (
-                (bytes.len() <= MAX_REQUEST_BYTES).then(|| decode(&bytes)),
-                request_permits.try_acquire_owned(),
-            ) else {
+            let permits = permits[peer.index()].clone();
+            let (Ok(request), Ok(permit)) =
+                (decode(&bytes), permits.requests.clone().try_acquire_owned())
+            else {
                 // Dropping the responder refuses the request, which differs from lacking the data.
                 continue;
             };
             let (task_process, shards) = (process.clone(), shards.clone());
             process.runtime.spawn("request", async move {
-                if let Request::Block { shard, height } = request
-                    && let Some(snapshots) = shards.get(&shard)
-                    && !(snapshots.chain.blocks)
-                        .wait_if_next(height, Duration::from_millis(FINALITY_TIMEOUT_MS))
-                        .await
-                {
-                    return;
-                }
-                let _batch_permit = match request {
-                    Request::Batches { .. } => batch_permits.acquire().await.ok(),
-                    _ => None,
+                let handler = RequestHandler {
+                    process: &task_process,
+                    shards: &shards,
+                    peer,
+                    permits: &permits,
+                    slot: None,
                 };
-                responder.respond(
-                    answer_request(&task_process, &shards, request, &slice_bytes)
-                        .await
-                        .into(),
-                );
+                handler.answer_request(request, responder).await;
                 drop(permit);
             });
         }
     });
 }
 
-async fn answer_request(
-    process: &Process,
-    shards: &ShardMap<Snapshots<impl Application>>,
-    request: Request,
-    slice_bytes: &Semaphore,
-) -> Vec<u8> {
-    match request {
-        Request::Batches { shard, hashes } => encode(&read_batches(shards, shard, &hashes).await),
-        Request::Block { shard, height } => encode(&read_block(shards, shard, height).await),
-        Request::Slices {
-            destination,
-            sources,
-        } => encode(&Some(
-            read_slices(process, shards, destination, &sources, slice_bytes).await,
-        )),
-        Request::Snapshot {
-            shard,
-            height,
-            offset,
-        } => encode(&match shards.get(&shard) {
-            Some(snapshots) => snapshot::serve_chunk(snapshots, height, offset).await,
-            None => None,
-        }),
+/// Why a request gets no data.
+enum Failure {
+    Absent,
+    Busy,
+    /// The block is not final here yet.
+    Pending,
+}
+
+impl From<Busy> for Failure {
+    fn from(_: Busy) -> Self {
+        Self::Busy
     }
 }
 
-async fn read_batches(
-    shards: &ShardMap<Snapshots<impl Application>>,
-    shard: ShardId,
-    hashes: &[Hash],
-) -> Option<Vec<Vec<u8>>> {
-    let shard = &shards.get(&shard)?.chain.blocks;
-    if hashes.len() > MAX_BLOCK_BATCHES {
-        return None;
-    }
-    // They are not decoded: the requester checks them, and a catch-up asks for millions of payments.
-    let (mut batches, mut remaining_bytes) = (Vec::new(), shard.get_max_external_bytes());
-    for hash in hashes {
-        let bytes = shard.archive.read_encoded_batch(hash).await?;
-        remaining_bytes = remaining_bytes.checked_sub(bytes.len() as u64)?;
-        batches.push(bytes.into());
-    }
-    Some(batches)
+fn encode_response(result: Result<impl BorshSerialize, Failure>) -> Option<Vec<u8>> {
+    Some(encode(&match result {
+        Ok(value) => Response::Found(value),
+        Err(Failure::Absent) => Response::Absent,
+        Err(Failure::Busy) => Response::Busy {
+            retry_after_ms: RETRY_AFTER_MS,
+        },
+        Err(Failure::Pending) => return None,
+    }))
 }
 
-async fn read_block(
-    shards: &ShardMap<Snapshots<impl Application>>,
-    shard: ShardId,
-    height: u64,
-) -> Option<BlockResponse> {
-    let shard = &shards.get(&shard)?.chain.blocks;
-    let (hash, finality) = shard.archive.read_finality(height).await?;
-    Some(BlockResponse {
-        master_height: finality.master_height,
-        body: shard.archive.read_body(height, hash).await?,
-    })
+struct RequestHandler<'a, A: Application> {
+    process: &'a Process,
+    shards: &'a ShardMap<Snapshots<A>>,
+    peer: NodeId,
+    permits: &'a PeerPermits,
+    slot: Option<ServiceSlot<'a>>,
 }
 
-/// Reads a prefix of `sources`. Each byte that it holds takes a permit of `slice_bytes`.
-async fn read_slices(
-    process: &Process,
-    shards: &ShardMap<Snapshots<impl Application>>,
-    destination: ShardId,
-    sources: &[(ShardId, u64)],
-    slice_bytes: &Semaphore,
-) -> Vec<Option<CompactSlice>> {
-    let deadline_ms = process.runtime.now_ms() + FINALITY_TIMEOUT_MS;
-    let (mut slices, mut permits, mut total_bytes) = (Vec::new(), Vec::new(), 0);
-    for &(source, height) in sources.iter().take(MAX_REQUESTED_SLICES) {
-        let timeout = Duration::from_millis(deadline_ms.saturating_sub(process.runtime.now_ms()));
-        let slice = match shards.get(&source).map(|snapshots| &snapshots.chain.blocks) {
-            Some(source) if source.wait_if_next(height, timeout).await => {
-                source.read_compact_slice(height, destination).await
+impl<'a, A: Application> RequestHandler<'a, A> {
+    async fn answer_request(mut self, request: Request, responder: Responder) {
+        let response = match request {
+            Request::Batches { shard, hashes } => {
+                encode_response(self.read_batches(shard, &hashes).await)
             }
-            _ => None,
+            Request::Block { shard, height } => {
+                encode_response(self.read_block(shard, height).await)
+            }
+            Request::Slices {
+                destination,
+                sources,
+            } => encode_response(self.read_slices(destination, &sources).await),
+            Request::Snapshot {
+                shard,
+                height,
+                offset,
+            } => {
+                let read_chunk = async {
+                    let snapshots = self.shards.get(&shard).ok_or(Failure::Absent)?;
+                    self.acquire_slot().await?;
+                    let chunk = snapshot::serve_chunk(snapshots, self.peer, height, offset);
+                    chunk.await.ok_or(Failure::Absent)
+                };
+                encode_response(read_chunk.await)
+            }
         };
-        let byte_count = slice
-            .as_ref()
-            .map_or(0, |slice| slice.expanded_length as usize);
-        // The response ends at a slice of this size, so no larger one is held during a wait.
-        match slice_bytes.try_acquire_many(byte_count.min(SLICE_RESPONSE_BYTES) as u32) {
-            Ok(permit) => permits.push(permit),
-            Err(_) => break,
-        }
-        total_bytes += byte_count;
-        slices.push(slice);
-        if total_bytes >= SLICE_RESPONSE_BYTES {
-            break;
+        let Some(response) = response else { return };
+        let byte_count = response.len();
+        responder.respond(response.into());
+        if let Some(slot) = self.slot {
+            slot.charge_response(byte_count).await;
         }
     }
-    slices
+
+    /// Makes the rest of this request service work.
+    async fn acquire_slot(&mut self) -> Result<(), Busy> {
+        if self.slot.is_none() {
+            self.slot = Some(self.process.service.acquire_slot(self.peer).await?);
+        }
+        Ok(())
+    }
+
+    fn get_shard(&self, shard: ShardId) -> Result<&'a Arc<BlockStore<A>>, Failure> {
+        Ok(&self.shards.get(&shard).ok_or(Failure::Absent)?.chain.blocks)
+    }
+
+    async fn read_batches(
+        &mut self,
+        shard: ShardId,
+        hashes: &[Hash],
+    ) -> Result<Vec<Vec<u8>>, Failure> {
+        let shard = self.get_shard(shard)?;
+        if hashes.len() > MAX_BLOCK_BATCHES {
+            return Err(Failure::Absent);
+        }
+        if shard.archive.has_old_batch(hashes) {
+            self.acquire_slot().await?;
+        }
+        let _permit = self.permits.batch_reads.acquire().await;
+        // They are not decoded: the requester checks them, and a catch-up asks for millions of payments.
+        let (mut batches, mut remaining_bytes) = (Vec::new(), shard.get_max_external_bytes());
+        for hash in hashes {
+            let bytes = (shard.archive.read_encoded_batch(hash).await).ok_or(Failure::Absent)?;
+            remaining_bytes =
+                (remaining_bytes.checked_sub(bytes.len() as u64)).ok_or(Failure::Absent)?;
+            batches.push(bytes.into());
+        }
+        Ok(batches)
+    }
+
+    async fn read_block(&mut self, shard: ShardId, height: u64) -> Result<BlockResponse, Failure> {
+        let shard = self.get_shard(shard)?;
+        let timeout = Duration::from_millis(FINALITY_TIMEOUT_MS);
+        if !shard.wait_if_next(height, timeout).await {
+            return Err(Failure::Pending);
+        }
+        shard
+            .archive
+            .get_final_hash(height)
+            .ok_or(Failure::Absent)?;
+        if height + LIVE_BLOCK_COUNT <= shard.final_height() {
+            self.acquire_slot().await?;
+        }
+        let (hash, finality) =
+            (shard.archive.read_finality(height).await).ok_or(Failure::Absent)?;
+        Ok(BlockResponse {
+            master_height: finality.master_height,
+            body: (shard.archive.read_body(height, hash).await).ok_or(Failure::Absent)?,
+        })
+    }
+
+    /// Reads a prefix of `sources`. Each byte that it holds takes a permit of `slice_bytes`.
+    async fn read_slices(
+        &mut self,
+        destination: ShardId,
+        sources: &[(ShardId, u64)],
+    ) -> Result<Vec<Option<CompactSlice>>, Failure> {
+        let (runtime, slice_bytes) = (&self.process.runtime, &self.permits.slice_bytes);
+        let deadline_ms = runtime.now_ms() + FINALITY_TIMEOUT_MS;
+        let (mut slices, mut permits, mut total_bytes) = (Vec::new(), Vec::new(), 0);
+        for &(source, height) in sources.iter().take(MAX_REQUESTED_SLICES) {
+            let timeout = Duration::from_millis(deadline_ms.saturating_sub(runtime.now_ms()));
+            let slice = match self.get_shard(source) {
+                Ok(source) if source.wait_if_next(height, timeout).await => {
+                    match self.read_slice(source, height, destination).await {
+                        Err(Busy) if !slices.is_empty() => break,
+                        result => result?,
+                    }
+                }
+                _ => None,
+            };
+            let byte_count = slice
+                .as_ref()
+                .map_or(0, |slice| slice.expanded_length as usize);
+            // The response ends at a slice of this size, so no larger one is held during a wait.
+            match slice_bytes.try_acquire_many(byte_count.min(SLICE_RESPONSE_BYTES) as u32) {
+                Ok(permit) => permits.push(permit),
+                Err(_) => break,
+            }
+            total_bytes += byte_count;
+            slices.push(slice);
+            if total_bytes >= SLICE_RESPONSE_BYTES {
+                break;
+            }
+        }
+        Ok(slices)
+    }
+
+    async fn read_slice(
+        &mut self,
+        source: &Arc<BlockStore<A>>,
+        height: u64,
+        destination: ShardId,
+    ) -> Result<Option<CompactSlice>, Busy> {
+        if let Some(recent) = source.get_recent_block(height) {
+            return Ok(CompactSlice::from_block::<A>(&recent.block, destination));
+        }
+        let mut slice = source.read_stored_slice(height, destination).await;
+        // A peer without the source's accounts cannot derive the slice from the block.
+        if slice.is_none() && source.archive.has_block_at(height) {
+            self.acquire_slot().await?;
+            slice = (source.derive_slice(Priority::Service, height, destination)).await;
+        }
+        Ok(slice.map(CompactSlice::from))
+    }
 }

@@ -3,7 +3,13 @@
 //! A snapshot is `master_height:u64` followed by the engine's state snapshot. The master height
 //! names the master block that made the snapshot's block final; it is 0 at genesis.
 
-use std::{convert::Infallible, io::Write, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    convert::Infallible,
+    io::Write,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -29,12 +35,24 @@ const CHUNK_BYTES: usize = SnapshotChunk::FULL_BYTES;
 /// A snapshot is served until no chunk has been requested for this long, and for at most this long
 /// per chunk, so that a peer cannot keep an outdated one in service.
 const SERVED_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A new download gets a new snapshot if the served one is this many blocks old, and has no reader.
+const MAX_REUSED_AGE_BLOCKS: u64 = 2;
+/// An older snapshot is downloaded only if no peer has a newer one: its successors may soon be pruned.
+const MAX_PREFERRED_AGE_BLOCKS: u64 = 16;
+/// A download may take this long, plus [`DOWNLOAD_US_PER_ACCOUNT`] for the share that has arrived.
+const DOWNLOAD_GRACE_US: u64 = 5_000_000;
+/// About 2 MB/s. It counts the accounts in the final header, because a provider can claim any size.
+const DOWNLOAD_US_PER_ACCOUNT: u64 = 32;
+/// Each slow download doubles the next one's time up to this factor, since the local link may be the cause.
+const MAX_DOWNLOAD_TIME_FACTOR: u64 = 64;
 
 /// The snapshot that peers are downloading. It is in memory, so rotation on disk cannot cut a download short.
 struct ServedSnapshot {
     height: u64,
     bytes: Bytes,
     was_requested: bool,
+    /// The peers that have started a download, and not requested its last chunk.
+    readers: BTreeSet<NodeId>,
 }
 
 /// Writes, serves and downloads the snapshots of one shard.
@@ -49,6 +67,8 @@ pub(crate) struct Snapshots<A: Application> {
     /// Rotated past each peer that served one, because a Byzantine peer could otherwise serve one
     /// outdated snapshot after another, or false batches during every download.
     providers: Mutex<Vec<NodeId>>,
+    /// Multiplies the time that a download may take.
+    download_time_factor: Mutex<u64>,
 }
 
 impl<A: Application> Snapshots<A> {
@@ -56,9 +76,10 @@ impl<A: Application> Snapshots<A> {
         Self {
             download_start_height: Mutex::new(0),
             outbox_repair: Notify::new(),
+            download_time_factor: Mutex::new(1),
             served: Default::default(),
             write_lock: Default::default(),
-            providers: Mutex::new(chain.blocks.get_holders().providers.clone()),
+            providers: Mutex::new(chain.blocks.get_holders().block_providers.clone()),
             chain,
         }
     }
@@ -123,11 +144,17 @@ pub(crate) async fn write_snapshot(
 /// Returns a chunk of the served snapshot. A new download captures one if none is being served.
 pub(crate) async fn serve_chunk(
     snapshots: &Arc<Snapshots<impl Application>>,
+    peer: NodeId,
     height: Option<u64>,
     offset: u64,
 ) -> Option<SnapshotChunk> {
     let shard = &snapshots.chain.blocks;
     let mut served = snapshots.served.lock().await;
+    served.take_if(|served| {
+        height.is_none()
+            && served.readers.iter().all(|reader| *reader == peer)
+            && served.height + MAX_REUSED_AGE_BLOCKS <= shard.final_height()
+    });
     if served.is_none() && height.is_none() && shard.status.borrow().has_state {
         let (height, write) = capture_snapshot(&snapshots.chain).await;
         let encode = move || {
@@ -137,15 +164,17 @@ pub(crate) async fn serve_chunk(
         let bytes: Bytes = shard
             .process
             .runtime
-            .compute(Priority::Background, encode)
+            .compute(Priority::Service, encode)
             .await
             .ok()?
             .into();
-        let release = release_served_snapshot(snapshots.clone(), bytes.len().div_ceil(CHUNK_BYTES));
+        let release =
+            release_served_snapshot(snapshots.clone(), height, bytes.len().div_ceil(CHUNK_BYTES));
         *served = Some(ServedSnapshot {
             height,
             bytes,
             was_requested: false,
+            readers: BTreeSet::new(),
         });
         shard.process.runtime.spawn("served_snapshot", release);
     }
@@ -155,6 +184,10 @@ pub(crate) async fn serve_chunk(
     // Only a download in progress keeps the snapshot, so that retries cannot pin an outdated one.
     served.was_requested |= height.is_some();
     let rest = served.bytes.get(usize::try_from(offset).ok()?..)?;
+    match rest.len() > CHUNK_BYTES {
+        true => served.readers.insert(peer),
+        false => served.readers.remove(&peer),
+    };
     Some(SnapshotChunk {
         height: served.height,
         total_bytes: served.bytes.len() as u64,
@@ -162,15 +195,20 @@ pub(crate) async fn serve_chunk(
     })
 }
 
-async fn release_served_snapshot(snapshots: Arc<Snapshots<impl Application>>, chunk_count: usize) {
+async fn release_served_snapshot(
+    snapshots: Arc<Snapshots<impl Application>>,
+    height: u64,
+    chunk_count: usize,
+) {
     let shard = &snapshots.chain.blocks;
     for remaining_count in (0..chunk_count).rev() {
         shard.process.runtime.sleep(SERVED_IDLE_TIMEOUT).await;
-        let released =
-            snapshots.served.lock().await.take_if(|served| {
-                remaining_count == 0 || !std::mem::take(&mut served.was_requested)
-            });
-        if released.is_some() {
+        let mut served = snapshots.served.lock().await;
+        let Some(current) = served.as_mut().filter(|served| served.height == height) else {
+            return;
+        };
+        if remaining_count == 0 || !std::mem::take(&mut current.was_requested) {
+            *served = None;
             return;
         }
     }
@@ -221,9 +259,29 @@ async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<Fin
     let shard = &snapshots.chain.blocks;
     let process = &shard.process;
     let ranked = process.peers.rank_providers(&snapshots.providers.lock());
-    for peer in ranked {
-        let Some(bytes) = download_snapshot(shard, peer).await else {
-            continue;
+    let mut attempts: VecDeque<_> = (ranked.into_iter())
+        .map(|peer| (peer, MAX_PREFERRED_AGE_BLOCKS))
+        .collect();
+    while let Some((peer, max_age_blocks)) = attempts.pop_front() {
+        let time_factor = *snapshots.download_time_factor.lock();
+        let bytes = match download_snapshot(shard, peer, max_age_blocks, time_factor).await {
+            Ok(bytes) => bytes,
+            Err(DownloadError::Unavailable) => continue,
+            Err(DownloadError::Outdated) => {
+                attempts.push_back((peer, u64::MAX));
+                continue;
+            }
+            Err(DownloadError::TooSlow) => {
+                tracing::warn!(
+                    shard = shard.id.0,
+                    peer = peer.0,
+                    "abandoned a slow download"
+                );
+                process.peers.suspect_peer(peer);
+                *snapshots.download_time_factor.lock() =
+                    MAX_DOWNLOAD_TIME_FACTOR.min(2 * time_factor);
+                continue;
+            }
         };
         match verify_snapshot(shard, bytes).await {
             Ok(chain) => {
@@ -235,6 +293,7 @@ async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<Fin
                 );
                 let tip = snapshots.chain.install_chain(chain).await;
                 snapshots.outbox_repair.notify_one();
+                *snapshots.download_time_factor.lock() = 1;
                 let mut providers = snapshots.providers.lock();
                 let index = providers.iter().position(|provider| *provider == peer);
                 providers.rotate_left(index.map_or(0, |index| index + 1));
@@ -255,10 +314,25 @@ fn is_useful(shard: &ShardContext, height: u64) -> bool {
     !status.has_state || height > status.final_height
 }
 
-async fn download_snapshot<A: Application>(shard: &BlockStore<A>, peer: NodeId) -> Option<Vec<u8>> {
-    let max_bytes = compute_max_snapshot_bytes::<A>(
-        shard.read_master_entry(|entry| entry.header.account_count),
-    );
+enum DownloadError {
+    /// The peer failed, or has no snapshot ahead of the local state.
+    Unavailable,
+    /// Its snapshot is more than `max_age_blocks` old.
+    Outdated,
+    /// It sends below the minimum rate.
+    TooSlow,
+}
+
+async fn download_snapshot<A: Application>(
+    shard: &BlockStore<A>,
+    peer: NodeId,
+    max_age_blocks: u64,
+    time_factor: u64,
+) -> Result<Vec<u8>, DownloadError> {
+    let (account_count, final_height) =
+        shard.read_master_entry(|entry| (entry.header.account_count, entry.header.height));
+    let max_bytes = compute_max_snapshot_bytes::<A>(account_count);
+    let started_at_us = shard.process.runtime.monotonic_us();
     let (mut bytes, mut height) = (Vec::new(), None);
     loop {
         let request = Request::Snapshot {
@@ -273,14 +347,24 @@ async fn download_snapshot<A: Application>(shard: &BlockStore<A>, peer: NodeId) 
             .await
         else {
             shard.process.peers.suspect_peer(peer);
-            return None;
+            return Err(DownloadError::Unavailable);
         };
         if chunk.total_bytes > max_bytes || !is_useful(shard, chunk.height) {
-            return None;
+            return Err(DownloadError::Unavailable);
+        }
+        if final_height.saturating_sub(chunk.height) > max_age_blocks {
+            return Err(DownloadError::Outdated);
         }
         bytes.extend_from_slice(&chunk.bytes);
         if bytes.len() as u64 >= chunk.total_bytes || chunk.bytes.len() < CHUNK_BYTES {
-            return Some(bytes);
+            return Ok(bytes);
+        }
+        let received_share = bytes.len() as f64 / chunk.total_bytes as f64;
+        let transfer_us =
+            ((account_count * DOWNLOAD_US_PER_ACCOUNT) as f64 * received_share) as u64;
+        let elapsed_us = shard.process.runtime.monotonic_us() - started_at_us;
+        if elapsed_us > DOWNLOAD_GRACE_US + transfer_us * time_factor {
+            return Err(DownloadError::TooSlow);
         }
         height = Some(chunk.height);
     }

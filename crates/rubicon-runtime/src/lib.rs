@@ -37,6 +37,9 @@ pub enum Priority {
     Critical,
     /// Work with slack. Runs on separate threads at a lower operating system priority.
     Background,
+    /// Work for others that no new block waits for, such as decoding old blocks. It has its own
+    /// threads, which get about a tenth of the cores while the other classes want them all.
+    Service,
 }
 
 /// A handle to the executor of one process. Cloning is cheap.

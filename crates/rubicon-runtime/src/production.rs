@@ -15,6 +15,9 @@ use crate::{Priority, Runtime};
 /// consensus checks keep the process's own value, so that messages never wait for builds.
 const CRITICAL_NICE_INCREMENT: i32 = 5;
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
+/// A service thread weighs as much as a background thread, and a third of a critical one. With one
+/// per four cores, the class gets 6% to 20% of them, depending on which other classes are busy.
+const COMPUTE_THREADS_PER_SERVICE_THREAD: usize = 4;
 /// A full block can need far more than its process's share of the cores, so it may use this many.
 const MIN_BUILD_THREAD_COUNT: usize = 8;
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
@@ -68,6 +71,7 @@ pub(crate) struct TokioBackend {
     consensus_pool: Arc<Pool>,
     critical_pool: Arc<Pool>,
     background_pool: Arc<Pool>,
+    service_pool: Arc<Pool>,
     pub(crate) blocking_pool: Arc<Pool>,
     pub(crate) compute_thread_count: usize,
     pub(crate) build_thread_count: usize,
@@ -85,6 +89,11 @@ impl TokioBackend {
             background_pool: Pool::new(
                 "background",
                 compute_thread_count,
+                BACKGROUND_NICE_INCREMENT,
+            ),
+            service_pool: Pool::new(
+                "service",
+                compute_thread_count.div_ceil(COMPUTE_THREADS_PER_SERVICE_THREAD),
                 BACKGROUND_NICE_INCREMENT,
             ),
             blocking_pool: Pool::new("blocking", MAX_BLOCKING_THREAD_COUNT, 0),
@@ -107,6 +116,7 @@ impl TokioBackend {
             Priority::Consensus => &self.consensus_pool,
             Priority::Critical => &self.critical_pool,
             Priority::Background => &self.background_pool,
+            Priority::Service => &self.service_pool,
         }
     }
 }

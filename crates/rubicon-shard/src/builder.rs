@@ -58,6 +58,10 @@ impl Builder {
         self.tip.map_or(0, |tip| tip.height)
     }
 
+    pub fn count_unfinalized_blocks(&self) -> usize {
+        self.unfinalized.len()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.job.is_none()
     }

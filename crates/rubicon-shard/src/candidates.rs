@@ -94,16 +94,19 @@ impl<B: BatchSummary> Candidate<B> {
         (self.proposal.batch_hashes.iter().copied()).filter(|hash| !self.batches.contains_key(hash))
     }
 
+    fn needs_batch(&self, hash: Hash) -> bool {
+        self.stage == Stage::Building
+            && !self.batches.contains_key(&hash)
+            && self.proposal.batch_hashes.contains(&hash)
+    }
+
     /// Adds `batch` if the proposal lists it and it is new. Returns whether it did.
     fn insert_batch(&mut self, context: &Context<B>, batch: &Arc<B>) -> bool {
         let (hash, revisions) = (batch.hash(), &context.master.revisions);
         // This bounds the memory. The build enforces the limit of the block's own revision.
         let max_bytes =
             revisions.find_max_limit(&context.config.limits, |limits| limits.max_external_bytes);
-        if self.stage != Stage::Building
-            || self.batches.contains_key(&hash)
-            || !self.proposal.batch_hashes.contains(&hash)
-        {
+        if !self.needs_batch(hash) {
             return false;
         }
         let batches = self.batches.values().chain([batch]);
@@ -259,6 +262,17 @@ impl<B: BatchSummary> Candidates<B> {
         {
             context.push_action(Action::SendVote(candidate.owner, header.clone()));
         }
+    }
+
+    pub fn needs_batch(&self, hash: Hash) -> bool {
+        self.entries.iter().any(|entry| entry.needs_batch(hash))
+    }
+
+    /// When the oldest sealed proposal above `final_height` was accepted.
+    pub fn find_oldest_seal_ms(&self, final_height: u64) -> Option<u64> {
+        (self.entries.iter())
+            .find(|entry| entry.proposal.is_sealed && entry.proposal.height > final_height)
+            .map(|entry| entry.accepted_at_ms)
     }
 
     /// Gives `batch` to the candidates that wait for it. Returns whether there was one.

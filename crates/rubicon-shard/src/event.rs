@@ -37,6 +37,9 @@ pub enum Event<B> {
     SupportChanged(OwnerEvent),
     /// The mempool has a full batch, which need not wait for the next scheduled flush.
     ExternalsReady,
+    /// Whether so many of the process's shards are [behind](crate::MachineStatus::is_behind) that a
+    /// verifier should apply commit records, and verify only a block that is overdue.
+    CatchUpChanged(bool),
     /// Completes `TakeExternals`.
     ExternalsTaken(Flush<B>),
     /// Completes `FetchBatches`. The list is empty after a failure.

@@ -34,6 +34,7 @@ pub use context::{Now, ShardConfig, record_block_phase};
 pub use event::{
     BatchSummary, Event, FinalBlockId, FinalTip, Finality, Flush, InboundView, MissingSlice,
 };
-pub use machine::{MachineStatus, ShardMachine};
+pub use machine::{BatchUse, MachineStatus, ShardMachine};
 pub use probe::Probe;
 pub use proposal::{MAX_BLOCK_BATCHES, Proposal, ProposalId, QueueAnnouncement};
+pub use sync::MAX_CURRENT_LAG_BLOCKS;

@@ -7,7 +7,7 @@ use std::{
 
 use rubicon_engine::BuildError;
 use rubicon_master::MasterState;
-use rubicon_types::{Header, NodeId, TICK_MS};
+use rubicon_types::{Hash, Header, NodeId, TICK_MS};
 
 use crate::{
     action::Action,
@@ -19,7 +19,7 @@ use crate::{
     probe::Probe,
     proposal::{Proposal, ProposalId},
     standby::Standby,
-    sync::{Synchronizer, compute_lag},
+    sync::{MAX_CURRENT_LAG_BLOCKS, Synchronizer, compute_lag},
     verifier,
 };
 
@@ -27,8 +27,8 @@ use crate::{
 const VERIFIER_BUILD_TIMEOUT_MS: u64 = 100;
 /// An owner recognizes its final block by the hash, so it goes on for longer.
 const OWNER_BUILD_TIMEOUT_MS: u64 = 2 * TICK_MS;
-/// A verifier that is further behind the master chain checks no signatures before the tick.
-const MAX_PRECHECK_LAG_BLOCKS: u64 = 1;
+/// A block that is not final this long after its proposal may need the vote of a process that is catching up.
+const OVERDUE_BLOCK_MS: u64 = TICK_MS;
 
 /// One replica of one shard: an owner, a standby or a verifier.
 ///
@@ -47,6 +47,17 @@ pub struct ShardMachine<B> {
     early_proposals: BTreeMap<NodeId, Proposal>,
     voted_height: u64,
     has_new_events: bool,
+    /// See [`Event::CatchUpChanged`].
+    is_catching_up: bool,
+}
+
+/// What to do with a batch that has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchUse {
+    /// Decode it for [`Event::BatchReceived`].
+    Decode,
+    /// Log it as it is, so that the catch-up need not fetch it. It may name accounts that the state lacks.
+    Store,
 }
 
 enum Role<B> {
@@ -63,6 +74,8 @@ enum Role<B> {
 pub struct MachineStatus {
     /// Whether the replica has caught up with the master chain. Until then it neither votes nor answers.
     pub is_synced: bool,
+    /// Whether this verifier is working through several final blocks that it did not build.
+    pub is_behind: bool,
     /// The ownership term, while this process owns the shard.
     pub owner_term: Option<u64>,
     /// The chain time of the owner's last block that has a certificate.
@@ -95,6 +108,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             early_proposals: BTreeMap::new(),
             voted_height: 0,
             has_new_events: false,
+            is_catching_up: false,
         };
         (machine.builder).start_sync_job(&mut machine.context, Action::LoadState);
         machine
@@ -106,6 +120,7 @@ impl<B: BatchSummary> ShardMachine<B> {
         (self.context.now, self.has_new_events) = (now, true);
         match event {
             Event::Timeout => {}
+            Event::CatchUpChanged(is_catching_up) => self.is_catching_up = is_catching_up,
             Event::MasterChanged { state, is_synced } => self.handle_master_state(state, is_synced),
             Event::InboundChanged(view) => {
                 self.context.inbound = view;
@@ -179,7 +194,16 @@ impl<B: BatchSummary> ShardMachine<B> {
         self.builder.is_waiting_for_inbound
     }
 
-    /// Whether a batch from `origin` is worth decoding.
+    /// The use of the batch `hash` from `origin`, after its proposal was handled. `None` if it has none.
+    pub fn get_batch_use(&self, origin: NodeId, hash: Hash) -> Option<BatchUse> {
+        let is_needed = self.context.is_owner(origin) && self.candidates.needs_batch(hash);
+        is_needed.then_some(match self.synchronizer.is_synced {
+            true => BatchUse::Decode,
+            false => BatchUse::Store,
+        })
+    }
+
+    /// Whether this replica is synced, and `origin` owns the shard.
     pub fn accepts_batches_from(&self, origin: NodeId) -> bool {
         self.synchronizer.is_synced && self.context.is_owner(origin)
     }
@@ -192,6 +216,8 @@ impl<B: BatchSummary> ShardMachine<B> {
         };
         MachineStatus {
             is_synced: self.synchronizer.is_synced,
+            is_behind: matches!(self.role, Role::Verifier)
+                && self.synchronizer.is_behind(&self.context, &self.builder),
             owner_term,
             certified_tick_ms,
             voted_height: self.voted_height,
@@ -246,7 +272,8 @@ impl<B: BatchSummary> ShardMachine<B> {
             .any(|entry| entry.is_complete() && entry.batches.contains_key(&batch.hash()));
         if matches!(self.role, Role::Verifier)
             && !is_last
-            && compute_lag(&self.context, &self.builder) <= MAX_PRECHECK_LAG_BLOCKS
+            && !self.is_catching_up
+            && compute_lag(&self.context, &self.builder) <= MAX_CURRENT_LAG_BLOCKS
         {
             self.context
                 .push_action(Action::PrecheckSignatures(batch.clone()));
@@ -303,6 +330,7 @@ impl<B: BatchSummary> ShardMachine<B> {
         self.synchronizer
             .update_status(&self.context, &self.builder);
         self.update_role();
+        let is_verifying = !self.is_catching_up || self.poll_overdue_block();
         let Self {
             context,
             candidates,
@@ -313,7 +341,7 @@ impl<B: BatchSummary> ShardMachine<B> {
         } = self;
         // A standby executes nothing: it applies each block's commit record once that is final.
         let build_timeout_ms = match role {
-            Role::Verifier => Some(VERIFIER_BUILD_TIMEOUT_MS),
+            Role::Verifier if is_verifying => Some(VERIFIER_BUILD_TIMEOUT_MS),
             Role::Owner(_) => Some(OWNER_BUILD_TIMEOUT_MS),
             _ => None,
         };
@@ -328,7 +356,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             builder.request_build(context, candidates);
         }
         match role {
-            Role::Verifier => {
+            Role::Verifier if is_verifying => {
                 for candidate in candidates.iter_mut() {
                     verifier::request_signature_check(context, builder, candidate);
                     if verifier::request_vote(context, candidate) {
@@ -338,8 +366,15 @@ impl<B: BatchSummary> ShardMachine<B> {
             }
             Role::Owner(owner) => owner.advance(context, builder.final_height()),
             Role::Standby(standby) => standby.advance(context, builder.final_height()),
-            Role::Starting | Role::CheckingLastPlan => {}
+            Role::Verifier | Role::Starting | Role::CheckingLastPlan => {}
         }
+    }
+
+    /// Returns whether the other verifiers have failed to make a block final in time.
+    fn poll_overdue_block(&mut self) -> bool {
+        let final_height = self.context.get_entry().header.height;
+        (self.candidates.find_oldest_seal_ms(final_height))
+            .is_some_and(|sealed_at_ms| self.context.poll_deadline(sealed_at_ms + OVERDUE_BLOCK_MS))
     }
 
     /// Follows the master state's ownership.

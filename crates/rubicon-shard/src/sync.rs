@@ -17,6 +17,8 @@ use crate::{
 const MAX_CATCH_UP_BLOCKS: u64 = 64;
 /// Beyond this many blocks behind, a replica stops voting and answering until it has caught up.
 const MAX_SYNCED_LAG_BLOCKS: u64 = 8;
+/// A replica that keeps up lacks at most this many final blocks.
+pub const MAX_CURRENT_LAG_BLOCKS: u64 = 1;
 /// Once no peer has had the next block, or its master block, for this long, it is taken to be pruned.
 const PRUNED_TIMEOUT_MS: u64 = 600;
 const RETRY_DELAY_MS: u64 = 50;
@@ -62,6 +64,14 @@ impl Synchronizer {
             let (shard, height) = (context.config.shard.0, builder.final_height());
             tracing::info!(shard, height, is_synced, "sync status changed");
         }
+    }
+
+    /// Whether several final blocks are missing. A replica whose requests fail does not count,
+    /// because more CPU time would not help it.
+    pub fn is_behind<B>(&self, context: &Context<B>, builder: &Builder) -> bool {
+        let built_count = builder.count_unfinalized_blocks() as u64;
+        self.failed.is_none()
+            && compute_lag(context, builder) > built_count + MAX_CURRENT_LAG_BLOCKS
     }
 
     /// Takes the next step towards the master chain's tip. A local build that is slower than the

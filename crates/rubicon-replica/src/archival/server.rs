@@ -1,4 +1,4 @@
-//! Answers archivers and indexers. Each has its own limits, which no client or replica can use up.
+//! Answers archivers and indexers. Blocks and snapshots take a slot of the service queue.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,18 +7,21 @@ use bytes::Bytes;
 use rubicon_archive::protocol::{Answer, HistoryRequest, MasterBlocks};
 use rubicon_engine::Application;
 use rubicon_network::Channel;
-use rubicon_types::{Hash, Role, ShardId, decode, encode};
+use rubicon_runtime::Priority;
+use rubicon_types::{Hash, NodeId, Role, decode, encode};
 use tokio::sync::Semaphore;
 
 use crate::{
+    blocks::BlockStore,
     context::ShardMap,
     process::Process,
     server::FINALITY_TIMEOUT_MS,
+    service::ServiceSlot,
     snapshot::{self, Snapshots},
 };
 
 const MAX_REQUESTS_PER_PEER: usize = 1024;
-/// Each read holds a block in memory. A peer's further ones wait.
+/// Each read holds a response in memory. A peer's further ones wait.
 const MAX_READS_PER_PEER: usize = 8;
 /// How long a request for the next master block waits. It exceeds a tick.
 const MASTER_TIMEOUT: Duration = Duration::from_millis(900);
@@ -53,17 +56,27 @@ pub(super) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl App
                 let (task_process, shards) = (process.clone(), shards.clone());
                 process.runtime.spawn("history_request", async move {
                     let _permits = (request_permit, read_permits.acquire().await);
-                    responder.respond(answer_request(&task_process, &shards, request).await);
+                    let mut slot = None;
+                    let response =
+                        answer_request(&task_process, &shards, peer, request, &mut slot).await;
+                    let byte_count = response.len();
+                    responder.respond(response);
+                    if let Some(slot) = slot {
+                        slot.charge_response(byte_count).await;
+                    }
                 });
             }
         }
     });
 }
 
-async fn answer_request(
-    process: &Process,
+/// Puts the service slot that it takes into `slot`. If none is free, the answer is [`Answer::Pending`].
+async fn answer_request<'a>(
+    process: &'a Process,
     shards: &ShardMap<Snapshots<impl Application>>,
+    peer: NodeId,
     request: HistoryRequest,
+    slot: &mut Option<ServiceSlot<'a>>,
 ) -> Bytes {
     let master = &process.master;
     match request {
@@ -81,14 +94,30 @@ async fn answer_request(
             shard,
             height,
             hash,
-        } => encode_response(process, read_block(shards, shard, height, hash).await),
+        } => {
+            let read = async {
+                let shard = &shards.get(&shard)?.chain.blocks;
+                let timeout = Duration::from_millis(FINALITY_TIMEOUT_MS);
+                let is_final = shard.wait_if_next(height, timeout).await;
+                *slot = Some(process.service.acquire_slot(peer).await.ok()?);
+                match read_block(shard, height, hash).await {
+                    Some(bytes) => Some(Answer::Found(bytes)),
+                    None => is_final.then(|| Answer::Absent {
+                        next_height: height + 1,
+                    }),
+                }
+            };
+            encode_response(process, read.await)
+        }
         HistoryRequest::Snapshot {
             shard,
             height,
             offset,
         } => {
-            let read_chunk =
-                async { snapshot::serve_chunk(shards.get(&shard)?, height, offset).await };
+            let read_chunk = async {
+                *slot = Some(process.service.acquire_slot(peer).await.ok()?);
+                snapshot::serve_chunk(shards.get(&shard)?, peer, height, offset).await
+            };
             encode_response(process, read_chunk.await.map(Answer::Found))
         }
     }
@@ -132,27 +161,18 @@ async fn read_master_blocks(process: &Process, first_height: u64) -> Option<Answ
 
 /// Reads the block and expands its batches, because the requester has no accounts. The requester verifies it.
 async fn read_block<A: Application>(
-    shards: &ShardMap<Snapshots<A>>,
-    shard: ShardId,
+    shard: &Arc<BlockStore<A>>,
     height: u64,
     hash: Hash,
-) -> Option<Answer<Vec<u8>>> {
-    let shard = &shards.get(&shard)?.chain.blocks;
-    let is_final = shard
-        .wait_if_next(height, Duration::from_millis(FINALITY_TIMEOUT_MS))
-        .await;
-    let read_log = async {
-        let body = shard.archive.read_body(height, hash).await?;
+) -> Option<Vec<u8>> {
+    let (body, batches) = shard.archive.read_block(height, hash).await?;
+    let (runtime, shard) = (&shard.process.runtime, shard.clone());
+    let expand = move || {
         let mut parts = vec![Bytes::from(encode(&body.record))];
-        for hash in &body.batch_hashes {
-            let batch = shard.archive.read_encoded_batch(hash).await?;
-            parts.push(shard.codec.expand_batch::<A>(&batch).ok()?);
+        for batch in &batches {
+            parts.push(shard.codec.expand_batch::<A>(batch).ok()?);
         }
-        Some(Answer::Found(parts.concat()))
+        Some(parts.concat())
     };
-    read_log.await.or_else(|| {
-        is_final.then(|| Answer::Absent {
-            next_height: height + 1,
-        })
-    })
+    runtime.compute(Priority::Service, expand).await
 }

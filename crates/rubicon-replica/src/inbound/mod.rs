@@ -11,7 +11,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use rubicon_engine::{Application, MissingInput};
-use rubicon_shard::{InboundView, MissingSlice};
+use rubicon_shard::{InboundView, MAX_CURRENT_LAG_BLOCKS, MissingSlice};
 use rubicon_types::{Header, ProcessingPosition};
 use tokio::sync::watch;
 
@@ -80,6 +80,7 @@ impl<A: Application> Inbound<A> {
             shard.process.master.watch_state(),
             inbound.demand.subscribe(),
         );
+        let mut catch_up = shard.process.backlog.watch_catch_up();
         let mut cache = Cache::new(shard.process.inbound_cache_bytes);
         let mut loads = FuturesUnordered::new();
         let mut loading: BTreeMap<u64, AbortHandle> = BTreeMap::new();
@@ -97,7 +98,11 @@ impl<A: Application> Inbound<A> {
                     .lock()
                     .retain(|height, _| loading.contains_key(height));
                 let candidates = cache.list_loads(&demand, master_height).into_iter();
-                for (height, selection) in candidates.take(MAX_CONCURRENT_LOADS) {
+                // A replica that is behind applies commit records, which needs no slices.
+                let is_behind =
+                    *catch_up.borrow_and_update() || shard.compute_lag() > MAX_CURRENT_LAG_BLOCKS;
+                let load_count = if is_behind { 0 } else { MAX_CONCURRENT_LOADS };
+                for (height, selection) in candidates.take(load_count) {
                     let has_capacity =
                         loading.len() < MAX_CONCURRENT_LOADS || demand.get_distance(height) == 0;
                     if has_capacity && !loading.contains_key(&height) {
@@ -126,6 +131,7 @@ impl<A: Application> Inbound<A> {
                     }
                 }
                 _ = demand.changed() => {}
+                _ = catch_up.changed() => {}
                 Ok(()) = master_state.changed() => {}
             }
         }

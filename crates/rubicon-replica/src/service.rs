@@ -1,0 +1,161 @@
+//! Admits peers' requests for data that no new block waits for: old blocks, old slices and snapshots.
+//!
+//! A request holds a slot from its first read until its response is paid for at the service rate.
+//! The slots bound the memory, and the rate bounds the time spent on reading, encrypting and sending.
+//! Each peer has only a few requests in the shared FIFO queue, so peers take turns.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rubicon_runtime::Runtime;
+use rubicon_types::NodeId;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+const SHARED_SLOTS: usize = 8;
+const SLOTS_PER_PEER: usize = 2;
+/// An archiver's slots are its own, and the service rate does not apply to them.
+const SLOTS_PER_ARCHIVER: usize = 8;
+const BYTES_PER_S_PER_THREAD: u64 = 16 << 20;
+/// Unused rate accumulates for this long.
+const BURST_US: u64 = 100_000;
+/// Below a requester's hedge delay, so that it learns of a refusal before it asks a second peer.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a refused peer should wait.
+pub(crate) const RETRY_AFTER_MS: u16 = 100;
+
+pub(crate) struct ServiceQueue {
+    runtime: Runtime,
+    /// Indexed by node.
+    peers: Vec<PeerSlots>,
+    shared_slots: Semaphore,
+    /// The monotonic time at which all responses so far are paid for.
+    paid_at_us: Mutex<u64>,
+}
+
+struct PeerSlots {
+    slots: Semaphore,
+    is_archiver: bool,
+}
+
+/// No slot became free within [`QUEUE_TIMEOUT`].
+pub(crate) struct Busy;
+
+/// The right to answer one request.
+pub(crate) struct ServiceSlot<'a> {
+    queue: &'a ServiceQueue,
+    _peer_permit: SemaphorePermit<'a>,
+    shared_permit: Option<SemaphorePermit<'a>>,
+}
+
+impl ServiceQueue {
+    /// `archiver_flags` says for each node whether it is an archiver.
+    pub fn new(runtime: Runtime, archiver_flags: impl Iterator<Item = bool>) -> Self {
+        let create_slots = |is_archiver| PeerSlots {
+            slots: Semaphore::new(match is_archiver {
+                true => SLOTS_PER_ARCHIVER,
+                false => SLOTS_PER_PEER,
+            }),
+            is_archiver,
+        };
+        Self {
+            runtime,
+            peers: archiver_flags.map(create_slots).collect(),
+            shared_slots: Semaphore::new(SHARED_SLOTS),
+            paid_at_us: Mutex::new(0),
+        }
+    }
+
+    pub async fn acquire_slot(&self, peer: NodeId) -> Result<ServiceSlot<'_>, Busy> {
+        let peer = &self.peers[peer.index()];
+        let acquire = async {
+            Some(ServiceSlot {
+                queue: self,
+                _peer_permit: peer.slots.acquire().await.ok()?,
+                shared_permit: match peer.is_archiver {
+                    true => None,
+                    false => self.shared_slots.acquire().await.ok(),
+                },
+            })
+        };
+        let slot = match peer.is_archiver {
+            true => acquire.await,
+            false => self.runtime.timeout(QUEUE_TIMEOUT, acquire).await.flatten(),
+        };
+        if slot.is_none() {
+            metrics::counter!("rubicon_service_refusals_total").increment(1);
+        }
+        slot.ok_or(Busy)
+    }
+}
+
+impl ServiceSlot<'_> {
+    /// Frees the slot once a response of `byte_count` bytes is paid for. Send the response first.
+    pub async fn charge_response(self, byte_count: usize) {
+        metrics::counter!("rubicon_service_bytes_total").increment(byte_count as u64);
+        if self.shared_permit.is_none() {
+            return;
+        }
+        let runtime = &self.queue.runtime;
+        let bytes_per_s = BYTES_PER_S_PER_THREAD * runtime.thread_count() as u64;
+        let delay_us = {
+            let (now_us, mut paid_at_us) = (runtime.monotonic_us(), self.queue.paid_at_us.lock());
+            *paid_at_us = now_us.max(*paid_at_us) + byte_count as u64 * 1_000_000 / bytes_per_s;
+            paid_at_us.saturating_sub(now_us + BURST_US)
+        };
+        if delay_us > 0 {
+            runtime.sleep(Duration::from_micros(delay_us)).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::future::join_all;
+    use rubicon_runtime::{SimulatedProcess, simulate};
+
+    use super::*;
+
+    /// Each peer keeps its number of 1 MiB requests outstanding for 10 s. Peer 0 is an archiver.
+    /// Returns each peer's numbers of responses and refusals.
+    fn count_answers<const N: usize>(request_counts: [usize; N]) -> [(u64, u64); N] {
+        simulate(1, |context| async move {
+            let runtime = SimulatedProcess::start(&context).runtime();
+            let queue = ServiceQueue::new(runtime.clone(), (0..N).map(|index| index == 0));
+            let counts = [(); N].map(|()| Cell::new((0, 0)));
+            let send_requests = async |index: usize| {
+                loop {
+                    let slot = queue.acquire_slot(NodeId(index as _)).await;
+                    counts[index].update(|(responses, refusals)| match slot {
+                        Ok(_) => (responses + 1, refusals),
+                        Err(Busy) => (responses, refusals + 1),
+                    });
+                    if let Ok(slot) = slot {
+                        runtime.sleep(Duration::from_millis(10)).await;
+                        slot.charge_response(1 << 20).await;
+                    }
+                }
+            };
+            let indexes = (0..N).flat_map(|index| vec![index; request_counts[index]]);
+            let requests = join_all(indexes.map(|index| send_requests(index)));
+            runtime
+                .timeout(Duration::from_millis(9_999), requests)
+                .await;
+            counts.map(Cell::into_inner)
+        })
+    }
+
+    #[test]
+    fn peers_share_the_rate_equally_whatever_they_request() {
+        let [_, (modest_count, _), (greedy_count, refusal_count)] = count_answers([0, 2, 20]);
+        assert!((160..=166).contains(&(modest_count + greedy_count)));
+        assert!(modest_count.abs_diff(greedy_count) <= 2);
+        assert!(refusal_count > 0);
+    }
+
+    #[test]
+    fn archiver_never_waits_for_other_peers() {
+        assert_eq!(count_answers([1, 4, 4, 4, 4, 4])[0], (1_000, 0));
+    }
+}
