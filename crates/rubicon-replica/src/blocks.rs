@@ -38,6 +38,8 @@ const VERIFIER_RECENT_BLOCKS: usize = 2;
 /// The diffs of this many further blocks stay in memory, for destinations that are a little late.
 const RECENT_DIFFS: usize = 3;
 const DECODED_BLOCKS: usize = 2;
+/// What the simulation charges for decoding a block and deriving its diff. It is an estimate.
+const DECODE_WORK_PER_EXTERNAL: u64 = 15;
 
 pub(crate) fn create_finality(
     master_height: u64,
@@ -223,7 +225,6 @@ impl<A: Application> BlockStore<A> {
         }
         let (hash, finality) = self.archive.read_finality(height).await?;
         metrics::counter!("rubicon_old_blocks_decoded_total").increment(1);
-        tracing::debug!(shard = self.id.0, height, "decoding an old block");
         let block = FinalBlock::new(
             &self.read_stored_block(priority, height, hash).await?,
             finality,
@@ -481,8 +482,15 @@ impl<A: Application> BlockStore<A> {
         peer: Option<NodeId>,
     ) -> Option<PreparedBlock<A>> {
         let shard = self.clone();
-        let decode = move || PreparedBlock::decode(&shard.record_engine, hash, record, batches);
-        let result = self.process.runtime.compute(priority, decode).await;
+        let external_count: usize = batches.iter().map(|batch| batch.externals.len()).sum();
+        let work = external_count as u64 * DECODE_WORK_PER_EXTERNAL;
+        let decode = move || {
+            (
+                PreparedBlock::decode(&shard.record_engine, hash, record, batches),
+                work,
+            )
+        };
+        let result = (self.process.runtime.compute_work(priority, decode, drop)).await;
         result
             .inspect_err(
                 |error| tracing::warn!(shard = self.id.0, ?peer, %error, "refused a block record"),

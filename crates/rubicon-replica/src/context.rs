@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use rubicon_master::{MasterState, ShardEntry};
 use rubicon_runtime::Priority;
 use rubicon_types::ShardId;
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
 
-use crate::{peers::ShardPeers, process::Process};
+use crate::{intake::BatchQuota, peers::ShardPeers, process::Process};
 
 /// One value for each shard of the process.
 pub(crate) type ShardMap<T> = Arc<BTreeMap<ShardId, Arc<T>>>;
@@ -40,6 +41,7 @@ pub(crate) struct ShardContext {
     pub status: watch::Sender<ShardStatus>,
     /// Wakes waiters in FIFO order. `status` wakes those of one task in an order that no seed controls.
     pub height_advanced: Notify,
+    pub batch_quota: Mutex<BatchQuota>,
 }
 
 impl ShardContext {
@@ -49,6 +51,7 @@ impl ShardContext {
             id,
             status: watch::Sender::default(),
             height_advanced: Notify::new(),
+            batch_quota: Mutex::default(),
         }
     }
 
@@ -62,9 +65,13 @@ impl ShardContext {
     }
 
     /// No block waits for a standby or for a replica that is catching up, so they yield the cores.
+    /// So does a shard whose owner exceeds the grant.
     pub fn get_priority(&self) -> Priority {
         let status = self.status.borrow();
-        let is_voting = self.process.is_verifier() && !self.process.backlog.is_catching_up();
+        let now_ms = self.process.read_clocks().monotonic_ms;
+        let is_voting = self.process.is_verifier()
+            && !self.process.backlog.is_catching_up()
+            && !self.batch_quota.lock().is_above_grant(now_ms);
         match status.is_synced && (is_voting || status.owner_term.is_some()) {
             true => Priority::Critical,
             false => Priority::Background,

@@ -21,11 +21,10 @@ use tokio::sync::{mpsc, watch};
 
 use crate::{
     archive::MAX_UNWRITTEN_BYTES,
-    batch::Batch,
+    batch::{Batch, MAX_BATCH_BYTES},
     chain::SharedChain,
     config::ReplicaRole,
     fetch,
-    intake::BatchQuota,
     mempool::SharedMempool,
     process::Process,
     protocol::Probe,
@@ -34,7 +33,7 @@ use crate::{
     snapshot::{self, Snapshots},
 };
 
-const MAILBOX_CAPACITY: usize = 16;
+const MAILBOX_CAPACITY: usize = 128;
 
 /// An input from another task.
 pub(crate) enum Message {
@@ -66,7 +65,6 @@ pub(crate) struct Driver<A: Application> {
     master_state: watch::Receiver<Arc<MasterState>>,
     inbound_view: watch::Receiver<InboundView>,
     catch_up: watch::Receiver<bool>,
-    batch_quota: BatchQuota,
     /// The outstanding actions.
     jobs: FuturesUnordered<BoxFuture<'static, Event<Batch<A>>>>,
     /// The armed timer, with its monotonic deadline.
@@ -95,7 +93,6 @@ impl<A: Application> Driver<A> {
             master_state: process.master.watch_state(),
             inbound_view: snapshots.chain.inbound.watch_view(),
             catch_up: process.backlog.watch_catch_up(),
-            batch_quota: BatchQuota::default(),
             mempool: watch::Sender::default(),
             jobs: FuturesUnordered::new(),
             timer: None,
@@ -222,7 +219,13 @@ impl<A: Application> Driver<A> {
             self.process.read_clocks().monotonic_ms,
         );
         let max_block_bytes = chain.blocks.get_max_external_bytes();
-        if !(self.batch_quota).charge_batch(now_ms, bytes.len(), max_block_bytes) {
+        let quota = &chain.blocks.batch_quota;
+        let charge_bytes = |byte_count| {
+            quota
+                .lock()
+                .charge_bytes(now_ms, byte_count, max_block_bytes)
+        };
+        if !charge_bytes(bytes.len()) {
             return None;
         }
         if batch_use == BatchUse::Store {
@@ -231,11 +234,19 @@ impl<A: Application> Driver<A> {
             }
             return None;
         }
-        let batch =
-            (chain.blocks.codec.decode_batch(bytes).ok()).filter(|batch| batch.hash == hash)?;
-        let size = (batch.externals.iter())
+        let batch = chain.blocks.codec.decode_batch(bytes).ok();
+        let Some(batch) = batch.filter(|batch| batch.hash == hash) else {
+            // No candidate counts an invalid batch, which may have expanded to this size.
+            charge_bytes(MAX_BATCH_BYTES);
+            return None;
+        };
+        let size: Size = (batch.externals.iter())
             .map(chain.create_external_meter())
             .sum();
+        let granted_work = self.process.capacity.get_grant().external_work;
+        quota
+            .lock()
+            .charge_work(now_ms, size.total_work, granted_work);
         self.handle_event(Event::BatchReceived(batch));
         Some(size)
     }
@@ -323,7 +334,7 @@ impl<A: Application> Driver<A> {
                 Event::LastPlanChecked
             }),
             Action::CheckSignatures(id, batches) => {
-                let check = self.checks.check_batches(batches);
+                let check = self.checks.check_batches(shard.get_priority(), batches);
                 self.start_job(|_| {
                     check.map(move |are_valid| Event::SignaturesChecked(id, are_valid))
                 })

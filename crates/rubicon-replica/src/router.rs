@@ -10,15 +10,11 @@ use rubicon_types::{NodeId, ShardId, decode};
 use tokio::sync::mpsc;
 
 use crate::{
-    batch::MAX_BATCH_BYTES,
     driver::Message,
     peers::ShardPeers,
     process::Process,
     protocol::{Probe, Proposal},
 };
-
-/// Above the size of a batch with its proposal.
-const MAX_MESSAGE_BYTES: usize = MAX_BATCH_BYTES + (64 << 10);
 
 struct Router {
     process: Arc<Process>,
@@ -52,20 +48,19 @@ pub(crate) fn start(
 }
 
 impl Router {
-    /// A driver never blocks, so waiting for its mailbox is brief. Meanwhile the network's inbox
-    /// limits each origin.
+    /// A message to a full mailbox is dropped, so that one shard cannot delay the others. Owners
+    /// repeat their proposals, and replicas fetch missing batches.
     fn route_channel(self: &Arc<Self>, channel: Channel, parse: Parser) {
         let (mut inbox, router) = (self.process.network.register(channel), self.clone());
         self.process.runtime.spawn("router", async move {
             while let Some((origin, bytes)) = inbox.recv().await {
-                if bytes.len() <= MAX_MESSAGE_BYTES
-                    && let Some((shard, message)) = parse(&router, origin, bytes)
+                if let Some((shard, message)) = parse(&router, origin, bytes)
+                    && router.mailboxes[&shard].try_send(message).is_ok()
                 {
-                    let _ = router.mailboxes[&shard].send(message).await;
-                } else {
-                    metrics::counter!("rubicon_messages_ignored_total").increment(1);
-                    tracing::debug!(origin = origin.0, ?channel, "ignored a message");
+                    continue;
                 }
+                metrics::counter!("rubicon_messages_ignored_total").increment(1);
+                tracing::debug!(origin = origin.0, ?channel, "ignored a message");
             }
         });
     }

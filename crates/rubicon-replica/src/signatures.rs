@@ -40,15 +40,20 @@ impl<A: Application> SignatureChecks<A> {
         self.before_tick.push_batch(batch);
     }
 
-    /// Whether all of `batches` are valid. Those without a verdict are verified at once.
+    /// Whether all of `batches` are valid. Those without a verdict are verified at `priority`.
     pub fn check_batches(
         &self,
+        priority: Priority,
         batches: Vec<Arc<Batch<A>>>,
     ) -> impl Future<Output = bool> + use<A> {
+        let queue = match priority {
+            Priority::Critical => &self.after_tick,
+            _ => &self.before_tick,
+        };
         let unchecked = batches
             .iter()
             .filter(|batch| !batch.has_valid_signatures.initialized());
-        unchecked.for_each(|batch| self.after_tick.push_batch(batch));
+        unchecked.for_each(|batch| queue.push_batch(batch));
         async move {
             for batch in &batches {
                 if !*batch.has_valid_signatures.wait().await {

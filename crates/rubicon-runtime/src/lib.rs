@@ -144,7 +144,7 @@ impl Runtime {
                 on_finish(work);
                 output
             }),
-            Backend::Simulated(backend) => backend.run_on_core(job, on_finish),
+            Backend::Simulated(backend) => backend.run_on_core(priority, job, on_finish),
         }
     }
 

@@ -12,7 +12,7 @@ use tracing::{Instrument, Span};
 
 use crate::executor::{Executor, ProcessId, ProcessStatus};
 use crate::simulated_cpu::{CoreSchedule, SimulatedCpu};
-use crate::{Backend, Runtime};
+use crate::{Backend, Priority, Runtime};
 
 /// The wall clock at the start of every simulation, in milliseconds since the Unix epoch.
 pub const SIMULATION_START_MS: u64 = 1_800_000_000_000;
@@ -154,11 +154,13 @@ impl SimulatedBackend {
 
     pub(crate) fn run_on_core<T: Send + 'static>(
         &self,
+        priority: Priority,
         job: impl FnOnce() -> (T, u64),
         on_finish: impl FnOnce(u64) + Send + 'static,
     ) -> BoxFuture<'static, T> {
         let (output, work) = job();
-        let delay_us = (self.cores.lock()).schedule_job(self.executor.get_elapsed_us(), work);
+        let delay_us =
+            (self.cores.lock()).schedule_job(self.executor.get_elapsed_us(), priority, work);
         self.spawn(self.executor.sleep(delay_us).map(move |()| on_finish(work)));
         self.delay_output(output, delay_us)
     }

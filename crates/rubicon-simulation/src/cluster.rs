@@ -12,7 +12,7 @@ use rubicon_network::Network;
 use rubicon_network::simulated::{Delivery, Fabric};
 use rubicon_node::{Node, NodeParts};
 use rubicon_replica::ShardHandle;
-use rubicon_runtime::{Runtime, SimulatedContext, SimulatedProcess};
+use rubicon_runtime::{Runtime, SimulatedContext, SimulatedCpu, SimulatedProcess};
 use rubicon_store::{MemoryDisk, StoreConfig};
 use rubicon_types::{Hash, NodeId, ShardId};
 use tracing::subscriber::DefaultGuard;
@@ -225,6 +225,13 @@ impl Cluster {
     /// Returns the disk of node `id`.
     pub fn get_disk(&self, id: NodeId) -> MemoryDisk {
         self.lock_machine(id).disk.clone()
+    }
+
+    /// Replaces the processor of node `id` until it restarts.
+    pub fn set_cpu(&self, id: NodeId, cpu: SimulatedCpu) {
+        if let Some(process) = &self.lock_machine(id).process {
+            process.set_cpu(cpu);
+        }
     }
 
     /// Returns the runtime of node `id`, if it is running.

@@ -10,7 +10,7 @@ mod draft;
 use std::{collections::VecDeque, fmt::Display, sync::Arc};
 
 use rubicon_engine::{BuildError, PlanError};
-use rubicon_master::OwnerEvent;
+use rubicon_master::{OVERLOAD_TIMEOUT_MS, OwnerEvent};
 use rubicon_types::{Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
 use self::{
@@ -62,8 +62,7 @@ impl<B: BatchSummary> Owner<B> {
         if let Some(last) = self.attempts.back() {
             if last.is_certified() {
                 self.certified_tick_ms = last.proposal.chain_time_ms;
-            } else if context.poll_chain_time(last.proposal.chain_time_ms + CERTIFICATE_TIMEOUT_MS)
-            {
+            } else if poll_certificate_timeout(context, last.proposal.chain_time_ms) {
                 self.abandon_from(context, self.attempts.len() - 1, TIMEOUT_REASON);
             }
         }
@@ -228,4 +227,14 @@ impl<B: BatchSummary> Owner<B> {
             tracing::warn!(shard = context.config.shard.0, height, term = self.term, outcome = "aborted", reason, %detail, "attempt");
         }
     }
+}
+
+/// Returns whether to give up the block at `chain_time_ms`. While the master chain runs and many shards
+/// are late, the verifiers are probably still checking it, and a new block would only add to their work.
+fn poll_certificate_timeout<B>(context: &mut Context<B>, chain_time_ms: u64) -> bool {
+    let master = &context.master;
+    let are_verifiers_slow =
+        master.time_ms > chain_time_ms && master.has_many_late_shards(context.now.chain_ms);
+    context.poll_chain_time(chain_time_ms + CERTIFICATE_TIMEOUT_MS)
+        && (!are_verifiers_slow || context.poll_chain_time(chain_time_ms + OVERLOAD_TIMEOUT_MS))
 }

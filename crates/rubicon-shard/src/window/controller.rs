@@ -12,6 +12,10 @@ const MIN_WINDOW_DIVISOR: u64 = 500;
 /// backlog. A backlog is spent at once, before a lower grant could arrive.
 const EXTERNAL_GROWTH_FACTOR: f64 = 2.0;
 const INBOUND_GROWTH_FACTOR: f64 = 1.125;
+/// A grant near a block's size shows, for this long, that the verifiers lack cores and not bandwidth.
+const GRANT_BOUND_MEMORY_MS: u64 = 20 * TICK_MS;
+/// A certificate this soon after the tick then shows that they have their cores again.
+const RECOVERED_LATENCY_MS: u64 = TICK_MS / 3;
 
 /// What kept further externals out of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +99,10 @@ pub struct Window {
     saturated_external_work: Option<u64>,
     inbound_usage: InboundUsage,
     decayed_work: u64,
+    /// The external work of the last block that the owner's own checks did not cut short.
+    proven_external_work: u64,
+    /// See [`GRANT_BOUND_MEMORY_MS`].
+    grant_bound_until_ms: u64,
     pending: VecDeque<PendingBlock>,
     last_certified_at_ms: u64,
     last_latency_ms: u64,
@@ -118,6 +126,8 @@ impl Window {
             saturated_external_work: Some(0),
             inbound_usage: InboundUsage::default(),
             decayed_work: u64::MAX,
+            proven_external_work: 0,
+            grant_bound_until_ms: 0,
             pending: VecDeque::new(),
             last_certified_at_ms: 0,
             last_latency_ms: 0,
@@ -212,7 +222,15 @@ impl Window {
 
     /// Records that the block at `chain_time_ms` has externals of `size`, and was bound by `limit`.
     pub fn finish_block(&mut self, chain_time_ms: u64, size: Size, limit: BindingLimit) {
-        self.saturated_external_work = (limit != BindingLimit::None).then_some(size.total_work);
+        self.proven_external_work = match limit {
+            BindingLimit::OwnerChecks => self.proven_external_work.max(size.total_work),
+            _ => size.total_work,
+        };
+        self.saturated_external_work =
+            (limit != BindingLimit::None).then_some(self.proven_external_work);
+        if u64::from(self.quorum_grant.external_work) / 2 <= size.total_work {
+            self.grant_bound_until_ms = chain_time_ms + GRANT_BOUND_MEMORY_MS;
+        }
         self.contender_count = self.shard_count;
         if self.pending.len() > MAX_UNFINALIZED_BLOCKS {
             self.pending.pop_front();
@@ -238,7 +256,9 @@ impl Window {
         // One late block is not a trend, and neither are the blocks that catch up after it.
         let is_falling_behind =
             latency_ms >= self.last_latency_ms && self.last_latency_ms > TICK_MS;
-        if is_falling_behind || block.work >= self.decayed_work.max(self.min_work) {
+        if latency_ms <= RECOVERED_LATENCY_MS && chain_time_ms < self.grant_bound_until_ms {
+            self.decayed_work = u64::MAX;
+        } else if is_falling_behind || block.work >= self.decayed_work.max(self.min_work) {
             // The work that was certified per tick, corrected by half of the distance to a latency of one tick.
             let interval_ms = now_ms
                 .saturating_sub(self.last_certified_at_ms)
@@ -341,6 +361,30 @@ mod tests {
             owner.run_block(100_000, latency_ms);
             assert_eq!(owner.0.get_limit().total_work, GRANTED_WORK);
         }
+    }
+
+    #[test]
+    fn decay_ends_at_the_first_quick_certificate_after_a_shortage_of_cores() {
+        let mut owner = Owner::new(1);
+        for latency_ms in [50, 1_000, 1_500, 2_000] {
+            owner.run_block(u64::MAX, latency_ms);
+        }
+        assert_eq!(
+            owner.run_block(u64::MAX, 200),
+            (GRANTED_WORK / 4, BindingLimit::Decay)
+        );
+        assert_eq!(
+            owner.run_block(u64::MAX, 200),
+            (GRANTED_WORK / 2, BindingLimit::Growth)
+        );
+    }
+
+    #[test]
+    fn block_that_the_owners_checks_cut_short_does_not_restart_the_growth() {
+        let mut owner = Owner::new(1);
+        owner.run_block(1_000_000, 50);
+        (owner.0).finish_block(2 * TICK_MS, Size::default(), BindingLimit::OwnerChecks);
+        assert_eq!(owner.0.get_limit().total_work, 2_000_000);
     }
 
     #[test]

@@ -169,3 +169,26 @@ fn draft_that_restarts_within_its_tick_is_built_without_a_fetch() {
         "MulticastBatch, Build(start@0 2 3 queue finish)"
     );
 }
+
+#[test]
+fn block_is_kept_for_six_ticks_while_many_shards_are_late_and_the_master_chain_runs() {
+    for (master_tick_count, timeout_tick_count) in [(1, 3), (2, 6)] {
+        let mut replica = Replica::start(OWNER);
+        replica.resume_at(TICK_MS);
+        supply_batches(&mut replica, &[1]);
+        replica.finish_block(2);
+        replica.master.time_ms = START_MS + master_tick_count * TICK_MS;
+        replica.finalize_in_master(&[], 1);
+        let deadline_ms = (1 + timeout_tick_count) * TICK_MS;
+        assert!(
+            !replica
+                .advance_to(deadline_ms - 1)
+                .contains("ReturnExternals")
+        );
+        assert!(
+            replica
+                .advance_to(deadline_ms)
+                .contains("ReturnExternals[1]")
+        );
+    }
+}

@@ -5,9 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rubicon_client::proto::{PaymentStatus, Reason};
 use rubicon_ledger::{Action, PaymentContent, Recipient};
+use rubicon_replica::protocol::Request;
 use rubicon_runtime::SimulatedCpu;
-use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
-use rubicon_types::{Limits, ShardId, TICK_MS};
+use rubicon_simulation::{ChainParameters, Cluster, Fault, run_scenario};
+use rubicon_types::{Limits, NodeId, ShardId, TICK_MS};
+
+use crate::byzantine::decode_request;
 
 const SHARD_COUNT: u8 = 8;
 /// The work of a payment's signature, debit and credit.
@@ -227,5 +230,86 @@ fn backlog_after_a_stall_is_not_refused() {
         };
         let (answers, ()) = futures::join!(run_load(cluster, load), stall_network);
         assert_eq!(answers.refusals, []);
+    });
+}
+
+/// The most final blocks that a shard of `node` lacks, and the most that it has not voted for.
+fn measure_lags(cluster: &Cluster, node: NodeId) -> (u64, u64) {
+    let mut lags = (0, 0);
+    for replica in cluster.get_node(node).unwrap().replicas.handles() {
+        let height = cluster.get_height(replica.shard());
+        let status = replica.watch_status().borrow().clone();
+        lags.0 = height.saturating_sub(status.final_height).max(lags.0);
+        lags.1 = height.saturating_sub(status.voted_height).max(lags.1);
+    }
+    lags
+}
+
+#[test]
+fn verifier_at_a_quarter_of_the_speed_follows_the_chain_and_votes_again() {
+    let parameters = create_parameters(100);
+    let cpu = parameters.cpu;
+    run_scenario(1, parameters, async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let node = cluster.chain.list_verifiers(ShardId(0))[3];
+        cluster.set_cpu(
+            node,
+            SimulatedCpu {
+                work_per_ms: WORK_PER_MS / 4,
+                ..cpu
+            },
+        );
+        let load = Load {
+            ordinary_percent: 70,
+            flood_percent: 0,
+            duration_ms: 36 * TICK_MS,
+        };
+        let watch_lags = async {
+            for _ in 0..26 {
+                cluster.sleep_ms(TICK_MS).await;
+                let (lag, _) = measure_lags(cluster, node);
+                assert!(lag <= 8, "the slow verifier lacks {lag} blocks");
+            }
+            cluster.set_cpu(node, cpu);
+            let is_voting = || measure_lags(cluster, node).1 == 0;
+            (cluster.wait_until("the verifier votes on every shard", 5_000, is_voting)).await;
+        };
+        let (answers, ()) = futures::join!(run_load(cluster, load), watch_lags);
+        assert_eq!(answers.refusals, []);
+        assert_eq!(cluster.get_event_count("installed a snapshot"), 0);
+    });
+}
+
+#[test]
+fn returning_verifier_takes_one_snapshot_per_shard_and_derives_its_slices() {
+    run_scenario(1, create_parameters(100), async |cluster| {
+        let node = cluster.chain.list_verifiers(ShardId(0))[3];
+        cluster.start_fault(&[node], Fault::Kill, 75 * TICK_MS);
+        cluster.sleep_ms(70 * TICK_MS).await;
+        cluster.set_filter(move |delivery| {
+            if let Some(request @ Request::Slices { .. }) = decode_request(&delivery) {
+                assert_ne!(delivery.origin, node, "{request:?}");
+            }
+            Some(delivery.payload)
+        });
+        let load = Load {
+            ordinary_percent: 60,
+            flood_percent: 0,
+            duration_ms: 16 * TICK_MS,
+        };
+        let watch_votes = async {
+            cluster.sleep_ms(10 * TICK_MS).await;
+            for _ in 0..5 {
+                cluster.sleep_ms(TICK_MS).await;
+                assert_eq!(measure_lags(cluster, node), (0, 0));
+            }
+        };
+        let (answers, ()) = futures::join!(run_load(cluster, load), watch_votes);
+        assert_eq!(answers.refusals, []);
+        assert_eq!(
+            cluster.get_event_count("installed a snapshot"),
+            u64::from(SHARD_COUNT)
+        );
+        cluster.clear_filter();
     });
 }

@@ -10,7 +10,7 @@ use rubicon_network::{
     Channel,
     simulated::{Delivery, DeliveryKind},
 };
-use rubicon_replica::protocol::{BlockResponse, Request, SnapshotChunk};
+use rubicon_replica::protocol::{BlockResponse, Request, Response, SnapshotChunk};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, run_scenario};
 use rubicon_types::{ByteReader, Header, NodeId, SecretKey, decode, encode};
 
@@ -123,5 +123,42 @@ fn block_with_false_batches_is_replaced_in_the_log() {
             external_count += stored.block.externals.len();
         }
         assert_eq!(external_count, 1);
+    });
+}
+
+#[test]
+fn provider_that_sends_a_snapshot_too_slowly_is_abandoned() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(70, 60_000).await;
+        let (joiner, provider) = (
+            cluster.chain.list_verifiers(SOURCE)[0],
+            cluster.chain.list_collators(SOURCE)[1],
+        );
+        let (runtime, network) = cluster.start_process(provider);
+        let (mut requests, task_cluster) = (network.serve(Channel::ShardData), cluster.clone());
+        cluster.set_filter(move |delivery| match decode_request(&delivery) {
+            Some(Request::Snapshot { shard: SOURCE, .. }) if delivery.recipient != provider => {
+                Some(Bytes::new())
+            }
+            _ => Some(delivery.payload),
+        });
+        runtime.spawn("provider", async move {
+            while let Some((_, bytes, responder)) = requests.recv().await {
+                if let Ok(Request::Snapshot { shard: SOURCE, .. }) = decode(&bytes) {
+                    task_cluster.clear_filter();
+                    task_cluster.sleep_ms(4_000).await;
+                    let chunk = SnapshotChunk {
+                        height: 70,
+                        total_bytes: 8 * SnapshotChunk::FULL_BYTES as u64,
+                        bytes: vec![0; SnapshotChunk::FULL_BYTES],
+                    };
+                    responder.respond(encode(&Response::Found(chunk)).into());
+                }
+            }
+        });
+        cluster.inject_fault(&[joiner], Fault::WipeDisk, 1).await;
+        wait_until_ready(cluster, joiner, 12_000).await;
+        assert_eq!(cluster.get_event_count("abandoned a slow download"), 1);
+        cluster.start_node(provider);
     });
 }
