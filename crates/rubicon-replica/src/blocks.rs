@@ -10,7 +10,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use rubicon_engine::{AccountDirectory, Application, Block, Engine, EngineOf};
 use rubicon_master::{CertifiedHeader, compute_quorum};
@@ -83,6 +82,21 @@ pub enum ReadError {
     /// Re-planning the block gave other groups than its header commits to.
     #[error("re-planning the block failed: {0}")]
     Inconsistent(String),
+}
+
+/// A batch whose hash has been checked.
+pub(crate) enum CollectedBatch<A: Application> {
+    Decoded(Arc<Batch<A>>),
+    Encoded(Bytes),
+}
+
+/// What a peer sent as the final block `hash`.
+struct FetchedBlock<A: Application> {
+    peer: NodeId,
+    hash: Hash,
+    finality: Finality,
+    record: Vec<u8>,
+    batches: Vec<CollectedBatch<A>>,
 }
 
 /// One shard's blocks.
@@ -252,16 +266,13 @@ impl<A: Application> BlockStore<A> {
             .await
     }
 
-    /// Fetches the final block at `height` from `peer`, and checks it against the master chain.
-    /// `known` spares the look-up of the master block.
-    pub async fn fetch_block_from(
-        self: &Arc<Self>,
-        priority: Priority,
+    async fn fetch_block_from(
+        &self,
         peer: NodeId,
         height: u64,
         known: Option<(Hash, Finality)>,
         known_batches: &[Arc<Batch<A>>],
-    ) -> Result<(PreparedBlock<A>, Finality), FetchError> {
+    ) -> Result<FetchedBlock<A>, FetchError> {
         let response: BlockResponse = self
             .process
             .peers
@@ -292,31 +303,62 @@ impl<A: Application> BlockStore<A> {
                 )
             }
         };
-        let body = response.body;
-        let batches = self
-            .collect_batches(priority, &body.batch_hashes, known_batches, peer)
-            .await?;
-        let prepared = self
-            .decode_block(priority, hash, body.record, batches, Some(peer))
-            .await;
-        Ok((prepared.ok_or(FetchError::Failed)?, finality))
+        let batch_hashes = &response.body.batch_hashes;
+        Ok(FetchedBlock {
+            batches: self
+                .collect_batches(batch_hashes, known_batches, peer)
+                .await?,
+            record: response.body.record,
+            peer,
+            hash,
+            finality,
+        })
     }
 
-    /// Runs `fetch` against the shard's other holders until one succeeds.
-    pub async fn fetch_from_providers<T, F: Future<Output = Result<T, FetchError>>>(
-        &self,
-        fetch: impl Fn(NodeId) -> F,
-    ) -> Option<T> {
-        self.process
-            .peers
-            .fetch_hedged(
-                self.process
-                    .peers
-                    .rank_providers(&self.get_holders().block_providers),
-                BLOCK_HEDGE_DELAY,
-                |peer| fetch(peer).map(Result::ok),
-            )
-            .await
+    /// Fetches the final block at `height` from one of the first `peer_count` providers, and checks it
+    /// against the master chain. `known` spares the look-up of the master block.
+    pub async fn fetch_block(
+        self: &Arc<Self>,
+        priority: Priority,
+        peer_count: usize,
+        height: u64,
+        known: Option<(Hash, Finality)>,
+        known_batches: &[Arc<Batch<A>>],
+    ) -> Result<(PreparedBlock<A>, Finality), ReadError> {
+        let (peers, holders) = (&self.process.peers, self.get_holders());
+        let lacking_count = AtomicUsize::new(0);
+        let fetch = async |peer| {
+            let fetched = self
+                .fetch_block_from(peer, height, known, known_batches)
+                .await;
+            if holders.verifiers.contains_key(&peer) && matches!(fetched, Err(FetchError::Absent)) {
+                lacking_count.fetch_add(1, Ordering::Relaxed);
+            }
+            fetched.ok()
+        };
+        let decode = |block: FetchedBlock<A>| async move {
+            let batches = self.decode_batches(priority, block.batches).await?;
+            let prepared = self.decode_block(
+                priority,
+                block.hash,
+                block.record,
+                batches,
+                Some(block.peer),
+            );
+            Some((prepared.await?, block.finality))
+        };
+        let mut providers = peers.rank_providers(&holders.block_providers);
+        providers.truncate(peer_count);
+        let block = peers
+            .fetch_and_decode(providers, BLOCK_HEDGE_DELAY, &fetch, decode)
+            .await;
+        // An indexer makes a permanent gap of a pruned block, so an outage must not look like one.
+        block.ok_or(
+            match lacking_count.into_inner() >= compute_quorum(holders.verifiers.len()) {
+                true => ReadError::Pruned,
+                false => ReadError::Unavailable,
+            },
+        )
     }
 
     /// This shard's header at `height`, if master block `master_height` lists it.
@@ -344,26 +386,9 @@ impl<A: Application> BlockStore<A> {
         if let Some(block) = self.read_local_block(Priority::Service, height).await {
             return Ok(block);
         }
-        let lacking_count = AtomicUsize::new(0);
-        let fetch = async |peer| {
-            let fetched = self
-                .fetch_block_from(Priority::Service, peer, height, None, &[])
-                .await;
-            if self.get_holders().verifiers.contains_key(&peer)
-                && matches!(fetched, Err(FetchError::Absent))
-            {
-                lacking_count.fetch_add(1, Ordering::Relaxed);
-            }
-            fetched
-        };
-        if let Some((prepared, finality)) = self.fetch_from_providers(&fetch).await {
-            return Ok(FinalBlock::new(&prepared, finality));
-        }
-        // An indexer makes a permanent gap of a pruned block, so an outage must not look like one.
-        match lacking_count.into_inner() >= compute_quorum(self.get_holders().verifiers.len()) {
-            true => Err(ReadError::Pruned),
-            false => Err(ReadError::Unavailable),
-        }
+        let fetch = self.fetch_block(Priority::Service, usize::MAX, height, None, &[]);
+        let (prepared, finality) = fetch.await?;
+        Ok(FinalBlock::new(&prepared, finality))
     }
 
     /// Returns the slice for `destination` of this shard's final block at `height`.
@@ -407,32 +432,46 @@ impl<A: Application> BlockStore<A> {
     /// Returns the batches `hashes` in order, from `known`, the log or `peer`. Fails if one is
     /// unavailable, or if they exceed the number or size of one block's batches.
     pub async fn collect_batches(
-        self: &Arc<Self>,
-        priority: Priority,
+        &self,
         hashes: &[Hash],
         known: &[Arc<Batch<A>>],
         peer: NodeId,
-    ) -> Result<Vec<Arc<Batch<A>>>, FetchError> {
+    ) -> Result<Vec<CollectedBatch<A>>, FetchError> {
         if hashes.len() > MAX_BLOCK_BATCHES {
             return Err(FetchError::Failed);
         }
         let find_batch = |hash: &Hash| known.iter().find(|batch| batch.hash == *hash).cloned();
-        let batches: Vec<_> = hashes.iter().map(find_batch).collect();
         let mut missing = hashes.to_vec();
         missing.retain(|hash| find_batch(hash).is_none());
         let mut encodings = (self.collect_encoded_batches(&missing, peer).await?).into_iter();
+        let select_batch = |hash| match find_batch(hash) {
+            Some(batch) => CollectedBatch::Decoded(batch),
+            None => CollectedBatch::Encoded(encodings.next().expect("one per missing hash")),
+        };
+        Ok(hashes.iter().map(select_batch).collect())
+    }
+
+    /// Returns `None` if one of `batches` is invalid, or if they exceed the size of one block's.
+    pub async fn decode_batches(
+        self: &Arc<Self>,
+        priority: Priority,
+        batches: Vec<CollectedBatch<A>>,
+    ) -> Option<Vec<Arc<Batch<A>>>> {
+        let is_decoded = (batches.iter()).all(|batch| matches!(batch, CollectedBatch::Decoded(_)));
         let (shard, mut remaining_bytes) = (self.clone(), self.get_max_external_bytes());
-        let fill_gap = move |batch: Option<Arc<Batch<A>>>| {
-            let batch = batch.or_else(|| shard.codec.decode_batch(encodings.next()?).ok())?;
+        let decode_batch = move |batch| {
+            let batch: Arc<Batch<A>> = match batch {
+                CollectedBatch::Decoded(batch) => batch,
+                CollectedBatch::Encoded(bytes) => shard.codec.decode_batch(bytes).ok()?,
+            };
             remaining_bytes = remaining_bytes.checked_sub(batch.byte_count())?;
             Some(batch)
         };
-        let decode = move || batches.into_iter().map(fill_gap).collect::<Option<_>>();
-        let batches = match missing.is_empty() {
+        let decode = move || batches.into_iter().map(decode_batch).collect();
+        match is_decoded {
             true => decode(),
             false => self.process.runtime.compute(priority, decode).await,
-        };
-        batches.ok_or(FetchError::Failed)
+        }
     }
 
     /// Like [`Self::collect_batches`], for the batches as they are stored.

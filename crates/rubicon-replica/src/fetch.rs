@@ -31,12 +31,11 @@ pub(crate) async fn fetch_batches<A: Application>(
     providers.retain(|peer| *peer != owner);
     providers.insert(providers.len().min(1), owner);
     providers.truncate(3);
-    let fetch = |peer| {
-        shard
-            .collect_batches(shard.get_priority(), hashes, &[], peer)
-            .map(Result::ok)
-    };
-    peers.fetch_hedged(providers, HEDGE_DELAY, fetch).await
+    let fetch = |peer| shard.collect_batches(hashes, &[], peer).map(Result::ok);
+    let decode = |batches| shard.decode_batches(shard.get_priority(), batches);
+    peers
+        .fetch_and_decode(providers, HEDGE_DELAY, fetch, decode)
+        .await
 }
 
 /// Fetches the hash, body and encoded batches of the final block at `height` from `peer`.
@@ -121,22 +120,15 @@ pub(crate) async fn apply_final_block<A: Application>(
 ) -> Option<FinalTip> {
     let shard = &chain.blocks;
     metrics::counter!("rubicon_blocks_applied_total").increment(1);
-    let fetch = |peer| {
-        shard.fetch_block_from(
-            shard.get_priority(),
-            peer,
-            height,
-            Some((hash, finality)),
-            known_batches,
-        )
-    };
     let prepared = match shard
         .read_stored_block(shard.get_priority(), height, hash)
         .await
     {
         Some(prepared) => prepared,
         None => {
-            let (prepared, _) = shard.fetch_from_providers(fetch).await?;
+            let (priority, known) = (shard.get_priority(), Some((hash, finality)));
+            let fetch = shard.fetch_block(priority, usize::MAX, height, known, known_batches);
+            let (prepared, _) = fetch.await.ok()?;
             shard.archive.replace_block(&prepared);
             prepared
         }

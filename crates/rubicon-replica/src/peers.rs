@@ -245,6 +245,23 @@ impl Peers {
         hedge_delay: Duration,
         fetch: impl Fn(NodeId) -> F,
     ) -> Option<T> {
+        let accept = |value| std::future::ready(Some(value));
+        (self.fetch_and_decode(peers, hedge_delay, fetch, accept)).await
+    }
+
+    /// Like [`Self::fetch_hedged`], until `decode` accepts a response. No further peer is asked while
+    /// it runs, because a slow local processor would then have to decode several copies.
+    pub async fn fetch_and_decode<R, T, F, D>(
+        &self,
+        peers: Vec<NodeId>,
+        hedge_delay: Duration,
+        fetch: impl Fn(NodeId) -> F,
+        decode: impl Fn(R) -> D,
+    ) -> Option<T>
+    where
+        F: Future<Output = Option<R>>,
+        D: Future<Output = Option<T>>,
+    {
         let is_reachable = |peer: &NodeId| self.network.is_reachable(*peer);
         let (reachable, unreachable): (Vec<_>, Vec<_>) = peers.into_iter().partition(is_reachable);
         let mut attempts = 0..MAX_HEDGED_REQUESTS;
@@ -265,7 +282,11 @@ impl Peers {
             }
             match self.runtime.timeout(hedge_delay, in_flight.next()).await {
                 Some(None) => return None,
-                Some(Some(Some(value))) => return Some(value),
+                Some(Some(Some(response))) => {
+                    if let Some(value) = decode(response).await {
+                        return Some(value);
+                    }
+                }
                 Some(Some(None)) => {}
                 None => newest_peer
                     .take()

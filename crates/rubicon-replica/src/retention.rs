@@ -11,7 +11,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use rubicon_engine::Application;
 use rubicon_runtime::Priority;
 use rubicon_store::{Pruner, StoreError};
@@ -19,7 +18,7 @@ use rubicon_types::{Header, QueueDiff, ShardId, TICK_MS};
 use tokio::sync::OnceCell;
 
 use crate::{
-    blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT},
+    blocks::{BlockStore, HISTORY_TIMEOUT},
     context::ShardMap,
     peers::RETRY_DELAY,
     protocol::ProvenSlice,
@@ -243,7 +242,7 @@ async fn load_diff(
     header: &Header,
     policy: MissingSlicePolicy,
 ) -> Option<QueueDiff> {
-    let (height, priority, peers) = (header.height, Priority::Background, &shard.process.peers);
+    let (height, priority) = (header.height, Priority::Background);
     if let Some(recent) = shard.get_recent_block(height) {
         return Some(recent.block.diff.clone());
     }
@@ -252,14 +251,8 @@ async fn load_diff(
         .read_stored_block(priority, height, header.hash())
         .await;
     if prepared.is_none() && policy == MissingSlicePolicy::Fetch {
-        let mut providers = peers.rank_providers(&shard.get_holders().block_providers);
-        providers.truncate(MAX_BLOCK_ATTEMPTS);
-        let fetch =
-            |peer| (shard.fetch_block_from(priority, peer, height, None, &[])).map(Result::ok);
-        let fetched = peers
-            .fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch)
-            .await;
-        prepared = fetched.map(|(prepared, _)| prepared);
+        let fetch = shard.fetch_block(priority, MAX_BLOCK_ATTEMPTS, height, None, &[]);
+        prepared = fetch.await.ok().map(|(prepared, _)| prepared);
     }
     Some(prepared?.block.diff.clone())
 }

@@ -18,8 +18,10 @@ use crate::{
     capacity::Capacity,
 };
 
-/// A job takes batches until it has this many externals.
+/// A further job starts for each this many waiting externals.
 const JOB_EXTERNALS: usize = 1024;
+/// A background job that finds a backlog takes batches until it has this many externals.
+const MAX_JOB_EXTERNALS: usize = 4096;
 
 /// A verifier process's unfinished checks. The shards' limits on accepted batches bound them.
 pub(crate) struct SignatureChecks<A: Application> {
@@ -92,9 +94,9 @@ impl<A: Application> QueueState<A> {
         is_needed
     }
 
-    fn take_batches(&mut self) -> Vec<Arc<Batch<A>>> {
+    fn take_batches(&mut self, max_external_count: usize) -> Vec<Arc<Batch<A>>> {
         let (mut batches, mut external_count) = (Vec::new(), 0);
-        while external_count < JOB_EXTERNALS
+        while external_count < max_external_count
             && let Some(waiting) = self.waiting.pop_front()
         {
             batches.extend(
@@ -142,7 +144,12 @@ impl<A: Application> CheckQueue<A> {
 
     /// Returns the work that it did.
     fn run_job(self: &Arc<Self>) -> u64 {
-        let batches = self.state.lock().take_batches();
+        // After the tick, small jobs spread the work over all threads.
+        let max_external_count = match self.priority {
+            Priority::Critical => JOB_EXTERNALS,
+            _ => MAX_JOB_EXTERNALS,
+        };
+        let batches = self.state.lock().take_batches(max_external_count);
         let signature_count = verify_batches(&batches);
         self.update_queue(|state| state.job_count -= 1);
         signature_count * SIGNATURE_WORK

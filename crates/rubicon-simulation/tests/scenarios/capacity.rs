@@ -281,14 +281,17 @@ fn verifier_at_a_quarter_of_the_speed_follows_the_chain_and_votes_again() {
 }
 
 #[test]
-fn returning_verifier_takes_one_snapshot_per_shard_and_derives_its_slices() {
+fn returning_verifier_takes_one_snapshot_and_two_slice_requests_per_shard() {
     run_scenario(1, create_parameters(100), async |cluster| {
         let node = cluster.chain.list_verifiers(ShardId(0))[3];
         cluster.start_fault(&[node], Fault::Kill, 75 * TICK_MS);
         cluster.sleep_ms(70 * TICK_MS).await;
+        let mut request_count = 0;
         cluster.set_filter(move |delivery| {
-            if let Some(request @ Request::Slices { .. }) = decode_request(&delivery) {
-                assert_ne!(delivery.origin, node, "{request:?}");
+            // A shard's first blocks read slices of the blocks that the snapshots replaced.
+            if let Some(Request::Slices { .. }) = decode_request(&delivery) {
+                request_count += u8::from(delivery.origin == node);
+                assert!(request_count <= 2 * SHARD_COUNT);
             }
             Some(delivery.payload)
         });
