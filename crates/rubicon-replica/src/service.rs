@@ -138,7 +138,7 @@ mod tests {
                 }
             };
             let indexes = (0..N).flat_map(|index| vec![index; request_counts[index]]);
-            let requests = join_all(indexes.map(|index| send_requests(index)));
+            let requests = join_all(indexes.map(&send_requests));
             runtime
                 .timeout(Duration::from_millis(9_999), requests)
                 .await;
