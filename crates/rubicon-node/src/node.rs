@@ -156,11 +156,7 @@ impl<A: Application> Node<A> {
     /// Fails, with the reason, until the master chain and every shard have caught up, and a validator votes.
     pub fn check_readiness(&self) -> Result<(), String> {
         self.master.check_readiness()?;
-        let mut shards = self.replicas.handles().iter();
-        match shards.find(|shard| !shard.watch_status().borrow().is_synced) {
-            Some(shard) => Err(format!("catching up with shard {}", shard.shard())),
-            None => Ok(()),
-        }
+        self.replicas.check_readiness()
     }
 
     /// Whether [`check_readiness`](Self::check_readiness) succeeds.

@@ -40,6 +40,9 @@ const SLICE_KIND: u8 = 19;
 pub(crate) const RELEASE_KIND: u8 = 20;
 /// An empty record: every block of the key's chain up to its height was acknowledged or stored.
 pub(crate) const COVERAGE_KIND: u8 = 21;
+/// An empty record: the process keeps every block above the key's master height, in the segments
+/// from the one whose number starts the key's hash.
+pub(crate) const FLOOR_KIND: u8 = 22;
 
 /// Kind, height and hash.
 type Key = (u8, u64, Hash);
@@ -277,6 +280,16 @@ impl Archive {
     pub fn has_block_at(&self, height: u64) -> bool {
         let keys = (BLOCK_KIND, height, Hash::ZERO)..(BLOCK_KIND, height + 1, Hash::ZERO);
         self.index.lock().locations.range(keys).next().is_some()
+    }
+
+    /// Whether the log has the final block at `height`, unless it has damage that no read has found yet.
+    pub fn has_final_block(&self, height: u64) -> bool {
+        (self.get_final_hash(height)).is_some_and(|hash| {
+            self.index
+                .lock()
+                .locations
+                .contains_key(&(BLOCK_KIND, height, hash))
+        })
     }
 
     /// The stored blocks from `height` upwards, final or not.

@@ -31,6 +31,8 @@ pub struct ShardStatus {
     pub final_chain_time_ms: u64,
     /// Whether no payments may be submitted, because too many verifiers' disks are filling with unarchived blocks.
     pub is_storage_full: bool,
+    /// Whether this verifier may lack unarchived blocks that its peers keep. It votes meanwhile.
+    pub lacks_history: bool,
     /// The height of the last block that this verifier voted for since it started.
     pub voted_height: u64,
 }

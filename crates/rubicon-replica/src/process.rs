@@ -18,6 +18,8 @@ pub(crate) struct Process {
     pub chain_id: Hash,
     pub peers: Peers,
     pub capacity: Arc<Capacity>,
+    /// Whether this is a verifier of a chain with an archive.
+    pub keeps_history: bool,
     pub backlog: Backlog,
     pub service: ServiceQueue,
     /// Limits the snapshots that are downloaded at once.
@@ -36,6 +38,7 @@ impl Process {
         let archiver_flags =
             (topology.nodes.iter()).map(|node| matches!(node.role, Role::Archiver { .. }));
         Self {
+            keeps_history: config.is_verifier() && !topology.list_archivers().is_empty(),
             backlog: Backlog::new(shards.iter().count()),
             service: ServiceQueue::new(config.runtime.clone(), archiver_flags),
             capacity: Capacity::start(&config, &peers),

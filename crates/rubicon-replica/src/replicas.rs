@@ -10,7 +10,7 @@ use crate::{
     blocks::BlockStore,
     chain::SharedChain,
     config::{ReplicaConfig, ReplicaRole},
-    context::ShardMap,
+    context::{ShardMap, ShardStatus},
     driver::{Driver, VotePath},
     faults::SliceFault,
     handle::ShardHandle,
@@ -99,6 +99,21 @@ impl<A: Application> Replicas<A> {
     /// The replicas in shard order.
     pub fn handles(&self) -> &[ShardHandle<A>] {
         &self.handles
+    }
+
+    /// Fails, with the reason, until every shard has caught up and has its unarchived blocks.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        let find_shard = |condition: fn(&ShardStatus) -> bool| {
+            let is_match = |handle: &&ShardHandle<A>| condition(&handle.watch_status().borrow());
+            self.handles.iter().find(is_match).map(ShardHandle::shard)
+        };
+        if let Some(shard) = find_shard(|status| !status.is_synced) {
+            return Err(format!("catching up with shard {shard}"));
+        }
+        match find_shard(|status| status.lacks_history) {
+            Some(_) => Err("copying the blocks that are not archived yet".into()),
+            None => Ok(()),
+        }
     }
 
     /// Fault hook: withholds inbound slices. `faults` replaces the previous ones.

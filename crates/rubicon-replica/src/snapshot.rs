@@ -292,6 +292,7 @@ async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<Fin
                     "installed a snapshot"
                 );
                 let tip = snapshots.chain.install_chain(chain).await;
+                (shard.status).send_modify(|status| status.lacks_history = process.keeps_history);
                 snapshots.outbox_repair.notify_one();
                 *snapshots.download_time_factor.lock() = 1;
                 let mut providers = snapshots.providers.lock();

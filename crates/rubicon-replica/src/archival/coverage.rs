@@ -1,5 +1,5 @@
 //! How far this process has every unarchived block. A sync from a snapshot or a checkpoint leaves
-//! a gap in the log, which only an acknowledgement closes.
+//! a gap in the log, which an acknowledgement or a repair closes.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::Hash;
 
-use crate::archive::COVERAGE_KIND;
+use crate::archive::{COVERAGE_KIND, FLOOR_KIND};
 
 /// The chain index of the master chain. A shard's is its id.
 pub(super) const MASTER_CHAIN_INDEX: u8 = u8::MAX;
@@ -50,5 +50,35 @@ impl Coverage {
             };
             store.append(key, Bytes::new());
         }
+    }
+}
+
+/// The last master block that this process need not keep. Every later block is in `segment` or a later one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Floor {
+    pub master_height: u64,
+    pub segment: u64,
+}
+
+impl Floor {
+    pub fn from_records(records: &[(RecordKey, Location)]) -> Self {
+        let floors = records.iter().filter(|(key, _)| key.kind == FLOOR_KIND);
+        let floors = floors.map(|(key, _)| Self {
+            master_height: key.height,
+            segment: u64::from_le_bytes(std::array::from_fn(|index| key.hash.0[index])),
+        });
+        floors.max().unwrap_or_default()
+    }
+
+    pub fn append_record(self, store: &Store) {
+        let mut hash = Hash::ZERO;
+        hash.0[..size_of::<u64>()].copy_from_slice(&self.segment.to_le_bytes());
+        let key = RecordKey {
+            kind: FLOOR_KIND,
+            shard: MASTER_CHAIN_INDEX,
+            height: self.master_height,
+            hash,
+        };
+        store.append(key, Bytes::new());
     }
 }

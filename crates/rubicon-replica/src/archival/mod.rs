@@ -5,9 +5,14 @@
 //! block. A full verifier prunes unarchived blocks only while a quorum is complete, and admission
 //! stops while the reports rule that out. A collator needs no such quorum, since the verifiers have
 //! all of its blocks.
+//!
+//! A verifier with a gap in its log also asks for reports. It copies whatever its peers keep for the
+//! archive, and is not ready until it has. While the archive is far behind, every verifier rereads
+//! its unarchived blocks, and replaces the damaged ones.
 
 mod coverage;
 mod policy;
+mod repair;
 mod server;
 
 use std::{
@@ -18,13 +23,17 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use rubicon_archive::protocol::ArchiveProgress;
 use rubicon_consensus::MasterChain;
 use rubicon_engine::Application;
 use rubicon_master::compute_quorum;
 use rubicon_network::Channel;
 use rubicon_store::{Location, RecordKey};
-use rubicon_types::{Hash, NodeId, decode, encode};
+use rubicon_types::{Hash, NodeId, ShardId, decode, encode};
 
 use crate::{
     archive::RELEASE_KIND,
@@ -33,21 +42,36 @@ use crate::{
     process::Process,
     snapshot::Snapshots,
 };
-use coverage::{Coverage, MASTER_CHAIN_INDEX};
+use coverage::{Coverage, Floor, MASTER_CHAIN_INDEX};
 use policy::{DiskUsage, Observation, RetentionPolicy};
+use repair::Repair;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// A verifier's statement about its disk counts for this long.
 const REPORT_LIFETIME_US: u64 = 2_000_000;
 /// A complete verifier may lack this many of a chain's newest blocks.
 const MAX_LAG_BLOCKS: u64 = 8;
+/// The pause before each scrub.
+const SCRUB_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StorageReport {
     is_full: bool,
     /// The master height up to which the sender has every unarchived block; 0 if a shard lacks one.
     covered_height: u64,
+    /// Whether the sender needs its peers' reports for a repair.
+    has_gap: bool,
+    /// The sender keeps every block above this master height. `None` if it has a gap or has given some up.
+    floor_height: Option<u64>,
 }
+
+struct ReceivedReport {
+    report: StorageReport,
+    state: StorageState,
+    expires_at_us: u64,
+}
+
+type RepairJob = BoxFuture<'static, Option<BTreeMap<ShardId, u64>>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum StorageState {
@@ -64,20 +88,26 @@ pub(crate) fn start<A: Application>(
 ) {
     server::start(process, snapshots);
     if !process.topology.list_archivers().is_empty() {
-        shards
-            .values()
-            .for_each(|shard| shard.archive.track_unarchived_blocks());
+        for shard in shards.values() {
+            shard.archive.track_unarchived_blocks();
+            (shard.status).send_modify(|status| status.lacks_history = process.keeps_history);
+        }
+        let floor = Floor::from_records(records);
         let releases = records.iter().filter(|(key, _)| key.kind == RELEASE_KIND);
         let released_height = releases.map(|(key, _)| key.height).max().unwrap_or(0);
         let keeper = HistoryKeeper {
             process: process.clone(),
             shards: shards.clone(),
-            policy: RetentionPolicy::new(released_height),
+            policy: RetentionPolicy::new(released_height, floor),
             acknowledgements: BTreeMap::new(),
             reports: BTreeMap::new(),
             is_full: false,
             coverage: Coverage::from_records(records),
             covered_height: 0,
+            floor,
+            has_gap: false,
+            has_damage: false,
+            repair: None,
             needed_segment: 0,
         };
         process.runtime.spawn("archival", keeper.run());
@@ -102,14 +132,19 @@ struct HistoryKeeper<A: Application> {
     policy: RetentionPolicy,
     /// The latest one of each archiver.
     acknowledgements: BTreeMap<NodeId, ArchiveProgress>,
-    /// Each peer's reported state, and the time of its report.
-    reports: BTreeMap<NodeId, (StorageState, u64)>,
+    reports: BTreeMap<NodeId, ReceivedReport>,
     is_full: bool,
     coverage: Coverage,
     /// See [`StorageReport::covered_height`].
     covered_height: u64,
     /// The oldest segment that the archive needed at the last update.
     needed_segment: u64,
+    floor: Floor,
+    /// Whether the log has skipped a block above the floor.
+    has_gap: bool,
+    /// Whether the last scrub found damage that it could not repair.
+    has_damage: bool,
+    repair: Option<(Repair, RepairJob)>,
 }
 
 impl<A: Application> HistoryKeeper<A> {
@@ -119,13 +154,16 @@ impl<A: Application> HistoryKeeper<A> {
         let mut reports = network.register(Channel::Storage);
         let mut timer = runtime.sleep(Duration::ZERO);
         loop {
+            let repair = OptionFuture::from(self.repair.as_mut().map(|(_, job)| job));
             tokio::select! {
                 biased;
                 () = &mut timer => {
+                    let was_synced = self.is_synced();
                     self.update_retention().await;
-                    self.publish_status();
+                    self.publish_status(was_synced);
                     timer = runtime.sleep(UPDATE_INTERVAL);
                 }
+                Some(floor_heights) = repair => self.finish_repair(floor_heights),
                 Some((origin, bytes)) = acknowledgements.recv() => self.handle_acknowledgement(origin, &bytes).await,
                 Some((origin, bytes)) = reports.recv() => self.handle_report(origin, &bytes),
             }
@@ -143,6 +181,11 @@ impl<A: Application> HistoryKeeper<A> {
             && is_on_local_chain(&process.master, &progress).await
         {
             progress.shards.retain(|shard, _| shards.contains(*shard));
+            // The archive has lost blocks, so the statements of stopped archivers no longer hold.
+            let previous = self.acknowledgements.get(&origin);
+            if previous.is_some_and(|previous| progress.master_height < previous.master_height) {
+                self.acknowledgements.clear();
+            }
             self.acknowledgements.insert(origin, progress);
         }
     }
@@ -157,15 +200,31 @@ impl<A: Application> HistoryKeeper<A> {
             false if report.covered_height < min_height => StorageState::Incomplete,
             false => StorageState::Complete,
         };
-        self.reports
-            .insert(origin, (state, self.process.runtime.monotonic_us()));
+        let expires_at_us = self.process.runtime.monotonic_us() + REPORT_LIFETIME_US;
+        self.reports.insert(
+            origin,
+            ReceivedReport {
+                report,
+                state,
+                expires_at_us,
+            },
+        );
     }
 
     fn send_report(&self, recipient: NodeId) {
         if self.process.is_verifier() {
             let report = StorageReport {
                 is_full: self.is_full,
-                covered_height: self.covered_height,
+                covered_height: if self.has_damage {
+                    0
+                } else {
+                    self.covered_height
+                },
+                has_gap: self.has_gap,
+                floor_height: (self.is_synced()
+                    && !self.has_gap
+                    && !self.policy.has_released_blocks())
+                .then_some(self.floor.master_height),
             };
             self.process
                 .network
@@ -176,10 +235,16 @@ impl<A: Application> HistoryKeeper<A> {
     async fn update_retention(&mut self) {
         let store = self.process.store.clone();
         let free_bytes = store.read_free_bytes().await;
+        let now_us = self.process.runtime.monotonic_us();
+        (self.reports).retain(|_, received| now_us < received.expires_at_us);
         let observation = self.observe_log();
         let needed_segment = self.policy.handle_observation(observation);
+        self.floor = self.floor.max(Floor {
+            master_height: observation.archived_height,
+            segment: needed_segment,
+        });
         if std::mem::replace(&mut self.needed_segment, needed_segment) < needed_segment {
-            self.coverage.append_records(&store);
+            self.log_coverage();
         }
         let usage = DiskUsage {
             unarchived_bytes: store.count_bytes_from(needed_segment),
@@ -214,10 +279,86 @@ impl<A: Application> HistoryKeeper<A> {
             store.retain_segments(needed_segment);
         }
         self.is_full = self.policy.update_fullness(usage);
+        self.update_repair(usage);
         metrics::gauge!("rubicon_unarchived_bytes").set(usage.unarchived_bytes as f64);
         metrics::gauge!("rubicon_unarchived_budget_ratio")
             .set(usage.unarchived_bytes as f64 / usage.budget_bytes as f64);
         metrics::gauge!("rubicon_storage_full").set(u8::from(self.is_full));
+    }
+
+    fn log_coverage(&self) {
+        self.floor.append_record(&self.process.store);
+        self.coverage.append_records(&self.process.store);
+    }
+
+    fn is_synced(&self) -> bool {
+        (self.shards.values()).all(|shard| shard.status.borrow().is_synced)
+    }
+
+    /// Starts the repair that is due, in place of any other.
+    fn update_repair(&mut self, usage: DiskUsage) {
+        self.has_damage &= usage.is_archive_behind();
+        let floor_height = match self.has_gap {
+            _ if !self.process.is_verifier() || self.is_full || !self.is_synced() => None,
+            true => self.find_reported_floor_height(),
+            false => usage.is_archive_behind().then_some(0),
+        };
+        let due = floor_height.map(|height| Repair {
+            floor_height: height.max(self.floor.master_height),
+            is_scrub: !self.has_gap,
+        });
+        if due != self.repair.as_ref().map(|(repair, _)| *repair) {
+            self.repair = due.map(|repair| {
+                let delay = self
+                    .process
+                    .runtime
+                    .sleep(SCRUB_DELAY * u32::from(repair.is_scrub));
+                let job = repair.restore_blocks(self.process.clone(), self.shards.clone());
+                (repair, delay.then(|()| job).boxed())
+            });
+        }
+    }
+
+    /// The lowest floor of the other verifiers, once they and this process are a quorum of each shard.
+    /// If none of them has a floor, there is nothing to copy.
+    fn find_reported_floor_height(&self) -> Option<u64> {
+        let mut floor_height = self.process.master.get_state().height;
+        for shard in self.shards.values() {
+            let verifiers = &shard.get_holders().verifiers;
+            let reports = verifiers.keys().filter_map(|node| self.reports.get(node));
+            if reports.clone().count() + 1 < compute_quorum(verifiers.len()) {
+                return None;
+            }
+            let floor_heights = reports.filter_map(|received| received.report.floor_height);
+            floor_height = floor_heights.fold(floor_height, u64::min);
+        }
+        Some(floor_height)
+    }
+
+    fn finish_repair(&mut self, floor_heights: Option<BTreeMap<ShardId, u64>>) {
+        let (repair, _) = self.repair.take().expect("a repair was running");
+        let master_height = repair.floor_height;
+        self.has_damage = repair.is_scrub && floor_heights.is_none();
+        let Some(floor_heights) = floor_heights else {
+            return tracing::warn!(
+                master_height,
+                "no peer has sent an unarchived block above master_height"
+            );
+        };
+        if !repair.is_scrub {
+            tracing::info!(master_height, "copied the unarchived blocks");
+            let heights = floor_heights
+                .into_iter()
+                .map(|(shard, height)| (shard.0, height));
+            for (chain_index, height) in heights.chain([(MASTER_CHAIN_INDEX, master_height)]) {
+                self.coverage.advance_height(chain_index, height, |_| false);
+            }
+            self.floor = self.floor.max(Floor {
+                master_height,
+                segment: 0,
+            });
+            self.log_coverage();
+        }
     }
 
     /// Applies the acknowledgements to each shard's log and to the coverage, and observes the result.
@@ -235,7 +376,9 @@ impl<A: Application> HistoryKeeper<A> {
             observation.archived_height,
             |height| self.process.master.find_stored_height(height) == Some(height),
         );
+        self.has_gap = self.covered_height < observation.master_height;
         for shard in self.shards.values() {
+            let local_height = shard.final_height();
             let covering = self
                 .acknowledgements
                 .values()
@@ -243,12 +386,11 @@ impl<A: Application> HistoryKeeper<A> {
             let newest = covering.max_by_key(get_height);
             let archived_height = newest.map_or(0, |progress| progress.shards[&shard.id].height);
             shard.archive.release_blocks(archived_height);
-            let is_stored = |height| {
-                shard.archive.get_final_hash(height).is_some() && shard.archive.has_block_at(height)
-            };
+            let is_stored = |height| shard.archive.has_final_block(height);
             let covered_height =
                 self.coverage
                     .advance_height(shard.id.0, archived_height, is_stored);
+            self.has_gap |= covered_height < local_height;
             let final_height = shard.read_master_entry(|entry| entry.header.height);
             if covered_height < final_height.saturating_sub(MAX_LAG_BLOCKS) {
                 self.covered_height = 0;
@@ -265,8 +407,13 @@ impl<A: Application> HistoryKeeper<A> {
         observation
     }
 
-    fn publish_status(&self) {
-        let mut recipients = BTreeSet::new();
+    /// `was_synced` is from before the log was observed, because a sync can leave a new gap.
+    fn publish_status(&self, was_synced: bool) {
+        let repairing = self
+            .reports
+            .iter()
+            .filter(|(_, received)| received.report.has_gap);
+        let mut recipients: BTreeSet<_> = repairing.map(|(node, _)| *node).collect();
         for shard in self.shards.values() {
             let member_count = shard.get_holders().verifiers.len();
             let [full_count, incomplete_count] = [StorageState::Full, StorageState::Incomplete]
@@ -274,7 +421,10 @@ impl<A: Application> HistoryKeeper<A> {
             let is_full = full_count > 0
                 && member_count - full_count - incomplete_count < compute_quorum(member_count);
             shard.status.send_if_modified(|status| {
-                std::mem::replace(&mut status.is_storage_full, is_full) != is_full
+                let lacks_history = self.process.keeps_history && (self.has_gap || !was_synced);
+                let previous = (status.is_storage_full, status.lacks_history);
+                (status.is_storage_full, status.lacks_history) = (is_full, lacks_history);
+                previous != (is_full, lacks_history)
             });
             recipients.extend(
                 shard
@@ -282,7 +432,7 @@ impl<A: Application> HistoryKeeper<A> {
                     .providers
                     .iter()
                     .copied()
-                    .filter(|_| self.is_full || full_count > 0),
+                    .filter(|_| self.is_full || self.has_gap || full_count > 0),
             );
         }
         recipients
@@ -292,11 +442,10 @@ impl<A: Application> HistoryKeeper<A> {
 
     /// The verifiers of `shard` whose current report is `state`.
     fn list_verifiers(&self, shard: &ShardContext, state: StorageState) -> Vec<NodeId> {
-        let now_us = self.process.runtime.monotonic_us();
         let has_state = |node: &NodeId| {
-            self.reports.get(node).is_some_and(|(reported, at_us)| {
-                *reported == state && now_us < at_us + REPORT_LIFETIME_US
-            })
+            self.reports
+                .get(node)
+                .is_some_and(|received| received.state == state)
         };
         let holders = shard.get_holders();
         holders

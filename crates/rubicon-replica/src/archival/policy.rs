@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use super::coverage::Floor;
+
 /// The state of one process at one moment.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Observation {
@@ -31,13 +33,18 @@ pub(super) struct RetentionPolicy {
     /// The master height at which this process last gave up unarchived blocks.
     released_height: u64,
     is_short_of_space: bool,
+    /// The oldest segment that the archive needed before the process started.
+    initial_segment: u64,
 }
 
 impl RetentionPolicy {
-    /// The policy of a process that last gave up unarchived blocks at `released_height`, or 0.
-    pub fn new(released_height: u64) -> Self {
+    /// The policy of a process that last gave up unarchived blocks at `released_height`, or 0, and
+    /// that last logged `floor`.
+    pub fn new(released_height: u64, floor: Floor) -> Self {
         Self {
             released_height,
+            samples: [(floor.master_height, floor.segment)].into(),
+            initial_segment: floor.segment,
             ..Self::default()
         }
     }
@@ -65,7 +72,9 @@ impl RetentionPolicy {
             return 0;
         };
         self.samples.drain(..outdated_count);
-        self.samples[0].1.min(observation.first_block_segment)
+        self.samples[0]
+            .1
+            .min(observation.first_block_segment.max(self.initial_segment))
     }
 
     /// Returns whether this process cannot be counted on to keep all history until it is archived.
@@ -74,7 +83,12 @@ impl RetentionPolicy {
         let half_budget_count = 4 + u64::from(self.is_short_of_space);
         self.is_short_of_space =
             usage.is_short_of(usage.budget_bytes.saturating_mul(half_budget_count) / 2);
-        self.is_short_of_space || self.archived_height < self.released_height
+        self.is_short_of_space || self.has_released_blocks()
+    }
+
+    /// Whether this process has given up blocks that are still unarchived.
+    pub fn has_released_blocks(&self) -> bool {
+        self.archived_height < self.released_height
     }
 
     /// Returns whether to prune unarchived blocks, because the disk is about to fill and
@@ -89,9 +103,13 @@ impl RetentionPolicy {
 }
 
 impl DiskUsage {
+    pub fn is_archive_behind(self) -> bool {
+        self.unarchived_bytes > self.budget_bytes / 2
+    }
+
     /// Whether less than `min_free_bytes` is free while the archive is behind.
     fn is_short_of(self, min_free_bytes: u64) -> bool {
-        self.unarchived_bytes > self.budget_bytes / 2 && self.free_bytes < min_free_bytes
+        self.is_archive_behind() && self.free_bytes < min_free_bytes
     }
 }
 
@@ -123,6 +141,18 @@ mod tests {
         assert_eq!(observe_log(&mut policy, 9, 130, 130), 8);
         // An archiver with an empty archive acknowledges less than before.
         assert_eq!(observe_log(&mut policy, 9, 130, 3), 0);
+    }
+
+    #[test]
+    fn archived_segments_are_not_needed_again_after_a_restart() {
+        let floor = Floor {
+            master_height: 100,
+            segment: 9,
+        };
+        let mut policy = RetentionPolicy::new(0, floor);
+        // The archive may have been lost meanwhile, so nothing is pruned before an acknowledgement.
+        assert_eq!(observe_log(&mut policy, 10, 120, 0), 0);
+        assert_eq!(observe_log(&mut policy, 10, 121, 100), 9);
     }
 
     #[test]

@@ -1,14 +1,16 @@
 //! Replicas keep what is not archived, and stop admission before a quorum's disks fill.
 
+use bytes::Bytes;
 use rubicon_client::proto::{PaymentStatus, Reason};
-use rubicon_simulation::{ChainParameters, Cluster, Fault, run_scenario};
+use rubicon_replica::protocol::Request;
+use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::NodeId;
 
 use super::{
     ArchiveDirectory, create_archived_parameters, get_first_segment, start_traffic,
     wait_for_pruning,
 };
-use crate::{SOURCE, assert_event};
+use crate::{SOURCE, assert_event, byzantine::decode_request, sync::wait_until_ready};
 
 const BUDGET_BYTES: u64 = ChainParameters::SMALL_DISK_BUDGET_BYTES;
 /// Exceeds what a pruning copies forward, as the default budget does.
@@ -139,6 +141,7 @@ fn verifier_that_synced_from_a_snapshot_does_not_count_as_keeping_unarchived_blo
     run_scenario(2, create_large_parameters(), async |cluster| {
         let verifiers = cluster.chain.list_verifiers(SOURCE);
         start_outage_after_pruning(cluster, &directory).await;
+        refuse_old_blocks(cluster, verifiers[0]);
         cluster.start_fault(&verifiers[..1], Fault::WipeDisk, 1_000);
         cluster.wait_for_blocks(15, 20_000).await;
         cluster.start_node(verifiers[0]);
@@ -149,6 +152,11 @@ fn verifier_that_synced_from_a_snapshot_does_not_count_as_keeping_unarchived_blo
         cluster.wait_for_blocks(5, 10_000).await;
         assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
         assert!(is_storage_full(cluster));
+        assert_eq!(
+            cluster.get_node(verifiers[0]).unwrap().check_readiness(),
+            Err("copying the blocks that are not archived yet".into())
+        );
+        cluster.clear_filter();
         cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
         directory.end_outage();
         directory.assert_complete(cluster).await;
@@ -173,6 +181,63 @@ fn verifier_that_restarts_without_an_acknowledgement_counts_as_keeping_unarchive
         directory.end_outage();
         directory.start_archiver(cluster, 0);
         directory.assert_complete(cluster).await;
+    });
+}
+
+#[test]
+fn replacing_every_disk_in_turn_while_the_archiver_is_stopped_loses_no_block() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(2, create_large_parameters(), async |cluster| {
+        start_outage_after_pruning(cluster, &directory).await;
+        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+        cluster.set_traffic(Traffic::default());
+        for node in cluster.chain.list_nodes() {
+            cluster.inject_fault(&[node], Fault::WipeDisk, 1).await;
+            wait_until_ready(cluster, node, 60_000).await;
+        }
+        directory.end_outage();
+        directory.start_archiver(cluster, 0);
+        directory.assert_complete(cluster).await;
+    });
+}
+
+#[test]
+fn verifier_with_damaged_blocks_does_not_count_as_keeping_them_until_it_has_replaced_them() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(2, create_large_parameters(), async |cluster| {
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        start_outage_after_pruning(cluster, &directory).await;
+        cluster.set_traffic(Traffic::default());
+        cluster.wait_for_blocks(4, 10_000).await;
+        refuse_old_blocks(cluster, verifiers[0]);
+        for _ in 0..30 {
+            cluster.get_disk(verifiers[0]).flip_random_bit();
+        }
+        cluster.wait_for_blocks(10, 10_000).await;
+        limit_free_space(cluster, verifiers[1]);
+        cluster.wait_for_blocks(5, 10_000).await;
+        assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
+        assert!(is_storage_full(cluster));
+
+        cluster.clear_filter();
+        let has_released = || cluster.get_event_count(RELEASE_EVENT) > 0;
+        (cluster.wait_until("the full verifier prunes", 10_000, has_released)).await;
+        cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
+        directory.end_outage();
+        directory.assert_complete(cluster).await;
+    });
+}
+
+/// Makes the peers refuse `node`'s requests for the blocks that are final now.
+fn refuse_old_blocks(cluster: &Cluster, node: NodeId) {
+    let state = cluster.get_master_state();
+    cluster.set_filter(move |delivery| match decode_request(&delivery) {
+        Some(Request::Block { shard, height })
+            if delivery.origin == node && height <= state.shards[shard.index()].header.height =>
+        {
+            Some(Bytes::new())
+        }
+        _ => Some(delivery.payload),
     });
 }
 
