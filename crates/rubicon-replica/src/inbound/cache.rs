@@ -63,6 +63,10 @@ impl Demand {
         self.missing_inputs.insert(input)
     }
 
+    pub fn has_missing_input(&self) -> bool {
+        !self.missing_inputs.is_empty()
+    }
+
     pub fn oldest(&self) -> u64 {
         self.read_heights
             .first()

@@ -98,9 +98,10 @@ impl<A: Application> Inbound<A> {
                     .lock()
                     .retain(|height, _| loading.contains_key(height));
                 let candidates = cache.list_loads(&demand, master_height).into_iter();
-                // A replica that is behind applies commit records, which needs no slices.
-                let is_behind =
-                    *catch_up.borrow_and_update() || shard.compute_lag() > MAX_CURRENT_LAG_BLOCKS;
+                // A replica that is behind applies commit records, which needs no slices. A process that
+                // is catching up still builds overdue blocks, whose plans name what they lack.
+                let is_behind = (*catch_up.borrow_and_update() && !demand.has_missing_input())
+                    || shard.compute_lag() > MAX_CURRENT_LAG_BLOCKS;
                 let load_count = if is_behind { 0 } else { MAX_CONCURRENT_LOADS };
                 for (height, selection) in candidates.take(load_count) {
                     let has_capacity =

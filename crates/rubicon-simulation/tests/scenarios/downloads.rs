@@ -11,10 +11,13 @@ use rubicon_network::{
     simulated::{Delivery, DeliveryKind},
 };
 use rubicon_replica::protocol::{BlockResponse, Request, Response, SnapshotChunk};
-use rubicon_simulation::{ChainParameters, Cluster, Fault, run_scenario};
+use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{ByteReader, Header, NodeId, SecretKey, decode, encode};
 
-use crate::{SOURCE, byzantine::decode_request, sync::wait_until_ready, wait_for_answer};
+use crate::{
+    DESTINATION, SOURCE, byzantine::decode_request, sync::wait_until_ready, wait_for_answer,
+    warm_up,
+};
 
 /// How the peers answer one replica of `SOURCE`.
 #[derive(Default)]
@@ -160,5 +163,25 @@ fn provider_that_sends_a_snapshot_too_slowly_is_abandoned() {
         wait_until_ready(cluster, joiner, 12_000).await;
         assert_eq!(cluster.get_event_count("abandoned a slow download"), 1);
         cluster.start_node(provider);
+    });
+}
+
+#[test]
+fn verifier_votes_for_its_current_shards_during_a_download_if_the_quorum_needs_it() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        (cluster.inject_fault(&verifiers[..1], Fault::Kill, 45_000)).await;
+        cluster.set_filter(|delivery| match decode_request(&delivery) {
+            Some(Request::Snapshot { shard, .. }) if shard != DESTINATION => None,
+            _ => Some(delivery.payload),
+        });
+        cluster.wait_for_blocks(5, 10_000).await;
+        cluster.kill_node(verifiers[1]);
+        let height = cluster.get_height(DESTINATION);
+        let has_advanced = || cluster.get_height(DESTINATION) >= height + 3;
+        (cluster.wait_until("the current shard advances", 8_000, has_advanced)).await;
+        cluster.clear_filter();
+        cluster.start_node(verifiers[1]);
     });
 }
