@@ -1,6 +1,12 @@
 //! What every role does around its service: the admin port, signals, and waiting out a full disk.
 
-use std::{env, os::unix::process::CommandExt, process::Command, sync::Arc, time::Duration};
+use std::{
+    env,
+    os::unix::process::CommandExt,
+    process::Command,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures::future::BoxFuture;
@@ -16,6 +22,9 @@ use crate::{
 };
 
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Held during `execve`, in which Linux refuses to create threads with `EAGAIN`.
+static EXEC_LOCK: Mutex<()> = Mutex::new(());
 
 /// Fails with the reason that a process is not ready.
 pub(crate) type ReadinessCheck = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
@@ -91,6 +100,8 @@ pub(crate) fn prepare_process() -> Result<()> {
     // An application's build may unwind, and the node would then go on without the failed task.
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // A successful `execve` ends this thread here, whichever library has panicked.
+        drop(EXEC_LOCK.lock());
         report_panic(panic);
         std::process::abort();
     }));
@@ -142,6 +153,7 @@ pub(crate) async fn run_service(
 
 /// Replaces this process with a new run of the same command. It returns only if that fails.
 pub(crate) fn restart_process() -> anyhow::Error {
+    let _lock = EXEC_LOCK.lock();
     let error = match env::current_exe() {
         Ok(executable) => Command::new(executable).args(env::args_os().skip(1)).exec(),
         Err(error) => error,
@@ -190,5 +202,39 @@ async fn serve_until_stopped(
 async fn wait_for_disk_space(admin: &Admin) {
     while admin.check_disk_space().is_err() {
         admin.runtime.sleep(DISK_POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, thread};
+
+    use super::*;
+
+    /// The test runs itself as a child process, which counts its restarts in a file's length.
+    #[test]
+    fn restart_survives_threads_that_spawn_threads() {
+        const COUNTER_VARIABLE: &str = "RUBICON_TEST_RESTART_COUNTER";
+        const RESTART_COUNT: usize = 30;
+        let Some(path) = env::var_os(COUNTER_VARIABLE) else {
+            let counter = tempfile::NamedTempFile::new().unwrap();
+            let output = Command::new(env::current_exe().unwrap())
+                .arg("restart_survives_threads_that_spawn_threads")
+                .env(COUNTER_VARIABLE, counter.path())
+                .output()
+                .unwrap();
+            assert!(output.status.success(), "{output:?}");
+            return assert_eq!(fs::read(counter.path()).unwrap().len(), RESTART_COUNT);
+        };
+        let restart_count = fs::read(&path).unwrap().len();
+        if restart_count < RESTART_COUNT {
+            fs::write(&path, vec![0; restart_count + 1]).unwrap();
+            prepare_process().unwrap();
+            for _ in 0..4 {
+                thread::spawn(|| while thread::spawn(|| {}).join().is_ok() {});
+            }
+            thread::sleep(Duration::from_millis(2));
+            panic!("{:#}", restart_process());
+        }
     }
 }
