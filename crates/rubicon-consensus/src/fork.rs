@@ -78,17 +78,9 @@ async fn receive_evidence(chain: Arc<Chain>, mut inbox: Inbox) {
         }
         let verifier = chain.node.finality.clone();
         let verify = move || {
-            // Blocks of an earlier epoch may be from a fork that a recovery has already abandoned.
-            let epoch = verifier.latest_epoch().number();
-            ForkEvidence::decode(&payload).ok().filter(|evidence| {
-                evidence
-                    .known
-                    .summary
-                    .epoch
-                    .min(evidence.conflicting.summary.epoch)
-                    == epoch
-                    && evidence.verify(&verifier)
-            })
+            ForkEvidence::decode(&payload)
+                .ok()
+                .filter(|evidence| evidence.verify(&verifier))
         };
         if let Some(evidence) = chain
             .node

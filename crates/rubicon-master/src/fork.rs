@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{DecodeError, decode, encode};
+use rubicon_types::{DecodeError, StartReason, decode, encode};
 
 use crate::{BlockSummary, FinalMasterBlock, FinalityProof, FinalityVerifier, MasterState};
 
@@ -23,19 +23,34 @@ pub struct ProvenBlock {
 
 impl From<&FinalMasterBlock> for ProvenBlock {
     fn from(block: &FinalMasterBlock) -> Self {
-        Self {
-            summary: block.block.summarize(),
-            finality: block.proof.clone(),
-            state: None,
-        }
+        Self::new(block.block.summarize(), block.proof.clone())
     }
 }
 
 impl ProvenBlock {
+    /// A block without its state.
+    pub fn new(summary: BlockSummary, finality: FinalityProof) -> Self {
+        Self {
+            summary,
+            finality,
+            state: None,
+        }
+    }
+
     /// Whether the block is final and commits to `state`.
-    fn is_valid(&self, verifier: &FinalityVerifier) -> bool {
+    pub fn is_valid(&self, verifier: &FinalityVerifier) -> bool {
         (self.state.iter()).all(|state| state.hash() == self.summary.state_hash)
             && verifier.verify_proof(&self.summary, &self.finality).is_ok()
+    }
+
+    /// Whether the block is below the parent of a recovery. It may then be from a branch that the
+    /// recovery abandoned, even if the start of that epoch does not list it.
+    fn precedes_recovery(&self, verifier: &FinalityVerifier) -> bool {
+        self.summary.epoch < verifier.latest_epoch().number()
+            && verifier.list_epoch_starts().iter().any(|approved| {
+                approved.start.reason == StartReason::Recovery
+                    && self.summary.height < approved.start.parent_height
+            })
     }
 
     /// Whether the two blocks cannot be on one chain.
@@ -96,17 +111,25 @@ impl ForkEvidence {
         }
     }
 
-    /// Whether both blocks are final, neither was dropped by a recovery, and they conflict.
+    /// Whether both blocks are final, they conflict, and no recovery has resolved that.
     #[must_use]
     pub fn verify(&self, verifier: &FinalityVerifier) -> bool {
         self.known.conflicts_with(&self.conflicting)
+            && !self.is_resolved(verifier)
             && self.known.is_valid(verifier)
             && self.conflicting.is_valid(verifier)
+    }
+
+    /// Whether a recovery has already chosen between the two branches.
+    fn is_resolved(&self, verifier: &FinalityVerifier) -> bool {
+        [&self.known, &self.conflicting]
+            .iter()
+            .any(|block| verifier.is_dropped(&block.summary) || block.precedes_recovery(verifier))
     }
 }
 
 /// Compares each final block with those seen before. After a conflict it refuses every block,
-/// until the verifier learns of a recovery that drops one of the two.
+/// until the verifier learns of a recovery that chooses between the two.
 #[derive(Debug, Default)]
 pub struct ForkDetector {
     /// The highest blocks, without their states, by height.
@@ -121,17 +144,15 @@ pub struct ForkDetector {
 impl ForkDetector {
     /// The evidence of a fork that no known recovery has resolved.
     pub fn get_evidence(&self, verifier: &FinalityVerifier) -> Option<Arc<ForkEvidence>> {
-        self.evidence.clone().filter(|evidence| {
-            !verifier.is_dropped(&evidence.known.summary)
-                && !verifier.is_dropped(&evidence.conflicting.summary)
-        })
+        (self.evidence.clone()).filter(|evidence| !evidence.is_resolved(verifier))
     }
 
     /// Records a block that the caller has verified. Blocks may come in any order, with gaps.
     ///
     /// # Errors
     ///
-    /// Returns the evidence if this or an earlier block conflicted with a known one.
+    /// Returns the evidence if this or an earlier block conflicted with a known one. A conflicting
+    /// block from before a recovery is only refused: [`Self::get_evidence`] stays `None`.
     pub fn observe_block(
         &mut self,
         verifier: &FinalityVerifier,
@@ -144,7 +165,7 @@ impl ForkDetector {
         if verifier.is_dropped(&block.summary) {
             return Ok(());
         }
-        if let Some(known) = self.find_conflict(&block).cloned() {
+        if let Some(known) = self.find_conflict(verifier, &block).cloned() {
             let conflicting = block;
             let evidence = Arc::new(ForkEvidence { known, conflicting });
             return Err(Arc::clone(self.evidence.insert(evidence)));
@@ -179,7 +200,11 @@ impl ForkDetector {
         self.get_evidence(verifier).map_or(Ok(()), Err)
     }
 
-    fn find_conflict(&self, block: &ProvenBlock) -> Option<&ProvenBlock> {
+    fn find_conflict(
+        &self,
+        verifier: &FinalityVerifier,
+        block: &ProvenBlock,
+    ) -> Option<&ProvenBlock> {
         let height = block.summary.height;
         let candidates = [
             self.blocks.range(height..).next().map(|(_, above)| above),
@@ -189,7 +214,11 @@ impl ForkDetector {
                 .map(|(_, below)| below),
             self.newest_state.as_ref(),
         ];
-        (candidates.into_iter().flatten()).find(|known| known.conflicts_with(block))
+        // An abandoned block that was once observed must not exclude the recovered chain.
+        candidates.into_iter().flatten().find(|known| {
+            known.conflicts_with(block)
+                && (!known.precedes_recovery(verifier) || block.precedes_recovery(verifier))
+        })
     }
 
     fn remove_dropped_blocks(&mut self, verifier: &FinalityVerifier) {

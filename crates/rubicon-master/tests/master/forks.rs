@@ -41,6 +41,20 @@ fn create_fork(gap_ms: u64) -> [Vec<ProvenBlock>; 2] {
     [original, branch]
 }
 
+/// Starts an epoch after `parent` that lists no dropped block.
+fn recover_chain(verifier: &FinalityVerifier, parent: &ProvenBlock) {
+    let start = EpochStart {
+        previous_id: verifier.latest_epoch().id,
+        reason: StartReason::Recovery,
+        config: Arc::new(verifier.latest_epoch().config.create_successor()),
+        parent_height: parent.summary.height,
+        parent_hash: parent.summary.hash(),
+        dropped_blocks: Vec::new(),
+    };
+    let approvals = vec![start.approve(0, &create_validator_key(0))];
+    (verifier.add_epoch_starts(&[ApprovedEpochStart { start, approvals }])).unwrap();
+}
+
 fn remove_state(block: &ProvenBlock) -> ProvenBlock {
     ProvenBlock {
         state: None,
@@ -94,17 +108,28 @@ fn fork_refuses_every_block_until_a_recovery_drops_one_branch() {
         |block: &ProvenBlock| detector.observe_block(&verifier, block.clone()).is_ok();
     let blocks = [&original[39], &branch[99], &original[39]];
     assert_eq!(blocks.map(&mut accepts), [true, false, false]);
-    let start = EpochStart {
-        previous_id: verifier.latest_epoch().id,
-        reason: StartReason::Recovery,
-        config: Arc::new(verifier.latest_epoch().config.create_successor()),
-        parent_height: 40,
-        parent_hash: original[39].summary.hash(),
-        dropped_blocks: Vec::new(),
-    };
-    let approvals = vec![start.approve(0, &create_validator_key(0))];
-    (verifier.add_epoch_starts(&[ApprovedEpochStart { start, approvals }])).unwrap();
+    recover_chain(&verifier, &original[39]);
     assert_eq!(blocks.map(&mut accepts), [true; 3]);
+}
+
+#[test]
+fn unlisted_abandoned_block_is_refused_without_a_halt() {
+    let [abandoned, kept] = create_fork(45_000);
+    let verifier = create_verifier();
+    recover_chain(&verifier, &kept[99]);
+    for (blocks, expected) in [
+        ([&kept[99], &abandoned[30], &kept[99]], [true, false, true]),
+        (
+            [&abandoned[30], &kept[99], &abandoned[31]],
+            [true, true, false],
+        ),
+    ] {
+        let mut detector = ForkDetector::default();
+        let actual = blocks.map(|block| detector.observe_block(&verifier, block.clone()).is_ok());
+        assert_eq!((actual, detector.get_evidence(&verifier)), (expected, None));
+    }
+    let [known, conflicting] = [&kept[30], &abandoned[30]].map(Clone::clone);
+    assert!(!ForkEvidence { known, conflicting }.verify(&verifier));
 }
 
 #[test]
