@@ -114,7 +114,7 @@ impl MasterChain {
         if !self.chain.is_clock_set() {
             return Err(
                 "waiting for the time from a quorum of validators; after a stop of over an \
-                hour, check their clocks and run `rubicon confirm-start`"
+                hour, check their clocks and run `rubicon confirm-clock`"
                     .into(),
             );
         }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use rubicon_archive::{Archive, ArchiveReader};
 use rubicon_ledger::PaymentsApplication;
 use rubicon_node::{
-    FIRST_START_FILE, NodeConfig, RoleKind, read_stored_heights, write_confirmation,
+    Confirmation, FIRST_START_FILE, NodeConfig, RoleKind, read_stored_heights, write_confirmation,
 };
 use rubicon_types::{Genesis, NodeId, Role, compute_quorum};
 
@@ -14,9 +14,23 @@ use crate::Deployment;
 
 /// Confirms the current or next start of each validator among `nodes`. Returns their number.
 pub fn confirm_start(deployment: &Deployment, nodes: &[NodeId]) -> Result<usize> {
+    write_confirmations(deployment, nodes, Confirmation::Start)
+}
+
+/// Like [`confirm_start`], but confirms only the wall clock, and not the data.
+pub fn confirm_clock(deployment: &Deployment, nodes: &[NodeId]) -> Result<usize> {
+    write_confirmations(deployment, nodes, Confirmation::Clock)
+}
+
+fn write_confirmations(
+    deployment: &Deployment,
+    nodes: &[NodeId],
+    confirmation: Confirmation,
+) -> Result<usize> {
     let validators = (nodes.iter()).filter(|&&node| runs_consensus(deployment, node));
     validators.clone().try_for_each(|&node| {
-        write_confirmation(&NodeConfig::load(&deployment.get_config_path(node))?.data_directory)
+        let config = NodeConfig::load(&deployment.get_config_path(node))?;
+        write_confirmation(&config.data_directory, confirmation)
     })?;
     Ok(validators.count())
 }

@@ -23,7 +23,7 @@ mod supervisor;
 
 pub use admin::AdminClient;
 pub use committees::CommitteeRisk;
-pub use confirmation::{confirm_local_start, confirm_start};
+pub use confirmation::{confirm_clock, confirm_local_start, confirm_start};
 pub use deployment::{Deployment, list_config_paths};
 pub use files::measure_directory_bytes;
 pub use generate::{OutputOptions, create_deployment};

@@ -5,7 +5,7 @@ use std::{fs, io, path::Path, sync::Arc};
 use anyhow::{Context, Result};
 use rubicon_api::get_unix_time_ms;
 use rubicon_consensus::StoredHeights;
-use rubicon_store::{CONFIRMATION_FILE, FileDisk, Store};
+use rubicon_store::{Confirmation, FileDisk, Store};
 use rubicon_types::Hash;
 
 use crate::{NodeConfig, RoleKind};
@@ -36,7 +36,9 @@ pub(crate) fn consume_first_start(config_path: &Path, data_directory: &Path) -> 
         Ok(()) if expires_at_s.is_some_and(|time_s| time_s < get_unix_time_ms() / 1000) => {
             tracing::warn!(path = %path.display(), "file ignored, as it has expired");
         }
-        Ok(()) if open_log(data_directory)?.is_none() => write_confirmation(data_directory)?,
+        Ok(()) if open_log(data_directory)?.is_none() => {
+            write_confirmation(data_directory, Confirmation::Start)?
+        }
         Err(error) if error.kind() != io::ErrorKind::NotFound && path.exists() => {
             // A file that stayed would confirm every later start from a wiped directory too.
             tracing::warn!(%error, path = %path.display(), "file ignored, as it cannot be deleted");
@@ -47,8 +49,8 @@ pub(crate) fn consume_first_start(config_path: &Path, data_directory: &Path) -> 
 }
 
 /// Confirms the current or next start of the validator with `data_directory`.
-pub fn write_confirmation(data_directory: &Path) -> Result<()> {
-    let path = data_directory.join(CONFIRMATION_FILE);
+pub fn write_confirmation(data_directory: &Path, confirmation: Confirmation) -> Result<()> {
+    let path = data_directory.join(confirmation.file_name());
     (fs::create_dir_all(data_directory).and_then(|()| fs::write(&path, "")))
         .with_context(|| format!("cannot write {}", path.display()))
 }

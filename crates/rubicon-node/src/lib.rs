@@ -35,4 +35,5 @@ pub use confirmation::{
 pub use lifecycle::Service;
 pub use node::{EpochEnded, Node, NodeParts};
 pub use replay::replay_block;
+pub use rubicon_store::Confirmation;
 pub use usage::{ProcessUsage, read_resident_bytes};

@@ -10,7 +10,7 @@ use rubicon_master::{Committees, VoteSigner};
 use rubicon_network::Network;
 use rubicon_replica::{GenesisStateLoader, ReplicaConfig, ReplicaRole, Replicas};
 use rubicon_runtime::Runtime;
-use rubicon_store::{Disk, Location, RecordKey, Store, StoreConfig};
+use rubicon_store::{Confirmation, Disk, Location, RecordKey, Store, StoreConfig};
 use rubicon_types::{Genesis, Role, SecretKey, Topology, VoteScheme};
 
 /// What a [`Node`] runs on.
@@ -188,9 +188,13 @@ impl<A: Application> Node<A> {
 
     /// The restart after a migration is part of the start that the operator has confirmed.
     async fn renew_confirmation(&self) -> Result<()> {
-        if self.master.epoch().number() == 0 && self.store.is_start_confirmed() {
+        if self.master.epoch().number() == 0 && self.store.is_clock_confirmed() {
             self.store.close().await?;
-            rubicon_store::confirm_start(&*self.disk)?;
+            let confirmation = match self.store.is_start_confirmed() {
+                true => Confirmation::Start,
+                false => Confirmation::Clock,
+            };
+            confirmation.write_file(&*self.disk)?;
         }
         Ok(())
     }
@@ -204,6 +208,10 @@ async fn open_store(
     config: StoreConfig,
 ) -> Result<(Store, Vec<(RecordKey, Location)>)> {
     let chain_id = genesis.compute_chain_id();
+    let config = StoreConfig {
+        allows_unmarked_log: genesis.config.protocol_version == 1,
+        ..config
+    };
     let open = || Store::open(runtime.clone(), disk.clone(), chain_id, config.clone());
     let (store, records) = open()?;
     ensure!(

@@ -20,7 +20,7 @@ use rubicon_types::encode;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Damage, Disk, FileMetadata, Result, Store,
+    Damage, Disk, FileMetadata, Result, Store, StoreConfig,
     error::IoContext,
     file_name::{FileName, Marker, MarkerKind},
     record::SegmentId,
@@ -28,17 +28,41 @@ use crate::{
     store::Shared,
 };
 
-/// The file by which an operator confirms a start. The store deletes it when it reads it.
-pub const CONFIRMATION_FILE: &str = "confirm_start";
 const INCOMPLETE_FILE: &str = "incomplete";
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The timestamps that one system call sets differ by less than this.
 const TIMESTAMP_TOLERANCE_NS: i128 = 100_000_000;
+/// One recursive `chown` or `cp --link` reaches all files of a directory within this time.
+const TRAVERSAL_TOLERANCE_NS: i128 = 10_000_000_000;
 
-/// Confirms the current or next start of the process that uses `disk`.
+/// An operator's statement about one run. It is a file, which the store deletes when it reads it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Confirmation {
+    /// The wall clock is right.
+    Clock,
+    /// The wall clock is right, and no newer data than this directory's has ever existed.
+    Start,
+}
+
+impl Confirmation {
+    /// The name of the file in the data directory.
+    pub fn file_name(self) -> &'static str {
+        match self {
+            Self::Clock => "confirm_clock",
+            Self::Start => "confirm_start",
+        }
+    }
+
+    /// Confirms the current or next run of the process that uses `disk`.
+    pub fn write_file(self, disk: &dyn Disk) -> Result<()> {
+        create_empty_file(disk, self.file_name())?;
+        sync_directory(disk)
+    }
+}
+
+/// Writes a [`Confirmation::Start`] to `disk`.
 pub fn confirm_start(disk: &dyn Disk) -> Result<()> {
-    create_empty_file(disk, CONFIRMATION_FILE)?;
-    sync_directory(disk)
+    Confirmation::Start.write_file(disk)
 }
 
 /// Whether a store has been opened on `disk`.
@@ -50,6 +74,7 @@ pub fn contains_log(disk: &dyn Disk) -> Result<bool> {
 pub(crate) struct Completeness {
     is_incomplete: AtomicBool,
     is_start_confirmed: AtomicBool,
+    is_clock_confirmed: AtomicBool,
 }
 
 impl Store {
@@ -62,6 +87,12 @@ impl Store {
     /// Whether an operator has confirmed this run. That also makes the store complete.
     pub fn is_start_confirmed(&self) -> bool {
         (self.shared.completeness.is_start_confirmed).load(Ordering::Acquire)
+    }
+
+    /// Whether an operator has confirmed the wall clock for this run.
+    pub fn is_clock_confirmed(&self) -> bool {
+        (self.shared.completeness.is_clock_confirmed).load(Ordering::Acquire)
+            || self.is_start_confirmed()
     }
 
     /// Syncs, and then records that the log accounts for everything that was lost.
@@ -99,14 +130,25 @@ impl Shared {
     }
 
     pub(crate) fn consume_confirmation(&self) -> Result<()> {
-        match self.disk.remove_file(CONFIRMATION_FILE) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
-            result => result.with_context("remove", CONFIRMATION_FILE)?,
+        if self.take_confirmation(Confirmation::Clock)? {
+            (self.completeness.is_clock_confirmed).store(true, Ordering::Release);
+            tracing::info!("clock confirmed");
         }
-        self.set_incomplete(false)?;
-        (self.completeness.is_start_confirmed).store(true, Ordering::Release);
-        tracing::info!("start confirmed");
+        if self.take_confirmation(Confirmation::Start)? {
+            self.set_incomplete(false)?;
+            (self.completeness.is_start_confirmed).store(true, Ordering::Release);
+            tracing::info!("start confirmed");
+        }
         Ok(())
+    }
+
+    /// Durably removes the file of `confirmation`, and returns whether it existed.
+    fn take_confirmation(&self, confirmation: Confirmation) -> Result<bool> {
+        match self.disk.remove_file(confirmation.file_name()) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(false),
+            result => result.with_context("remove", confirmation.file_name())?,
+        }
+        sync_directory(&*self.disk).map(|()| true)
     }
 }
 
@@ -125,7 +167,11 @@ pub(crate) async fn poll_confirmations(shared: Weak<Shared>, runtime: Runtime) {
 }
 
 /// Durably records any loss that `recovery` shows, and then renews the markers.
-pub(crate) fn record_loss(disk: &dyn Disk, recovery: &Recovery) -> Result<()> {
+pub(crate) fn record_loss(
+    disk: &dyn Disk,
+    recovery: &Recovery,
+    config: &StoreConfig,
+) -> Result<()> {
     let mut expected: BTreeSet<_> = recovery.damage.iter().map(create_damage_marker).collect();
     let has_new_damage = !expected.is_subset(&recovery.markers);
     for segment in recovery.segments.values() {
@@ -142,7 +188,10 @@ pub(crate) fn record_loss(disk: &dyn Disk, recovery: &Recovery) -> Result<()> {
         .any(|marker| marker.kind == MarkerKind::Origin && marker.segment >= first_segment);
     let cause = match recovery.segments.values().next_back() {
         None => Some("it is empty"),
-        Some(last) if has_foreign_marker || was_backdated(disk, recovery, last.id)? => {
+        Some(_) if recovery.markers.is_empty() && !config.allows_unmarked_log => {
+            Some("its marker files are missing")
+        }
+        Some(last) if has_foreign_marker || was_backdated(disk, &valid, last.id)? => {
             Some("its files are a copy, or were changed by another program")
         }
         Some(_) => has_new_damage.then_some("it is damaged"),
@@ -174,18 +223,25 @@ pub(crate) fn remove_markers(shared: &Shared, last_segment: u64) -> Result<()> {
     Ok(())
 }
 
-/// The store never touches a marker, so a later change shows that `cp` has overwritten it in place.
+/// The store never writes to a marker, so a later write shows that `cp` has overwritten it in place.
 fn was_rewritten(marker: &FileMetadata) -> bool {
-    let created_at_ns = marker.created_at_ns.unwrap_or(marker.modified_at_ns);
-    marker.changed_at_ns - created_at_ns > TIMESTAMP_TOLERANCE_NS
+    (marker.created_at_ns)
+        .is_some_and(|created_at_ns| marker.modified_at_ns - created_at_ns > TIMESTAMP_TOLERANCE_NS)
 }
 
 /// A write sets both timestamps, while `rsync --archive --inplace` restores an older modification
-/// time. A directory without markers was written by version 0.3.0, and counts as original.
-fn was_backdated(disk: &dyn Disk, recovery: &Recovery, id: SegmentId) -> Result<bool> {
+/// time. A hard link or `chown` has the same effect, but unlike `rsync` it changes the markers too.
+fn was_backdated(disk: &dyn Disk, markers: &BTreeSet<Marker>, id: SegmentId) -> Result<bool> {
+    let Some(&marker) = markers.first() else {
+        return Ok(false);
+    };
     let segment = read_metadata(disk, FileName::Segment(id))?;
-    Ok(!recovery.markers.is_empty()
-        && segment.changed_at_ns - segment.modified_at_ns > TIMESTAMP_TOLERANCE_NS)
+    let marker = read_metadata(disk, FileName::Marker(marker))?;
+    let has_inode_change =
+        |file: &FileMetadata| file.changed_at_ns - file.modified_at_ns > TIMESTAMP_TOLERANCE_NS;
+    let is_traversal = has_inode_change(&marker)
+        && segment.changed_at_ns - marker.changed_at_ns < TRAVERSAL_TOLERANCE_NS;
+    Ok(has_inode_change(&segment) && !is_traversal)
 }
 
 fn compute_origin_marker(disk: &dyn Disk, id: SegmentId) -> Result<Marker> {

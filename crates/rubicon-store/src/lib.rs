@@ -25,7 +25,7 @@ mod snapshot;
 mod store;
 mod writer;
 
-pub use completeness::{CONFIRMATION_FILE, confirm_start, contains_log};
+pub use completeness::{Confirmation, confirm_start, contains_log};
 pub use disk::{Disk, DiskFile, FileDisk, FileMetadata, MemoryDisk};
 pub use error::{Result, StoreError};
 pub use pruning::Pruner;

@@ -35,6 +35,9 @@ pub struct StoreConfig {
     pub max_pending_bytes: u64,
     /// The rate limit for writing snapshots to a real disk.
     pub snapshot_bytes_per_s: u64,
+    /// Whether a log without marker files counts as original. Version 0.3.0 wrote none, so this is
+    /// only for a chain that it created.
+    pub allows_unmarked_log: bool,
 }
 
 impl Default for StoreConfig {
@@ -43,6 +46,7 @@ impl Default for StoreConfig {
             budget_bytes: 1 << 30,
             max_pending_bytes: 2 << 30,
             snapshot_bytes_per_s: 64 << 20,
+            allows_unmarked_log: false,
         }
     }
 }
@@ -97,7 +101,7 @@ impl Store {
     ) -> Result<(Self, Vec<(RecordKey, Location)>)> {
         evict_last_segment(&*disk)?;
         let mut recovery = recover_store(&*disk, chain_id)?;
-        record_loss(&*disk, &recovery)?;
+        record_loss(&*disk, &recovery, &config)?;
         if recovery.has_partial_snapshot {
             let name = FileName::PartialSnapshot.to_string();
             disk.remove_file(&name).with_context("remove", &name)?;

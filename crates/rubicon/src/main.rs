@@ -41,6 +41,8 @@ enum Command {
     Host(commands::host::Arguments),
     /// Confirm that a host's validators have their newest data and the right time.
     ConfirmStart(commands::confirm_start::Arguments),
+    /// Confirm that a host's clock is right, after the chain was stopped for over an hour.
+    ConfirmClock(commands::confirm_start::Arguments),
     /// Change a running chain's fee, limits or issuer, with the approval of a quorum of validators.
     Reconfigure(commands::reconfigure::Arguments),
     /// Resume a halted or forked chain, or revive a lost shard, in a new epoch.
@@ -115,7 +117,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::NodeKey(arguments) => commands::node_key::run(arguments),
         Command::AddArchiver(arguments) => commands::add_archiver::run(arguments),
         Command::Host(arguments) => commands::host::run(arguments),
-        Command::ConfirmStart(arguments) => commands::confirm_start::run(arguments),
+        Command::ConfirmStart(arguments) => commands::confirm_start::confirm_start(arguments),
+        Command::ConfirmClock(arguments) => commands::confirm_start::confirm_clock(arguments),
         Command::Reconfigure(arguments) => commands::reconfigure::run(arguments),
         Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Keygen(arguments) => commands::keygen::run(arguments),

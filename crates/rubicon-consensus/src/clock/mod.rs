@@ -112,7 +112,7 @@ impl Clock {
             previous_clock_us: (self.previous_record)
                 .map(|record| record.boot_time_us.saturating_sub(self.get_boot_time_us())),
             last_block_us: (head_time_us > 0).then(|| subtract_us(head_time_us, now_us)),
-            is_confirmed: self.store.as_ref().is_some_and(Store::is_start_confirmed),
+            is_confirmed: self.store.as_ref().is_some_and(Store::is_clock_confirmed),
         }
     }
 
@@ -214,7 +214,7 @@ impl Clock {
                     gap_s =
                         estimate_us.saturating_sub(times.last_block_us.unwrap_or(0)) / 1_000_000,
                     "the time since the last final block is not within 0 to 3600 s; \
-                     correct this host's clock, or run `rubicon confirm-start` if it is right"
+                     correct this host's clock, or run `rubicon confirm-clock` if it is right"
                 );
             }
         }

@@ -50,7 +50,7 @@ pub(super) struct LocalTimes {
     pub previous_clock_us: Option<i64>,
     /// The time of the last final block, if there is one.
     pub last_block_us: Option<i64>,
-    /// Whether the operators have confirmed this start.
+    /// Whether the operators have confirmed the wall clock.
     pub is_confirmed: bool,
 }
 

@@ -3,7 +3,7 @@
 use std::{path::Path, process::Command, sync::Arc, time::Duration};
 
 use rubicon_runtime::Runtime;
-use rubicon_store::{Disk, FileDisk, MemoryDisk, Store, StoreConfig, confirm_start};
+use rubicon_store::{Confirmation, Disk, FileDisk, MemoryDisk, Store, StoreConfig, confirm_start};
 
 use crate::fixture::*;
 
@@ -70,13 +70,35 @@ fn copy_is_recognized_although_its_first_starts_fail() {
 }
 
 #[test]
-fn directory_without_markers_is_complete_and_gets_the_golden_marker() {
+fn directory_without_markers_is_complete_only_if_allowed_and_gets_the_golden_marker() {
     run_simulated(1, async |runtime| {
-        let (disk, segment) = (MemoryDisk::new(5), "log.v1.000000000007.0123456789abcdef");
-        disk.create_file(segment).unwrap();
-        assert!(!take_incompleteness(&runtime, disk.clone()).await);
-        let marker = "log.v2-origin.000000000007.aa269631f2ca76e1";
-        assert_eq!(disk.list_files().unwrap(), [segment, marker]);
+        for allows_unmarked_log in [true, false] {
+            let (disk, segment) = (MemoryDisk::new(5), "log.v1.000000000007.0123456789abcdef");
+            disk.create_file(segment).unwrap();
+            let config = StoreConfig {
+                allows_unmarked_log,
+                ..StoreConfig::default()
+            };
+            let (store, _) =
+                Store::open(runtime.clone(), Arc::new(disk.clone()), CHAIN_ID, config).unwrap();
+            assert_eq!(store.is_incomplete(), !allows_unmarked_log);
+            let marker = "log.v2-origin.000000000007.aa269631f2ca76e1";
+            assert_eq!(disk.list_files().unwrap(), [segment, marker]);
+        }
+    });
+}
+
+#[test]
+fn clock_confirmation_leaves_the_directory_incomplete() {
+    run_simulated(1, async |runtime| {
+        let disk = MemoryDisk::new(1);
+        Confirmation::Clock.write_file(&disk).unwrap();
+        for expected in [true, false] {
+            let (store, _) = open_store(&runtime, &disk).unwrap();
+            assert_eq!(store.is_clock_confirmed(), expected);
+            assert!(store.is_incomplete() && !store.is_start_confirmed());
+            store.close().await.unwrap();
+        }
     });
 }
 
@@ -137,6 +159,9 @@ async fn restores_on_a_real_file_system_are_recognized() {
     let restore_in_place = "cp -p backup/log.v1.* data/";
     for (script, expected) in [
         ("true", false),
+        ("mkdir links && ln data/* links && rm -r links", false),
+        ("chown -R $(id -u) data && chmod -R u+w data", false),
+        ("find data -type f -size 0 -delete", true),
         ("mv data moved && mv moved data", false),
         ("rm -r data && cp -Rp backup data", true),
         ("rm -r data && mv backup data", true),

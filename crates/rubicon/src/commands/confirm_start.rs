@@ -1,12 +1,13 @@
-//! `rubicon confirm-start`: lets one host's validators start without evidence from their peers.
+//! `rubicon confirm-start` and `rubicon confirm-clock`: what only a host's operator can know.
 
 use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::Result;
 use rubicon_deploy::Deployment;
+use rubicon_types::NodeId;
 
-/// The arguments of `rubicon confirm-start`.
+/// The arguments of both commands.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The directory that `rubicon genesis` wrote.
@@ -17,11 +18,28 @@ pub struct Arguments {
     name: String,
 }
 
+impl Arguments {
+    /// Applies `confirm` to the host's validators, and returns their number.
+    fn confirm_host(&self, confirm: fn(&Deployment, &[NodeId]) -> Result<usize>) -> Result<usize> {
+        let deployment = Deployment::open(&self.directory)?;
+        confirm(&deployment, &deployment.list_host_nodes(&self.name)?)
+    }
+}
+
 /// Confirms the current start of the host's running validators, and the next start of the others.
-pub fn run(arguments: Arguments) -> Result<()> {
-    let deployment = Deployment::open(&arguments.directory)?;
-    let nodes = deployment.list_host_nodes(&arguments.name)?;
-    let validator_count = rubicon_deploy::confirm_start(&deployment, &nodes)?;
+pub fn confirm_start(arguments: Arguments) -> Result<()> {
+    let validator_count = arguments.confirm_host(rubicon_deploy::confirm_start)?;
     println!("validators confirmed for one start: {validator_count}");
+    anstream::eprintln!(
+        "note: this states that no newer data has ever existed. Keep the archivers, indexers and \
+         collators running: the validators still wait if one of them shows a later final block"
+    );
+    Ok(())
+}
+
+/// Confirms the wall clock for the same starts as [`confirm_start`].
+pub fn confirm_clock(arguments: Arguments) -> Result<()> {
+    let validator_count = arguments.confirm_host(rubicon_deploy::confirm_clock)?;
+    println!("validators whose clock is confirmed for one start: {validator_count}");
     Ok(())
 }
