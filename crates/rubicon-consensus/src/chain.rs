@@ -16,12 +16,13 @@ use rubicon_types::Epoch;
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    epochs,
+    WaitReason, epochs,
     fork::{ForkGuard, read_fork_evidence, start_fork_handling},
     message::Checkpoint,
     node::Node,
     record::{RecordKind, encode_checkpoint, encode_record, read_checkpoint, read_record},
     schedule::compute_next_term_start,
+    waiting::WaitReasons,
 };
 
 const MAX_CACHED_BLOCKS: usize = 256;
@@ -104,6 +105,7 @@ pub(crate) struct Chain {
     pub store: Option<Store>,
     /// The shard blocks that this process votes for.
     pub stored_blocks: Mutex<StoredBlocks>,
+    pub wait_reasons: Mutex<WaitReasons>,
     blocks: Mutex<Blocks>,
     state_sender: watch::Sender<Arc<MasterState>>,
     is_synced: AtomicBool,
@@ -181,6 +183,7 @@ impl Chain {
             store: store.clone(),
             state_sender: watch::Sender::new(Arc::clone(&blocks.head.state)),
             stored_blocks: Mutex::default(),
+            wait_reasons: Mutex::default(),
             blocks: Mutex::new(blocks),
             is_synced: AtomicBool::new(false),
             is_clock_set: AtomicBool::new(false),
@@ -235,6 +238,12 @@ impl Chain {
 
     pub fn is_clock_set(&self) -> bool {
         self.is_clock_set.load(Ordering::Acquire)
+    }
+
+    pub fn get_wait_reason(&self) -> Option<WaitReason> {
+        (self.wait_reasons.lock().get_own_reason())
+            .or((self.node.epoch.number() == 0).then_some(WaitReason::Migration))
+            .or((!self.is_clock_set()).then_some(WaitReason::Clock))
     }
 
     pub fn mark_clock_set(&self) {

@@ -8,6 +8,7 @@ use rubicon_runtime::Priority;
 use rubicon_types::{Hash, Role, TICK_MS, Topology, decode};
 
 use crate::{
+    ancestry::fetch_ancestor,
     chain::Chain,
     leader_feed::receive_leader_messages,
     message::{Checkpoint, ProviderRequest, Update},
@@ -141,6 +142,7 @@ async fn fetch_update(chain: Arc<Chain>, provider: u16, is_subscribing: bool) ->
     let Some(update) = response.await else {
         return false;
     };
+    (chain.wait_reasons.lock()).record_report(provider, update.wait_reason, node.monotonic_ms());
     let common_height = (update.common_block.as_ref()).map(|block| block.block.height);
     for block in update.common_block.into_iter().chain(update.blocks) {
         if !append_block(&chain, block).await {
@@ -152,16 +154,26 @@ async fn fetch_update(chain: Arc<Chain>, provider: u16, is_subscribing: bool) ->
         && checkpoint.state.has_epoch_config(&node.finality)
         && accept_block(&chain, &checkpoint.block, Priority::Consensus).await
     {
-        skip_ahead(&chain, checkpoint, common_height == Some(height));
+        skip_ahead(&chain, provider, checkpoint, common_height == Some(height)).await;
     }
     update.is_synced && (height..=chain.get_height()).contains(&update.height)
 }
 
 /// Commits a verified `checkpoint` if it descends from the head. The provider's copy of the head
-/// shows that if `has_common_head`, and otherwise the outages that the two states list do.
-fn skip_ahead(chain: &Chain, checkpoint: Checkpoint, has_common_head: bool) {
+/// shows that if `has_common_head`, and otherwise a validator's summary of it. Only if none has one
+/// do the outages that the two states list decide.
+async fn skip_ahead(chain: &Chain, provider: u16, checkpoint: Checkpoint, has_common_head: bool) {
     let height = chain.get_height();
-    if height == 0 || has_common_head || checkpoint.state.outages.covers_height(height) {
+    if height == 0 || has_common_head {
+        return chain.commit(checkpoint);
+    }
+    if let Some(ancestor) = fetch_ancestor(chain, provider, height, checkpoint.state.height).await {
+        if chain.observe_block(ancestor) {
+            chain.commit(checkpoint);
+        }
+        return;
+    }
+    if checkpoint.state.outages.covers_height(height) {
         return chain.commit(checkpoint);
     }
     tracing::error!(

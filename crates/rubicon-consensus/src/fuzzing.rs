@@ -7,6 +7,7 @@ use crate::message::{
     Acknowledgement, ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest,
     RecoveryQueryResponse, Submission, TickMessage, Update,
 };
+use crate::witness::{Comparison, WitnessReport};
 
 /// Decodes `bytes` as each kind of message, and returns the encodings of those that succeed.
 pub fn reencode_messages(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
@@ -24,6 +25,8 @@ pub fn reencode_messages(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
         reencode_value::<LeaderMessage>(bytes),
         reencode_value::<TickMessage>(bytes),
         reencode_value::<Acknowledgement>(bytes),
+        reencode_value::<WitnessReport>(bytes),
+        reencode_value::<Comparison>(bytes),
     ];
     encodings.into_iter().flatten()
 }

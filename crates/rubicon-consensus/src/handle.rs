@@ -105,25 +105,30 @@ impl MasterChain {
         if let Some(evidence) = self.get_fork_evidence() {
             return Err(evidence.to_string());
         }
-        if self.epoch().number() == 0 {
-            return Err("waiting for a quorum of validators to migrate from 0.3.0".into());
+        if let Some(reason) = self.chain.get_wait_reason() {
+            return Err(reason.to_string());
         }
-        if let Some(validator) = &self.validator {
-            validator.check_recovery()?;
-        }
-        if !self.chain.is_clock_set() {
-            return Err(
-                "waiting for the time from a quorum of validators; after a stop of over an \
-                hour, check their clocks and run `rubicon confirm-clock`"
-                    .into(),
-            );
+        if self.is_abstaining() {
+            return Err("rejoining master consensus".into());
         }
         (self.is_synced().then_some(())).ok_or_else(|| "catching up with the master chain".into())
     }
 
+    /// Why the chain makes no blocks, as far as this process knows: a fork, or what
+    /// validators have recently claimed. Nothing proves those claims.
+    pub fn list_stall_reasons(&self) -> Vec<String> {
+        if let Some(evidence) = self.get_fork_evidence() {
+            return vec![evidence.to_string()];
+        }
+        if self.is_synced() && self.has_recent_head() {
+            return Vec::new();
+        }
+        (self.chain.wait_reasons.lock()).describe_reports(self.chain.node.monotonic_ms())
+    }
+
     /// Whether this process is a validator that does not yet vote with a complete log.
     pub fn is_abstaining(&self) -> bool {
-        (self.validator.as_ref()).is_some_and(|validator| validator.check_recovery().is_err())
+        (self.validator.as_ref()).is_some_and(|validator| !validator.has_rejoined())
     }
 
     /// Returns a final block from memory. There is no block at height 0.

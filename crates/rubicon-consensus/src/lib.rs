@@ -4,6 +4,7 @@
 //! [`start_follower`] verifies and applies the blocks of one provider. Both return a
 //! [`MasterChain`]. `docs/consensus.md` describes the protocol.
 
+mod ancestry;
 mod certifier;
 mod chain;
 mod clock;
@@ -28,6 +29,8 @@ pub mod test_messages;
 mod v1;
 mod validator;
 mod voter;
+mod waiting;
+mod witness;
 
 use std::sync::Arc;
 
@@ -48,6 +51,8 @@ use node::Node;
 pub use offline::{append_checkpoint, append_final_block, read_stored_checkpoints};
 pub use schedule::TERM_LENGTH;
 pub use voter::{ACKNOWLEDGEMENT_DELAY_MS, Voter};
+use waiting::WaitReason;
+pub use witness::Witness;
 
 /// Recovers the chain from `records`, as listed by [`Store::open`], and follows it.
 ///
@@ -72,6 +77,7 @@ pub async fn start_follower(
     if chain.node.epoch.number() > 0 {
         clock::start_clock(&chain, store, records).await;
     }
+    witness::start_reporting(&chain);
     follower::start_following(&chain, &topology);
     MasterChain::new(chain, None)
 }
@@ -97,6 +103,7 @@ pub async fn start_validator(
     let vote_pruner = store.register_pruner("master_votes");
     let chain = Chain::start(node, Some(store.clone()), records).await;
     provider::start_providing(&chain);
+    witness::start_comparing(&chain);
     if chain.node.epoch.number() == 0 {
         v1::start_migration(&chain, store, vote_pruner, records, key).await;
         return MasterChain::new(chain, None);
@@ -104,6 +111,7 @@ pub async fn start_validator(
     v1::commit_last_blocks(&chain, &store, records).await;
     clock::start_clock(&chain, Some(store.clone()), records).await;
     history::start_backfill(&chain);
+    ancestry::start_recording(&chain, store.clone());
     let validator = validator::start_validator(&chain, store, vote_pruner, records, key).await;
     MasterChain::new(chain, Some(validator))
 }

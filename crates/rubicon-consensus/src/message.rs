@@ -9,6 +9,8 @@ use rubicon_master::{
 };
 use rubicon_types::{Hash, Header, ShardId, Signature, decode};
 
+use crate::WaitReason;
+
 /// A vote. Its signer is the authenticated origin of the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Vote {
@@ -138,12 +140,15 @@ pub(crate) enum ProviderRequest {
     },
     /// The response is an `Option<FinalMasterBlock>`.
     GetBlock { height: u64 },
+    /// The response is an `Option<ProvenBlock>`, and `None` if the head is below `min_head_height`.
+    GetAncestor { height: u64, min_head_height: u64 },
 }
 
 /// What takes the requester to the provider's head.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Update {
     pub is_synced: bool,
+    pub wait_reason: Option<WaitReason>,
     pub height: u64,
     /// The consecutive blocks after the requester's height, if they are few. Large ones take
     /// several updates.

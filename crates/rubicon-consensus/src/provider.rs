@@ -9,6 +9,7 @@ use rubicon_network::{Channel, Requests, Responder};
 use rubicon_types::{Hash, NodeId, decode, encode};
 
 use crate::{
+    ancestry::read_ancestor,
     chain::Chain,
     message::{ProviderRequest, Update},
 };
@@ -98,6 +99,13 @@ impl Provider {
             Some(ProviderRequest::GetBlock { height }) => {
                 encode(&self.chain.read_block(height).await)
             }
+            Some(ProviderRequest::GetAncestor {
+                height,
+                min_head_height,
+            }) => {
+                let ancestor = read_ancestor(&self.chain, height).await;
+                encode(&ancestor.filter(|_| self.chain.get_height() >= min_head_height))
+            }
             None => return,
         };
         responder.respond(response.into());
@@ -123,6 +131,7 @@ impl Provider {
         Update {
             common_block,
             is_synced,
+            wait_reason: self.chain.get_wait_reason(),
             height,
             checkpoint: head.create_checkpoint().filter(|_| blocks.is_none()),
             blocks: truncate_blocks(blocks.unwrap_or_default()),

@@ -10,7 +10,7 @@ use crate::{message::Checkpoint, v1};
 const FORMAT_VERSION: u8 = 1;
 const CHECKPOINT_FORMAT_VERSION: u8 = 2;
 /// The shard number in the keys of the master chain's records.
-const MASTER_SHARD: u8 = 255;
+pub(crate) const MASTER_SHARD: u8 = 255;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecordKind {

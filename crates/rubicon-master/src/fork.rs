@@ -121,7 +121,7 @@ impl ForkEvidence {
     }
 
     /// Whether a recovery has already chosen between the two branches.
-    fn is_resolved(&self, verifier: &FinalityVerifier) -> bool {
+    pub fn is_resolved(&self, verifier: &FinalityVerifier) -> bool {
         [&self.known, &self.conflicting]
             .iter()
             .any(|block| verifier.is_dropped(&block.summary) || block.precedes_recovery(verifier))

@@ -76,6 +76,10 @@ declare_channels! {
     Acknowledgement: Verifiers, Control, Direct, SameEpoch, KIB, 50, 2, 30;
     /// The evidence of a fork.
     Fork: All, Control, Relayed, AnyEpoch, 8 * MIB, 5_000, 10, 10;
+    /// A starting validator's request for the newest final block of a witness.
+    WitnessReport: Validators, Control, Direct, AnyEpoch, KIB, 200, 2, 10;
+    /// The newest final block of an archiver or indexer, which a validator compares with its chain.
+    Comparison: Readers, Control, Direct, AnyEpoch, MIB, 2_000, 4, 10;
     /// Requests for a validator's clock.
     Clock: All, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
     /// Requests for epoch starts.

@@ -91,7 +91,10 @@ mod tests {
                 [FIRST_START_FILE, "config.toml", "data"].map(|name| directory.path().join(name));
             fs::write(&file, contents).unwrap();
             consume_first_start(&config, &data).unwrap();
-            assert_eq!(data.join(CONFIRMATION_FILE).exists(), is_confirmed);
+            assert_eq!(
+                data.join(Confirmation::Start.file_name()).exists(),
+                is_confirmed
+            );
             assert!(!file.exists());
         }
     }

@@ -74,7 +74,7 @@ pub(super) struct StatusRequest {
 /// A validator's progress. `branch` and `lock` are omitted unless they are above the requester's.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Status {
-    branch: Option<Branch>,
+    pub branch: Option<Branch>,
     lock: Option<Lock>,
     vote: Option<Vote>,
     /// At most one block has a lock in each round, so the round identifies it.
@@ -135,6 +135,15 @@ impl Agreement {
 
     fn get_candidate_view(&self) -> Option<u64> {
         (self.candidate.as_ref()).map(|candidate| candidate.branch.view())
+    }
+
+    /// Whether the best candidate includes the block `hash`, which is above the head.
+    pub fn extends_block(&self, hash: Hash) -> bool {
+        let mut blocks = self
+            .candidate
+            .iter()
+            .flat_map(|candidate| &candidate.branch.blocks);
+        blocks.any(|block| block.hash() == hash)
     }
 
     pub fn create_request(&self) -> StatusRequest {

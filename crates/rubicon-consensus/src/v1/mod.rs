@@ -11,18 +11,20 @@ mod journal;
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use rubicon_master::{FinalMasterBlock, FinalityProof};
+use rubicon_master::{FinalMasterBlock, FinalityProof, ProvenBlock};
 use rubicon_network::Channel;
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::{ApprovedEpochStart, SecretKey, decode, encode};
 
 use crate::{
+    WaitReason,
     chain::Chain,
     epochs::install_epoch_starts,
     follower::request_update,
     message::Checkpoint,
     node::FETCH_TIMEOUT,
     record::{RecordKind, encode_record, read_record},
+    witness::{Decision, StartGate},
 };
 use agreement::{Agreement, DurableState, Status, StatusRequest};
 pub(crate) use checkpoint::decode_checkpoint;
@@ -38,6 +40,7 @@ struct Migration {
     /// Releases nothing, so that the journal and the agreement's records stay.
     _pruner: Pruner,
     journal: Journal,
+    gate: Arc<StartGate>,
     agreement: Agreement,
     stored_state: DurableState,
 }
@@ -73,6 +76,7 @@ pub(crate) async fn start_migration(
             state.clone(),
         ),
         journal,
+        gate: StartGate::start(chain),
         stored_state: state,
     };
     let chain = Arc::clone(chain);
@@ -171,16 +175,24 @@ impl Migration {
         }
     }
 
-    /// A validator that may have lost votes only offers its branches, until the operators confirm.
-    fn handle_status(&mut self, validator: u16, status: Status) {
+    /// A validator that may have lost votes or blocks only exchanges branches.
+    fn handle_status(&mut self, validator: u16, mut status: Status) {
         let head = self.chain.get_head();
-        for branch in self.journal.list_branches(&head) {
+        for branch in (self.journal.list_branches(&head).into_iter()).chain(status.branch.take()) {
             self.agreement.handle_branch(branch, &head.state);
         }
         let is_incomplete = self.journal.is_incomplete || self.store.is_incomplete();
         let is_abstaining = is_incomplete && !self.store.is_start_confirmed();
-        metrics::gauge!("rubicon_master_awaiting_confirmation").set(u8::from(is_abstaining));
-        if !is_abstaining {
+        let is_held = |block: &ProvenBlock| self.agreement.extends_block(block.summary.hash());
+        let decision = self.gate.decide_start(false, is_held);
+        self.chain
+            .wait_reasons
+            .lock()
+            .set_own_reason(match decision {
+                Decision::Wait(reason) => Some(reason),
+                _ => is_abstaining.then_some(WaitReason::IncompleteMigration),
+            });
+        if decision == Decision::Resume && !is_abstaining {
             self.agreement.handle_status(validator, status, &head.state);
             self.agreement.advance(self.chain.node.monotonic_ms());
         }

@@ -44,7 +44,7 @@ use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::SecretKey;
 use tokio::sync::mpsc;
 
-use crate::{chain::Chain, message::PeerRequest, node::Node};
+use crate::{WaitReason, chain::Chain, message::PeerRequest, node::Node};
 use driver::Driver;
 use journal::Journal;
 use proposals::Proposals;
@@ -75,7 +75,6 @@ pub(crate) struct Validator {
     /// The leader to which the mempool was last forwarded, and when, on the monotonic clock.
     supplied_leader: Mutex<(u16, u64)>,
     is_voting: AtomicBool,
-    query_outcome: Mutex<RecoveryQueryOutcome>,
     store: Store,
     events: mpsc::Sender<Event>,
 }
@@ -92,38 +91,25 @@ enum Event {
     ProposalRefused(u64),
     /// The certificates are the highest finalization and entry certificate, if they are news.
     RecoveryQueryCompleted(RecoveryQuery, Vec<QuorumCertificate>),
+    /// A witness has shown this verified finalization.
+    FinalizationWitnessed(QuorumCertificate),
 }
 
 impl Validator {
-    /// Returns the reason if this validator does not yet vote with a complete log.
-    pub fn check_recovery(&self) -> Result<(), &'static str> {
-        match *self.query_outcome.lock() {
-            RecoveryQueryOutcome::Inconclusive => Err(
-                "too many validators have empty, restored or damaged data directories; start the \
-                 intact validators, or run `rubicon recover`, or `rubicon confirm-start` if no \
-                 newer data has ever existed",
-            ),
-            RecoveryQueryOutcome::Blocked => Err(
-                "the chain is stalled in a view in which this validator may have lost a vote; \
-                 start the other validators, or run `rubicon recover`",
-            ),
-            RecoveryQueryOutcome::Rejoining if self.is_voting() && !self.store.is_incomplete() => {
-                Ok(())
-            }
-            RecoveryQueryOutcome::Rejoining => Err("rejoining master consensus"),
-        }
+    /// Whether this validator votes with a complete log.
+    pub fn has_rejoined(&self) -> bool {
+        self.is_voting() && !self.store.is_incomplete()
     }
 
     fn set_query_outcome(&self, outcome: RecoveryQueryOutcome) {
-        let is_waiting = outcome != RecoveryQueryOutcome::Rejoining;
-        metrics::gauge!("rubicon_master_awaiting_confirmation").set(u8::from(is_waiting));
-        let previous = std::mem::replace(&mut *self.query_outcome.lock(), outcome);
-        if is_waiting && previous != outcome {
-            tracing::warn!(
-                cause = self.check_recovery().err(),
-                "validator cannot rejoin"
-            );
-        }
+        self.chain
+            .wait_reasons
+            .lock()
+            .set_own_reason(match outcome {
+                RecoveryQueryOutcome::Inconclusive => Some(WaitReason::IncompleteQuorum),
+                RecoveryQueryOutcome::Blocked => Some(WaitReason::LostVote),
+                RecoveryQueryOutcome::Rejoining => None,
+            });
     }
 
     /// Returns `None` if the request fails, or `peer` runs another epoch.
@@ -216,7 +202,6 @@ pub(crate) async fn start_validator(
         slack_ms: AtomicU64::new(0),
         supplied_leader: Mutex::new((chain.get_leader(), node.monotonic_ms())),
         is_voting: AtomicBool::new(false),
-        query_outcome: Mutex::new(RecoveryQueryOutcome::Rejoining),
         store: store.clone(),
         events,
     });

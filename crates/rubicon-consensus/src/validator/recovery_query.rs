@@ -1,16 +1,20 @@
 //! Collects and verifies the peers' responses from which [`rejoin`](super::rejoin) decides.
+//! They reach it only once the witnesses allow the start.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use rubicon_master::{QuorumCertificate, VoteSubject};
+use rubicon_master::{Finality, QuorumCertificate, VoteSubject};
 
 use super::{
     Event, Validator,
     journal::{Recovery, compute_entered_view},
     rejoin::RecoveryQuery,
 };
-use crate::message::{PeerRequest, RecoveryQueryResponse};
+use crate::{
+    message::{PeerRequest, RecoveryQueryResponse},
+    witness::{Decision, StartGate},
+};
 
 /// The number of each peer's latest votes that a validator keeps for that peer's next recovery query.
 pub(super) const MAX_REMEMBERED_VOTES: usize = 8;
@@ -19,9 +23,11 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const GRACE_PERIOD: Duration = Duration::from_millis(150);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 struct QueryTask {
     validator: Arc<Validator>,
+    gate: Arc<StartGate>,
     /// The views that the log had entered and finalized at the start.
     view: u64,
     finalized_view: u64,
@@ -31,6 +37,7 @@ struct QueryTask {
 pub(super) fn start_recovery_query(validator: &Arc<Validator>, recovery: &Recovery) {
     let task = QueryTask {
         validator: Arc::clone(validator),
+        gate: StartGate::start(&validator.chain),
         view: recovery.entered_view.max(1),
         finalized_view: (recovery.find_finalization()).map_or(0, |entry| entry.subject.view()),
     };
@@ -55,9 +62,40 @@ impl QueryTask {
                 }
                 query.is_log_complete = !self.validator.store.is_incomplete();
             }
-            (self.validator).send_event(Event::RecoveryQueryCompleted(query, certificates));
+            if self.check_witnesses(&query).await {
+                (self.validator).send_event(Event::RecoveryQueryCompleted(query, certificates));
+            }
             self.validator.node().runtime.sleep(SURVEY_INTERVAL).await;
         }
+    }
+
+    /// Returns whether the driver may act on `query`.
+    ///
+    /// A witness's finalization is adopted like a peer's. The head then reaches it if this or any
+    /// reachable validator has the block. Otherwise the logged certificate excludes a fork, even
+    /// after a restart without that witness.
+    async fn check_witnesses(&self, query: &RecoveryQuery) -> bool {
+        let (chain, node) = (&self.validator.chain, self.validator.node());
+        let are_peers_voting = query.has_voting_peer(node.validator_nodes.len());
+        let mut adopted_height = 0;
+        while !chain.is_halted() {
+            if let Some(block) = self.gate.get_later_block()
+                && std::mem::replace(&mut adopted_height, block.summary.height) < adopted_height
+                && let Ok(Finality { finalization, .. }) = Finality::decode(&block.finality)
+                && node.verifier.verify_certificate(&finalization)
+            {
+                (self.validator).send_event(Event::FinalizationWitnessed(finalization));
+            }
+            match self.gate.decide_start(are_peers_voting, |_| false) {
+                Decision::Resume => return true,
+                Decision::Pending => node.runtime.sleep(WITNESS_POLL_INTERVAL).await,
+                Decision::Wait(reason) => {
+                    chain.wait_reasons.lock().set_own_reason(Some(reason));
+                    break;
+                }
+            }
+        }
+        false
     }
 
     /// Retries until the responders and this validator are a quorum. Also returns their unverified

@@ -101,6 +101,12 @@ impl RecoveryQuery {
         RecoveryQueryOutcome::Rejoining
     }
 
+    /// Whether at least one honest peer votes.
+    pub fn has_voting_peer(&self, validator_count: usize) -> bool {
+        self.count_reports(|report| report.is_voting)
+            > validator_count - compute_quorum(validator_count)
+    }
+
     /// Whether at least one honest peer reports a stall that needs this validator's vote to end.
     pub fn is_stalled(&self, validator_count: usize) -> bool {
         let quorum = compute_quorum(validator_count);

@@ -30,11 +30,11 @@ const MAX_COMMITTEE_SIZE: usize = 4;
 type Filter = Box<dyn Fn(&Delivery) -> Option<bytes::Bytes> + Send>;
 
 pub struct Cluster {
-    context: SimulatedContext,
+    pub context: SimulatedContext,
     pub runtime: Runtime,
     pub fabric: Fabric,
     pub genesis: Arc<Genesis>,
-    topology: Arc<Topology>,
+    pub topology: Arc<Topology>,
     pub store_config: StoreConfig,
     pub disks: Vec<MemoryDisk>,
     processes: Vec<Option<Process>>,

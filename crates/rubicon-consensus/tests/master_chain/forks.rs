@@ -74,7 +74,7 @@ fn validator_or_follower_halts_a_shorter_or_longer_fork() {
 #[test]
 fn fork_is_refused_after_its_first_blocks_were_pruned() {
     simulate(1, |context| async move {
-        let mut cluster = create_fork(context, 3_000, 0).await;
+        let mut cluster = create_fork(context, 2_000, 0).await;
         // A shard that stands still would keep every block.
         for node in [0, 1].map(|index| cluster.get_collator(index)) {
             cluster.wipe_node(node);

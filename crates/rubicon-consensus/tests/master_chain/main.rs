@@ -11,3 +11,4 @@ mod recovery;
 mod revisions;
 mod tick_votes;
 mod versions;
+mod witnesses;

@@ -9,7 +9,7 @@ use rubicon_master::{
     QuorumCertificate, VoteSubject,
 };
 use rubicon_runtime::{SIMULATION_START_MS, SimulatedContext, simulate};
-use rubicon_store::{RecordKey, Store, StoreConfig, confirm_start};
+use rubicon_store::{Confirmation, RecordKey, Store, StoreConfig, confirm_start};
 use rubicon_types::{Hash, encode};
 
 use crate::cluster::{Cluster, derive_key};
@@ -242,9 +242,36 @@ fn chain_that_was_stopped_for_over_an_hour_resumes_only_with_a_quorums_confirmat
             assert_eq!(chain.cluster.get_height(), BLOCK_COUNT);
             let reason = chain.cluster.get_chain(node).check_readiness().unwrap_err();
             assert!(reason.contains("over an hour"), "{reason}");
-            confirm_start(&chain.cluster.disks[node]).unwrap();
+            Confirmation::Clock
+                .write_file(&chain.cluster.disks[node])
+                .unwrap();
         }
         chain.run_for_ms(3_000).await;
         chain.assert_migrated().await;
+    });
+}
+
+#[test]
+fn validators_restored_to_before_the_migration_wait_for_a_witnessed_block() {
+    simulate(1, |context| async move {
+        let mut chain = OldChain::new(context, [(12, 12); 4], 60_000).await;
+        let images = [0, 1, 2, 3].map(|node| chain.cluster.disks[node].fork());
+        let collator = chain.cluster.get_collator(0);
+        chain.start_nodes(0..=collator).await;
+        chain.run_for_ms(8_000).await;
+        chain.start_nodes([collator]).await;
+        chain.assert_migrated().await;
+        for (node, image) in images.into_iter().enumerate() {
+            chain.cluster.crash_node(node);
+            chain.cluster.disks[node] = image;
+        }
+        chain.start_nodes(0..VALIDATOR_COUNT).await;
+        chain.run_for_ms(10_000).await;
+        for node in 0..VALIDATOR_COUNT {
+            let restored = chain.cluster.get_chain(node);
+            let reason = restored.check_readiness().unwrap_err();
+            assert!(reason.starts_with("a witness holds"), "{reason}");
+            assert_eq!(restored.get_state().height, BLOCK_COUNT);
+        }
     });
 }

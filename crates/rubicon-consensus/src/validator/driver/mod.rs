@@ -170,6 +170,10 @@ impl Driver {
             Event::CertificateVerified(certificate) => self.handle_certificate(certificate),
             Event::Certified(proposal) => self.store_certified_branch(proposal),
             Event::ProposalRefused(view) => self.pacemaker.abandon_view(view),
+            Event::FinalizationWitnessed(finalization) => {
+                self.adopt_certificate(finalization);
+                drop(self.validator.store.sync());
+            }
             Event::RecoveryQueryCompleted(query, certificates) => {
                 self.handle_recovery_query(query, certificates)
             }

@@ -24,8 +24,7 @@ impl Driver {
         let schedule = &self.validator.node().schedule;
         let outcome = query.update_guard(&mut self.guard, self.initial_status, schedule);
         for certificate in certificates {
-            self.engine.deliver_certificate(&certificate);
-            self.handle_certificate(certificate);
+            self.adopt_certificate(certificate);
         }
         if outcome != RecoveryQueryOutcome::Inconclusive && self.sync_target_view.is_none() {
             self.sync_target_view = Some(self.guard.finalized_view());
@@ -38,6 +37,12 @@ impl Driver {
         }
         self.validator.set_query_outcome(outcome);
         self.retry_deferred_votes();
+    }
+
+    /// Acts on a certificate that was verified outside the engine.
+    pub(super) fn adopt_certificate(&mut self, certificate: QuorumCertificate) {
+        self.engine.deliver_certificate(&certificate);
+        self.handle_certificate(certificate);
     }
 
     /// Marks the log complete once it has made up for what it had lost.

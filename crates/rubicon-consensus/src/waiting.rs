@@ -1,0 +1,107 @@
+//! Why a validator waits for an operator, and what a follower has heard of that.
+
+use std::{collections::BTreeMap, fmt};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// How long a follower repeats a validator's reason without hearing it again.
+const REPORT_LIFETIME_MS: u64 = 10_000;
+
+/// A state that a validator may not be able to leave by itself. Its text says what to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum WaitReason {
+    /// A witness has shown the final block at `height`, and no reachable validator has its data.
+    LaterBlock { height: u64 },
+    /// The archive has not shown that there is no later block.
+    Archive,
+    /// Too few logs are complete to show how far the chain had come.
+    IncompleteQuorum,
+    /// The chain needs a vote that may contradict a lost one.
+    LostVote,
+    /// The chain clock is not set.
+    Clock,
+    /// The validators have not agreed on the end of protocol version 1.
+    Migration,
+    /// This validator takes no part in that agreement, because its log may lack votes.
+    IncompleteMigration,
+}
+
+impl fmt::Display for WaitReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::LaterBlock { height } => {
+                return write!(
+                    formatter,
+                    "a witness holds final master block {height}, which the reachable validators \
+                     lack; start the intact validators, or run `rubicon recover`"
+                );
+            }
+            Self::Archive => {
+                "waiting for an archiver with the chain's archive to show that no later block is \
+                 final; start it, or run `rubicon confirm-start` if no newer data has ever existed"
+            }
+            Self::IncompleteQuorum => {
+                "too many validators have empty, restored or damaged data directories; start the \
+                 intact validators, or run `rubicon recover`, or `rubicon confirm-start` if no \
+                 newer data has ever existed"
+            }
+            Self::LostVote => {
+                "the chain is stalled in a view in which this validator may have lost a vote; \
+                 start the other validators, or run `rubicon recover`"
+            }
+            Self::Clock => {
+                "waiting for the time from a quorum of validators; after a stop of over an \
+                 hour, check their clocks and run `rubicon confirm-clock`"
+            }
+            Self::Migration => "waiting for a quorum of validators to migrate from 0.3.0",
+            Self::IncompleteMigration => {
+                "an empty, restored or damaged data directory cannot vote to migrate from 0.3.0; \
+                 start the intact validators, or run `rubicon confirm-start` if no newer data has \
+                 ever existed"
+            }
+        })
+    }
+}
+
+/// The reasons that one process knows.
+#[derive(Default)]
+pub(crate) struct WaitReasons {
+    own: Option<WaitReason>,
+    /// What each validator last claimed, and when, on the monotonic clock.
+    reported: BTreeMap<u16, (WaitReason, u64)>,
+}
+
+impl WaitReasons {
+    /// Why this validator does not rejoin consensus.
+    pub fn get_own_reason(&self) -> Option<WaitReason> {
+        self.own
+    }
+
+    pub fn set_own_reason(&mut self, reason: Option<WaitReason>) {
+        metrics::gauge!("rubicon_master_awaiting_confirmation").set(u8::from(reason.is_some()));
+        if std::mem::replace(&mut self.own, reason) != reason
+            && let Some(cause) = reason
+        {
+            tracing::warn!(%cause, "validator cannot rejoin");
+        }
+    }
+
+    pub fn record_report(&mut self, validator: u16, reason: Option<WaitReason>, now_ms: u64) {
+        match reason {
+            Some(reason) => self.reported.insert(validator, (reason, now_ms)),
+            None => self.reported.remove(&validator),
+        };
+    }
+
+    /// One sentence for each reason that validators have recently reported.
+    pub fn describe_reports(&self, now_ms: u64) -> Vec<String> {
+        let mut validators: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (&validator, &(reason, reported_at_ms)) in &self.reported {
+            if now_ms < reported_at_ms + REPORT_LIFETIME_MS {
+                validators.entry(reason).or_default().push(validator);
+            }
+        }
+        let describe = |(reason, indexes)| format!("validators {indexes:?}: {reason}");
+        validators.into_iter().map(describe).collect()
+    }
+}

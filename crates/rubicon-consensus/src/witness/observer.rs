@@ -1,0 +1,120 @@
+//! The witness in an archiver or indexer, which does not run the master chain service.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rubicon_master::{FinalityVerifier, ForkEvidence, ProvenBlock};
+use rubicon_network::{Channel, Network};
+use rubicon_runtime::{Priority, Runtime};
+use rubicon_types::{NodeId, Topology, decode, encode};
+
+use super::{Comparison, WitnessReport, serve_reports};
+
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Shows a process's newest final block to starting validators, and has running ones compare it
+/// with their chain. It stays silent until the first [`record_block`](Self::record_block).
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Witness {
+    verifier: FinalityVerifier,
+    knowledge: Arc<Mutex<Option<Knowledge>>>,
+}
+
+struct Knowledge {
+    block: Option<ProvenBlock>,
+    /// Blocks that an empty process copies from waiting validators say nothing about later ones.
+    lacks_chain: bool,
+    evidence: Option<ForkEvidence>,
+}
+
+impl Witness {
+    /// Starts the witness of the local process of `network`, replacing any earlier one's reports.
+    pub fn start(
+        runtime: &Runtime,
+        network: &Network,
+        topology: &Topology,
+        verifier: FinalityVerifier,
+    ) -> Self {
+        let validators: Vec<_> = (0..)
+            .map_while(|index| topology.find_consensus_node(index))
+            .collect();
+        let witness = Self {
+            verifier,
+            knowledge: Arc::default(),
+        };
+        let (requests, reporter) = (network.serve(Channel::WitnessReport), witness.clone());
+        let reports = serve_reports(requests, validators.clone(), move || {
+            reporter.create_report()
+        });
+        runtime.spawn("witness_reports", reports);
+        let comparisons =
+            (witness.clone()).run_comparisons(runtime.clone(), network.clone(), validators);
+        runtime.spawn("witness_comparisons", comparisons);
+        witness
+    }
+
+    /// Records a verified block of the process's chain, or `None` if its storage has none.
+    pub fn record_block(&self, block: Option<ProvenBlock>) {
+        let mut knowledge = self.knowledge.lock();
+        let knowledge = knowledge.get_or_insert(Knowledge {
+            block: None,
+            lacks_chain: block.is_none(),
+            evidence: None,
+        });
+        knowledge.block = (knowledge.block.take().into_iter().chain(block))
+            .filter(|block| !self.verifier.is_dropped(&block.summary))
+            .max_by_key(|block| block.summary.height);
+    }
+
+    /// The proof that the validators have left the recorded chain, until a recovery resolves that.
+    pub fn get_fork_evidence(&self) -> Option<ForkEvidence> {
+        let evidence = self.knowledge.lock().as_ref()?.evidence.clone();
+        evidence.filter(|evidence| !evidence.is_resolved(&self.verifier))
+    }
+
+    fn create_report(&self) -> Option<WitnessReport> {
+        self.knowledge
+            .lock()
+            .as_ref()
+            .map(|knowledge| WitnessReport {
+                epoch_starts: self.verifier.list_epoch_starts(),
+                block: knowledge.block.clone(),
+                lacks_chain: knowledge.lacks_chain,
+            })
+    }
+
+    async fn run_comparisons(self, runtime: Runtime, network: Network, validators: Vec<NodeId>) {
+        for &validator in validators.iter().cycle() {
+            let interval = runtime.sleep(COMPARISON_INTERVAL);
+            self.compare_block(&runtime, &network, validator).await;
+            interval.await;
+        }
+    }
+
+    async fn compare_block(
+        &self,
+        runtime: &Runtime,
+        network: &Network,
+        validator: NodeId,
+    ) -> Option<()> {
+        let known = self.knowledge.lock().as_ref()?.block.clone()?;
+        let request = network.request(
+            validator,
+            Channel::Comparison,
+            encode(&known).into(),
+            2 * COMPARISON_INTERVAL,
+        );
+        let Comparison {
+            is_synced,
+            conflicting,
+        } = decode(&request.await.ok()?).ok()?;
+        self.knowledge.lock().as_mut()?.lacks_chain &= !is_synced;
+        let (conflicting, verifier) = (conflicting?, self.verifier.clone());
+        let evidence = ForkEvidence { known, conflicting };
+        let verify = move || evidence.verify(&verifier).then_some(evidence);
+        let evidence = runtime.compute(Priority::Background, verify).await?;
+        self.knowledge.lock().as_mut()?.evidence = Some(evidence);
+        Some(())
+    }
+}
