@@ -123,6 +123,9 @@ impl Ledger {
 
     pub fn apply_revision(&mut self, revision: &Revision) {
         (self.fee, self.money) = (revision.fee, revision.money.clone());
+        if let Some(rule) = revision.opening_rule {
+            (self.free_account_count, self.min_opening_amount) = rule;
+        }
     }
 
     /// Selects the rules of the next block.

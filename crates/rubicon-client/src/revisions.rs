@@ -82,12 +82,18 @@ impl Client {
         }
     }
 
-    /// Waits without limit until every shard's further blocks use the revision at `master_height`,
-    /// or a later one.
+    /// Waits without limit until every shard has a final block under the revision at `master_height`,
+    /// or a later one. An owner admits payments by the old limits until it starts that block.
     pub async fn wait_for_revision(&self, master_height: u64) {
-        let is_in_force = |state: &MasterState| {
+        let has_parents = |state: &MasterState| {
             (state.shards.iter()).all(|entry| entry.header.master_ref >= master_height)
         };
-        self.watch_states().wait_for_state(is_in_force).await;
+        let mut states = self.watch_states();
+        let parents = states.wait_for_state(has_parents).await;
+        let has_blocks = |state: &MasterState| {
+            std::iter::zip(&state.shards, &parents.shards)
+                .all(|(entry, parent)| entry.header.height > parent.header.height)
+        };
+        states.wait_for_state(has_blocks).await;
     }
 }

@@ -94,7 +94,10 @@ pub fn create_deployment(
         genesis: create_genesis(spec, &nodes, committees),
         topology: create_topology(hosts, &nodes),
     };
-    (deployment.genesis.config.validate()).map_err(|error| GenesisError(error.0))?;
+    let config = &deployment.genesis.config;
+    (config.validate())
+        .and_then(|()| config.limits.check_payment_fits(config.execution_rounds))
+        .map_err(|error| GenesisError(error.0))?;
     check_topology(&deployment.topology, &deployment.genesis)?;
     Committees::verify_possession(&deployment.genesis.config)?;
     let selected: Vec<NodeId> = (deployment.topology.iter().map(|(id, _)| id))

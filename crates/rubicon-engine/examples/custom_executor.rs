@@ -6,7 +6,7 @@ use std::{error::Error, sync::Arc};
 
 use rubicon_engine::{
     AccountState, BlockInputs, Cost, Engine, Executor, InboundQueue, InboundSlice, Outbox, Segment,
-    ShardState, SlotContext,
+    ShardState, SizeBounds, SlotContext, derive_size_bounds,
 };
 use rubicon_types::{
     Address, ByteReader, DecodeError, EpochConfig, Hash, ShardId, TICK_MS, encode,
@@ -15,6 +15,15 @@ use rubicon_types::{
 const SHARD_COUNT: u8 = 2;
 const ACCEPTED: u8 = 0;
 const REJECTED: u8 = 1;
+const VOTE_COST: Cost = Cost {
+    work: 20,
+    max_emitted: 1,
+};
+const COUNT_COST: Cost = Cost {
+    work: 4,
+    max_emitted: 0,
+};
+const MEMBER_BYTES: u64 = 9;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Member {
@@ -61,17 +70,15 @@ impl Executor for Poll {
     }
 
     fn declare_external(&self, _vote: &Vote) -> Cost {
-        Cost {
-            work: 20,
-            max_emitted: 1,
-        }
+        VOTE_COST
     }
 
     fn declare_internal(&self, _payload: &[u8]) -> Cost {
-        Cost {
-            work: 4,
-            max_emitted: 0,
-        }
+        COUNT_COST
+    }
+
+    fn get_size_bounds(&self) -> SizeBounds {
+        derive_size_bounds(MEMBER_BYTES, 0, VOTE_COST, COUNT_COST)
     }
 
     fn execute_external(

@@ -63,11 +63,11 @@ impl<E: Executor> Engine<E> {
             "shard {shard} of {shard_count} is out of range"
         );
         Self {
+            limits: executor.get_size_bounds().fit_limits(&config.limits),
             executor,
             epoch: config.epoch,
             shard,
             shard_count,
-            limits: config.limits.clone(),
         }
     }
 
@@ -76,7 +76,7 @@ impl<E: Executor> Engine<E> {
         &self.executor
     }
 
-    /// The block limits.
+    /// The block limits: the configured ones, fitted to [`Executor::get_size_bounds`].
     pub fn limits(&self) -> &Limits {
         &self.limits
     }

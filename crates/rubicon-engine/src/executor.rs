@@ -2,7 +2,9 @@
 
 use std::fmt::Debug;
 
-use rubicon_types::{AccountState, Address, Charge, Hash, MAX_PAYLOAD_BYTES, Message, ShardId};
+use rubicon_types::{
+    AccountState, Address, Charge, Hash, MAX_PAYLOAD_BYTES, Message, ShardId, SizeBounds,
+};
 
 /// The outcome of a message that exceeded its declared [`Cost`] or [`MAX_PAYLOAD_BYTES`]. Such a
 /// message has no effect: its account is restored, and its fee and emissions are dropped. An
@@ -16,6 +18,34 @@ pub struct Cost {
     pub work: u64,
     /// The largest number of messages that it can emit.
     pub max_emitted: u8,
+}
+
+/// The bounds of an executor whose [account changes](AccountState::write_change) and payloads have at most
+/// `max_change_bytes` and `max_payload_bytes`. `external` and `internal` each hold the least `work`
+/// and the largest `max_emitted` that such a message declares.
+pub fn derive_size_bounds(
+    max_change_bytes: u64,
+    max_payload_bytes: u8,
+    external: Cost,
+    internal: Cost,
+) -> SizeBounds {
+    /// A new account's address, and the longest outcome with its charge or bounce.
+    const RESULT_BYTES: u64 = 64;
+    let message_bytes = Message::FRAMING_BYTES as u64 + u64::from(max_payload_bytes);
+    let compute_record_bytes =
+        |cost: Cost| RESULT_BYTES + max_change_bytes + u64::from(cost.max_emitted) * message_bytes;
+    SizeBounds {
+        min_external_work: external.work,
+        min_emission_work: external
+            .work
+            .checked_div(external.max_emitted.into())
+            .unwrap_or(u64::MAX),
+        min_internal_work: internal.work,
+        max_internal_emission_count: internal.max_emitted,
+        max_payload_bytes,
+        max_external_record_bytes: compute_record_bytes(external),
+        max_internal_record_bytes: compute_record_bytes(internal),
+    }
 }
 
 /// Applies messages to accounts. Every method must be a pure function of its arguments, because
@@ -67,6 +97,10 @@ pub trait Executor: Send + Sync + 'static {
 
     /// Declares the cost of the internal message with `payload`.
     fn declare_internal(&self, payload: &[u8]) -> Cost;
+
+    /// The most that messages add to a block for their declared work; see [`derive_size_bounds`]. The engine
+    /// tightens the configured limits until every slice and commit record can be sent.
+    fn get_size_bounds(&self) -> SizeBounds;
 
     /// Applies `external` to its sender's account, and returns an outcome code. The commit record
     /// stores the messages sent to `outbox`, so they may depend on the account.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use rubicon_engine::{
     AccountState, Block, BlockInputs, Cost, DECLARATION_EXCEEDED, Engine, Executor, InboundQueue,
-    InboundSlice, Outbox, QueueInputs, Segment, ShardState, SlotContext,
+    InboundSlice, Outbox, QueueInputs, Segment, ShardState, SizeBounds, SlotContext,
+    derive_size_bounds,
 };
 use rubicon_types::{
     Address, BlockTrace, ByteReader, DecodeError, EpochConfig, Hash, MAX_PAYLOAD_BYTES, ShardId,
@@ -63,6 +64,10 @@ impl Executor for Counter {
 
     fn declare_internal(&self, _payload: &[u8]) -> Cost {
         COST
+    }
+
+    fn get_size_bounds(&self) -> SizeBounds {
+        derive_size_bounds(1, u8::MAX, COST, COST)
     }
 
     fn execute_external(
@@ -205,4 +210,17 @@ fn accounts_that_externals_create_have_the_same_order_in_any_pieces() {
     (engine.add_queue(&mut state, inputs, &InboundQueue::new(), None)).unwrap();
     let block = engine.finish_block(&mut state, None).unwrap();
     assert_eq!(block.record, build_first_block(&externals).0.record);
+}
+
+#[test]
+fn full_block_of_the_longest_payloads_fits_a_slice() {
+    let engine = Engine::new(Counter, ShardId(0), &EpochConfig::new(1));
+    let limits = engine.limits();
+    let message_count = limits.max_external_work / COST.work
+        + limits.max_block_work / (limits.message_overhead_work + COST.work);
+    let slice_bytes = message_count * 2 * (41 + 255);
+    assert!(
+        (45 << 20..=55 << 20).contains(&slice_bytes),
+        "{slice_bytes}"
+    );
 }

@@ -5,7 +5,7 @@
 //! | 2 | [`Outcome::Invalid`]; a fee for a failed payment; fee pools; bounces from other than closed accounts |
 //! | 3 | `max_fee`; key changes with their own sequence numbers; a forwarding account keeps one fee |
 
-use rubicon_engine::{Cost, Executor, Outbox, SlotContext};
+use rubicon_engine::{Cost, Executor, Outbox, SizeBounds, SlotContext};
 use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, Hash, Issuer};
 
 use crate::{
@@ -400,6 +400,10 @@ impl Executor for Payments {
             work: self.credit_work(),
             max_emitted: 1,
         }
+    }
+
+    fn get_size_bounds(&self) -> SizeBounds {
+        SizeBounds::from_payment_rules(self.protocol_version, self.execution_rounds)
     }
 
     #[inline]

@@ -78,7 +78,10 @@ impl Cluster {
             sequence: *next_sequence - 1,
             allow_gaps: true,
             uses_key_sequence: false,
-            max_fee: None,
+            // Both signing formats occur.
+            max_fee: (self.chain.genesis.config.protocol_version >= 3
+                && next_sequence.is_multiple_of(2))
+            .then_some(OPENING_BALANCE),
             expires_at_ms: self.runtime.now_ms() + LIFETIME_MS,
             // A unique reference keeps payments with the same sequence number distinct.
             reference: self.runtime.random_u64().to_le_bytes().into(),
@@ -198,7 +201,16 @@ impl Cluster {
             4 => Action::SetKeys(KeySet::new(1, vec![key.address()])),
             _ => Action::SetKeys(KeySet::new(1, vec![key.address(), second_key.address()])),
         };
-        self.submit_content(&self.create_content(key, action), key);
+        let mut content = self.create_content(key, action);
+        // A few numbers make some key changes collide, and leave a gap before others.
+        if matches!(content.action, Action::SetKeys(_))
+            && amount > 1
+            && self.chain.genesis.config.protocol_version >= 3
+        {
+            (content.uses_key_sequence, content.allow_gaps) = (true, false);
+            content.sequence %= 3;
+        }
+        self.submit_content(&content, key);
         let recipient = Recipient {
             address: self.choose_recipient(traffic),
             amount: 1,

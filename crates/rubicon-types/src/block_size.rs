@@ -1,10 +1,11 @@
-//! Refuses limits under which a valid block would not fit a message between peers.
+//! Keeps every valid block within the size of a message between peers.
 //!
 //! A slice that cannot be sent stops its destination shard forever. Within these bounds, a block's
 //! trace also fits an API response of 256 MiB.
 
 use crate::{
-    CREDIT_WORK, ConfigError, DEBIT_WORK, Limits, MAX_UNFINALIZED_BLOCKS, Signature, compute_quorum,
+    CREDIT_WORK, ConfigError, DEBIT_WORK, Limits, MAX_UNFINALIZED_BLOCKS, Message, Signature,
+    compute_quorum,
 };
 
 /// The network's 64 MiB, less the 8 MiB of other slices that a response may hold, and framing.
@@ -13,45 +14,120 @@ const MAX_SLICE_BYTES: u128 = 55 << 20;
 const MAX_RECORD_BYTES: u128 = 63 << 20;
 /// The network's 64 MiB, less framing.
 const MAX_EXTERNAL_BYTES: u64 = 63 << 20;
-const MESSAGE_BYTES: u128 = 115;
+const TRANSFER_BYTES: u8 = 74;
 /// An outcome, a logical time, a charge, and the change of an account with a forwarding rule and a digest.
-const RECORD_BYTES_PER_EXTERNAL: u128 = 125;
+const RECORD_BYTES_PER_EXTERNAL: u64 = 125;
 /// An outcome, a forwarded message, and the change of an account with a forwarding rule and a digest.
-const RECORD_BYTES_PER_INTERNAL: u128 = 197;
+const RECORD_BYTES_PER_INTERNAL: u64 = 197;
 /// Without `execution_rounds`, a credit changes only a balance.
-const RECORD_BYTES_PER_PLAIN_INTERNAL: u128 = 131;
+const RECORD_BYTES_PER_PLAIN_INTERNAL: u64 = 131;
+/// The key sequence of protocol version 3, which every change of a digest repeats.
+const KEY_SEQUENCE_BYTES: u64 = 16;
 const RECORD_BYTES_PER_RANGE: u128 = 61;
 /// The control lane's 8 MiB, less the finality proof, readiness statements and framing.
 const MAX_MASTER_BLOCK_BYTES: usize = (8 << 20) - (512 << 10);
 /// A header with full lists in its `Progress`, and a certificate without its signatures.
 const CERTIFIED_HEADER_BYTES: usize = 21 << 10;
 
-pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result<(), ConfigError> {
-    if limits.max_external_bytes > MAX_EXTERNAL_BYTES {
-        return Err(ConfigError(format!(
-            "max_external_bytes is {}; the limit is {MAX_EXTERNAL_BYTES}",
-            limits.max_external_bytes
-        )));
+/// What an application's messages can add to a block, at most, for the work that they declare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SizeBounds {
+    /// The least work of an external.
+    pub min_external_work: u64,
+    /// The least work of an external for each message that it may emit.
+    pub min_emission_work: u64,
+    /// The least work of an internal message.
+    pub min_internal_work: u64,
+    /// The most messages that an internal message emits.
+    pub max_internal_emission_count: u8,
+    /// The longest payload.
+    pub max_payload_bytes: u8,
+    /// What an external adds to the commit record: its outcome, account change and stored messages.
+    pub max_external_record_bytes: u64,
+    /// The same for an internal message.
+    pub max_internal_record_bytes: u64,
+}
+
+impl SizeBounds {
+    /// The bounds of payments.
+    pub fn from_payment_rules(protocol_version: u32, execution_rounds: u32) -> Self {
+        let key_sequence_bytes = u64::from(protocol_version >= 3) * KEY_SEQUENCE_BYTES;
+        Self {
+            min_external_work: DEBIT_WORK + u64::from(execution_rounds),
+            min_emission_work: DEBIT_WORK,
+            min_internal_work: CREDIT_WORK + u64::from(execution_rounds),
+            max_internal_emission_count: 1,
+            max_payload_bytes: TRANSFER_BYTES,
+            max_external_record_bytes: RECORD_BYTES_PER_EXTERNAL + key_sequence_bytes,
+            max_internal_record_bytes: match execution_rounds {
+                0 => RECORD_BYTES_PER_PLAIN_INTERNAL,
+                _ => RECORD_BYTES_PER_INTERNAL + key_sequence_bytes,
+            },
+        }
     }
-    let internal_work = u128::from(limits.message_overhead_work)
-        + u128::from(CREDIT_WORK)
-        + u128::from(execution_rounds);
-    let bytes_per_internal = match execution_rounds {
-        0 => RECORD_BYTES_PER_PLAIN_INTERNAL,
-        _ => RECORD_BYTES_PER_INTERNAL,
-    };
-    // Sizes are linear in the externals' share of the work, so the maximum is at one end.
-    for external_work in [0, limits.max_external_work] {
-        let transfer_count = u128::from(external_work / DEBIT_WORK);
-        let payment_count = u128::from(external_work / (DEBIT_WORK + u64::from(execution_rounds)));
-        let internal_count =
-            u128::from(limits.max_block_work.saturating_sub(external_work)) / internal_work;
-        let slice_bytes = (transfer_count + internal_count) * MESSAGE_BYTES;
-        let record_bytes = payment_count * RECORD_BYTES_PER_EXTERNAL
-            + internal_count * bytes_per_internal
+
+    /// Returns `limits`, tightened only if they allow a slice or commit record that cannot be sent.
+    ///
+    /// It then lowers `max_external_work` and raises `message_overhead_work`, in steps of an eighth,
+    /// until the externals and the internal messages each need at most half of the space.
+    pub fn fit_limits(&self, limits: &Limits) -> Limits {
+        let mut limits = limits.clone();
+        if self.check_limits(&limits).is_ok() {
+            return limits;
+        }
+        let exceeds_half = |limits: &Limits, external_work: u64, internal_work: u64| {
+            self.check_block(
+                limits,
+                2 * u128::from(external_work),
+                2 * u128::from(internal_work),
+            )
+            .is_err()
+        };
+        while limits.max_external_work > 0 && exceeds_half(&limits, limits.max_external_work, 0) {
+            limits.max_external_work -= limits.max_external_work.div_ceil(8);
+        }
+        while limits.message_overhead_work < u64::MAX
+            && exceeds_half(&limits, 0, limits.max_block_work)
+        {
+            let work = limits.message_overhead_work;
+            limits.message_overhead_work = work.saturating_add(work / 8 + 1);
+        }
+        limits
+    }
+
+    /// Fails if `limits` allow a slice or commit record that cannot be sent.
+    pub fn check_limits(&self, limits: &Limits) -> Result<(), ConfigError> {
+        // Sizes are linear in the externals' share of the work, so the maximum is at one end.
+        [0, limits.max_external_work]
+            .into_iter()
+            .try_for_each(|external_work| {
+                let internal_work = limits.max_block_work.saturating_sub(external_work);
+                self.check_block(limits, external_work.into(), internal_work.into())
+            })
+    }
+
+    fn check_block(
+        &self,
+        limits: &Limits,
+        external_work: u128,
+        internal_work: u128,
+    ) -> Result<(), ConfigError> {
+        let divide_work = |work: u128, unit_work: u64| work / u128::from(unit_work.max(1));
+        let external_count = divide_work(external_work, self.min_external_work);
+        let internal_count = divide_work(
+            internal_work,
+            limits
+                .message_overhead_work
+                .saturating_add(self.min_internal_work),
+        );
+        let emission_count = divide_work(external_work, self.min_emission_work)
+            + internal_count * u128::from(self.max_internal_emission_count);
+        let message_bytes = Message::FRAMING_BYTES as u128 + u128::from(self.max_payload_bytes);
+        let record_bytes = external_count * u128::from(self.max_external_record_bytes)
+            + internal_count * u128::from(self.max_internal_record_bytes)
             + u128::from(limits.max_open_ranges) * RECORD_BYTES_PER_RANGE;
         for (name, bytes, max_bytes) in [
-            ("slice", slice_bytes, MAX_SLICE_BYTES),
+            ("slice", emission_count * message_bytes, MAX_SLICE_BYTES),
             ("commit record", record_bytes, MAX_RECORD_BYTES),
         ] {
             if bytes > max_bytes {
@@ -61,8 +137,20 @@ pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result
                 )));
             }
         }
+        Ok(())
     }
-    Ok(())
+}
+
+/// The master chain's check, which knows no application. It has the bounds of protocol version 2's
+/// payments in every version, so that an upgrade invalidates no configuration.
+pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result<(), ConfigError> {
+    if limits.max_external_bytes > MAX_EXTERNAL_BYTES {
+        return Err(ConfigError(format!(
+            "max_external_bytes is {}; the limit is {MAX_EXTERNAL_BYTES}",
+            limits.max_external_bytes
+        )));
+    }
+    SizeBounds::from_payment_rules(2, execution_rounds).check_limits(limits)
 }
 
 /// After a stall, one master block lists the unfinalized blocks of every shard. If no leader can
@@ -92,6 +180,35 @@ mod tests {
     fn default_limits_fit_with_any_execution_rounds() {
         for execution_rounds in (0..100).chain([u32::MAX]) {
             check_block_size(&Limits::default(), execution_rounds).unwrap();
+        }
+    }
+
+    #[test]
+    fn limits_are_tightened_only_for_larger_messages() {
+        let (limits, payments) = (Limits::default(), SizeBounds::from_payment_rules(3, 0));
+        assert_eq!(payments.fit_limits(&limits), limits);
+        let long_payloads = SizeBounds {
+            max_payload_bytes: 255,
+            ..payments
+        };
+        let large_accounts = SizeBounds {
+            max_external_record_bytes: 3_600,
+            max_internal_record_bytes: 3_600,
+            ..payments
+        };
+        for (bounds, expected) in [
+            (long_payloads, "a slice of"),
+            (large_accounts, "a commit record of"),
+        ] {
+            let error = bounds.check_limits(&limits).unwrap_err();
+            assert!(error.0.contains(expected), "{error}");
+            let fitted = bounds.fit_limits(&limits);
+            bounds.check_limits(&fitted).unwrap();
+            assert!(fitted.max_external_work / DEBIT_WORK > 4_000, "{fitted:?}");
+            assert!(
+                fitted.max_block_work / fitted.message_overhead_work > 4_000,
+                "{fitted:?}"
+            );
         }
     }
 

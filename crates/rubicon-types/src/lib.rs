@@ -35,6 +35,7 @@ pub mod varint;
 pub use absence::AbsenceProof;
 pub use account_state::AccountState;
 pub use address::{Address, AddressError};
+pub use block_size::SizeBounds;
 pub use bounce::{Bounce, BounceList, BounceProof};
 pub use encoding::{ByteReader, DecodeError, decode, encode};
 pub use epoch::{

@@ -3,10 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::ConfigError;
+
 /// The work of one transfer of a payment, including the hashing and storage of its credit.
 pub const DEBIT_WORK: u64 = 20;
 /// The work of one credit on a loaded account.
 pub const CREDIT_WORK: u64 = 4;
+/// The size of a payment with one transfer, one signature, `max_fee` and the longest reference.
+const PLAIN_PAYMENT_BYTES: u64 = 229;
 
 /// Limits on one shard block.
 ///
@@ -52,6 +56,31 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Fails unless a block can hold a payment with one transfer.
+    pub fn check_payment_fits(&self, execution_rounds: u32) -> Result<(), ConfigError> {
+        let work = DEBIT_WORK + u64::from(execution_rounds);
+        for (name, value, minimum) in [
+            (
+                "max_external_bytes",
+                self.max_external_bytes,
+                PLAIN_PAYMENT_BYTES,
+            ),
+            ("max_external_work", self.max_external_work, work),
+            (
+                "max_block_work",
+                self.max_block_work,
+                work + self.get_min_inbound_work(),
+            ),
+        ] {
+            if value < minimum {
+                return Err(ConfigError(format!(
+                    "{name} is {value}; one payment needs {minimum}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// The lowest budget that an owner may give the inbound queue, so that it cannot stop the queue.
     pub fn get_min_inbound_work(&self) -> u64 {
         self.max_block_work / 200

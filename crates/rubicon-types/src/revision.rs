@@ -1,8 +1,10 @@
-//! Changes of the fee, the block limits and the monetary configuration within an epoch.
+//! Changes of the fee, the block limits, the opening rule and the monetary configuration within an epoch.
 //!
 //! A quorum approves a [`ConfigChange`], a master block includes it, and the master state keeps it
 //! as a [`Revision`]. A shard block uses the last revision at or below its parent's `master_ref`.
 //! The parent thus fixes the rules before the block starts, and no change invalidates a built block.
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -17,8 +19,11 @@ const APPROVAL_NAMESPACE: &[u8] = b"rubicon/config-change-approval";
 /// The maximum number of revisions of one chain. It bounds the size of the master state.
 pub const MAX_REVISIONS: u32 = 1024;
 
+/// Set in a revision's encoded `master_height` if `opening_rule` follows the other fields.
+const HAS_OPENING_RULE: u64 = 1 << 63;
+
 /// The values that one master block has set.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Revision {
     /// The height of that master block.
     pub master_height: u64,
@@ -28,6 +33,37 @@ pub struct Revision {
     pub limits: Limits,
     /// Replaces [`EpochConfig::money`].
     pub money: MoneyConfig,
+    /// Replaces [`EpochConfig::free_account_count`] and [`EpochConfig::min_opening_amount`]. Every
+    /// revision has it from protocol version 3 on.
+    pub opening_rule: Option<(u64, u64)>,
+}
+
+impl BorshSerialize for Revision {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let tagged_height = self.master_height | self.opening_rule.map_or(0, |_| HAS_OPENING_RULE);
+        borsh::to_writer(
+            &mut *writer,
+            &(tagged_height, self.fee, &self.limits, &self.money),
+        )?;
+        (self.opening_rule).map_or(Ok(()), |rule| borsh::to_writer(writer, &rule))
+    }
+}
+
+impl BorshDeserialize for Revision {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let tagged_height = u64::deserialize_reader(reader)?;
+        let (fee, limits, money) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            master_height: tagged_height & !HAS_OPENING_RULE,
+            fee,
+            limits,
+            money,
+            opening_rule: match tagged_height & HAS_OPENING_RULE {
+                0 => None,
+                _ => Some(BorshDeserialize::deserialize_reader(reader)?),
+            },
+        })
+    }
 }
 
 /// Every revision of a chain, oldest first. They stay in force in later epochs.
@@ -56,6 +92,9 @@ impl Revisions {
         if let Some(revision) = self.find_revision(master_height) {
             (config.fee, config.limits) = (revision.fee, revision.limits.clone());
             config.money = revision.money.clone();
+            if let Some(rule) = revision.opening_rule {
+                (config.free_account_count, config.min_opening_amount) = rule;
+            }
         }
         config
     }
@@ -107,6 +146,8 @@ impl ConfigChange {
             fee: self.next.fee,
             limits: self.next.limits.clone(),
             money: self.next.money.clone(),
+            opening_rule: (self.next.protocol_version >= 3)
+                .then_some((self.next.free_account_count, self.next.min_opening_amount)),
         }
     }
 
@@ -126,6 +167,11 @@ impl ConfigChange {
             money: next.money.clone(),
             ..previous.clone()
         };
+        if next.protocol_version >= 3 {
+            next.limits.check_payment_fits(next.execution_rounds)?;
+            supported.free_account_count = next.free_account_count;
+            supported.min_opening_amount = next.min_opening_amount;
+        }
         // No header commits to the groups of externals, so an indexer could not detect these two.
         supported.limits.max_group_slots = previous.limits.max_group_slots;
         supported.limits.max_slot_work = previous.limits.max_slot_work;
@@ -137,7 +183,15 @@ impl ConfigChange {
                 "max_group_slots or max_slot_work",
                 next.limits != supported.limits,
             ),
-            ("any field but fee, limits and money", *next != supported),
+            (
+                "free_account_count or min_opening_amount, before protocol version 3,",
+                next.free_account_count != supported.free_account_count
+                    || next.min_opening_amount != supported.min_opening_amount,
+            ),
+            (
+                "any field but fee, limits, money and the opening rule",
+                *next != supported,
+            ),
         ];
         match differences.iter().find(|(_, is_changed)| *is_changed) {
             Some((name, _)) => Err(ConfigError(format!(

@@ -38,6 +38,12 @@ fn fee_and_limits_change_on_a_running_chain() {
             "--limit max_slot_work=1",
             "cannot change max_group_slots or",
         ),
+        (
+            "--limit max_external_bytes=24",
+            "is 24; one payment needs 229",
+        ),
+        ("--limit max_external_work=5", "is 5; one payment needs 20"),
+        ("--limit max_block_work=10", "is 10; one payment needs 20"),
         ("--limit max_work=1", "unknown field `max_work`"),
     ] {
         let arguments = format!("reconfigure --deployment chain {flags}");
@@ -91,5 +97,18 @@ fn fee_and_limits_change_on_a_running_chain() {
         credit_counts.extend(credit_count.as_u64().filter(|count| *count > 0));
     }
     assert_eq!(credit_counts, [1; 6]);
+
+    let output = devnet.run_client("reconfigure --deployment chain --free-account-count 0");
+    assert!(
+        output.contains("free_account_count: 1500000 -> 0"),
+        "{output}"
+    );
+    let opening = format!(
+        "pay --from chain/accounts/0.key --to {} --amount 10",
+        create_address(1)
+    );
+    devnet.run_failing_client(&opening, "too small to open it");
+    devnet.run_client("reconfigure --deployment chain --min-opening-amount 0");
+    devnet.run_client(&opening);
     assert!(devnet.stop(Signal::TERM));
 }

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_engine::{AccountState, Cost, Executor, Outbox, SlotContext};
+use rubicon_engine::{
+    AccountState, Application, Cost, Executor, Outbox, SizeBounds, SlotContext, derive_size_bounds,
+};
 use rubicon_types::{
     Address, ByteReader, CREDIT_WORK, DEBIT_WORK, DecodeError, Hash, decode, encode,
 };
 
-use crate::{Action, Content, SignedMessage};
+use crate::{Action, Content, EscrowApplication, SignedMessage};
 
 /// The limit on an account's open escrows, which bounds its size.
 pub const MAX_ESCROWS: usize = 64;
@@ -83,6 +85,20 @@ impl Executor for EscrowExecutor {
             work: WORK_FACTOR * CREDIT_WORK,
             max_emitted: 0,
         }
+    }
+
+    fn get_size_bounds(&self) -> SizeBounds {
+        let release = Cost {
+            work: WORK_FACTOR * DEBIT_WORK,
+            max_emitted: 1,
+        };
+        // A change records the whole account, and a payload is one amount.
+        derive_size_bounds(
+            EscrowApplication::MAX_ACCOUNT_BYTES,
+            8,
+            release,
+            self.declare_internal(&[]),
+        )
     }
 
     fn execute_external(

@@ -44,6 +44,12 @@ struct ValueArguments {
     /// A new block limit, named as in genesis.json. Repeats
     #[arg(long = "limit", value_name = "NAME=N", value_parser = parse_limit)]
     limits: Vec<(String, u64)>,
+    /// The number of accounts in a shard up to which a credit of any amount opens one
+    #[arg(long, value_name = "N")]
+    free_account_count: Option<u64>,
+    /// The smallest credit that opens an account beyond that number; 0 for no minimum
+    #[arg(long, value_name = "N")]
+    min_opening_amount: Option<u64>,
     #[command(flatten)]
     money: MoneyArguments,
 }
@@ -140,7 +146,17 @@ fn list_fields(value: &impl Serialize) -> Result<Map<String, Value>> {
 
 /// Every value that a change can replace, by name.
 fn list_values(config: &EpochConfig) -> Result<Map<String, Value>> {
-    let mut values = Map::from_iter([("fee".into(), config.fee.into())]);
+    let mut values = Map::from_iter([
+        ("fee".into(), config.fee.into()),
+        (
+            "free_account_count".into(),
+            config.free_account_count.into(),
+        ),
+        (
+            "min_opening_amount".into(),
+            config.min_opening_amount.into(),
+        ),
+    ]);
     values.extend(list_fields(&config.limits)?);
     values.extend(list_fields(&config.money)?);
     Ok(values)
@@ -156,7 +172,10 @@ async fn propose_change(client: &Client, values: &ValueArguments) -> Result<Sign
     limits.extend((values.limits.iter()).map(|(name, value)| (name.clone(), (*value).into())));
     change.next.limits = serde_json::from_value(limits.into()).context("invalid --limit")?;
     change.next.fee = values.fee.unwrap_or(change.next.fee);
-    let money = &mut change.next.money;
+    let next = &mut change.next;
+    next.free_account_count = values.free_account_count.unwrap_or(next.free_account_count);
+    next.min_opening_amount = values.min_opening_amount.unwrap_or(next.min_opening_amount);
+    let money = &mut next.money;
     if let Some((address, genesis_supply)) = values.money.issuer.zip(client.genesis().sum_supply())
     {
         money.issuer = Some(Issuer {
@@ -174,6 +193,11 @@ fn validate_change(change: &ConfigChange) -> Result<()> {
     let money = &change.next.money;
     let issuer = money.issuer.map(|issuer| issuer.address);
     (issuer.iter().chain(&money.fee_account)).try_for_each(check_recipient)?;
+    // The chain itself checks this only from protocol version 3 on.
+    change
+        .next
+        .limits
+        .check_payment_fits(change.next.execution_rounds)?;
     Ok(change.validate()?)
 }
 
