@@ -7,12 +7,14 @@ import secrets
 import struct
 import subprocess
 import tempfile
+import threading
 import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+import weakref
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -26,6 +28,9 @@ JsonObject = dict[str, Any]
 NAMESPACE = b"rubicon-payment-v1"
 REQUEST_TIMEOUT_S = 30
 MIN_RESEND_DELAY_MS = 100
+SUBMIT_TIMEOUT_S = 60
+PREDECESSOR_TIMEOUT_S = 5
+DEFAULT_MAX_FEE_FACTOR = 2
 
 
 class ApiError(Exception):
@@ -161,20 +166,26 @@ class Payment:
     expires_at_ms: int
     reference: str = ""
     allow_gaps: bool = False
+    max_fee: int | None = None
+    """The highest total fee at which the payment may execute. It needs protocol version 3."""
+    uses_key_sequence: bool = False
+    """With SetKeys, from version 3: whether `sequence` is the account's `next_key_sequence`."""
 
     def encode(self, sender: bytes, signers: Sequence[str] = ()) -> bytes:
         """Return the content that the payment id covers."""
         reference = self.reference.encode()
+        flags = [self.allow_gaps, bool(signers), self.max_fee is not None, self.uses_key_sequence]
         content = struct.pack(
             "<BB32sQQB",
             1,
-            self.allow_gaps | bool(signers) << 1,
+            sum(is_set << bit for bit, is_set in enumerate(flags)),
             sender,
             self.sequence,
             self.expires_at_ms,
             len(reference),
         )
-        content += reference + _encode_action(self.transfers)[0]
+        max_fee = b"" if self.max_fee is None else struct.pack("<Q", self.max_fee)
+        content += reference + max_fee + _encode_action(self.transfers)[0]
         return content + _encode_keys(signers) if signers else content
 
     def sign(self, chain_id: str, key: Ed25519PrivateKey) -> JsonObject:
@@ -197,7 +208,7 @@ class Payment:
 
     def _create_body(self, chain_id: str, account: str, signers: Sequence[str]) -> JsonObject:
         content = self.encode(decode_address(account), signers)
-        return {
+        body: JsonObject = {
             "chain_id": chain_id,
             "id": blake3(bytes.fromhex(chain_id) + content).hexdigest(),
             "from": account,
@@ -205,7 +216,66 @@ class Payment:
             "allow_gaps": self.allow_gaps,
             "expires_at_ms": self.expires_at_ms,
             "reference": self.reference,
-        } | _encode_action(self.transfers)[1]
+        }
+        if self.max_fee is not None:
+            body["max_fee"] = str(self.max_fee)
+        if self.uses_key_sequence:
+            body["uses_key_sequence"] = True
+        return body | _encode_action(self.transfers)[1]
+
+
+@dataclass(frozen=True)
+class _SendOrder:
+    """Keeps one payment's request behind that of the previous sequence number."""
+
+    predecessor_sent: threading.Event | None = None
+    sent: threading.Event = field(default_factory=threading.Event)
+
+    def iterate_body(self, body: bytes) -> Iterator[bytes]:
+        """Yield `body` to an open connection, so that requests can connect in parallel."""
+        if self.predecessor_sent:
+            self.predecessor_sent.wait(PREDECESSOR_TIMEOUT_S)
+        yield body
+        self.sent.set()
+
+
+class _SequenceAllocator:
+    """Gives the concurrent payments of one account distinct sequence numbers."""
+
+    def __init__(self, fetch_state: Callable[[], JsonObject]) -> None:
+        self._fetch_state = fetch_state
+        self._lock = threading.Lock()
+        self._state: JsonObject = {}
+        self._fetch_time = -math.inf
+        self._next_sequence = 0
+        self._last_sent: threading.Event | None = None
+
+    def allocate_payment(
+        self, action: Action, reference: str, max_fee: int | None
+    ) -> tuple[Payment, _SendOrder]:
+        """Return the next payment. Callers share any read that started after their call."""
+        request_time = time.monotonic()
+        with self._lock:
+            if self._fetch_time <= request_time:
+                self._fetch_time, self._state = time.monotonic(), self._fetch_state()
+            state = self._state
+            has_version_3 = state.get("protocol_version", 2) >= 3
+            if uses_key_sequence := has_version_3 and isinstance(action, SetKeys):
+                sequence, allow_gaps, order = state["next_key_sequence"], False, _SendOrder()
+            else:
+                sequence = max(self._next_sequence, state["next_sequence"])
+                # With gaps, a predecessor that is refused cannot block this payment.
+                allow_gaps, order = sequence > state["next_sequence"], _SendOrder(self._last_sent)
+                self._next_sequence, self._last_sent = sequence + 1, order.sent
+        if has_version_3 and max_fee is None:
+            fee_count = len(action) if isinstance(action, Sequence) else 1
+            max_fee = min(DEFAULT_MAX_FEE_FACTOR * fee_count * int(state["fee"]), 2**64 - 1)
+        # Without the random part, equal payments of two processes could share one id.
+        expires_at_ms = state["time_ms"] + 30_000 + secrets.randbelow(20_000)
+        payment = Payment(
+            action, sequence, expires_at_ms, reference, allow_gaps, max_fee, uses_key_sequence
+        )
+        return payment, order
 
 
 class Client:
@@ -214,6 +284,9 @@ class Client:
     def __init__(self, url: str = "http://127.0.0.1:7700", chain_id: str | None = None) -> None:
         """Connect. Raise ApiError if `chain_id` is given and the gateway serves another chain."""
         self.url = url.rstrip("/")
+        # An account has an allocator only while it has payments in progress.
+        self._allocators = weakref.WeakValueDictionary[str, _SequenceAllocator]()
+        self._allocators_lock = threading.Lock()
         self.chain_id: str = self._send_request("/v1/chain")["chain_id"]
         if chain_id not in (None, self.chain_id):
             raise ApiError(f"the gateway's chain_id is {self.chain_id}; expected {chain_id}")
@@ -252,15 +325,18 @@ class Client:
             raise ApiError(f"{url}: {error}") from error
         raise ApiError(f"{url}: the stream ended")
 
-    def submit_payment(self, body: JsonObject, timeout_s: float = 60) -> JsonObject:
+    def submit_payment(self, body: JsonObject, timeout_s: float = SUBMIT_TIMEOUT_S) -> JsonObject:
         """Resend a signed payment until it has a result that a resend cannot change.
 
         After `timeout_s`, return the last result, whose `is_debited` may be None.
         """
+        return self._submit_in_order(body, timeout_s, _SendOrder())
+
+    def _submit_in_order(self, body: JsonObject, timeout_s: float, order: _SendOrder) -> JsonObject:
         deadline = time.monotonic() + timeout_s
         while True:
             try:
-                result = self._send_request("/v1/payments", body)
+                result = self._send_request("/v1/payments", body, order)
             except ApiError as error:
                 result = {"id": body["id"], "status": "unknown", "is_debited": None}
                 result |= {"message": str(error), "retry_after_ms": 1000}
@@ -270,41 +346,53 @@ class Client:
             time.sleep(delay_s)
 
     def send_payment(
-        self, key: Ed25519PrivateKey, to: str, amount: int, reference: str = ""
+        self, key: Ed25519PrivateKey, to: str, amount: int, reference: str = "", max_fee: int | None = None
     ) -> JsonObject:
-        """Pay with the account's next sequence number, and return the result."""
-        return self.send_action(get_address(key), [key], [(to, amount)], reference)
+        """Pay with the account's next sequence number, and return the result.
+
+        Threads may call this concurrently for one account. A superseded payment is signed again.
+        `max_fee` is the highest total fee; by default, twice the current one.
+        """
+        return self.send_action(get_address(key), [key], [(to, amount)], reference, max_fee)
 
     def send_action(
-        self, account: str, keys: Sequence[Ed25519PrivateKey], action: Action, reference: str = ""
+        self, account: str, keys: Sequence[Ed25519PrivateKey], action: Action, reference: str = "", max_fee: int | None = None
     ) -> JsonObject:
         """Like `send_payment`, for any action of an account that `keys` control."""
-        # Without the random parts, two equal concurrent payments could share one id.
-        lifetime_ms = 30_000 + secrets.randbelow(20_000)
-        payment = Payment(
-            transfers=action,
-            sequence=self.get_account(account, allow_stale=True)["next_sequence"],
-            expires_at_ms=self._send_request("/v1/status")["time_ms"] + lifetime_ms,
-            reference=reference or secrets.token_hex(8),
-        )
+        allocator = _SequenceAllocator(lambda: self._fetch_sender_state(account))
+        with self._allocators_lock:
+            allocator = self._allocators.setdefault(account, allocator)
+        reference = reference or secrets.token_hex(8)
+        deadline = time.monotonic() + SUBMIT_TIMEOUT_S
+        while True:
+            payment, order = allocator.allocate_payment(action, reference, max_fee)
+            try:
+                body = self._sign_payment(payment, account, keys)
+                result = self._submit_in_order(body, SUBMIT_TIMEOUT_S, order)
+            finally:
+                order.sent.set()
+            if result["status"] != "superseded" or time.monotonic() > deadline:
+                return result
+
+    def _fetch_sender_state(self, account: str) -> JsonObject:
+        """Return the fields of the chain and of `account`, with the chain's `time_ms`."""
+        state = self._send_request("/v1/chain") | self.get_account(account)
+        return state | {"time_ms": self._send_request("/v1/status")["time_ms"]}
+
+    def _sign_payment(self, payment: Payment, account: str, keys: Sequence[Ed25519PrivateKey]) -> JsonObject:
         signers = [get_address(key) for key in keys]
         if signers == [account]:
-            return self.submit_payment(payment.sign(self.chain_id, keys[0]))
+            return payment.sign(self.chain_id, keys[0])
         body = payment.prepare(self.chain_id, account, signers)
-        return self.submit_payment(functools.reduce(payment.cosign, keys, body))
+        return functools.reduce(payment.cosign, keys, body)
 
-    def _send_query(self, path: str, /, **parameters: str | int) -> JsonObject:
-        values = {
-            name: value if isinstance(value, str) else json.dumps(value)
-            for name, value in parameters.items()
-        }
-        return self._send_request(f"{path}?{urllib.parse.urlencode(values)}")
-
-    def _send_request(self, path: str, body: JsonObject | None = None) -> JsonObject:
-        data = None if body is None else json.dumps(body).encode()
-        request = urllib.request.Request(
-            self.url + path, data, {"Content-Type": "application/json"}
-        )
+    def _send_request(self, path: str, body: JsonObject | None = None, order: _SendOrder | None = None) -> JsonObject:
+        request = urllib.request.Request(self.url + path)
+        if body is not None:
+            data = json.dumps(body).encode()
+            request.data = order.iterate_body(data) if order else data
+            request.add_header("Content-Type", "application/json")
+            request.add_header("Content-Length", str(len(data)))
         try:
             try:
                 response = urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S)

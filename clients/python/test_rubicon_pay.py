@@ -6,6 +6,7 @@ import os
 import subprocess
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -40,6 +41,7 @@ def test_signing_matches_the_transfer_vectors() -> None:
             expected["expires_at_ms"],
             expected["reference"],
             expected["allow_gaps"],
+            int(expected["max_fee"]) if "max_fee" in expected else None,
         )
         key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(vector["seed"]))
         assert payment.sign(expected["chain_id"], key) == expected
@@ -77,8 +79,27 @@ def test_issuer_mints_and_burns_with_two_of_its_new_keys(devnet: tuple[Client, P
     ]
     assert [result["status"] for result in results] == ["settled", "refused", "settled", "settled"]
     assert client.get_account(recipient)["balance"] == "900"
+    assert client.get_account(issuer)["next_key_sequence"] == 1
     supply = client.get_supply()
     assert int(supply["supply"]) - int(supply["genesis_supply"]) == 700
+
+
+def test_concurrent_payments_of_one_account_all_settle(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    key, recipient = read_key_file(accounts / "2.key"), get_address(Ed25519PrivateKey.generate())
+    with ThreadPoolExecutor(100) as executor:
+        results = list(executor.map(lambda _: client.send_payment(key, recipient, 3), range(100)))
+    assert [result["status"] for result in results] == ["settled"] * 100
+    assert client.get_account(recipient)["balance"] == "300"
+    assert client.get_receipt(results[0]["id"])["claim"]["payment"]["max_fee"] == "2"
+
+
+def test_payment_below_the_fee_costs_nothing(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    key = read_key_file(accounts / "3.key")
+    result = client.send_payment(key, get_address(key), 1, max_fee=0)
+    assert (result["status"], result["reason"]) == ("refused", "fee_too_high")
+    assert client.get_account(get_address(key))["next_sequence"] == 0
 
 
 def test_pinned_client_refuses_another_chain(devnet: tuple[Client, Path]) -> None:
