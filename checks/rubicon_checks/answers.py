@@ -18,6 +18,7 @@ REFUSAL_CODES = {
     **dict.fromkeys(["destination_congested", "overloaded"], 429),
     # The gateways of release 0.3.0 also give these.
     "sequence_pending": 409,
+    "fee_too_high": 400,
     "unavailable": 503,
 }
 
@@ -110,7 +111,7 @@ class AnswerChecker:
                 is_true = block and block["header"]["chain_time_ms"] > payment["expires_at_ms"]
             else:
                 account = self.ledger.get_account(payment["from"], answer["height"])
-                is_true = account.next_sequence > payment["sequence"]
+                is_true = account.get_next_sequence(payment) > payment["sequence"]
             self.require(is_true and not entries, "answer_false", payment_id, answer)
             return []
         outcome = "insufficient_funds" if status == "failed" else "executed"

@@ -29,6 +29,12 @@ class Account:
     minted: int = 0
     burned: int = 0
     key_set: Json | None = None
+    next_key_sequence: int = 0
+    payment_sequence: int = 0
+    """The `next_sequence` at the last payment with `uses_key_sequence`."""
+
+    def get_next_sequence(self, payment: Json) -> int:
+        return self.next_key_sequence if payment.get("uses_key_sequence") else self.next_sequence
 
     def encode(self) -> bytes:
         flags, extension = int(self.is_closed), b""
@@ -41,6 +47,9 @@ class Account:
         if self.minted or self.burned:
             flags |= 32
             extension += self.minted.to_bytes(16, "little") + self.burned.to_bytes(16, "little")
+        if self.next_key_sequence:
+            flags |= 128
+            extension += struct.pack("<QQ", self.next_key_sequence, self.payment_sequence)
         if self.key_set:
             flags |= 64
             extension += bytes([self.key_set["threshold"]]) + encode_keys(self.key_set["keys"])
@@ -54,7 +63,7 @@ def get_amount(payment: Json) -> int:
 def get_free_outcome(genesis: Json, block: Json, account: Account, payment: Json) -> str | None:
     """Returns the first outcome that applies among those that change nothing."""
     lifetime_ms = payment["expires_at_ms"] - block["header"]["chain_time_ms"]
-    gap = payment["sequence"] - account.next_sequence
+    gap = payment["sequence"] - account.get_next_sequence(payment)
     key_set = account.key_set or {"threshold": 1, "keys": [payment["from"]]}
     signers = set(get_signatures(payment))
     conditions = {
@@ -74,8 +83,6 @@ def apply_payment(
 ) -> tuple[Effect, list[Emission]]:
     if outcome := get_free_outcome(genesis, block, account, payment):
         return Effect(outcome), []
-    sequences = account.next_sequence, payment["sequence"] + 1
-    account.next_sequence = payment["sequence"] + 1
     transfers, amount = list_transfers(payment), get_amount(payment)
     minted = amount if "mint" in payment else 0
     fee, is_allowed = genesis["fee"] * max(len(transfers), 1), True
@@ -84,6 +91,15 @@ def apply_payment(
         if is_allowed := issuer.get("address") == payment["from"]:
             supply = int(issuer["genesis_supply"]) + account.minted - account.burned
             fee, is_allowed = 0, supply + minted < 2**64
+    if fee > int(payment.get("max_fee", fee)):
+        return Effect("fee_too_high"), []
+    sequences = account.get_next_sequence(payment), payment["sequence"] + 1
+    if payment.get("uses_key_sequence"):
+        if account.next_sequence > account.payment_sequence:
+            fee = min(fee, account.balance)
+        account.next_key_sequence, account.payment_sequence = sequences[1], account.next_sequence
+    else:
+        account.next_sequence = sequences[1]
     debit = amount - minted + fee
     if not is_allowed or account.balance < debit:
         fee = 0 if is_version_1(block) else min(fee, account.balance)
@@ -114,13 +130,15 @@ def collect_fees(
     return "forwarded", [(genesis["money"]["fee_account"], forward)]
 
 
-def apply_transfer(address: str, account: Account, transfer: Json) -> tuple[str, list[Emission]]:
+def apply_transfer(address: str, account: Account, transfer: Json, reserve: int) -> tuple[str, list[Emission]]:
+    """A forwarding account keeps a balance of `reserve`."""
     amount, is_credit = int(transfer["amount"]), transfer["kind"] == "credit"
     account.exists = True
     if is_credit and account.is_closed:
         return "bounced", [(transfer["sender"], {**transfer, "kind": "bounce", "sender": address})]
     rule = account.forwarding if is_credit and transfer["hops"] < MAX_HOPS else None
     share = amount * rule["share_basis_points"] // 10_000 if rule else 0
+    share = max(0, min(share, account.balance + amount - reserve))
     account.balance += amount - share
     if not (rule and share):
         return "credited", []

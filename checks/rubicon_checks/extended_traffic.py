@@ -1,7 +1,8 @@
-"""Further traffic shapes. They use gRPC or the rules of protocol version 2."""
+"""Further traffic shapes. They use gRPC or the rules of protocol versions 2 and 3."""
 
 import time
 from collections.abc import Callable
+from copy import copy
 from itertools import pairwise
 
 from .execution import get_fee_pool
@@ -158,6 +159,13 @@ class ExtendedShapes(Shapes):
             self.wallet.next_sequence = sequence
         self.run_probe()
 
+    def run_max_fee(self) -> None:
+        """A payment whose `max_fee` is too low leaves its sequence number to the next one."""
+        action, fee = transfer_to((self.wallet.address, 1)), self.shared.fee
+        self.client.submit_payment(self.sign_payment(action, "", max_fee=str(fee - 1)))
+        self.wallet.next_sequence -= 1
+        self.settle_action({**action, "max_fee": str(fee)})
+
     def run_issuance(self) -> None:
         """Only the issuer can mint and burn, up to a supply of 2^64. Anyone can collect fees."""
         mint = {"to": self.random.choice(self.shared.hot_accounts), "amount": "1000"}
@@ -176,11 +184,16 @@ class ExtendedShapes(Shapes):
         """Replaced keys and too few keys move nothing, even right behind the change."""
         (fresh,) = self.create_funded_wallets(1, 1000)
         action = transfer_to((self.wallet.address, 5))
-        for _ in range(2):
+        for key_sequence in self.random.choice([(None, 0), (0, None), (0, 1)]):
             holders = [self.create_wallet() for _ in range(3)]
             holders.sort(key=lambda wallet: decode_address(wallet.address))
             key_set = {"threshold": 2, "keys": [wallet.address for wallet in holders]}
-            change = self.sign_payment({"set_keys": key_set}, "settled", fresh)
+            if key_sequence is None:
+                change = self.sign_payment({"set_keys": key_set}, "settled", fresh)
+            else:
+                fields = {"set_keys": key_set, "uses_key_sequence": True, "sequence": key_sequence}
+                # The copy leaves the wallet's `next_sequence` as it is.
+                change = self.sign_payment(fields, "settled", copy(fresh))
             late = self.sign_payment(action, "", fresh)
             self.grpc_client.submit_stream(
                 self.shared.chain_id, [change, late], "settled", False, {}
@@ -202,6 +215,7 @@ EXTENDED_CLIENT_COUNTS: dict[Callable[[ExtendedShapes], None], int] = {
     ExtendedShapes.run_grpc_status: 2,
     ExtendedShapes.run_uncovered_fees: 2,
     ExtendedShapes.run_invalid: 1,
+    ExtendedShapes.run_max_fee: 1,
     ExtendedShapes.run_key_change: 3,
     # A second client would share the issuer's sequence numbers.
     ExtendedShapes.run_issuance: 1,

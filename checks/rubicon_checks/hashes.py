@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
-from .payments import Json, decode_address, encode_address, encode_content, encode_signatures
+from .payments import Json, decode_address, encode_address, encode_content, encode_signatures, get_sequence_owner
 
 ZERO_HASH = bytes(32)
 OUTCOME_CODES = {
@@ -20,6 +20,7 @@ OUTCOME_CODES = {
     "sequence_gap": 6,
     "invalid": 10,
     "unauthorized": 11,
+    "fee_too_high": 12,
 }
 BUCKET_COUNT = 4096
 # A snapshot's entry for an account without an extension: address, flags, balance, next_sequence.
@@ -42,7 +43,7 @@ def is_version_1(block: Json) -> bool:
 def hash_leaf(block: Json, payment: Json, effect: Effect, lt: int) -> bytes:
     leaf = bytes.fromhex(payment["id"])
     if not is_version_1(block):
-        leaf += decode_address(payment["from"])
+        leaf += get_sequence_owner(payment)
         leaf += struct.pack("<4Q", effect.first_sequence, effect.next_sequence, effect.fee, lt)
     return blake3(leaf + bytes([OUTCOME_CODES[effect.outcome]]) + bytes(31)).digest()
 

@@ -246,7 +246,9 @@ class Ledger:
                 )
                 amount = int(emissions[0][1]["amount"])
             else:
-                outcome, emissions = apply_transfer(address, account, transfer)
+                # A run's later epochs all have protocol version 3.
+                reserve = 0 if is_version_1(block) else self.genesis["fee"]
+                outcome, emissions = apply_transfer(address, account, transfer, reserve)
         actual = [(emitted["destination"], emitted["transfer"]) for emitted in message["emitted"]]
         violation = "expiry" if outcome == "expired" else "execution"
         is_equal = (outcome, emissions) == (message["outcome"], actual)

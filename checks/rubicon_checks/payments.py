@@ -66,11 +66,13 @@ def encode_keys(addresses: list[str]) -> bytes:
 
 def encode_content(payment: Json) -> bytes:
     reference: bytes = payment.get("reference", "").encode()
-    content = bytes([1, payment["allow_gaps"] | ("signers" in payment) << 1]) + decode_address(
-        payment["from"]
-    )
+    flags = payment["allow_gaps"] | ("signers" in payment) << 1 | ("max_fee" in payment) << 2
+    flags |= payment.get("uses_key_sequence", False) << 3
+    content = bytes([1, flags]) + decode_address(payment["from"])
     content += struct.pack("<QQB", payment["sequence"], payment["expires_at_ms"], len(reference))
     content += reference
+    if "max_fee" in payment:
+        content += struct.pack("<Q", int(payment["max_fee"]))
     if payment.get("close"):
         content += b"\x01"
     elif rule := payment.get("forwarding"):
@@ -87,6 +89,14 @@ def encode_content(payment: Json) -> bytes:
         for transfer in payment["transfers"]:
             content += decode_address(transfer["to"]) + struct.pack("<Q", int(transfer["amount"]))
     return content + (encode_keys(list(get_signatures(payment))) if "signers" in payment else b"")
+
+
+def get_sequence_owner(payment: Json) -> bytes:
+    """Returns the `sender` of the payment's outcome leaf."""
+    sender = decode_address(payment["from"])
+    if payment.get("uses_key_sequence"):
+        return sender[:4] + blake3(b"rubicon/key-sequence" + sender).digest()[4:]
+    return sender
 
 
 def compute_id(payment: Json) -> str:

@@ -149,6 +149,26 @@ impl MockChain {
             .unwrap()
     }
 
+    /// Signs a change of `sender` to its own key with key sequence number `sequence`.
+    pub fn sign_key_change(&mut self, sender: u64, sequence: u64) -> SignedPayment {
+        let action = Action::SetKeys(rubicon_ledger::KeySet::new(1, vec![get_address(sender)]));
+        let content = PaymentContent {
+            sequence,
+            allow_gaps: false,
+            uses_key_sequence: true,
+            ..self.sign_payment(sender, action).to_content()
+        };
+        content
+            .sign(&self.cluster.genesis.compute_chain_id(), &get_key(sender))
+            .unwrap()
+    }
+
+    pub fn submit_key_change(&mut self, sender: u64, sequence: u64) -> SignedPayment {
+        let payment = self.sign_key_change(sender, sequence);
+        self.pool.push(payment.clone());
+        payment
+    }
+
     pub fn submit_payment(&mut self, sender: u64, action: Action) -> SignedPayment {
         let payment = self.sign_payment(sender, action);
         // The second copy is rejected, and must not appear in any answer.

@@ -151,6 +151,26 @@ async fn failed_superseded_and_expired_are_proved_and_never_change() {
 }
 
 #[tokio::test]
+async fn key_changes_and_payments_are_decided_by_their_own_counters() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    let skipped = chain.sign_payment(0, create_transfers(&[(1, 1)]));
+    let changes = [0, 1, 2].map(|sequence| chain.submit_key_change(0, sequence));
+    chain.submit_payment(0, create_transfers(&[(1, 1)]));
+    let [rival, unsent] = [1, 3].map(|sequence| chain.sign_key_change(0, sequence));
+    chain.run_ticks(6);
+    let config = chain.cluster.create_config(directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    for (payment, expected) in [
+        (&changes[1], PaymentStatus::Settled),
+        (&skipped, PaymentStatus::Superseded),
+        (&rival, PaymentStatus::Superseded),
+        (&unsent, PaymentStatus::Expired),
+    ] {
+        assert_eq!(get_status(&client, payment).await, expected);
+    }
+}
+
+#[tokio::test]
 async fn indexers_with_one_shard_each_answer_like_one_with_both() {
     let (mut chain, directories) = (
         MockChain::start().await,

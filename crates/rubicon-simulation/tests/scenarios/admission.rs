@@ -44,7 +44,12 @@ pub fn get_shard_admission(cluster: &Cluster, shard: ShardId) -> Admission<Payme
         .unwrap()
 }
 
-fn create_content(cluster: &Cluster, sender: usize, sequence: u64, amount: u64) -> PaymentContent {
+pub fn create_content(
+    cluster: &Cluster,
+    sender: usize,
+    sequence: u64,
+    amount: u64,
+) -> PaymentContent {
     let address = cluster.chain.get_address(DESTINATION, 1);
     PaymentContent {
         sender: cluster.chain.get_address(SOURCE, sender),
@@ -58,16 +63,16 @@ fn create_content(cluster: &Cluster, sender: usize, sequence: u64, amount: u64) 
     }
 }
 
-fn sign_content(cluster: &Cluster, signer: usize, content: &PaymentContent) -> SignedPayment {
+pub fn sign_content(cluster: &Cluster, signer: usize, content: &PaymentContent) -> SignedPayment {
     cluster.sign_content(content, &cluster.chain.accounts[SOURCE.index()][signer])
 }
 
-fn encode_payment(cluster: &Cluster, sender: usize, sequence: u64, amount: u64) -> Bytes {
+pub fn encode_payment(cluster: &Cluster, sender: usize, sequence: u64, amount: u64) -> Bytes {
     let content = create_content(cluster, sender, sequence, amount);
     sign_content(cluster, sender, &content).as_bytes().clone()
 }
 
-async fn read_balance(cluster: &Cluster, sender: usize) -> u64 {
+pub async fn read_balance(cluster: &Cluster, sender: usize) -> u64 {
     let state = get_admission(cluster).shard().lock_state().await.unwrap();
     state
         .get_final_account(&cluster.chain.get_address(SOURCE, sender))
@@ -76,14 +81,14 @@ async fn read_balance(cluster: &Cluster, sender: usize) -> u64 {
 }
 
 /// A session with the owner of [`SOURCE`], and its results by index.
-struct Session {
+pub struct Session {
     sender: SessionSender<PaymentsApplication>,
     submitted_count: usize,
     results: Arc<Mutex<BTreeMap<u64, PaymentResult>>>,
 }
 
 impl Session {
-    async fn open(cluster: &Cluster, connection: u64) -> Self {
+    pub async fn open(cluster: &Cluster, connection: u64) -> Self {
         let (sender, mut receiver) = get_admission(cluster)
             .open_session(connection)
             .await
@@ -104,7 +109,7 @@ impl Session {
         }
     }
 
-    async fn submit_payments(&mut self, payments: impl IntoIterator<Item = Bytes>) {
+    pub async fn submit_payments(&mut self, payments: impl IntoIterator<Item = Bytes>) {
         let payments = Vec::from_iter(payments);
         self.submitted_count += payments.len();
         self.sender.submit_payments(payments).await.unwrap();
@@ -127,7 +132,7 @@ impl Session {
             .await;
     }
 
-    async fn wait_for_results(&self, cluster: &Cluster) -> Vec<PaymentResult> {
+    pub async fn wait_for_results(&self, cluster: &Cluster) -> Vec<PaymentResult> {
         let is_complete = || self.results.lock().len() == self.submitted_count;
         cluster
             .wait_until("every submission has a result", 20_000, is_complete)
@@ -136,7 +141,7 @@ impl Session {
     }
 }
 
-fn list_statuses(results: &[PaymentResult]) -> Vec<(PaymentStatus, Reason)> {
+pub fn list_statuses(results: &[PaymentResult]) -> Vec<(PaymentStatus, Reason)> {
     results
         .iter()
         .map(|result| (result.status(), result.reason()))

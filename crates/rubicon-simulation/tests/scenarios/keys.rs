@@ -1,11 +1,15 @@
-//! An issuer that replaces a leaked key.
+//! An account that replaces a leaked key.
 
-use rubicon_client::proto::PaymentStatus;
-use rubicon_ledger::{Action, KeySet, PaymentContent, Recipient, get_fee_pool};
-use rubicon_simulation::{ChainParameters, run_scenario};
-use rubicon_types::SecretKey;
+use rubicon_client::proto::{PaymentStatus, Reason};
+use rubicon_ledger::{Action, KeySet, Outcome, PaymentContent, Recipient, get_fee_pool};
+use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
+use rubicon_types::{SecretKey, TICK_MS};
 
-use crate::{SOURCE, wait_for_answer};
+use crate::{
+    SOURCE,
+    admission::{Session, create_content, encode_payment, list_statuses, read_balance},
+    wait_for_answer,
+};
 
 #[test]
 fn replaced_key_neither_mints_nor_delays_the_new_key() {
@@ -49,6 +53,86 @@ fn replaced_key_neither_mints_nor_delays_the_new_key() {
             [mint, Action::Burn(3), collection].map(|action| submit_action(&new_key, action))
         {
             wait_for_answer(cluster, payment, PaymentStatus::Settled, 2_000).await;
+        }
+    });
+}
+
+const LEAKED_INDEX: usize = 2;
+
+fn submit_key_change(cluster: &Cluster, seed_byte: u8, lifetime_ms: i64) -> usize {
+    let keys = [
+        cluster.chain.accounts[SOURCE.index()][LEAKED_INDEX].clone(),
+        SecretKey::from_seed(&[seed_byte; 32]),
+    ];
+    let content = PaymentContent {
+        action: Action::SetKeys(KeySet::new(1, vec![keys[1].address()])),
+        uses_key_sequence: true,
+        allow_gaps: false,
+        expires_at_ms: cluster.runtime.now_ms().saturating_add_signed(lifetime_ms),
+        ..create_content(cluster, LEAKED_INDEX, 0, 1)
+    };
+    cluster.submit_content(&content, &keys[0])
+}
+
+#[test]
+fn key_change_overtakes_a_backlog_of_the_leaked_key() {
+    let mut parameters = ChainParameters::default();
+    // An account then sends 10 payments per block.
+    parameters.limits.max_account_work = 200;
+    run_scenario(1, parameters, async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let create_payment = |sequence| encode_payment(cluster, LEAKED_INDEX, sequence, 1);
+        let mut session = Session::open(cluster, 100).await;
+        session.submit_payments((0..100).map(create_payment)).await;
+        cluster.sleep_ms(TICK_MS).await;
+        let key_change = submit_key_change(cluster, 8, 10_000);
+        for sequence in 100..100 + 3 * TICK_MS / 10 {
+            session.submit_payments([create_payment(sequence)]).await;
+            cluster.sleep_ms(10).await;
+        }
+        assert_eq!(
+            cluster.clients.get_answer(key_change),
+            Some(PaymentStatus::Settled)
+        );
+
+        let mut statuses = list_statuses(&session.wait_for_results(cluster).await);
+        assert_eq!(statuses[30].0, PaymentStatus::Refused);
+        statuses.dedup();
+        let expected = [
+            (PaymentStatus::Debited, Reason::None),
+            (PaymentStatus::Refused, Reason::SequencePending),
+            (PaymentStatus::Refused, Reason::BadSignature),
+        ];
+        assert_eq!(statuses, expected);
+        for source in cluster.history.list_blocks(SOURCE) {
+            assert!(
+                !source
+                    .block
+                    .outcomes
+                    .contains(&Outcome::Unauthorized.into())
+            );
+        }
+    });
+}
+
+#[test]
+fn emptied_account_changes_its_key_and_other_attempts_get_proved_results() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let amount = read_balance(cluster, LEAKED_INDEX).await - cluster.chain.genesis.config.fee;
+        let mut session = Session::open(cluster, 100).await;
+        session
+            .submit_payments([encode_payment(cluster, LEAKED_INDEX, 1 << 62, amount)])
+            .await;
+        session.wait_for_results(cluster).await;
+        assert_eq!(read_balance(cluster, LEAKED_INDEX).await, 0);
+        for (seed_byte, lifetime_ms, expected) in [
+            (7, -1, PaymentStatus::Expired),
+            (8, 20_000, PaymentStatus::Settled),
+            (9, 20_000, PaymentStatus::Superseded),
+        ] {
+            let key_change = submit_key_change(cluster, seed_byte, lifetime_ms);
+            wait_for_answer(cluster, key_change, expected, 5_000).await;
         }
     });
 }

@@ -1,12 +1,15 @@
 //! Changes of the fee and limits on a running chain.
 
-use rubicon_client::proto::PaymentStatus;
+use rubicon_client::proto::{PaymentStatus, Reason};
 use rubicon_simulation::{Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{EpochConfig, TICK_MS};
 
 use crate::{
-    DESTINATION, SOURCE, assert_event, create_hot_traffic, create_pruning_parameters,
-    create_tiny_parameters, sync::wait_until_ready, wait_for_answer, warm_up,
+    DESTINATION, SOURCE,
+    admission::{Session, create_content, list_statuses, read_balance, sign_content},
+    assert_event, create_hot_traffic, create_pruning_parameters, create_tiny_parameters,
+    sync::wait_until_ready,
+    wait_for_answer, warm_up,
 };
 
 async fn change_config(cluster: &Cluster, edit_config: impl FnOnce(&mut EpochConfig)) {
@@ -125,5 +128,33 @@ fn change_survives_power_loss_and_reaches_an_empty_disk() {
             .await;
         wait_until_ready(cluster, verifier, 15_000).await;
         assert_eq!(cluster.get_master_state().revisions.count(), 3);
+    });
+}
+
+#[test]
+fn mistyped_fee_charges_nothing_to_a_payment_with_max_fee() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let (mut content, balance) = (
+            create_content(cluster, 2, 0, 1_000),
+            read_balance(cluster, 2).await,
+        );
+        content.max_fee = Some(2);
+        let payment = sign_content(cluster, 2, &content);
+        for (fee, expected, debit) in [
+            (999_000, (PaymentStatus::Refused, Reason::FeeTooHigh), 0),
+            (2, (PaymentStatus::Debited, Reason::None), 1_002),
+            (999_000, (PaymentStatus::Debited, Reason::None), 1_002),
+        ] {
+            change_config(cluster, |config| config.fee = fee).await;
+            cluster.sleep_ms(4 * TICK_MS).await;
+            let mut session = Session::open(cluster, 100).await;
+            session.submit_payments([payment.as_bytes().clone()]).await;
+            assert_eq!(
+                list_statuses(&session.wait_for_results(cluster).await),
+                [expected]
+            );
+            assert_eq!(read_balance(cluster, 2).await, balance - debit);
+        }
     });
 }
