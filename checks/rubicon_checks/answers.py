@@ -87,6 +87,8 @@ class AnswerChecker:
         is_valid = is_valid or event["code"] == REFUSAL_CODES.get(answer["reason"])
         if answer["reason"] == "bad_signature":
             is_valid &= event["is_forged"] or not self.ledger.payments[event["id"]]["expected"]
+        elif answer["reason"] == "fee_too_high":
+            is_valid &= not self.ledger.payments[event["id"]]["expected"]
         elif answer["reason"] != get_invalid_reason(self.ledger.payments[event["id"]]["payment"]):
             is_valid &= answer.get("retry_after_ms") is not None
         self.require(is_valid, "refusal", event)

@@ -17,7 +17,7 @@ struct Vector {
 fn signing_matches_the_published_vectors() {
     let vectors: Vec<Vector> =
         serde_json::from_str(include_str!("../../../docs/signing-vectors.json")).unwrap();
-    assert_eq!(vectors.len(), 4);
+    assert_eq!(vectors.len(), 6);
     for Vector {
         seed,
         content,

@@ -56,7 +56,7 @@ impl Action {
             Self::Transfers(recipients) => recipients.len() as u64,
             _ => 1,
         };
-        (config.protocol_version >= 3).then(|| {
+        (config.has_v3_rules()).then(|| {
             config
                 .fee
                 .saturating_mul(fee_count * DEFAULT_MAX_FEE_FACTOR)
@@ -95,7 +95,7 @@ impl PaymentContent {
             sender,
             sequence: 0,
             allow_gaps: false,
-            uses_key_sequence: config.protocol_version >= 3 && matches!(action, Action::SetKeys(_)),
+            uses_key_sequence: config.has_v3_rules() && matches!(action, Action::SetKeys(_)),
             max_fee: action.compute_default_max_fee(config),
             expires_at_ms: 0,
             reference: Vec::new(),

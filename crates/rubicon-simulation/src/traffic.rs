@@ -79,9 +79,8 @@ impl Cluster {
             allow_gaps: true,
             uses_key_sequence: false,
             // Both signing formats occur.
-            max_fee: (self.chain.genesis.config.protocol_version >= 3
-                && next_sequence.is_multiple_of(2))
-            .then_some(OPENING_BALANCE),
+            max_fee: (self.chain.genesis.config.has_v3_rules() && next_sequence.is_multiple_of(2))
+                .then_some(OPENING_BALANCE),
             expires_at_ms: self.runtime.now_ms() + LIFETIME_MS,
             // A unique reference keeps payments with the same sequence number distinct.
             reference: self.runtime.random_u64().to_le_bytes().into(),
@@ -205,7 +204,7 @@ impl Cluster {
         // A few numbers make some key changes collide, and leave a gap before others.
         if matches!(content.action, Action::SetKeys(_))
             && amount > 1
-            && self.chain.genesis.config.protocol_version >= 3
+            && self.chain.genesis.config.has_v3_rules()
         {
             (content.uses_key_sequence, content.allow_gaps) = (true, false);
             content.sequence %= 3;

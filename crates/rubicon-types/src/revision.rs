@@ -146,7 +146,7 @@ impl ConfigChange {
             fee: self.next.fee,
             limits: self.next.limits.clone(),
             money: self.next.money.clone(),
-            opening_rule: (self.next.protocol_version >= 3)
+            opening_rule: (self.next.has_v3_rules())
                 .then_some((self.next.free_account_count, self.next.min_opening_amount)),
         }
     }
@@ -167,7 +167,7 @@ impl ConfigChange {
             money: next.money.clone(),
             ..previous.clone()
         };
-        if next.protocol_version >= 3 {
+        if next.has_v3_rules() {
             next.limits.check_payment_fits(next.execution_rounds)?;
             supported.free_account_count = next.free_account_count;
             supported.min_opening_amount = next.min_opening_amount;

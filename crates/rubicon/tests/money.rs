@@ -5,6 +5,7 @@ mod common;
 use std::{fs, path::Path, thread};
 
 use common::{Devnet, create_address, parse_json, run_command, wait_until};
+use rubicon_client::{Client, proto::PaymentStatus, read_key_file};
 use serde_json::Value;
 
 const ISSUER: &str = "--from chain/accounts/issuer.key";
@@ -20,6 +21,27 @@ fn issuance_and_key_scenarios_pass() {
         scope.spawn(|| check_signing_commands_obey_a_pin(&devnet, directory));
         scope.spawn(|| check_only_two_of_three_keys_pay(&devnet, directory));
     });
+    check_concurrent_payments_of_one_account_settle(&devnet, directory);
+}
+
+#[tokio::main]
+async fn check_concurrent_payments_of_one_account_settle(devnet: &Devnet, directory: &Path) {
+    const PAYMENT_COUNT: usize = 1000;
+    let client = Client::connect(&devnet.deployment.get_gateway_url().unwrap())
+        .await
+        .unwrap();
+    let key = read_key_file(&directory.join("chain/accounts/9.key")).unwrap();
+    let recipient = create_address(9);
+    for sent in
+        futures::future::join_all((0..PAYMENT_COUNT).map(|_| client.pay(&key, recipient, 3))).await
+    {
+        let sent = sent.unwrap();
+        assert_eq!(
+            (sent.result.status(), sent.payment.max_fee()),
+            (PaymentStatus::Settled, Some(2))
+        );
+    }
+    assert_eq!(devnet.get_balance(&recipient), "3000");
 }
 
 /// A loopback address gets no pin by itself, so the test writes one.

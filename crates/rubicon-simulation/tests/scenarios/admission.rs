@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rubicon_admission::{Admission, PaymentQuery, SessionSender};
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
 use rubicon_ledger::{
-    AccountSigner, Action, KeySet, PaymentContent, PaymentsApplication, Recipient, SignedPayment,
+    AccountSigner, Action, PaymentContent, PaymentsApplication, Recipient, SignedPayment,
 };
 use rubicon_master::Congestion;
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
