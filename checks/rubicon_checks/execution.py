@@ -130,7 +130,9 @@ def collect_fees(
     return "forwarded", [(genesis["money"]["fee_account"], forward)]
 
 
-def apply_transfer(address: str, account: Account, transfer: Json, reserve: int) -> tuple[str, list[Emission]]:
+def apply_transfer(
+    address: str, account: Account, transfer: Json, reserve: int
+) -> tuple[str, list[Emission]]:
     """A forwarding account keeps a balance of `reserve`."""
     amount, is_credit = int(transfer["amount"]), transfer["kind"] == "credit"
     account.exists = True

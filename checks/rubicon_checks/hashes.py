@@ -7,7 +7,14 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
-from .payments import Json, decode_address, encode_address, encode_content, encode_signatures, get_sequence_owner
+from .payments import (
+    Json,
+    decode_address,
+    encode_address,
+    encode_content,
+    encode_signatures,
+    get_sequence_owner,
+)
 
 ZERO_HASH = bytes(32)
 OUTCOME_CODES = {

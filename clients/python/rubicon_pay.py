@@ -346,7 +346,12 @@ class Client:
             time.sleep(delay_s)
 
     def send_payment(
-        self, key: Ed25519PrivateKey, to: str, amount: int, reference: str = "", max_fee: int | None = None
+        self,
+        key: Ed25519PrivateKey,
+        to: str,
+        amount: int,
+        reference: str = "",
+        max_fee: int | None = None,
     ) -> JsonObject:
         """Pay with the account's next sequence number, and return the result.
 
@@ -356,7 +361,12 @@ class Client:
         return self.send_action(get_address(key), [key], [(to, amount)], reference, max_fee)
 
     def send_action(
-        self, account: str, keys: Sequence[Ed25519PrivateKey], action: Action, reference: str = "", max_fee: int | None = None
+        self,
+        account: str,
+        keys: Sequence[Ed25519PrivateKey],
+        action: Action,
+        reference: str = "",
+        max_fee: int | None = None,
     ) -> JsonObject:
         """Like `send_payment`, for any action of an account that `keys` control."""
         allocator = _SequenceAllocator(lambda: self._fetch_sender_state(account))
@@ -379,14 +389,18 @@ class Client:
         state = self._send_request("/v1/chain") | self.get_account(account)
         return state | {"time_ms": self._send_request("/v1/status")["time_ms"]}
 
-    def _sign_payment(self, payment: Payment, account: str, keys: Sequence[Ed25519PrivateKey]) -> JsonObject:
+    def _sign_payment(
+        self, payment: Payment, account: str, keys: Sequence[Ed25519PrivateKey]
+    ) -> JsonObject:
         signers = [get_address(key) for key in keys]
         if signers == [account]:
             return payment.sign(self.chain_id, keys[0])
         body = payment.prepare(self.chain_id, account, signers)
         return functools.reduce(payment.cosign, keys, body)
 
-    def _send_request(self, path: str, body: JsonObject | None = None, order: _SendOrder | None = None) -> JsonObject:
+    def _send_request(
+        self, path: str, body: JsonObject | None = None, order: _SendOrder | None = None
+    ) -> JsonObject:
         request = urllib.request.Request(self.url + path)
         if body is not None:
             data = json.dumps(body).encode()

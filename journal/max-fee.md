@@ -1,0 +1,35 @@
+# A signed maximum fee, and a reserve for forwarding accounts
+
+## Problem
+
+A payment of 1,000 was signed at fee 1. After `reconfigure --fee 999000` it failed, paid nobody, and was charged 999,000.
+Separately, an account with a balance of 0 that forwarded 100% could never pay the fee to change its rule.
+
+## Maximum fee
+
+| Option | Verdict |
+|---|---|
+| Delay every increase by `max_payment_lifetime_ms` | Protects old formats too, but a change would take 24 hours |
+| A new payment version with a fixed field | Two layouts for every accessor |
+| A flag, and a `u64` between the reference and the action | Chosen. Old payments keep their bytes and ids, and the action's offset needs no branch |
+
+The value is the payment's total, since that is what a signer can lose. The outcome `fee_too_high` changes nothing. Using up the sequence
+number without a fee would have given a final answer sooner, but also free state changes. So the payment is only refused, and is final at its expiry.
+
+Clients name twice the current fee. With exactly the current fee, every planned increase would refuse all payments in flight.
+
+The plain payment grows from 157 to 165 bytes. A compact row repeats the previous value through one flag bit, so a batch with one
+value grows by one byte in all. The decoder of 0.4.0 ignored those two bits, and a Byzantine owner's logged batch may have them set.
+So batches with a `max_fee` have a new tag, and the old tag still ignores them.
+
+Under version 2, a block with such a payment is invalid. The outcome `invalid` would have been less code, but 0.4.0 could not decode that block.
+
+## Forwarding
+
+Making the removal of a rule free would let an empty account send free payments. Instead the share is limited to `balance + amount - fee`,
+with the fee of the credit's block. After an increase, the next credit restores the reserve. The money stays in the owner's account.
+
+## Fees of version 1
+
+They stay uncollectable. Version 1 headers have only each block's `fees`, and replicas prune them, so execution has no total. A total
+approved by a quorum would be a mint that no replica can check, on chains that promised a fixed supply.
