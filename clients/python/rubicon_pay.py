@@ -31,6 +31,8 @@ MIN_RESEND_DELAY_MS = 100
 SUBMIT_TIMEOUT_S = 60
 PREDECESSOR_TIMEOUT_S = 5
 DEFAULT_MAX_FEE_FACTOR = 2
+# Bech32m in Python costs more than the signature.
+ADDRESS_CACHE_SIZE = 1024
 
 
 class ApiError(Exception):
@@ -81,11 +83,13 @@ def verify_receipt(
     return claim
 
 
+@functools.lru_cache(ADDRESS_CACHE_SIZE)
 def encode_address(public_key: bytes) -> str:
     """Return the text form of a 32-byte public key."""
     return str(bech32_encode("rub", bytes(convertbits(public_key, 8, 5)), Encoding.BECH32M))
 
 
+@functools.lru_cache(ADDRESS_CACHE_SIZE)
 def decode_address(address: str) -> bytes:
     """Return the public key in `address`. Raise ValueError for a typo."""
     prefix, data, encoding = bech32_decode(address)

@@ -148,7 +148,8 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
     }
     devnet.run_failing_client(&format!("{pay} --from 0.key --from 0.key"), UNAUTHORIZED);
     let result = parse_json(&devnet.run_client(&format!("{pay} --from 2.key --from 0.key --json")));
-    assert_eq!(result["payment"]["sequence"], 1);
+    // The key change used a number of its own counter.
+    assert_eq!(result["payment"]["sequence"], 0);
     let write_file = |name: &str, text: String| fs::write(directory.join(name), text).unwrap();
     write_file(
         "receipt.json",

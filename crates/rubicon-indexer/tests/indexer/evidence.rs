@@ -164,7 +164,7 @@ async fn key_changes_and_payments_are_decided_by_their_own_counters() {
         (&changes[1], PaymentStatus::Settled),
         (&skipped, PaymentStatus::Superseded),
         (&rival, PaymentStatus::Superseded),
-        (&unsent, PaymentStatus::Expired),
+        (&unsent, PaymentStatus::Unknown),
     ] {
         assert_eq!(get_status(&client, payment).await, expected);
     }
