@@ -35,6 +35,12 @@ struct Entry {
 }
 
 impl Entry {
+    /// The sequence number, then the serial.
+    fn get_position(&self) -> (u64, u64) {
+        let sequence = SignedPayment::peek_sequence(&self.submission.payment);
+        (sequence.unwrap_or_default(), self.serial)
+    }
+
     /// A key change has a sender of its own here, so that it waits for none of the account's payments.
     fn get_sender(&self) -> Address {
         SignedPayment::peek_sequence_owner(&self.submission.payment).unwrap_or_default()
@@ -43,8 +49,8 @@ impl Entry {
 
 #[derive(Debug, Default)]
 struct Sender {
-    /// By serial.
-    held: BTreeMap<u64, Entry>,
+    /// By [`Entry::get_position`]. A gateway's clients can submit a sender's payments out of order.
+    held: BTreeMap<(u64, u64), Entry>,
     /// The payments of the last round that were not refused. The next resends twice as many, so
     /// that a long queue behind a congested recipient is not sent again and again.
     admitted_count: Option<usize>,
@@ -239,7 +245,7 @@ impl SendQueue {
 
     fn is_behind_held(&self, entry: &Entry) -> bool {
         let sender = self.senders.get(&entry.get_sender());
-        sender.is_some_and(|sender| sender.held.range(..entry.serial).next().is_some())
+        sender.is_some_and(|sender| sender.held.range(..entry.get_position()).next().is_some())
     }
 
     fn get_key(&self, entry: &Entry) -> OrderKey {
@@ -251,7 +257,7 @@ impl SendQueue {
                 self.id
             },
             sender: entry.get_sender(),
-            sequence: SignedPayment::peek_sequence(&entry.submission.payment).unwrap_or_default(),
+            sequence: entry.get_position().0,
             queue_id: self.id,
             serial: entry.serial,
         }
@@ -266,7 +272,7 @@ impl SendQueue {
         self.chain_entry(&mut entry);
         self.held_count += 1;
         let sender = self.senders.entry(entry.get_sender()).or_default();
-        sender.held.insert(entry.serial, entry);
+        sender.held.insert(entry.get_position(), entry);
         sender
     }
 
@@ -349,6 +355,17 @@ mod tests {
         assert_eq!(refuse_payment(&mut queue, 1, Reason::SequencePending), None);
         queue.start_round();
         assert_eq!(take_sequences(&mut queue), [(20, 0)]);
+    }
+
+    #[test]
+    fn payment_is_held_only_behind_lower_sequence_numbers() {
+        let mut queue = SendQueue::default();
+        queue.push_submission(create_submission(1, 20), false);
+        take_sequences(&mut queue);
+        assert_eq!(refuse_payment(&mut queue, 0, Reason::SequencePending), None);
+        queue.push_submission(create_submission(1, 30), false);
+        queue.push_submission(create_submission(1, 10), false);
+        assert_eq!(take_sequences(&mut queue), [(10, 0)]);
     }
 
     #[test]

@@ -343,6 +343,8 @@ impl<X> Mempool<X> {
             ..
         } = candidate;
         self.checking_size -= size;
+        // The queue reorders connections, so a predecessor may come later in the same checked batch.
+        self.senders.hold_gaps();
         let result = match self.fits_in_block(size) {
             true => self
                 .senders

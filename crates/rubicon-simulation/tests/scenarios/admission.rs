@@ -598,3 +598,28 @@ fn shards_that_resume_together_do_not_refuse_each_other_as_stalled() {
         );
     });
 }
+
+#[test]
+fn payments_that_wait_for_one_flush_on_many_connections_keep_their_order() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        cluster
+            .sleep_ms(TICK_MS - cluster.runtime.now_ms() % TICK_MS + 50)
+            .await;
+        let mut sessions = Vec::new();
+        // The queue serves connections in the order of their ids.
+        for (sequence, connection) in (0..).zip([102, 103, 101, 100]) {
+            let mut session = Session::open(cluster, connection).await;
+            session
+                .submit_payments([encode_payment(cluster, 1, sequence, 1)])
+                .await;
+            sessions.push(session);
+        }
+        for session in sessions {
+            assert_eq!(
+                session.wait_for_results(cluster).await[0].status(),
+                PaymentStatus::Debited
+            );
+        }
+    });
+}

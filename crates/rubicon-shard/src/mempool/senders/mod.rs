@@ -208,6 +208,11 @@ impl<X> Senders<X> {
         Ok(())
     }
 
+    /// Keeps every gap open until the next [`Self::release_gaps`].
+    pub fn hold_gaps(&mut self) {
+        self.barrier_ms = 0;
+    }
+
     /// Stops waiting for the predecessors of externals that arrived before `barrier_ms`.
     pub fn release_gaps(&mut self, barrier_ms: u64) {
         self.barrier_ms = self.barrier_ms.max(barrier_ms);
@@ -290,9 +295,14 @@ impl<X> Senders<X> {
         {
             if candidate.summary.sequence > sender.next_sequence {
                 let gap = (address, sender.next_sequence)..(address, candidate.summary.sequence);
-                if candidate.arrived_ms >= self.barrier_ms
-                    || self.expected.range(gap).next().is_some()
-                {
+                if candidate.arrived_ms >= self.barrier_ms {
+                    let waiting = self.gaps.entry(candidate.arrived_ms).or_default();
+                    if waiting.last() != Some(&address) {
+                        waiting.push(address);
+                    }
+                    break;
+                }
+                if self.expected.range(gap).next().is_some() {
                     break;
                 }
                 if !candidate.summary.allows_gaps
