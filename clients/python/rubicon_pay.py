@@ -390,7 +390,7 @@ class Client:
 
     def _fetch_sender_state(self, account: str) -> JsonObject:
         """Return the fields of the chain and of `account`, with the chain's `time_ms`."""
-        state = self._send_request("/v1/chain") | self.get_account(account)
+        state = self._send_request("/v1/chain") | self.get_account(account, allow_stale=True)
         return state | {"time_ms": self._send_request("/v1/status")["time_ms"]}
 
     def _sign_payment(
@@ -401,6 +401,13 @@ class Client:
             return payment.sign(self.chain_id, keys[0])
         body = payment.prepare(self.chain_id, account, signers)
         return functools.reduce(payment.cosign, keys, body)
+
+    def _send_query(self, path: str, /, **parameters: str | int) -> JsonObject:
+        values = {
+            name: value if isinstance(value, str) else json.dumps(value)
+            for name, value in parameters.items()
+        }
+        return self._send_request(f"{path}?{urllib.parse.urlencode(values)}")
 
     def _send_request(
         self, path: str, body: JsonObject | None = None, order: _SendOrder | None = None
