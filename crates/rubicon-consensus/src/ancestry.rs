@@ -115,7 +115,7 @@ pub(crate) async fn fetch_ancestor(
 ) -> Option<ProvenBlock> {
     let node = &chain.node;
     let fetch = |validator| async move {
-        let request = ProviderRequest::GetAncestor {
+        let request = ProviderRequest::Ancestor {
             height,
             min_head_height,
         };

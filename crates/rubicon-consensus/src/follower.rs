@@ -133,7 +133,7 @@ pub(crate) async fn request_update(
 async fn fetch_update(chain: Arc<Chain>, provider: u16, is_subscribing: bool) -> bool {
     let (node, state) = (&chain.node, chain.get_head().state);
     let height = state.height;
-    let request = ProviderRequest::GetUpdate {
+    let request = ProviderRequest::Update {
         height,
         block_hash: state.block_hash,
         is_subscribing,

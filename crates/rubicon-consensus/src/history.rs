@@ -101,7 +101,7 @@ async fn request_block(
     priority: Priority,
 ) -> Option<Arc<FinalMasterBlock>> {
     let node = &chain.node;
-    let (peer, request) = (node.select_peer(), ProviderRequest::GetBlock { height });
+    let (peer, request) = (node.select_peer(), ProviderRequest::Block { height });
     let block: Option<Arc<FinalMasterBlock>> = node
         .request(peer, Channel::Provider, request, FETCH_TIMEOUT)
         .await?;

@@ -133,15 +133,15 @@ impl Submission {
 pub(crate) enum ProviderRequest {
     /// The response is an [`Update`] from the requester's head. It also starts or renews a
     /// subscription if `is_subscribing`.
-    GetUpdate {
+    Update {
         height: u64,
         block_hash: Hash,
         is_subscribing: bool,
     },
     /// The response is an `Option<FinalMasterBlock>`.
-    GetBlock { height: u64 },
+    Block { height: u64 },
     /// The response is an `Option<ProvenBlock>`, and `None` if the head is below `min_head_height`.
-    GetAncestor { height: u64, min_head_height: u64 },
+    Ancestor { height: u64, min_head_height: u64 },
 }
 
 /// What takes the requester to the provider's head.

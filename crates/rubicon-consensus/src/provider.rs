@@ -85,7 +85,7 @@ impl Provider {
             return (self.chain.node.network).send(origin, Channel::Fork, evidence.encode().into());
         }
         let response = match request {
-            Some(ProviderRequest::GetUpdate {
+            Some(ProviderRequest::Update {
                 height,
                 block_hash,
                 is_subscribing,
@@ -96,10 +96,8 @@ impl Provider {
                 }
                 encode(&self.create_update(height, block_hash).await)
             }
-            Some(ProviderRequest::GetBlock { height }) => {
-                encode(&self.chain.read_block(height).await)
-            }
-            Some(ProviderRequest::GetAncestor {
+            Some(ProviderRequest::Block { height }) => encode(&self.chain.read_block(height).await),
+            Some(ProviderRequest::Ancestor {
                 height,
                 min_head_height,
             }) => {

@@ -88,7 +88,7 @@ pub fn encode_recovery_query(epoch: u32) -> Vec<u8> {
 
 /// Encodes a request for the master blocks above `height`.
 pub fn encode_update_request(height: u64) -> Vec<u8> {
-    encode(&ProviderRequest::GetUpdate {
+    encode(&ProviderRequest::Update {
         height,
         block_hash: Hash::ZERO,
         is_subscribing: true,

@@ -27,7 +27,7 @@ fn issuance_and_key_scenarios_pass() {
 #[tokio::main]
 async fn check_concurrent_payments_of_one_account_settle(devnet: &Devnet, directory: &Path) {
     const PAYMENT_COUNT: usize = 1000;
-    let client = Client::connect(&devnet.deployment.get_gateway_url().unwrap())
+    let client = Client::connect(devnet.deployment.get_gateway_url().unwrap())
         .await
         .unwrap();
     let key = read_key_file(&directory.join("chain/accounts/9.key")).unwrap();

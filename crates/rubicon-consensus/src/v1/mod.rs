@@ -178,7 +178,11 @@ impl Migration {
     /// A validator that may have lost votes or blocks only exchanges branches.
     fn handle_status(&mut self, validator: u16, mut status: Status) {
         let head = self.chain.get_head();
-        for branch in (self.journal.list_branches(&head).into_iter()).chain(status.branch.take()) {
+        for branch in self
+            .journal
+            .list_branches(&head)
+            .chain(status.branch.take())
+        {
             self.agreement.handle_branch(branch, &head.state);
         }
         let is_incomplete = self.journal.is_incomplete || self.store.is_incomplete();
