@@ -9,6 +9,7 @@ mod chain_pins;
 mod client_arguments;
 mod commands;
 mod interruption;
+mod journal;
 mod json_log;
 mod money_arguments;
 mod output;
@@ -16,6 +17,7 @@ mod parquet_export;
 mod payment_record;
 mod roles;
 mod send_arguments;
+mod sender_state;
 mod spreadsheet;
 mod state_directory;
 

@@ -1,39 +1,33 @@
-//! The payments that were signed under one idempotency key.
-//!
-//! Each is durable before it is sent, and each but the last has a proved result that rules out its
-//! execution. A command that finds one resends it, and so learns its result.
+//! Pays at most once under an idempotency key, with a [journal](crate::journal) of one row.
 
-use std::{
-    io,
-    path::{Path, PathBuf},
-};
+use std::{io, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rubicon_client::json::PaymentJson;
-use rubicon_ledger::SignedPayment;
+use rubicon_client::{
+    Client, ClientError, Code, PayOptions, SentPayment,
+    json::PaymentJson,
+    proto::{PaymentResult, PaymentStatus},
+};
+use rubicon_ledger::{AccountSigner, Action, PaymentContent, SignedPayment};
 use rubicon_types::{Address, Hash};
-use serde::{Deserialize, Serialize};
 
-use crate::{json_log::JsonLog, state_directory::StateDirectory};
+pub use crate::journal::StoredPayment;
+use crate::{
+    journal::{Attempt, FORMAT_VERSION, Journal, JournalState, Step},
+    sender_state::{SenderState, get_recovery_epoch},
+    state_directory::StateDirectory,
+};
 
-const FORMAT_VERSION: u32 = 1;
 const SUBDIRECTORY: &str = "payments";
 
-/// One line of a record.
-#[derive(Serialize, Deserialize)]
-pub struct StoredPayment {
-    format_version: u32,
-    pub idempotency_key: String,
-    pub payment: PaymentJson,
-}
-
-/// The locked record of one chain, sender and idempotency key.
+/// The locked journal of one chain, sender and idempotency key.
 pub struct PaymentRecord {
     path: PathBuf,
-    log: JsonLog<StoredPayment>,
+    journal: Journal,
     chain_id: Hash,
     idempotency_key: String,
-    last_payment: Option<SignedPayment>,
+    /// The payment of each signing.
+    payments: Vec<SignedPayment>,
 }
 
 impl PaymentRecord {
@@ -51,35 +45,157 @@ impl PaymentRecord {
         let path = directory
             .create_subdirectory(SUBDIRECTORY)?
             .join(format!("{name}.jsonl"));
-        let open = || {
-            let (log, entries) = JsonLog::open(&path)?;
-            let last_payment = select_last(entries)?.map(|stored| stored.payment.to_payment());
-            anyhow::Ok((log, last_payment.transpose()?))
-        };
-        let (log, last_payment) = open().with_context(|| path.display().to_string())?;
+        let journal =
+            Journal::open(&path, None, &[]).with_context(|| path.display().to_string())?;
+        let payments = (journal.state().payments.iter())
+            .map(|stored| stored.payment.to_payment())
+            .collect::<Result<_, _>>()
+            .with_context(|| path.display().to_string())?;
         Ok(Self {
             path,
-            log,
+            journal,
             chain_id: *chain_id,
             idempotency_key: idempotency_key.to_owned(),
-            last_payment,
+            payments,
         })
     }
 
-    /// The only payment of this record that may execute or have executed.
-    pub fn last_payment(&self) -> Option<&SignedPayment> {
-        self.last_payment.as_ref()
+    /// The record's payments, oldest first.
+    pub fn payments(&self) -> &[SignedPayment] {
+        &self.payments
     }
 
-    /// Durably adds `payment`. Call it before sending.
-    pub fn store_payment(&mut self, payment: &SignedPayment) -> io::Result<()> {
-        self.log.append(&StoredPayment {
+    /// Fails if the record's payments have another action or reference.
+    pub fn check_arguments(&self, action: &Action, reference: Option<&[u8]>) -> Result<()> {
+        if let Some(payment) = self.payments.last() {
+            ensure!(
+                payment.action() == *action
+                    && reference.is_none_or(|text| text == payment.reference()),
+                "the idempotency key {:?} belongs to payment {}, which has other arguments, so this command sent \
+                 nothing. `rubicon sent` shows that payment; a new one needs a new key",
+                self.idempotency_key,
+                payment.id()
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the result of the record's payment that ran or can run, or else of a new one.
+    pub async fn execute_once(
+        &mut self,
+        client: &Client,
+        signer: &AccountSigner,
+        action: &Action,
+        options: &PayOptions,
+    ) -> Result<SentPayment> {
+        let earlier_count = self.payments.len();
+        let options = &PayOptions {
+            max_fee: options.max_fee.or(self.journal.state().get_max_fee()),
+            ..options.clone()
+        };
+        // The unpaid result of this command's own payment.
+        let mut own_result = None;
+        loop {
+            let (index, result) = match (self.plan_step(client, options).await?, own_result.clone())
+            {
+                (Step::Prove(attempt) | Step::Resend(attempt), _) => {
+                    let index = attempt.signing_index;
+                    (index, self.submit_payment(client, index, options).await)
+                }
+                (Step::Replace(sequence), _) => {
+                    let original = (self
+                        .payments
+                        .iter()
+                        .rfind(|payment| payment.sequence() == sequence))
+                    .expect("each attempt has a payment");
+                    // With the same expiry, the two payments are decided together.
+                    let content = PaymentContent {
+                        max_fee: options.max_fee,
+                        ..original.to_content()
+                    };
+                    let replacement = signer.sign_content(&self.chain_id, &content)?;
+                    let sender = SenderState::fetch(client, signer.address()).await?;
+                    sender.check_signers(&replacement)?;
+                    sender.check_fee(
+                        sender.compute_fee(&replacement),
+                        options.max_fee.unwrap_or(u64::MAX),
+                    )?;
+                    self.store_payment(&replacement)?;
+                    let index = self.payments.len() - 1;
+                    (index, self.submit_payment(client, index, options).await)
+                }
+                (Step::Done | Step::Sign, Some(sent)) => return Ok(sent),
+                (Step::Done, None) => unreachable!("a debit ends the loop"),
+                (Step::Sign, None) => {
+                    let store_payment = |payment: &_| {
+                        self.store_payment(payment).map_err(|error| {
+                            ClientError::new(
+                                Code::Aborted,
+                                format!("cannot store the payment: {error:#}"),
+                            )
+                        })
+                    };
+                    let sent = client
+                        .execute_action(signer.clone(), action.clone(), options, store_payment)
+                        .await?;
+                    (self.payments.len() - 1, sent.result)
+                }
+            };
+            let status = result.status();
+            let sent = SentPayment {
+                payment: self.payments[index].clone(),
+                result,
+            };
+            // Release 0.4.0 said that a failure stays, so its user may have paid under another key.
+            let is_permanent_failure = status == PaymentStatus::Failed
+                && self.journal.state().payments[index].format_version == 1;
+            if !status.is_final() || status.is_debited() || is_permanent_failure {
+                return Ok(sent);
+            }
+            self.journal.record_finished(index, vec![0], status)?;
+            if index >= earlier_count {
+                own_result = Some(sent.clone());
+                // Only an earlier command's payment can still be undecided.
+                if earlier_count == 0 {
+                    return Ok(sent);
+                }
+            }
+        }
+    }
+
+    async fn plan_step(&mut self, client: &Client, options: &PayOptions) -> Result<Step> {
+        let Some(last) = self.payments.last() else {
+            self.journal.record_recovery(get_recovery_epoch(client))?;
+            return Ok(Step::Sign);
+        };
+        let sender = SenderState::fetch(client, last.sender()).await?;
+        self.journal.record_recovery(get_recovery_epoch(client))?;
+        let can_resend = |attempt: &Attempt| {
+            let payment = &self.payments[attempt.signing_index];
+            sender.account.authorizes_payment(payment) && payment.max_fee() == options.max_fee
+        };
+        let next_sequence = sender.account.get_next_sequence(last);
+        Ok((self.journal.state()).plan_row(0, next_sequence, sender.chain_time_ms, can_resend))
+    }
+
+    async fn submit_payment(
+        &self,
+        client: &Client,
+        index: usize,
+        options: &PayOptions,
+    ) -> PaymentResult {
+        (client.submit_until_final(&self.payments[index], options.wait_level, options.timeout))
+            .await
+    }
+
+    fn store_payment(&mut self, payment: &SignedPayment) -> Result<()> {
+        self.journal.record_payment(StoredPayment {
             format_version: FORMAT_VERSION,
             idempotency_key: self.idempotency_key.clone(),
             payment: PaymentJson::new(&self.chain_id, payment),
         })?;
-        self.last_payment = Some(payment.clone());
-        self.log.sync()
+        self.payments.push(payment.clone());
+        Ok(())
     }
 
     /// Deletes a record whose key nobody will use again. One that remains is harmless.
@@ -88,7 +204,7 @@ impl PaymentRecord {
     }
 }
 
-/// The last payment of every record of `chain_id`, in order of expiry.
+/// Every payment of every record of `chain_id`, in order of expiry.
 pub fn list_stored_payments(
     directory: &StateDirectory,
     chain_id: &Hash,
@@ -97,23 +213,14 @@ pub fn list_stored_payments(
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         files => files?,
     };
-    let read_last = |path: &Path| select_last(JsonLog::read_entries(path)?);
     let mut payments = Vec::new();
     for file in files {
         let path = file?.path();
-        let last = read_last(&path).with_context(|| path.display().to_string())?;
-        payments.extend(last.filter(|stored| stored.payment.chain_id == *chain_id));
+        let state =
+            JournalState::read(&path, None, &[]).with_context(|| path.display().to_string())?;
+        payments.extend(state.payments);
     }
+    payments.retain(|stored| stored.payment.chain_id == *chain_id);
     payments.sort_by_key(|stored| stored.payment.expires_at_ms);
     Ok(payments)
-}
-
-fn select_last(mut entries: Vec<StoredPayment>) -> Result<Option<StoredPayment>> {
-    for StoredPayment { format_version, .. } in &entries {
-        ensure!(
-            *format_version == FORMAT_VERSION,
-            "format_version is {format_version}; expected {FORMAT_VERSION}"
-        );
-    }
-    Ok(entries.pop())
 }

@@ -1,22 +1,26 @@
 //! Sending one action and reporting its result, or preparing it for other machines to sign.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anstream::eprintln;
+use anyhow::{Context, Result, anyhow, bail};
 use rubicon_client::{
-    Client, ClientError, Code, PayOptions, SentPayment,
+    PayOptions, SentPayment,
     json::{Amount, PaymentJson, ResultJson},
     proto::{PaymentStatus, WaitLevel},
 };
-use rubicon_ledger::{AccountSigner, Action, PaymentContent};
-use rubicon_types::{Address, Hash};
+use rubicon_ledger::Action;
+use rubicon_types::{Address, Currency, Hash, format_amount};
 use serde::Serialize;
 
 use crate::{
+    batch::{SignatureSource, seal_unsigned},
     client_arguments::{ApiArguments, KeyArguments},
     interruption::run_until_interrupted,
     output::{OutputArguments, print_json},
     payment_record::PaymentRecord,
+    sender_state::SenderState,
+    spreadsheet::parse_amount,
     state_directory::StateDirectory,
 };
 
@@ -29,9 +33,10 @@ pub struct SendArguments {
     /// that payment's result [default: random]
     #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     idempotency_key: Option<String>,
-    /// How long to wait for a final result
-    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(5..))]
-    timeout_s: u32,
+    /// The highest fee of the payment, or of each row of a batch [default: that of an earlier run,
+    /// or else the fee in force for a batch, and twice that for one payment]
+    #[arg(long, value_name = "AMOUNT")]
+    max_fee: Option<String>,
     /// Print the payment unsigned, for `rubicon cosign` and `rubicon submit`, instead of sending it
     #[arg(long, requires_all = ["account", "signer"], conflicts_with_all = ["from", "idempotency_key"])]
     prepare: bool,
@@ -52,6 +57,19 @@ pub struct SendArguments {
         conflicts_with = "from"
     )]
     lifetime_s: u32,
+    /// With --prepare: the sequence number, or a batch's first [default: the account's next]
+    #[arg(long, value_name = "N", requires = "prepare", conflicts_with = "from")]
+    sequence: Option<u64>,
+    #[command(flatten)]
+    pub session: SessionArguments,
+}
+
+/// The arguments of every command that waits for payments.
+#[derive(clap::Args)]
+pub struct SessionArguments {
+    /// How long to wait for a final result
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(5..))]
+    timeout_s: u32,
     #[command(flatten)]
     pub state: StateDirectory,
     #[command(flatten)]
@@ -72,10 +90,39 @@ struct Report {
     is_resent: bool,
 }
 
-impl SendArguments {
+impl SessionArguments {
     /// The value of `--timeout-s`.
     pub fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.timeout_s.into())
+    }
+}
+
+impl SendArguments {
+    /// The value of `--max-fee`.
+    pub fn parse_max_fee(&self) -> Result<Option<u64>> {
+        parse_max_fee(self.max_fee.as_deref(), &self.session.api)
+    }
+
+    /// The paying account, and what signs its batch.
+    pub fn read_signature_source(&self) -> Result<(Address, SignatureSource)> {
+        if let (true, Some(account)) = (self.prepare, self.key.account) {
+            let source = SignatureSource::Deferred {
+                signers: self.list_signers(),
+                lifetime_ms: self.get_lifetime_ms(),
+                min_sequence: self.sequence.unwrap_or(0),
+            };
+            return Ok((account, source));
+        }
+        let signer = self.key.read_signer()?;
+        Ok((signer.address(), SignatureSource::Keys(signer)))
+    }
+
+    fn list_signers(&self) -> Vec<Address> {
+        Vec::from_iter(BTreeSet::from_iter(self.signer.iter().copied()))
+    }
+
+    fn get_lifetime_ms(&self) -> u64 {
+        u64::from(self.lifetime_s) * 1000
     }
 
     /// Sends `action`, prints its result, and fails unless it settled.
@@ -86,35 +133,43 @@ impl SendArguments {
         let signer = self.key.read_signer()?;
         let options = PayOptions {
             reference: reference.map(String::into_bytes),
-            max_fee: None,
+            max_fee: self.parse_max_fee()?,
             wait_level: WaitLevel::Settled,
-            timeout: self.get_timeout(),
+            timeout: self.session.get_timeout(),
         };
         let idempotency_key = (self.idempotency_key.clone())
             .unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
         let advice = format!(
             "To learn its result or retry safely, run the same command with --idempotency-key {idempotency_key}"
         );
-        self.api.run_command(async |client| {
+        self.session.api.run_command(async |client| {
             let mut record = PaymentRecord::open(
-                &self.state,
+                &self.session.state,
                 client.chain_id(),
                 &signer.address(),
                 &idempotency_key,
             )?;
-            let stored_id = record.last_payment().map(|payment| *payment.id());
-            let execution = execute_once(&client, signer, action, &options, &mut record);
+            record.check_arguments(&action, options.reference.as_deref())?;
+            let earlier_payments = record.payments().to_vec();
+            let currency = client.fetch_config().await?.money.currency;
+            let execution = record.execute_once(&client, &signer, &action, &options);
             let sent = run_until_interrupted(execution).await.map_err(|error| {
-                match record.last_payment() {
+                match record.payments().last() {
                     Some(payment) => {
                         anyhow!("{error:#}. Payment {} was sent. {advice}", payment.id())
                     }
                     None => anyhow!("{error:#}. Nothing was sent"),
                 }
             })?;
-            let is_resent = stored_id == Some(*sent.payment.id());
+            let is_resent = earlier_payments.contains(&sent.payment);
             // The exit code reports the payment, even if nobody reads the output.
-            let printed = print_result(&self.output, client.chain_id(), &sent, is_resent);
+            let printed = print_result(
+                &self.session.output,
+                client.chain_id(),
+                &sent,
+                is_resent,
+                currency.as_ref(),
+            );
             check_settled(&sent, &advice)?;
             if self.idempotency_key.is_none() {
                 record.delete();
@@ -125,17 +180,17 @@ impl SendArguments {
 
     fn prepare_action(&self, action: Action, reference: Option<String>) -> Result<()> {
         let sender = self.key.account.context("--prepare requires --account")?;
-        self.api.run_command(async |client| {
-            let content = PaymentContent {
-                sender,
-                sequence: client.get_next_sequence(&sender).await?,
-                allow_gaps: false,
-                uses_key_sequence: false,
-                max_fee: None,
-                expires_at_ms: client.estimate_time_ms().await + u64::from(self.lifetime_s) * 1000,
-                reference: reference.unwrap_or_default().into_bytes(),
-                action,
-            };
+        let max_fee = self.parse_max_fee()?;
+        self.session.api.run_command(async |client| {
+let mut content = client.create_content(sender, action).await?;
+content.sequence = self.sequence.unwrap_or(content.sequence);
+content.max_fee = max_fee.or(content.max_fee);
+content.expires_at_ms = client.estimate_time_ms().await + self.get_lifetime_ms();
+content.reference = reference.unwrap_or_default().into_bytes();
+let state = SenderState::fetch(&client, sender).await?;
+state.check_lifetime(self.get_lifetime_ms())?;
+state.check_payment(&seal_unsigned(client.chain_id(), &content, &self.list_signers())?)?;
+eprintln!("To prepare this payment again, with other signers, add --sequence {}. To prepare one that follows it, add --sequence {}", content.sequence, content.sequence + 1);
             print_json(&PaymentJson::prepare_content(
                 client.chain_id(),
                 &content,
@@ -145,12 +200,21 @@ impl SendArguments {
     }
 }
 
+/// Parses the value of `--max-fee`, which may be 0.
+pub fn parse_max_fee(text: Option<&str>, api: &ApiArguments) -> Result<Option<u64>> {
+    (text
+        .map(|text| parse_amount(text, 0, &|| api.fetch_currency()))
+        .transpose())
+    .context("--max-fee")
+}
+
 /// Prints the result of `sent`.
 pub fn print_result(
     output: &OutputArguments,
     chain_id: &Hash,
     sent: &SentPayment,
     is_resent: bool,
+    currency: Option<&Currency>,
 ) -> Result<()> {
     let report = Report {
         result: ResultJson {
@@ -162,16 +226,16 @@ pub fn print_result(
         payment: PaymentJson::new(chain_id, &sent.payment),
         is_resent,
     };
-    output.print_value(&report, format_report)
+    output.print_value(&report, |report| format_report(report, currency))
 }
 
 /// The lines for the action of `payment` that its credits do not show.
-pub fn format_action(payment: &PaymentJson) -> String {
+pub fn format_action(payment: &PaymentJson, currency: Option<&Currency>) -> String {
     match payment {
         PaymentJson { mint: Some(_), .. } => "  action  mint\n".to_owned(),
         PaymentJson {
             burn: Some(amount), ..
-        } => format!("  burn    {amount}\n"),
+        } => format!("  burn    {}\n", format_amount(amount.0, currency)),
         PaymentJson {
             set_keys: Some(set),
             ..
@@ -183,41 +247,7 @@ pub fn format_action(payment: &PaymentJson) -> String {
     }
 }
 
-/// Resends the payment in `record`, or signs a new one if there is none that ran or can run.
-async fn execute_once(
-    client: &Client,
-    signer: AccountSigner,
-    action: Action,
-    options: &PayOptions,
-    record: &mut PaymentRecord,
-) -> Result<SentPayment> {
-    if let Some(payment) = record.last_payment().cloned() {
-        let reference = options.reference.as_deref();
-        ensure!(
-            payment.action() == action && reference.is_none_or(|text| text == payment.reference()),
-            "the idempotency key was already used by a command with other arguments"
-        );
-        let result = client
-            .submit_until_final(&payment, options.wait_level, options.timeout)
-            .await;
-        if !matches!(
-            result.status(),
-            PaymentStatus::Expired | PaymentStatus::Superseded
-        ) {
-            return Ok(SentPayment { payment, result });
-        }
-    }
-    let store_payment = |payment: &_| {
-        record.store_payment(payment).map_err(|error| {
-            ClientError::new(Code::Aborted, format!("cannot store the payment: {error}"))
-        })
-    };
-    Ok(client
-        .execute_action(signer, action, options, store_payment)
-        .await?)
-}
-
-fn format_report(report: &Report) -> String {
+fn format_report(report: &Report, currency: Option<&Currency>) -> String {
     let Report {
         result,
         from,
@@ -227,10 +257,15 @@ fn format_report(report: &Report) -> String {
     } = report;
     let mut text = format!("{} {}\n  from    {from}\n", result.status, result.id);
     for transfer in payment.list_credits() {
-        text += &format!("  to      {}\n  amount  {}\n", transfer.to, transfer.amount);
+        text += &format!(
+            "  to      {}\n  amount  {}\n",
+            transfer.to,
+            format_amount(transfer.amount.0, currency)
+        );
     }
-    text += &format_action(payment);
+    text += &format_action(payment, currency);
     if result.is_debited.is_some() {
+        let fee = format_amount(fee.0, currency);
         text += &format!(
             "  fee     {fee}\n  block   {} of shard {}\n",
             result.height, result.shard
@@ -260,7 +295,7 @@ pub fn check_settled(sent: &SentPayment, advice: &str) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use rubicon_client::proto::PaymentResult;
-    use rubicon_ledger::Recipient;
+    use rubicon_ledger::{PaymentContent, Recipient};
     use rubicon_types::SecretKey;
 
     use super::*;

@@ -182,6 +182,6 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
     let batch = format!("pay --account {account} --batch payouts.csv --from 0.key");
     devnet.run_failing_client(&batch, UNAUTHORIZED);
     devnet.run_client(&format!("{batch} --from 1.key"));
-    devnet.run_failing_client(&format!("{batch} --from 2.key"), "with other keys");
+    devnet.run_client(&format!("{batch} --from 2.key"));
     assert_eq!(devnet.get_balance(&recipient), "114");
 }

@@ -10,9 +10,9 @@ use anyhow::{Context, Result, bail, ensure};
 use rubicon_types::{Address, Hash};
 use serde::{Deserialize, Serialize};
 
-use super::journal::BatchState;
 use crate::{
-    json_log::JsonLog, output::format_time, spreadsheet::Row, state_directory::StateDirectory,
+    journal::JournalState, json_log::JsonLog, output::format_time, spreadsheet::Row,
+    state_directory::StateDirectory,
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -25,9 +25,9 @@ pub struct Signing {
     pub chain_id: Hash,
     file: String,
     started_at_ms: Option<u64>,
-    /// [`BatchState::journal_id`].
+    /// [`JournalState::get_journal_id`].
     journal_id: Option<u64>,
-    /// [`BatchState::signing_count`].
+    /// The journal's number of signings.
     signing_count: u64,
 }
 
@@ -98,9 +98,9 @@ impl History {
 
     /// Fails if paying from a journal in `state` could pay a row for a second time, unless the
     /// journal is new and `is_repeat`.
-    pub fn check_journal(&self, state: &BatchState, is_repeat: bool) -> Result<()> {
+    pub fn check_journal(&self, state: &JournalState, is_repeat: bool) -> Result<()> {
         let mut signings = self.signings.iter().rev();
-        if state.signing_count == 0 {
+        if state.signings.is_empty() {
             if let Some(signing) = signings.next().filter(|_| !is_repeat) {
                 bail!(
                     "{}. To finish or review that batch, run it from that path. To pay everyone again, add --repeat",
@@ -108,7 +108,8 @@ impl History {
                 );
             }
         } else if let Some(signing) = signings.find(|signing| {
-            signing.journal_id == state.journal_id && signing.signing_count > state.signing_count
+            signing.journal_id == state.get_journal_id()
+                && signing.signing_count > state.signings.len() as u64
         }) {
             bail!(
                 "the journal is an outdated copy: {}. Use that file's newest journal",
@@ -119,14 +120,14 @@ impl History {
     }
 
     /// Durably records the journal's newest signing. Call it before sending those payments.
-    pub fn record_signing(&mut self, state: &BatchState) -> Result<()> {
+    pub fn record_signing(&mut self, state: &JournalState) -> Result<()> {
         let signing = Signing {
             format_version: FORMAT_VERSION,
             chain_id: self.chain_id,
             file: self.file.clone(),
             started_at_ms: state.started_at_ms,
-            journal_id: state.journal_id,
-            signing_count: state.signing_count,
+            journal_id: state.get_journal_id(),
+            signing_count: state.signings.len() as u64,
         };
         if self.signings.last() != Some(&signing) {
             self.log.append(&signing)?;

@@ -1,34 +1,37 @@
 //! `rubicon pay --batch`: pays every row of a CSV file exactly once, across interruptions.
 
 mod history;
-mod journal;
 mod payer;
+mod payments;
 mod results;
 
 use std::path::{Path, PathBuf};
 
+use anstream::eprintln;
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rubicon_client::proto::PaymentStatus;
-use rubicon_ledger::AccountSigner;
-use rubicon_types::{Address, Hash};
+use rubicon_types::{Address, Currency, Hash, format_amount};
 use serde::Serialize;
 
+pub use self::payments::{SignatureSource, seal_unsigned};
 use self::{
     history::History,
-    journal::{BatchIdentity, BatchState, Journal},
     payer::Payer,
-    results::{check_results_path, is_results_file, write_results},
+    payments::RowPayments,
+    results::{check_results_path, is_results_file},
 };
 use crate::{
     client_arguments::ApiArguments,
     interruption::run_until_interrupted,
+    journal::{BatchIdentity, Journal, JournalState},
     output::{format_table, format_time},
-    send_arguments::SendArguments,
+    send_arguments::SessionArguments,
+    sender_state::get_recovery_epoch,
     spreadsheet::{PAYOUTS, Row, Sheet, read_sheet},
 };
 
-const RERUN_ADVICE: &str = "Run the same command again to finish; it pays nobody twice";
+const RERUN_ADVICE: &str = "To finish, run the same file again, with other keys or --max-fee if needed; that pays nobody twice";
 
 /// A checked payout file.
 pub struct Batch {
@@ -39,19 +42,37 @@ pub struct Batch {
     is_repeat: bool,
 }
 
+/// The settings of [`Batch::pay_rows`].
+pub struct BatchOptions<'a> {
+    pub results_path: PathBuf,
+    /// The highest fee per row. The default is that of the last run, or else the fee in force.
+    pub max_fee: Option<u64>,
+    /// Further files that the results must not overwrite.
+    pub input_paths: &'a [PathBuf],
+}
+
+/// The value of `--results`, or else the default for `batch_path`.
+pub fn select_results_path(batch_path: &Path, results: Option<PathBuf>) -> PathBuf {
+    results.unwrap_or_else(|| batch_path.with_extension("results.csv"))
+}
+
 /// What earlier runs of the same file did.
 #[derive(Serialize)]
 struct EarlierRuns {
     /// Unknown for a journal of format version 1.
     started_at_ms: Option<u64>,
     settled_count: usize,
+    /// The rows that may be paid.
+    unknown_count: usize,
 }
 
 #[derive(Serialize)]
 struct Summary {
     row_count: usize,
     settled_count: usize,
-    settled_amount: String,
+    #[serde(serialize_with = "serialize_decimal")]
+    settled_amount: i128,
+    unknown_count: usize,
     bounced_count: usize,
     results_file: PathBuf,
     earlier_runs: Option<EarlierRuns>,
@@ -61,6 +82,8 @@ struct Summary {
 struct Preview {
     row_count: usize,
     total_amount: String,
+    /// The fee per row, if the API is reachable.
+    fee: Option<String>,
     earlier_runs: Option<EarlierRuns>,
     /// Set if another file has paid the same rows.
     warning: Option<String>,
@@ -82,20 +105,43 @@ impl Batch {
         })
     }
 
-    /// Prints the rows, and what is known of earlier runs. Connects to nothing and writes nothing.
-    pub fn print_preview(&self, arguments: &SendArguments) -> Result<()> {
-        let signer = arguments.key.read_signer()?;
-        let (sender, rows) = (signer.address(), &self.sheet.rows);
-        let state = BatchState::read(
+    /// Prints the rows, and what is known of earlier runs. Sends nothing and writes nothing.
+    pub fn print_preview(
+        &self,
+        sender: Address,
+        source: &SignatureSource,
+        arguments: &SessionArguments,
+    ) -> Result<()> {
+        let rows = &self.sheet.rows;
+        let chain = arguments.api.run_command(async |client| {
+            Ok((
+                client.fetch_config().await?,
+                (*client.chain_id(), get_recovery_epoch(&client)),
+            ))
+        });
+        let chain = chain.inspect_err(|error| {
+            eprintln!(
+                "warning: amounts are shown in smallest units, and the fee is unknown: {error:#}"
+            );
+        });
+        let (config, position) = chain.ok().unzip();
+        let (chain_id, recovery_epoch) = position.unzip();
+        let identity = self.compute_identity(chain_id, sender);
+        let mut state = JournalState::read(
             &self.get_journal_path(),
-            self.compute_identity(None, &signer),
+            Some(identity),
+            &source.list_signers(),
         )
         .with_context(|| self.describe_journal())?;
+        state.apply_recovery(recovery_epoch.unwrap_or(0));
         let other_file = History::read_last_signing(&arguments.state, &sender, rows)?
-            .filter(|_| state.signing_count == 0);
+            .filter(|_| state.signings.is_empty());
+        let fee = config.as_ref().map(|config| config.fee);
+        let currency = config.and_then(|config| config.money.currency);
         let preview = Preview {
             row_count: rows.len(),
             total_amount: sum_amounts(rows).to_string(),
+            fee: fee.map(|fee| fee.to_string()),
             earlier_runs: EarlierRuns::summarize(&state),
             warning: other_file.map(|signing| {
                 format!(
@@ -105,47 +151,83 @@ impl Batch {
                 )
             }),
         };
-        (arguments.output).print_value(&preview, |preview| format_preview(preview, rows))
+        (arguments.output).print_value(&preview, |preview| {
+            format_preview(preview, rows, fee, currency.as_ref())
+        })
     }
 
     /// Pays the rows that the journal does not show as paid.
-    pub fn pay_rows(&self, results_path: &Path, arguments: &SendArguments) -> Result<()> {
-        let (signer, rows) = (arguments.key.read_signer()?, &self.sheet.rows);
-        let (sender, journal_path) = (signer.address(), self.get_journal_path());
+    pub fn pay_rows(
+        &self,
+        sender: Address,
+        source: &SignatureSource,
+        options: &BatchOptions,
+        arguments: &SessionArguments,
+    ) -> Result<()> {
+        let (rows, journal_path) = (&self.sheet.rows, self.get_journal_path());
+        let results_path = &options.results_path;
         arguments.api.run_command(async |client| {
             let chain_id = *client.chain_id();
-            let journal = Journal::open(
+            let config = client.fetch_config().await?;
+            let currency = config.money.currency.as_ref();
+            let mut journal = Journal::open(
                 &journal_path,
-                self.compute_identity(Some(chain_id), &signer),
+                Some(self.compute_identity(Some(chain_id), sender)),
+                &source.list_signers(),
             )
             .with_context(|| self.describe_journal())?;
+            ensure!(
+                !matches!(source, SignatureSource::Files(_))
+                    || !journal.state().signings.is_empty(),
+                "{} is empty; submit a batch where it was prepared",
+                self.describe_journal()
+            );
             let history = History::open(&arguments.state, chain_id, &sender, rows, &self.path)?;
             history.check_journal(journal.state(), self.is_repeat)?;
+            journal.record_recovery(get_recovery_epoch(&client))?;
             let earlier_runs = EarlierRuns::summarize(journal.state());
             // The journal exists by now, so its path can be resolved.
             let inputs = [&self.path, &journal_path]
                 .into_iter()
-                .chain(&arguments.key.from);
+                .chain(options.input_paths);
             check_results_path(results_path, &Vec::from_iter(inputs.map(PathBuf::as_path)))?;
-            // Finds an unwritable path before any money moves, and leaves no stale results after a kill.
-            write_results(results_path, &chain_id, &signer, rows, journal.attempts())?;
+            let max_fee = (options.max_fee.or(journal.state().get_max_fee())).unwrap_or(config.fee);
+            eprintln!(
+                "The fee per row is {}, and the batch stops if it exceeds {}",
+                format_amount(config.fee, currency),
+                format_amount(max_fee, currency)
+            );
             let style =
                 ProgressStyle::with_template("{wide_bar} {pos}/{len} rows settled, {elapsed}")?;
             let mut payer = Payer {
                 client: &client,
-                signer: &signer,
-                rows,
+                payments: RowPayments {
+                    chain_id,
+                    sender,
+                    rows,
+                    source,
+                },
+                results_path,
+                max_fee,
+                last_progress: tokio::time::Instant::now(),
+                last_answer: Default::default(),
                 journal,
                 history,
                 progress: ProgressBar::new(rows.len() as u64).with_style(style),
                 timeout: arguments.get_timeout(),
             };
+            // Finds an unwritable path before anything is signed.
+            payer.write_results()?;
             let outcome = run_until_interrupted(payer.pay_rows()).await;
             payer.progress.finish_and_clear();
-            let state = payer.journal.state();
-            write_results(results_path, &chain_id, &signer, rows, &state.attempts)?;
-            let summary = Summary::new(rows, state, results_path, earlier_runs);
-            let printed = arguments.output.print_value(&summary, format_summary);
+            let outcome = outcome.and(payer.write_results());
+            let summary = Summary::new(rows, payer.journal.state(), results_path, earlier_runs);
+            if let SignatureSource::Deferred { .. } = source {
+                eprintln!("{}", format_summary(&summary, currency));
+                return outcome;
+            }
+            let printed = (arguments.output)
+                .print_value(&summary, |summary| format_summary(summary, currency));
             outcome.map_err(|error| anyhow!("{error:#}. {RERUN_ADVICE}"))?;
             summary.check_settled().and(printed)
         })
@@ -159,13 +241,11 @@ impl Batch {
         format!("journal {}", self.get_journal_path().display())
     }
 
-    fn compute_identity(&self, chain_id: Option<Hash>, signer: &AccountSigner) -> BatchIdentity {
-        let signers = signer.list_signers();
+    fn compute_identity(&self, chain_id: Option<Hash>, sender: Address) -> BatchIdentity {
         BatchIdentity {
             chain_id,
-            sender: signer.address(),
-            signers_hash: (!signers.is_empty())
-                .then(|| Hash::of_value("rubicon/batch-signers", &signers)),
+            sender,
+            signers_hash: None,
             rows_hash: Hash::of_value("rubicon/batch-rows", &list_payouts(&self.sheet.rows)),
             row_count: self.sheet.rows.len(),
             notes_hash: Some(self.sheet.notes_hash),
@@ -174,10 +254,11 @@ impl Batch {
 }
 
 impl EarlierRuns {
-    fn summarize(state: &BatchState) -> Option<Self> {
-        (state.signing_count > 0).then(|| Self {
+    fn summarize(state: &JournalState) -> Option<Self> {
+        (!state.signings.is_empty()).then(|| Self {
             started_at_ms: state.started_at_ms,
             settled_count: state.count_rows(PaymentStatus::Settled),
+            unknown_count: state.count_rows(PaymentStatus::Unknown),
         })
     }
 
@@ -186,8 +267,13 @@ impl EarlierRuns {
             .started_at_ms
             .map(|time_ms| format!(" at {}", format_time(time_ms)));
         format!(
-            "\nThis file was already run{}: {} rows were paid earlier, and are not paid again",
+            "\nThis file was already run{}: {}{} rows were paid earlier, and are not paid again",
             time.unwrap_or_default(),
+            if self.unknown_count > 0 {
+                "at least "
+            } else {
+                ""
+            },
             self.settled_count
         )
     }
@@ -196,11 +282,11 @@ impl EarlierRuns {
 impl Summary {
     fn new(
         rows: &[Row],
-        state: &BatchState,
+        state: &JournalState,
         results_path: &Path,
         earlier_runs: Option<EarlierRuns>,
     ) -> Self {
-        let settled_rows = (rows.iter().zip(&state.attempts))
+        let settled_rows = (rows.iter().zip(state.list_results()))
             .filter(|(_, attempt)| {
                 attempt.is_some_and(|attempt| attempt.status == PaymentStatus::Settled)
             })
@@ -208,7 +294,8 @@ impl Summary {
         Self {
             row_count: rows.len(),
             settled_count: state.count_rows(PaymentStatus::Settled),
-            settled_amount: sum_amounts(settled_rows).to_string(),
+            unknown_count: state.count_rows(PaymentStatus::Unknown),
+            settled_amount: sum_amounts(settled_rows),
             bounced_count: state.count_rows(PaymentStatus::Bounced),
             results_file: results_path.to_owned(),
             earlier_runs,
@@ -230,8 +317,19 @@ impl Summary {
     }
 }
 
-fn sum_amounts<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u128 {
-    rows.into_iter().map(|row| u128::from(row.amount)).sum()
+fn serialize_decimal<S: serde::Serializer>(value: &i128, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(value)
+}
+
+fn describe_unknown_rows(count: usize) -> String {
+    match count {
+        0 => String::new(),
+        _ => format!("; {count} more may have been paid, and only a rerun can tell"),
+    }
+}
+
+fn sum_amounts<'a>(rows: impl IntoIterator<Item = &'a Row>) -> i128 {
+    rows.into_iter().map(|row| i128::from(row.amount)).sum()
 }
 
 /// The fields of `rows` that determine their payments.
@@ -241,20 +339,32 @@ fn list_payouts(rows: &[Row]) -> Vec<(Address, u64, &str)> {
         .collect()
 }
 
-fn format_preview(preview: &Preview, rows: &[Row]) -> String {
+fn format_preview(
+    preview: &Preview,
+    rows: &[Row],
+    fee: Option<u64>,
+    currency: Option<&Currency>,
+) -> String {
     let cells = rows.iter().map(|row| {
         [
             row.recipient.to_string(),
-            row.amount.to_string(),
+            format_amount(row.amount, currency),
             row.reference.clone(),
         ]
     });
     let table = format_table(["TO", "AMOUNT", "REFERENCE"], cells);
     let mut text = format!(
         "{table}\n{} rows, {} in total, before fees",
-        preview.row_count, preview.total_amount
+        preview.row_count,
+        format_amount(sum_amounts(rows), currency)
     );
-    text.extend(preview.earlier_runs.as_ref().map(EarlierRuns::describe));
+    text.extend(fee.map(|fee| format!(" of {} per row", format_amount(fee, currency))));
+    text.extend(
+        preview
+            .earlier_runs
+            .as_ref()
+            .map(|runs| runs.describe() + &describe_unknown_rows(runs.unknown_count)),
+    );
     text.extend(
         preview
             .warning
@@ -264,12 +374,13 @@ fn format_preview(preview: &Preview, rows: &[Row]) -> String {
     text
 }
 
-fn format_summary(summary: &Summary) -> String {
+fn format_summary(summary: &Summary, currency: Option<&Currency>) -> String {
     let mut text = format!(
-        "{} of {} rows settled, {} in total; results are in {}",
+        "{} of {} rows settled, {} in total{}; results are in {}",
         summary.settled_count,
         summary.row_count,
-        summary.settled_amount,
+        format_amount(summary.settled_amount, currency),
+        describe_unknown_rows(summary.unknown_count),
         summary.results_file.display()
     );
     text.extend(summary.earlier_runs.as_ref().map(EarlierRuns::describe));

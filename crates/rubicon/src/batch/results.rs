@@ -4,11 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use rubicon_client::statement_text::escape_reference;
-use rubicon_ledger::AccountSigner;
-use rubicon_types::{Hash, Signature};
+use rubicon_deploy::files::write_atomically;
 
-use super::{journal::Attempt, payer::create_content};
-use crate::spreadsheet::{Row, Sheet};
+use super::payments::RowPayments;
+use crate::{journal::JournalState, spreadsheet::Sheet};
 
 const COLUMN_NAMES: [&str; 6] = ["row", "to", "amount", "reference", "status", "payment_id"];
 
@@ -37,39 +36,34 @@ pub fn check_results_path(results_path: &Path, input_paths: &[&Path]) -> Result<
     Ok(())
 }
 
-/// Replaces the file at `path`.
-pub fn write_results(
-    path: &Path,
-    chain_id: &Hash,
-    signer: &AccountSigner,
-    rows: &[Row],
-    attempts: &[Option<Attempt>],
-) -> Result<()> {
-    let signers = signer.list_signers();
-    let placeholders = std::iter::repeat_n(Signature([0; 64]), signers.len().max(1));
+/// Atomically and durably replaces the file at `path`. Call it before sending new payments, so that
+/// the file never lists a row that may be paid as unpaid.
+pub fn write_results(path: &Path, payments: &RowPayments, state: &JournalState) -> Result<()> {
     let write = || -> Result<()> {
-        let mut writer = csv::Writer::from_path(path)?;
+        let mut writer = csv::Writer::from_writer(Vec::new());
         writer.write_record(COLUMN_NAMES)?;
-        for (row, attempt) in rows.iter().zip(attempts) {
+        for (index, (row, attempt)) in payments.rows.iter().zip(state.list_results()).enumerate() {
             let (status, id) = match attempt {
                 None => ("unsent".to_owned(), None),
                 Some(attempt) => {
-                    let content = create_content(signer.address(), row, attempt);
-                    let unsigned =
-                        content.seal_with_signers(chain_id, &signers, |_| placeholders.clone())?;
-                    (attempt.status.to_name(), Some(unsigned.id().to_string()))
+                    let payment = payments.create_unsigned(
+                        index,
+                        attempt.sequence,
+                        state.get_terms(&attempt),
+                    )?;
+                    (attempt.status.to_name(), Some(payment.id().to_string()))
                 }
             };
-            writer.serialize((
-                row.number,
-                row.recipient,
-                row.amount,
-                escape_reference(&row.reference),
-                status,
-                id,
-            ))?;
+            let reference = escape_reference(&row.reference);
+            writer.serialize((row.number, row.recipient, row.amount, reference, status, id))?;
         }
-        Ok(writer.flush()?)
+        let contents = writer.into_inner()?;
+        // A rename would replace a device or a symbolic link itself.
+        if path.exists() && !path.is_file() {
+            return Ok(std::fs::write(path, contents)?);
+        }
+        let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        Ok(write_atomically(&target, |file| file.write_all(&contents))?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

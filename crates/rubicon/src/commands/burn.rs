@@ -19,6 +19,6 @@ pub struct Arguments {
 
 /// Burns and waits until that is final.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let action = Action::Burn(arguments.send.api.parse_amount(&arguments.amount)?);
+    let action = Action::Burn(arguments.send.session.api.parse_amount(&arguments.amount)?);
     arguments.send.send_action(action, arguments.reference)
 }

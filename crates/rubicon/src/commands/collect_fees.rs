@@ -15,7 +15,7 @@ pub struct Arguments {
 
 /// Pays one smallest unit to each shard's fee pool, which forwards it together with the fees.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let shards = arguments.send.api.run_command(async |client| {
+    let shards = arguments.send.session.api.run_command(async |client| {
         ensure!(
             client.fetch_config().await?.money.fee_account.is_some(),
             "the chain names no fee account"

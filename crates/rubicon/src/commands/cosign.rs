@@ -19,31 +19,39 @@ pub struct Arguments {
     from: Vec<PathBuf>,
 }
 
-/// Prints the payment with the further signatures.
+/// Prints each of the file's payments with the further signatures.
 pub fn run(arguments: Arguments) -> Result<()> {
-    let (mut payment, id) = read_payment_file(&arguments.payment_file)?;
-    for key in read_keys(&arguments.from)? {
-        let signer = (payment.signers.iter_mut())
-            .find(|signer| signer.key == key.address())
-            .with_context(|| {
-                format!("key {} is not one of the payment's signers", key.address())
-            })?;
-        signer.signature = Some(key.sign(PAYMENT_NAMESPACE, &id.0));
+    let keys = read_keys(&arguments.from)?;
+    for (mut payment, id) in read_payment_file(&arguments.payment_file)? {
+        for key in &keys {
+            let signer = (payment.signers.iter_mut())
+                .find(|signer| signer.key == key.address())
+                .with_context(|| {
+                    format!("key {} is not one of the payment's signers", key.address())
+                })?;
+            signer.signature = Some(key.sign(PAYMENT_NAMESPACE, &id.0));
+        }
+        print_json(&payment)?;
     }
-    print_json(&payment)
+    Ok(())
 }
 
-/// Returns the payment at `path`, and the id that its fields give.
-pub fn read_payment_file(path: &Path) -> Result<(PaymentJson, Hash)> {
-    let read_payment = || {
-        let payment: PaymentJson = serde_json::from_slice(&std::fs::read(path)?)?;
-        let id = payment.compute_id()?;
-        let stated_id = payment.id.unwrap_or(id);
-        ensure!(
-            stated_id == id,
-            "id is {stated_id}, but the other fields give {id}"
-        );
-        Ok((payment, id))
+/// Returns the one or more payments at `path`, each with the id that its fields give.
+pub fn read_payment_file(path: &Path) -> Result<Vec<(PaymentJson, Hash)>> {
+    let read_payments = || {
+        let mut payments = Vec::new();
+        for payment in serde_json::Deserializer::from_slice(&std::fs::read(path)?).into_iter() {
+            let payment: PaymentJson = payment?;
+            let id = payment.compute_id()?;
+            let stated_id = payment.id.unwrap_or(id);
+            ensure!(
+                stated_id == id,
+                "id is {stated_id}, but the other fields give {id}"
+            );
+            payments.push((payment, id));
+        }
+        ensure!(!payments.is_empty(), "the file has no payment");
+        Ok(payments)
     };
-    read_payment().with_context(|| path.display().to_string())
+    read_payments().with_context(|| path.display().to_string())
 }

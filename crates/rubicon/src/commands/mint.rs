@@ -25,7 +25,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let action = Action::Mint(Recipient {
         address: arguments.to,
-        amount: arguments.send.api.parse_amount(&arguments.amount)?,
+        amount: arguments.send.session.api.parse_amount(&arguments.amount)?,
     });
     arguments.send.send_action(action, arguments.reference)
 }

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use rubicon_ledger::{Action, Recipient};
 use rubicon_types::Address;
 
-use crate::{batch::Batch, send_arguments::SendArguments};
+use crate::{
+    batch::{Batch, BatchOptions, select_results_path},
+    send_arguments::SendArguments,
+};
 
 /// The arguments of `rubicon pay`.
 #[derive(clap::Args)]
@@ -21,12 +24,12 @@ pub struct Arguments {
     reference: Option<String>,
     /// Pay every row of a file with the columns to, amount and optionally reference. A rerun
     /// resumes from CSV_FILE.journal and pays nobody twice
-    #[arg(long, value_name = "CSV_FILE", conflicts_with_all = ["to", "amount", "reference", "idempotency_key", "prepare"])]
+    #[arg(long, value_name = "CSV_FILE", conflicts_with_all = ["to", "amount", "reference", "idempotency_key"])]
     batch: Option<PathBuf>,
     /// Where to write each row's result [default: CSV_FILE with the extension .results.csv]
     #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount"])]
     results: Option<PathBuf>,
-    /// Check the batch and print its rows and total, without paying. It connects only to resolve a currency code
+    /// Check the batch and print its rows and total, without paying
     #[arg(long, conflicts_with_all = ["to", "amount"])]
     dry_run: bool,
     /// Pay the batch although another file has paid the same rows
@@ -40,16 +43,21 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match (arguments.batch, arguments.to.zip(arguments.amount)) {
         (Some(path), _) => {
-            let batch = Batch::read(&path, arguments.repeat, &arguments.send.api)?;
-            let results_path =
-                (arguments.results).unwrap_or_else(|| path.with_extension("results.csv"));
+            let batch = Batch::read(&path, arguments.repeat, &arguments.send.session.api)?;
+            let send = &arguments.send;
+            let (sender, source) = send.read_signature_source()?;
+            let options = BatchOptions {
+                results_path: select_results_path(&path, arguments.results),
+                max_fee: send.parse_max_fee()?,
+                input_paths: &send.key.from,
+            };
             match arguments.dry_run {
-                true => batch.print_preview(&arguments.send),
-                false => batch.pay_rows(&results_path, &arguments.send),
+                true => batch.print_preview(sender, &source, &send.session),
+                false => batch.pay_rows(sender, &source, &options, &send.session),
             }
         }
         (None, Some((address, amount))) => {
-            let amount = arguments.send.api.parse_amount(&amount)?;
+            let amount = arguments.send.session.api.parse_amount(&amount)?;
             let action = Action::Transfers(vec![Recipient { address, amount }]);
             arguments.send.send_action(action, arguments.reference)
         }

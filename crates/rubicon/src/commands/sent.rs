@@ -1,10 +1,13 @@
 //! `rubicon sent`: the results of the payments that commands have stored.
 
+use std::collections::HashSet;
+
 use rubicon_client::{
     Client,
     json::{PaymentJson, ResultJson},
     proto::{PaymentLocator, PaymentResult},
 };
+use rubicon_types::{Currency, format_amount};
 use serde::Serialize;
 
 use crate::{
@@ -41,16 +44,43 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.api.run_command(async |client| {
         let stored_payments = list_stored_payments(&arguments.state, client.chain_id())?;
         let mut reports = Vec::new();
-        for stored in stored_payments.into_iter().rev().take(arguments.limit) {
-            reports.push(Report {
-                result: (&get_stored_result(&client, &stored).await?).into(),
-                idempotency_key: stored.idempotency_key,
-                payment: stored.payment,
-            });
+        let get_key =
+            |stored: &StoredPayment| (stored.payment.from, stored.idempotency_key.clone());
+        let mut seen_keys = HashSet::new();
+        let keys = stored_payments
+            .iter()
+            .rev()
+            .map(get_key)
+            .filter(|key| seen_keys.insert(key.clone()));
+        for key in keys.take(arguments.limit) {
+            let mut attempts = Vec::new();
+            for stored in stored_payments
+                .iter()
+                .filter(|stored| get_key(stored) == key)
+            {
+                attempts.push(Report {
+                    result: (&get_stored_result(&client, stored).await?).into(),
+                    idempotency_key: stored.idempotency_key.clone(),
+                    payment: stored.payment.clone(),
+                });
+            }
+            // A key is unpaid only if all of its payments are.
+            reports.extend(attempts.into_iter().max_by_key(|report| {
+                (
+                    report.result.is_debited == Some(true),
+                    report.result.is_debited.is_none(),
+                )
+            }));
         }
+        let currency = client.fetch_config().await?.money.currency;
         let header = ["ID", "STATUS", "EXPIRES", "IDEMPOTENCY_KEY", "TRANSFERS"];
         (arguments.output).print_value(&reports, |reports| {
-            format_table(header, reports.iter().map(format_row))
+            format_table(
+                header,
+                reports
+                    .iter()
+                    .map(|report| format_row(report, currency.as_ref())),
+            )
         })
     })
 }
@@ -64,9 +94,15 @@ pub async fn get_stored_result(
     Ok(client.get_status(&locator).await?)
 }
 
-fn format_row(report: &Report) -> [String; 5] {
+fn format_row(report: &Report, currency: Option<&Currency>) -> [String; 5] {
     let transfers: Vec<_> = (report.payment.list_credits())
-        .map(|transfer| format!("{} to {}", transfer.amount, transfer.to))
+        .map(|transfer| {
+            format!(
+                "{} to {}",
+                format_amount(transfer.amount.0, currency),
+                transfer.to
+            )
+        })
         .collect();
     [
         report.result.id.clone(),

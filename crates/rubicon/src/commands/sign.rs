@@ -1,11 +1,12 @@
 //! `rubicon sign`: prints a signed payment without sending it.
 
+use anstream::eprintln;
 use rubicon_client::json::PaymentJson;
 use rubicon_ledger::{Action, PaymentContent, Recipient};
 use rubicon_types::{Address, Hash};
 
 use crate::client_arguments::{ApiArguments, KeyArguments};
-use crate::output::print_json;
+use crate::{output::print_json, send_arguments::parse_max_fee};
 
 /// The arguments of `rubicon sign`.
 #[derive(clap::Args)]
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// Also accept a sequence number above the sender's next
     #[arg(long)]
     allow_gaps: bool,
+    /// The highest fee [default: twice the fee in force; with --chain-id, no limit]
+    #[arg(long, value_name = "AMOUNT")]
+    max_fee: Option<String>,
     /// Up to 64 bytes of text for both statements
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -37,12 +41,12 @@ pub struct Arguments {
 /// Prints the body for `POST /v1/payments`.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let signer = arguments.key.read_signer()?;
-    let content = PaymentContent {
+    let mut content = PaymentContent {
         sender: signer.address(),
         sequence: arguments.sequence,
         allow_gaps: arguments.allow_gaps,
         uses_key_sequence: false,
-        max_fee: None,
+        max_fee: parse_max_fee(arguments.max_fee.as_deref(), &arguments.api)?,
         expires_at_ms: arguments.expires_at_ms,
         reference: arguments.reference.unwrap_or_default().into_bytes(),
         action: Action::Transfers(vec![Recipient {
@@ -50,16 +54,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             amount: arguments.api.parse_amount(&arguments.amount)?,
         }]),
     };
-    let print_signed = |chain_id: &Hash| {
+    let print_signed = |chain_id: &Hash, content: &PaymentContent| {
         print_json(&PaymentJson::new(
             chain_id,
-            &signer.sign_content(chain_id, &content)?,
+            &signer.sign_content(chain_id, content)?,
         ))
     };
     match &arguments.api.chain_id {
-        Some(chain_id) => print_signed(chain_id),
-        None => arguments
-            .api
-            .run_command(async |client| print_signed(client.chain_id())),
+        Some(chain_id) => {
+            if content.max_fee.is_none() {
+                eprintln!("warning: without --max-fee, the payment executes at any fee");
+            }
+            print_signed(chain_id, &content)
+        }
+        None => arguments.api.run_command(async |client| {
+            let config = client.fetch_config().await?;
+            content.max_fee = content
+                .max_fee
+                .or(content.action.compute_default_max_fee(&config));
+            print_signed(client.chain_id(), &content)
+        }),
     }
 }

@@ -1,15 +1,20 @@
 //! `rubicon submit`: sends a payment that was signed elsewhere.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
-use rubicon_client::{SentPayment, proto::WaitLevel};
+use anyhow::{Result, bail, ensure};
+use rubicon_client::{
+    Client, SentPayment,
+    evidence::Evidence,
+    proto::{PaymentLocator, PaymentStatus, WaitLevel},
+};
+use rubicon_ledger::{SignedPayment, verify_payments};
+use rubicon_types::{Hash, decode};
 
 use super::cosign::read_payment_file;
 use crate::{
-    client_arguments::ApiArguments,
-    output::OutputArguments,
-    send_arguments::{check_settled, print_result},
+    batch::{Batch, BatchOptions, SignatureSource, select_results_path},
+    send_arguments::{SessionArguments, check_settled, print_result},
 };
 
 /// The arguments of `rubicon submit`.
@@ -18,40 +23,97 @@ pub struct Arguments {
     /// The output of `rubicon sign` or `rubicon cosign`. The signatures of several copies are combined
     #[arg(required = true)]
     payment_files: Vec<PathBuf>,
-    /// How long to wait for a final result
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
-    timeout_s: u32,
+    /// The file from which `rubicon pay --batch --prepare` made the payments
+    #[arg(long, value_name = "CSV_FILE")]
+    batch: Option<PathBuf>,
+    /// Where to write each row's result [default: CSV_FILE with the extension .results.csv]
+    #[arg(long, value_name = "FILE", requires = "batch")]
+    results: Option<PathBuf>,
     #[command(flatten)]
-    api: ApiArguments,
-    #[command(flatten)]
-    output: OutputArguments,
+    session: SessionArguments,
 }
 
-/// Sends the payment and waits until settled. A second run reports the same result.
+/// Sends the payments and waits until settled. A second run reports the same results.
 pub fn run(arguments: Arguments) -> Result<()> {
-    let (mut json, id) = read_payment_file(&arguments.payment_files[0])?;
-    for path in &arguments.payment_files[1..] {
-        let (copy, copy_id) = read_payment_file(path)?;
+    let (chain_id, mut payments) = combine_signatures(&arguments.payment_files)?;
+    let session = &arguments.session;
+    if let Some(path) = &arguments.batch {
         ensure!(
-            copy_id == id,
-            "{} has payment {copy_id}; expected {id}",
-            path.display()
+            verify_payments(&payments),
+            "a signature does not match its payment"
         );
-        for (signer, other) in json.signers.iter_mut().zip(copy.signers) {
-            signer.signature = signer.signature.or(other.signature);
-        }
+        let sender = payments[0].sender();
+        let source = SignatureSource::Files(
+            payments
+                .into_iter()
+                .map(|payment| (*payment.id(), payment))
+                .collect(),
+        );
+        let options = BatchOptions {
+            results_path: select_results_path(path, arguments.results),
+            max_fee: None,
+            input_paths: &arguments.payment_files,
+        };
+        return Batch::read(path, true, &session.api)?.pay_rows(sender, &source, &options, session);
     }
-    let (payment, timeout) = (
-        json.to_payment()?,
-        Duration::from_secs(arguments.timeout_s.into()),
+    ensure!(
+        payments.len() == 1,
+        "the file has {} payments; name their CSV file with --batch",
+        payments.len()
     );
-    arguments.api.run_command(async |client| {
-        let client = client.pin_chain(&json.chain_id)?;
-        let result = client
-            .submit_until_final(&payment, WaitLevel::Settled, timeout)
-            .await;
+    let payment = payments.remove(0);
+    session.api.run_command(async |client| {
+        let client = client.pin_chain(&chain_id)?;
+        let currency = client.fetch_config().await?.money.currency;
+        let result = (client.submit_until_final(&payment, WaitLevel::Settled, session.get_timeout())).await;
         let sent = SentPayment { payment, result };
-        let printed = print_result(&arguments.output, client.chain_id(), &sent, false);
+        let printed = print_result(&session.output, &chain_id, &sent, false, currency.as_ref());
+        if let status @ (PaymentStatus::Superseded | PaymentStatus::Expired) = sent.result.status() {
+            let advice = (find_superseding_id(&client, &sent.payment).await)
+                .map(|id| format!(". That number went to payment {id}: check it before paying again"));
+            bail!("this copy is {}, but one with other signers and the same sequence number {} may be paid{}", status.to_name(), sent.payment.sequence(), advice.unwrap_or_default());
+        }
         check_settled(&sent, "Run the same command again; it pays at most once").and(printed)
     })
+}
+
+/// Returns the chain id and the payments that each file at `paths` has, with all files' signatures.
+fn combine_signatures(paths: &[PathBuf]) -> Result<(Hash, Vec<SignedPayment>)> {
+    let mut payments = read_payment_file(&paths[0])?;
+    for path in &paths[1..] {
+        let (copies, path) = (read_payment_file(path)?, path.display());
+        ensure!(
+            copies.len() == payments.len(),
+            "{path} has {} payments; expected {}",
+            copies.len(),
+            payments.len()
+        );
+        for ((json, id), (copy, copy_id)) in payments.iter_mut().zip(copies) {
+            ensure!(
+                copy_id == *id,
+                "{path} has payment {copy_id}; expected {id}"
+            );
+            for (signer, other) in json.signers.iter_mut().zip(copy.signers) {
+                signer.signature = signer.signature.or(other.signature);
+            }
+        }
+    }
+    let signed = payments.iter().map(|(json, _)| json.to_payment());
+    Ok((payments[0].0.chain_id, signed.collect::<Result<_, _>>()?))
+}
+
+/// The id of the payment that provably used or skipped the sequence number of `payment`.
+async fn find_superseding_id(client: &Client, payment: &SignedPayment) -> Option<Hash> {
+    let result = client
+        .get_status_with_evidence(&PaymentLocator::from_payment(payment))
+        .await
+        .ok()?;
+    let evidence: Evidence = decode(&result.evidence).ok()?;
+    let mut leaves = evidence
+        .outcomes
+        .iter()
+        .flat_map(|outcomes| &outcomes.leaves);
+    let (_, leaf) =
+        leaves.find(|(_, leaf)| rubicon_ledger::decide_payment(leaf, payment, 0).is_some())?;
+    Some(leaf.id)
 }

@@ -96,7 +96,7 @@ fn format_proof(proof: &Proof, currency: Option<&Currency>) -> String {
                     format_amount(transfer.amount.0, currency)
                 );
             }
-            text += &format_action(payment);
+            text += &format_action(payment, currency);
             if let Some(fee) = fee {
                 text += &format!("  fee  {}\n", format_amount(fee.0, currency));
             }
