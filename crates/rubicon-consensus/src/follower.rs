@@ -58,9 +58,14 @@ async fn receive_blocks(chain: Arc<Chain>, mut inbox: Inbox) {
         let Ok(block) = decode::<Arc<FinalMasterBlock>>(&payload) else {
             continue;
         };
-        if block.block.height <= chain.get_height() + 1 {
-            append_block(&chain, block).await;
-        } else if accept_block(&chain, &block, Priority::Consensus).await {
+        let is_ahead = block.block.height > chain.get_height() + 1;
+        let is_accepted = match is_ahead {
+            true => accept_block(&chain, &block, Priority::Consensus).await,
+            false => append_block(&chain, block).await,
+        };
+        if !is_accepted && !chain.is_halted() {
+            (chain.node.network).mute(origin, Channel::FinalBlock, "invalid final block");
+        } else if is_accepted && is_ahead {
             request_update(&chain, provider, false, RETRY_DELAY).await;
         }
     }

@@ -14,7 +14,7 @@ use rubicon_master::{
 };
 use rubicon_network::{Channel, MUTE_DURATION_MS};
 use rubicon_runtime::simulate;
-use rubicon_types::{Hash, NodeId, ShardId, TICK_MS, VoteScheme, decode};
+use rubicon_types::{Hash, NodeId, ShardId, TICK_MS, VoteScheme, decode, encode};
 
 use crate::cluster::{Cluster, certify_header, create_header, derive_key};
 
@@ -123,6 +123,19 @@ fn only_what_no_honest_peer_sends_gets_its_origin_muted() {
                     causes_mute(&cluster, 3, Channel::Consensus, payload).await,
                     expected
                 );
+            }
+
+            let mut block = Arc::unwrap_or_clone(cluster.fetch_block(0, 1).await);
+            let follower = &cluster.get_process(collator).network;
+            for (time_offset_ms, expected) in [(0, false), (1, true)] {
+                block.block.time_ms += time_offset_ms;
+                (cluster.get_process(3).network).send(
+                    follower.local_id(),
+                    Channel::FinalBlock,
+                    encode(&block).into(),
+                );
+                cluster.sleep_ms(50).await;
+                assert_eq!(follower.is_muted(NodeId(3), Channel::FinalBlock), expected);
             }
 
             // The quorum now needs the muted validator.

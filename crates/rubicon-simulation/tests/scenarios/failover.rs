@@ -52,6 +52,24 @@ fn standby_takes_over_within_three_seconds() {
 }
 
 #[test]
+fn loss_of_half_of_the_collators_is_not_mistaken_for_slow_verifiers() {
+    let parameters = ChainParameters {
+        shard_count: 8,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let shards = [0, 2, 4, 6].map(ShardId);
+        cluster.start_fault(
+            &shards.map(|shard| cluster.get_owner(shard)),
+            Fault::Kill,
+            3_000,
+        );
+        wait_for_new_blocks(cluster, &shards, 2_000).await;
+    });
+}
+
+#[test]
 fn finality_resumes_within_two_seconds_of_losing_the_leader() {
     for (seed, fault) in (0..).zip([Fault::Kill, Fault::PowerLoss]) {
         run_scenario(seed, ChainParameters::default(), async |cluster| {
