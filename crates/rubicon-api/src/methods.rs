@@ -41,6 +41,7 @@ pub const METHOD_LIMITS: &[MethodLimits] = &[
     MethodLimits::for_call("GetAccount", QUERY_BYTES, FLAT_FACTOR),
     MethodLimits::for_call("GetChainInfo", QUERY_BYTES, FLAT_FACTOR),
     MethodLimits::for_call("GetEpochStarts", QUERY_BYTES, FLAT_FACTOR),
+    MethodLimits::for_call("GetStallReasons", QUERY_BYTES, FLAT_FACTOR),
     MethodLimits::for_call("WatchRouting", QUERY_BYTES, FLAT_FACTOR),
     MethodLimits::for_call("ExportBlocks", QUERY_BYTES, FLAT_FACTOR),
     MethodLimits::for_call("GetMasterBlock", QUERY_BYTES, FLAT_FACTOR),

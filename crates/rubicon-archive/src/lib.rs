@@ -33,5 +33,6 @@ pub use error::{ArchiveError, Result};
 pub use history::History;
 pub use master_blocks::ArchivedMasterBlock;
 pub use reader::ArchiveReader;
+pub use rubicon_consensus::Witness;
 pub use shard_blocks::is_idle;
 pub use storage::Archive;

@@ -33,6 +33,7 @@ mod routing;
 mod sequences;
 mod server;
 mod settlement;
+mod stall_reasons;
 mod statement;
 pub mod statement_text;
 mod status;

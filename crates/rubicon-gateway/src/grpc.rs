@@ -98,6 +98,14 @@ impl Rubicon for Gateway {
         }))
     }
 
+    async fn get_stall_reasons(
+        &self,
+        _: Request<proto::GetStallReasonsRequest>,
+    ) -> Reply<proto::GetStallReasonsResponse> {
+        let reasons = self.0.client.fetch_stall_reasons().await;
+        Ok(Response::new(proto::GetStallReasonsResponse { reasons }))
+    }
+
     async fn submit_config_change(
         &self,
         request: Request<proto::SubmitConfigChangeRequest>,

@@ -1,4 +1,5 @@
 //! Halts the indexer once it holds two conflicting final master blocks, also after a restart.
+//! It also shows the validators the newest indexed block.
 
 use std::{
     fs::{self, File},
@@ -8,12 +9,13 @@ use std::{
 };
 
 use rubicon_api::Code;
+use rubicon_archive::Witness;
 use rubicon_master::{
     BlockSummary, FinalityProof, FinalityVerifier, ForkDetector, ForkEvidence, ProvenBlock,
 };
 use rubicon_types::{ApprovedEpochStart, decode, encode};
 
-use crate::{IndexerError, error::Result};
+use crate::{History, IndexerError, error::Result, tip::Tip};
 
 /// Holds `borsh(epoch starts, encoded ForkEvidence)`. The evidence verifies only with those epochs.
 const EVIDENCE_FILE: &str = "fork_evidence";
@@ -22,11 +24,13 @@ pub(crate) struct ForkGuard {
     data_directory: PathBuf,
     verifier: FinalityVerifier,
     detector: Mutex<ForkDetector>,
+    witness: Witness,
 }
 
 impl ForkGuard {
-    /// Reads the evidence in `data_directory`, if there is any.
-    pub fn open(data_directory: &Path, verifier: FinalityVerifier) -> Result<Self> {
+    /// Reads the evidence in `data_directory`, if there is any. `tip` is that of the stored index.
+    pub fn open(data_directory: &Path, history: &History, tip: &Tip) -> Result<Self> {
+        let verifier = history.verifier().clone();
         let mut detector = ForkDetector::default();
         match fs::read(data_directory.join(EVIDENCE_FILE)) {
             Ok(bytes) => {
@@ -37,7 +41,11 @@ impl ForkGuard {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(error.into()),
         }
+        let witness = history.start_witness();
+        let block = tip.master_block.as_deref().cloned();
+        witness.record_block(block.map(|(summary, finality)| ProvenBlock::new(summary, finality)));
         Ok(Self {
+            witness,
             data_directory: data_directory.to_owned(),
             verifier,
             detector: Mutex::new(detector),
@@ -50,31 +58,46 @@ impl ForkGuard {
 
     /// Compares a verified master block with the earlier ones, and durably stores a conflict.
     pub fn observe_block(&self, summary: &BlockSummary, finality: &FinalityProof) -> Result<()> {
-        let block = ProvenBlock {
-            summary: summary.clone(),
-            finality: finality.clone(),
-            state: None,
-        };
-        let outcome = self.lock_detector().observe_block(&self.verifier, block);
-        if let Err(evidence) = outcome {
-            tracing::error!(%evidence, "halted");
-            let path = self.data_directory.join(EVIDENCE_FILE);
-            let temporary_path = path.with_extension("tmp");
-            let mut file = File::create(&temporary_path)?;
-            file.write_all(&encode(&(
-                self.verifier.list_epoch_starts(),
-                evidence.encode(),
-            )))?;
-            file.sync_all()?;
-            fs::rename(temporary_path, path)?;
-            File::open(&self.data_directory)?.sync_all()?;
+        let block = ProvenBlock::new(summary.clone(), finality.clone());
+        let mut detector = self.lock_detector();
+        match detector.observe_block(&self.verifier, block.clone()) {
+            Ok(()) => self.witness.record_block(Some(block)),
+            Err(evidence) if evidence.is_resolved(&self.verifier) => {
+                *detector = ForkDetector::default();
+                return Err(IndexerError::Damaged(format!(
+                    "it may be on a branch that a recovery abandoned: {evidence}"
+                )));
+            }
+            Err(evidence) => self.store_evidence(&evidence)?,
         }
+        Ok(())
+    }
+
+    fn store_evidence(&self, evidence: &ForkEvidence) -> Result<()> {
+        tracing::error!(%evidence, "halted");
+        let path = self.data_directory.join(EVIDENCE_FILE);
+        let temporary_path = path.with_extension("tmp");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&encode(&(
+            self.verifier.list_epoch_starts(),
+            evidence.encode(),
+        )))?;
+        file.sync_all()?;
+        fs::rename(temporary_path, path)?;
+        File::open(&self.data_directory)?.sync_all()?;
         Ok(())
     }
 
     /// Fails with `UNAVAILABLE` from a conflict until a recovery drops one of its blocks.
     pub fn check_chain(&self) -> Result<()> {
-        let evidence = self.lock_detector().get_evidence(&self.verifier);
+        let mut detector = self.lock_detector();
+        if detector.get_evidence(&self.verifier).is_none()
+            && let Some(evidence) = self.witness.get_fork_evidence()
+            && let Err(evidence) = detector.observe_evidence(&self.verifier, evidence)
+        {
+            self.store_evidence(&evidence)?;
+        }
+        let evidence = detector.get_evidence(&self.verifier);
         metrics::gauge!("rubicon_master_fork_detected").set(u8::from(evidence.is_some()));
         evidence.map_or(Ok(()), |evidence| {
             Err(IndexerError::new_request(

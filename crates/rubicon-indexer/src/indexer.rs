@@ -91,10 +91,10 @@ impl Indexer {
         let database = match config.open_database(&history) {
             Err(IndexerError::Damaged(reason)) => config.replace_database(&history, &reason),
             result => result,
-        };
+        }?;
         Ok(Self(Arc::new(Shared {
-            database: watch::Sender::new(Arc::new(database?)),
-            forks: ForkGuard::open(&config.data_directory, history.verifier().clone())?,
+            forks: ForkGuard::open(&config.data_directory, &history, &database.get_tip())?,
+            database: watch::Sender::new(Arc::new(database)),
             limits: Limits::default(),
             config,
             history,

@@ -16,9 +16,12 @@ use rubicon_types::{NodeId, Role, derive_account_key};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-const FLAGS: &str = "--shards 1 --no-indexer";
+const FLAGS: &str = "--shards 1";
 const INTACT_VALIDATOR: u16 = 3;
 const IS_WAITING: &str = "\nrubicon_master_awaiting_confirmation 1";
+const LATER_BLOCK: &str = "a witness holds final master block";
+const RESTORE: &str = "for node in verifier-[012]-0 collator-*; do \
+                       rm -r $node/data; cp -Rp ../../backup/nodes/$node/data $node; done";
 const HAS_FORKED: &str = "\nrubicon_master_fork_detected 1";
 
 fn run_script(directory: &Path, script: &str) {
@@ -57,6 +60,11 @@ impl Hosts {
         topology.find_consensus_node(index).unwrap()
     }
 
+    fn find_node(&self, name: &str) -> NodeId {
+        let mut nodes = self.supervisor().deployment().topology.iter();
+        nodes.find(|(_, entry)| entry.name == name).unwrap().0
+    }
+
     fn get_admin_address(&self, node: NodeId) -> &str {
         &self.supervisor().deployment().topology.nodes[node.index()].admin_address
     }
@@ -81,8 +89,9 @@ impl Hosts {
 }
 
 /// Runs `script`, which takes data from the first three validators, on a stopped chain. They must
-/// not start by themselves, and once operators force them to, the first intact process halts them.
-fn check_lost_quorum(script: &str, are_collators_intact: bool) {
+/// wait for as long as `witnesses`, or intact collators, show the original, even if operators
+/// confirm the start. Without such a witness they can be forced to fork, until one appears.
+fn check_lost_quorum(script: &str, is_witnessed: bool, witnesses: &[&str]) {
     let temporary = TempDir::new().unwrap();
     let directory = temporary.path();
     run_devnet(directory, "100");
@@ -109,22 +118,54 @@ fn check_lost_quorum(script: &str, are_collators_intact: bool) {
         .filter(|(_, entry)| matches!(entry.role, Role::Collator { .. } | Role::Verifier { .. }))
         .map(|(node, _)| node)
         .collect();
+    for node in witnesses.iter().map(|name| hosts.find_node(name)) {
+        supervisor.start_node(node).unwrap();
+        hosts.wait_for_response(node, "/metrics", "200 OK");
+    }
     for &node in nodes.iter().filter(|&&node| node != intact) {
         supervisor.start_node(node).unwrap();
     }
-    for node in (0..INTACT_VALIDATOR).map(|index| hosts.get_validator(index)) {
-        hosts.wait_for_response(node, "/metrics", IS_WAITING);
-        hosts.wait_for_response(node, "/ready", "rubicon confirm-start");
-        assert!(hosts.get_height(node).unwrap() < intact_height);
-    }
+    let check_wait = |reason| {
+        for node in (0..INTACT_VALIDATOR).map(|index| hosts.get_validator(index)) {
+            hosts.wait_for_response(node, "/metrics", IS_WAITING);
+            hosts.wait_for_response(node, "/ready", reason);
+            assert!(hosts.get_height(node).unwrap() < intact_height);
+        }
+    };
+    check_wait(if is_witnessed {
+        LATER_BLOCK
+    } else {
+        "rubicon confirm-start"
+    });
 
     run_command(directory, "confirm-start chain --name local");
-    if !are_collators_intact {
-        let is_longer = || hosts.get_height(nodes[0]) > Some(intact_height + 10);
-        wait_until("the fork is longer than the original", is_longer);
+    if is_witnessed {
+        let gateway = hosts.find_node("gateway-0");
+        supervisor.start_node(gateway).unwrap();
+        let url = supervisor.deployment().topology.nodes[gateway.index()]
+            .api_url
+            .as_ref();
+        let arguments = format!("status --api {}", url.unwrap());
+        wait_until("`rubicon status` names the reason", || {
+            let output = create_command(directory, &arguments).output().unwrap();
+            !output.status.success()
+                && String::from_utf8_lossy(&output.stderr).contains(LATER_BLOCK)
+        });
+        check_wait(LATER_BLOCK);
         supervisor.start_node(intact).unwrap();
-        hosts.wait_for_response(intact, "/metrics", HAS_FORKED);
-        assert_eq!(hosts.get_height(intact), Some(intact_height));
+        return wait_until("the original chain continues", || {
+            hosts.get_height(intact) > Some(intact_height + 2)
+        });
+    }
+    let is_longer = || hosts.get_height(nodes[0]) > Some(intact_height + 10);
+    wait_until("the fork is longer than the original", is_longer);
+    supervisor.start_node(intact).unwrap();
+    hosts.wait_for_response(intact, "/metrics", HAS_FORKED);
+    assert_eq!(hosts.get_height(intact), Some(intact_height));
+    for node in ["archiver-0", "indexer-0"].map(|name| hosts.find_node(name)) {
+        supervisor.start_node(node).unwrap();
+        hosts.wait_for_response(node, "/metrics", HAS_FORKED);
+        hosts.wait_for_response(node, "/ready", "conflicts with");
     }
     for &node in nodes
         .iter()
@@ -141,14 +182,26 @@ fn check_lost_quorum(script: &str, are_collators_intact: bool) {
 
 #[test]
 fn restored_quorum_and_collators_wait_and_are_halted_by_the_intact_validator() {
-    let script = "for node in verifier-[012]-0 collator-*; do \
-                  rm -r $node/data; cp -Rp ../../backup/nodes/$node/data $node; done";
-    check_lost_quorum(script, false);
+    check_lost_quorum(RESTORE, false, &[]);
 }
 
 #[test]
-fn wiped_quorum_waits_and_is_halted_by_the_intact_collators() {
-    check_lost_quorum("rm -r verifier-[012]-0/data", true);
+fn wiped_quorum_waits_for_the_block_that_the_intact_collators_show() {
+    check_lost_quorum("rm -r verifier-[012]-0/data", true, &[]);
+}
+
+#[test]
+fn quorum_restored_without_markers_waits_for_the_archived_block() {
+    check_lost_quorum(
+        &format!("{RESTORE}; rm verifier-[012]-0/data/log.v2-origin.*"),
+        true,
+        &["archiver-0"],
+    );
+}
+
+#[test]
+fn restored_quorum_waits_for_the_indexed_block() {
+    check_lost_quorum(RESTORE, true, &["indexer-0"]);
 }
 
 #[test]

@@ -267,6 +267,14 @@ impl<A: Application> Rubicon for CollatorService<A> {
         Ok(Response::new(proto::GetEpochStartsResponse { starts }))
     }
 
+    async fn get_stall_reasons(
+        &self,
+        _: Request<proto::GetStallReasonsRequest>,
+    ) -> Reply<proto::GetStallReasonsResponse> {
+        let reasons = self.master.list_stall_reasons();
+        Ok(Response::new(proto::GetStallReasonsResponse { reasons }))
+    }
+
     async fn submit_config_change(
         &self,
         request: Request<proto::SubmitConfigChangeRequest>,

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `writer`, `buffer` | Append new blocks, and move the marker |
 //! | `scrubber` | Reads stored blocks back, and refills missing or damaged ones |
+//! | `witness` | Shows validators the newest block, and learns of a fork from them |
 //! | `status` | Readiness |
 //!
 //! The marker is read back before each acknowledgement. If it is gone or older, the storage was
@@ -12,6 +13,7 @@
 mod buffer;
 mod scrubber;
 mod status;
+mod witness;
 mod writer;
 
 use std::{sync::Arc, time::Duration};
@@ -24,7 +26,7 @@ use rubicon_types::{Genesis, Role, ShardId, ShardSet, Topology, encode};
 use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::{
-    Archive, ArchiveError, History, Result,
+    Archive, ArchiveError, History, Result, Witness,
     history::FAILURE_DELAY,
     import::IMPORT_EPOCH,
     protocol::{ArchiveProgress, ArchiverReport, ShardProgress},
@@ -50,6 +52,7 @@ pub struct Archiver<A> {
     network: Network,
     topology: Arc<Topology>,
     history: History<A>,
+    witness: Witness,
     shards: ShardSet,
     load_opening_state: OpeningStateLoader,
     status: watch::Sender<Status>,
@@ -74,17 +77,19 @@ impl<A: Application> Archiver<A> {
         );
         metrics::counter!("rubicon_archiver_lost_blocks_total").increment(0);
         metrics::counter!("rubicon_archiver_repairs_total").increment(0);
+        let history = History::new(
+            application,
+            runtime.clone(),
+            network.clone(),
+            genesis.clone(),
+            topology.clone(),
+            Some(archive),
+        )
+        .skip_damaged_objects();
         let archiver = Self {
             shards: topology.list_archived_shards(network.local_id(), genesis.shard_count()),
-            history: History::new(
-                application,
-                runtime.clone(),
-                network.clone(),
-                genesis,
-                topology.clone(),
-                Some(archive),
-            )
-            .skip_damaged_objects(),
+            witness: history.start_witness(),
+            history,
             runtime: runtime.clone(),
             network,
             topology,
@@ -139,6 +144,7 @@ impl<A: Application> Archiver<A> {
     }
 
     async fn archive_epoch(&self) -> Result<()> {
+        self.load_witness().await?;
         match self.wait_for_epoch(IMPORT_EPOCH + 1).await {
             true => EpochWriter::resume(self).await?.follow_chain().await,
             false => Ok(()),

@@ -127,6 +127,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                 break;
             }
             self.check_continuity()?;
+            self.archiver.check_witness()?;
             status.send_modify(|status| {
                 for shard in std::mem::take(&mut status.due_snapshots) {
                     self.buffer.request_snapshot(shard, runtime.monotonic_us());
@@ -135,6 +136,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             if let Some(Some(fetched)) = fetched {
                 let master_block = fetched.master_block.clone();
                 self.buffer.push_blocks(fetched, runtime.monotonic_us())?;
+                self.archiver.witness_block(Some(&master_block));
                 self.advance_state(&master_block).await;
                 status.send_modify(|status| status.fetched_height = master_block.summary.height);
             }

@@ -28,7 +28,7 @@ use rubicon_runtime::{Priority, Runtime};
 use rubicon_types::{Genesis, Header, NodeId, Topology};
 
 use crate::{
-    Archive, ArchiveError, ArchiveReader, ArchivedMasterBlock, Result,
+    Archive, ArchiveError, ArchiveReader, ArchivedMasterBlock, Result, Witness,
     error::ignore_invalid,
     import::IMPORT_EPOCH,
     is_idle,
@@ -125,6 +125,17 @@ impl<A: Application> History<A> {
     /// The reader of the archive alone. Its calls do not retry.
     pub fn reader(&self) -> &ArchiveReader<A> {
         &self.0.reader
+    }
+
+    /// Makes the local process a witness for the validators.
+    pub fn start_witness(&self) -> Witness {
+        let Shared {
+            runtime,
+            topology,
+            peers,
+            ..
+        } = &*self.0;
+        Witness::start(runtime, &peers.network, topology, self.verifier().clone())
     }
 
     /// The archive.

@@ -36,7 +36,7 @@ struct PeerHealth {
 
 pub(super) struct Peers {
     runtime: Runtime,
-    network: Network,
+    pub network: Network,
     verifier: FinalityVerifier,
     health: Mutex<BTreeMap<NodeId, PeerHealth>>,
 }

@@ -132,6 +132,10 @@ impl StartGate {
             (node.network).request(witness, Channel::WitnessReport, payload, REQUEST_TIMEOUT);
         let report: WitnessReport = decode(&response.await.ok()?).ok()?;
         install_epoch_starts(&self.chain, &report.epoch_starts).await;
+        if let Some(block) = &report.block {
+            // A witness that has just started may know the start of that epoch at the next request.
+            node.known_epochs.get_epoch(block.summary.epoch)?;
+        }
         let verifier = node.finality.clone();
         let verify = move || report.block.filter(|block| block.is_valid(&verifier));
         if let Some(block) = node.runtime.compute(Priority::Consensus, verify).await

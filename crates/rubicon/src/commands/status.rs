@@ -38,6 +38,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 .output
                 .print_value(&(&result).into(), format_result);
         }
+        for reason in client.fetch_stall_reasons().await {
+            anstream::eprintln!("reported by a collator: {reason}");
+        }
         let indexers = client.get_indexer_statuses().await?;
         let now_ms = client.estimate_time_ms().await;
         let summary = client.get_summary().await?;
