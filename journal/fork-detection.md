@@ -29,3 +29,25 @@ was not built: whoever can forge a quorum's signatures can also claim a height b
 
 The first test of a pruned fork failed, and showed the limit: it restored 2 s old images in no time, which left no outage, and the intact
 validator joined. That test now uses 3 s old images. The tests without pruning keep 2 s.
+
+## Keeping the summaries after all
+
+Moving the test to 3 s hid a fork that a process could have refused, and tied detection to a gap in time. The test has 2 s images again.
+Some process must hold a hash for each height, since the returning one knows only a few blocks of its own branch.
+
+| Option (none but the last was built) | Why not |
+|---|---|
+| A smaller gap, or a list of nullified views in the state | Still a guess about how forks begin, and a new protocol version |
+| Hashes at powers of two in the state | None need fall between the fork point and the returning process's head |
+| A bare hash for each height on the validators | Convinces only its holder, so the others could not halt on it |
+| Summaries in the log | Every pruning cycle would copy them |
+| Summaries in files of 256, each with one finalization (**chosen**) | 153 bytes a block, so 1,024 files are 40 MB |
+
+A run of summaries up to a finalization is already a valid finality proof. So the evidence format and the rules are unchanged, and it works
+for chains of every protocol version. The outages remain for the SDK, which has only states, and for absences beyond the files.
+
+## Blocks from before a recovery
+
+An abandoned block below a recovery's parent still verifies, unless the epoch start lists it. One of them, pushed by a validator, halted both
+collators for good. The filter by epoch covered only received evidence. It is now in the detector, and depends on recoveries instead of epoch
+numbers, so a fork across a migration counts too.

@@ -1,0 +1,34 @@
+# Recognizing a stale quorum from chain evidence
+
+## Problem
+
+Version 0.4.0 recognized restored validators only by inodes and timestamps. Operator drills showed both kinds of error.
+
+| Drill | Result in 0.4.0 |
+|---|---|
+| Restore with `rsync -a --min-size=1`, or `rsync -rc --inplace --delete` | The chain resumed, and one balance was spent twice |
+| Restore of backups that only 0.3.0 had opened | The validators migrated again, and forked |
+| `confirm-start` beside an archive with later blocks | A fork, reported only when it reached the archive's height |
+| `cp -al` of a running chain, or `chown -R` | The next start waited, although no byte had changed |
+
+Archivers, collators and indexers held finalizations that proved each restore, and nobody asked them.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| When to ask | Only if the head is over a minute old; always | Always. The drill's chain had 69 blocks, so a backup can be under a minute old. A recent head only shortens the wait for silent witnesses, and waives the archive |
+| How to tell a power loss from a restore | Ask the validators who holds the block; adopt the finalization and see whether the head reaches it | Adopt it. The commit task already fetches missing blocks from peers, so there is no second protocol. The logged certificate also keeps the validator from building on its old head after a restart |
+| An emptied archive | Trust what it holds when asked; remember that it was empty | Remember. The archiver refills it from the stale validators, and would then vouch for them. A restart of the archiver forgets this |
+| A witness that comes late | It polls the validators' state; it sends its own block | It sends its block. Only the validator can look up the block at that height, and both sides then hold the evidence |
+| `confirm-start` | Confirms only the data; still implies the clock | Implies the clock, so that runbooks of 0.4.0 work. Every message about time now names `confirm-clock` |
+
+The first version did not sync the adopted certificate. In the test that restarts stale validators without their witness, a power loss
+erased it, and a validator voted to nullify a view that it had finalized.
+
+## What file metadata gave up
+
+A hard link and `chown` change the change time of every file and nothing else. So does `cp -a` over the existing files, as far as timestamps show.
+Tolerating the first two means that only witnesses catch the third. `rsync -a --inplace` is still recognized, because it skips the unchanged
+markers, and plain `cp` because it writes to them. A marker with the log's length would catch `cp -a` after a clean stop; it was not built.
+`cp` deletes nothing, so the archiver looks past its restored progress marker for later objects.
