@@ -184,4 +184,40 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
     devnet.run_client(&format!("{batch} --from 1.key"));
     devnet.run_client(&format!("{batch} --from 2.key"));
     assert_eq!(devnet.get_balance(&recipient), "114");
+
+    devnet.run_failing_client(&format!("{pay} --prepare --signer {first}"), UNAUTHORIZED);
+    let refund = format!("{pay} --idempotency-key refund --from 0.key");
+    devnet.run_failing_client(&refund, UNAUTHORIZED);
+    for _ in 0..2 {
+        devnet.run_client(&format!("{refund} --from 1.key"));
+    }
+    assert_eq!(devnet.get_balance(&recipient), "121");
+
+    // One payroll is signed by two sets of signers, and both copies are submitted.
+    write_file(
+        "payroll.csv",
+        format!("to,amount\n{recipient},1000\n{recipient},2000"),
+    );
+    for (index, signer) in [(1, &second), (2, &third)] {
+        write_file("payroll.json", devnet.run_client(&format!("pay --account {account} --batch payroll.csv --prepare --signer {first} --signer {signer}")));
+        write_file(
+            &format!("{index}.json"),
+            run_command(
+                directory,
+                &format!("cosign payroll.json --from 0.key --from {index}.key"),
+            ),
+        );
+    }
+    let count_rows = |status| {
+        fs::read_to_string(directory.join("payroll.results.csv"))
+            .unwrap()
+            .matches(status)
+            .count()
+    };
+    assert_eq!(count_rows(",unknown,"), 2);
+    for index in [1, 2] {
+        devnet.run_client(&format!("submit {index}.json --batch payroll.csv"));
+    }
+    assert_eq!(count_rows(",settled,"), 2);
+    assert_eq!(devnet.get_balance(&recipient), "3121");
 }
