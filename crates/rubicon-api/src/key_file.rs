@@ -39,8 +39,7 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), KeyFileError> 
         let mut file = (File::options().write(true).create_new(true).mode(0o600)).open(path)?;
         writeln!(file, "{}", serde_json::to_string_pretty(&contents)?)?;
         file.sync_all()?;
-        let absolute_path = std::path::absolute(path)?;
-        File::open(absolute_path.parent().unwrap_or(&absolute_path))?.sync_all()
+        crate::sync_parent_directory(path)
     };
     write().map_err(|error| KeyFileError {
         path: path.to_owned(),

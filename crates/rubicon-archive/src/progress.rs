@@ -7,7 +7,9 @@ use rubicon_engine::Application;
 use rubicon_master::FinalityVerifier;
 use rubicon_types::{Hash, ShardId, ShardSet};
 
-use crate::{Archive, ArchiveReader, Result, error::ignore_invalid, object::encode_object};
+use crate::{
+    Archive, ArchiveError, ArchiveReader, Result, error::ignore_invalid, object::encode_object,
+};
 
 const DIRECTORY: &str = "progress";
 
@@ -79,6 +81,20 @@ impl<A: Application> ArchiveReader<A> {
         Ok(shards
             .map(|shard| find_best_marker(&markers, shard).map_or(0, |marker| marker.master_height))
             .collect())
+    }
+
+    /// Fails unless every progress marker is intact, and each shard is in one of them.
+    pub async fn check_markers(&self) -> Result<()> {
+        let mut markers = Vec::new();
+        for name in self.archive().list_objects(DIRECTORY).await? {
+            markers.extend(self.archive().read_marker(&name).await?);
+        }
+        for shard in ShardSet::all(self.genesis().shard_count()).iter() {
+            find_best_marker(&markers, shard).ok_or_else(|| {
+                ArchiveError::new_invalid(DIRECTORY, format!("no marker has shard {shard}"))
+            })?;
+        }
+        Ok(())
     }
 
     /// The progress that the markers of all archivers establish for all of `shards`.

@@ -48,7 +48,9 @@ pub use handle::MasterChain;
 pub use history::{StoredHeights, read_stored_blocks};
 pub use message::{Acknowledgement, decode_tick_vote, decode_vote};
 use node::Node;
-pub use offline::{append_checkpoint, append_final_block, read_stored_checkpoints};
+pub use offline::{
+    append_checkpoint, append_final_block, read_stored_checkpoints, read_stored_notarizations,
+};
 pub use schedule::TERM_LENGTH;
 pub use voter::{ACKNOWLEDGEMENT_DELAY_MS, Voter};
 use waiting::WaitReason;

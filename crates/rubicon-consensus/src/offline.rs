@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use rubicon_master::{FinalMasterBlock, MasterState};
+use rubicon_master::{FinalMasterBlock, MasterBlock, MasterState, QuorumCertificate};
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::Genesis;
 
 use crate::{
     message::Checkpoint,
-    record::{RecordKind, encode_checkpoint, encode_record, read_checkpoint},
+    record::{RecordKind, encode_checkpoint, encode_record, read_checkpoint, read_record},
 };
 
 /// Reads every intact checkpoint in a log, without verifying it: a block and the state after it.
@@ -23,6 +23,21 @@ pub async fn read_stored_checkpoints(
         checkpoints.extend(checkpoint.map(|Checkpoint { block, state }| (block, state)));
     }
     checkpoints
+}
+
+/// Reads the consensus certificates and the notarized blocks in a log, without verifying them.
+pub async fn read_stored_notarizations(
+    store: &Store,
+    records: &[(RecordKey, Location)],
+) -> (Vec<QuorumCertificate>, Vec<MasterBlock>) {
+    let (mut certificates, mut blocks) = (Vec::new(), Vec::new());
+    for (_, location) in RecordKind::Certificate.select_records(records) {
+        certificates.extend(read_record::<QuorumCertificate>(store, location).await);
+    }
+    for (_, location) in RecordKind::Proposal.select_records(records) {
+        blocks.extend(read_record::<MasterBlock>(store, location).await);
+    }
+    (certificates, blocks)
 }
 
 /// Appends a verified final block to a log.

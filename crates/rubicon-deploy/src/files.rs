@@ -1,8 +1,8 @@
 //! File operations whose errors name the path.
 
 use std::{
-    fs::{self, File},
-    io::{self, BufWriter, Write},
+    fs,
+    io::{self, Write},
     path::Path,
 };
 
@@ -21,20 +21,13 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write_atomically(path, |writer| writeln!(writer, "{text}"))
 }
 
-/// Replaces `path` so that, even after a power loss, it has either its old or its new contents.
+/// Calls [`rubicon_api::write_atomically`].
 pub fn write_atomically(
     path: &Path,
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> Result<()> {
-    let replace = || {
-        fs::create_dir_all(get_parent(path))?;
-        let temporary_path = path.with_added_extension("partial");
-        let mut writer = BufWriter::with_capacity(1 << 20, File::create(&temporary_path)?);
-        write(&mut writer)?;
-        writer.into_inner()?.sync_data()?;
-        fs::rename(temporary_path, path)
-    };
-    replace().with_context(|| format!("cannot write {}", path.display()))
+    rubicon_api::write_atomically(path, write)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub(crate) fn create_directory(path: &Path) -> Result<()> {

@@ -216,7 +216,7 @@ async fn open_store(
     let (store, records) = open()?;
     ensure!(
         disk.open_file(APPROVAL_MARKER_FILE).is_err(),
-        "this validator has approved a recovery, so new blocks would be dropped; run `rubicon recover apply`, or delete the file {APPROVAL_MARKER_FILE} if the plan is abandoned"
+        "this validator has approved a recovery or an upgrade, so new blocks would be dropped; run `rubicon recover apply` or `rubicon upgrade apply`, or delete the file {APPROVAL_MARKER_FILE} if the plan is abandoned"
     );
     let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
     let epoch = epochs.finality.latest_epoch();

@@ -1,6 +1,6 @@
 //! Giving each stopped process a new store with an approved plan's data.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rubicon_deploy::NodeConfig;
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store};
@@ -17,21 +17,10 @@ impl Plan {
     /// Applies the plan to the collators and verifiers on this machine, and returns their names.
     /// It skips those that have already entered the new epoch, so it can be run again.
     pub async fn apply(&self, runtime: &Runtime) -> Result<Vec<String>> {
-        let approvals = self.read_approvals();
-        ensure!(
-            approvals.len() >= self.quorum(),
-            "the plan has {} valid approvals; it needs {}",
-            approvals.len(),
-            self.quorum()
-        );
+        let starts = self.list_approved_starts()?;
         check_stopped(&self.deployment)?;
         let sources = self.open_data().await?;
         let (branch, state) = self.verify_data(&sources).await?;
-        let mut starts = self.earlier_starts.clone();
-        starts.push(ApprovedEpochStart {
-            start: self.start.clone(),
-            approvals,
-        });
         let mut names = Vec::new();
         for (node, config) in list_local_replicas(&self.deployment)? {
             if !self.has_entered_epoch(&config, &starts).await? {

@@ -1,6 +1,7 @@
 //! Checking a plan on an operator's own machine, and signing it.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -9,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rubicon_consensus::APPROVAL_MARKER_FILE;
 use rubicon_deploy::{Deployment, RoleKind, files};
 use rubicon_master::MasterState;
-use rubicon_types::{Approval, Hash, SecretKey, compute_quorum};
+use rubicon_types::{Approval, ApprovedEpochStart, Hash, SecretKey, compute_quorum};
 
 use crate::{
     Loss, Plan, SourceOptions, Sources,
@@ -111,6 +112,23 @@ impl Plan {
         let mut options = options.clone();
         options.data_directories.push(self.get_store_directory());
         let sources = Sources::open(&self.deployment, &options).await?;
+        self.check_epoch(&sources)?;
+        let (branches, chosen) = (
+            list_branches(&sources).await?,
+            self.trace_parent(&sources).await?,
+        );
+        let dropped = list_dropped_blocks(&branches, &chosen, self.start.parent_height).await?;
+        let hashes: BTreeSet<_> = dropped.iter().map(|block| block.hash).collect();
+        for hash in &self.start.dropped_blocks {
+            ensure!(
+                hashes.contains(hash),
+                "the plan's dropped_blocks lists {hash}, which no source shows on an abandoned branch; add a data directory of that branch with --disk"
+            );
+        }
+        Ok(Loss::measure(&dropped))
+    }
+
+    pub(crate) fn check_epoch(&self, sources: &Sources) -> Result<()> {
         let latest = sources.finality.latest_epoch();
         ensure!(
             latest.id == self.previous.id,
@@ -118,13 +136,24 @@ impl Plan {
             self.previous.number(),
             latest.number()
         );
-        let (branches, chosen) = (
-            list_branches(&sources).await?,
-            self.trace_parent(&sources).await?,
+        Ok(())
+    }
+
+    /// The chain's epoch starts, up to this plan's. Fails unless a quorum has approved it.
+    pub(crate) fn list_approved_starts(&self) -> Result<Vec<ApprovedEpochStart>> {
+        let approvals = self.read_approvals();
+        ensure!(
+            approvals.len() >= self.quorum(),
+            "the plan has {} valid approvals; it needs {}",
+            approvals.len(),
+            self.quorum()
         );
-        Ok(Loss::measure(
-            &list_dropped_blocks(&branches, &chosen, self.start.parent_height).await?,
-        ))
+        let mut starts = self.earlier_starts.clone();
+        starts.push(ApprovedEpochStart {
+            start: self.start.clone(),
+            approvals,
+        });
+        Ok(starts)
     }
 
     async fn trace_parent<'a>(&self, sources: &'a Sources) -> Result<Branch<'a>> {
@@ -135,8 +164,7 @@ impl Plan {
         Branch::trace(sources, parent.clone()).await
     }
 
-    /// Two approved starts of one epoch would be a fork, so a key signs only one.
-    fn write_approval(&self, key: &SecretKey) -> Result<()> {
+    pub(crate) fn find_validator(&self, key: &SecretKey) -> Result<u16> {
         let validator = (self.previous.config.validators.iter())
             .position(|keys| keys.signing_key == key.public_key())
             .with_context(|| {
@@ -145,7 +173,13 @@ impl Plan {
                     Hash(key.public_key().0),
                     self.previous.number()
                 )
-            })? as u16;
+            })?;
+        Ok(validator as u16)
+    }
+
+    /// Two approved starts of one epoch would be a fork, so a key signs only one.
+    pub(crate) fn write_approval(&self, key: &SecretKey) -> Result<()> {
+        let validator = self.find_validator(key)?;
         let approval = self.start.approve(validator, key);
         let record_path = self.get_approval_path(&self.deployment.directory, validator);
         ensure!(

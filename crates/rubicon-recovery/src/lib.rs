@@ -5,6 +5,8 @@
 //! 2. [`Plan::create`] writes that data, and an epoch start that follows the block, to a directory.
 //! 3. [`Plan::approve`] checks the plan again and signs its epoch start with validator keys.
 //! 4. [`Plan::apply`] gives each stopped process a new store with the plan's data.
+//!
+//! [`Plan::create_upgrade`] begins the same steps for a change of the protocol version.
 
 mod application;
 mod approval;
@@ -13,8 +15,10 @@ mod branch;
 mod plan;
 mod sources;
 mod survey;
+mod upgrade;
 
 pub use approval::read_validator_keys;
 pub use plan::Plan;
 pub use sources::{SourceOptions, Sources};
 pub use survey::{BlockReport, BranchReport, Choice, Loss, Report, SourceReport, Survey};
+pub use upgrade::upgrade_local_chain;

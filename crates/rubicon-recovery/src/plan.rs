@@ -27,7 +27,7 @@ use crate::{
 };
 
 const FORMAT_VERSION: u32 = 1;
-const PLAN_FILE: &str = "plan.json";
+pub(crate) const PLAN_FILE: &str = "plan.json";
 const DROPPED_PAYMENTS_FILE: &str = "dropped_payments.jsonl";
 const STORE_DIRECTORY: &str = "final_state";
 
@@ -39,7 +39,7 @@ struct PlanFile {
     earlier_starts: Vec<ApprovedEpochStart>,
 }
 
-/// A proposed recovery: an epoch start, and the verified data from which the new epoch begins.
+/// A proposed recovery or upgrade: an epoch start, and the verified data from which the new epoch begins.
 pub struct Plan {
     /// The plan directory.
     pub directory: PathBuf,
@@ -64,11 +64,6 @@ impl Plan {
         let candidate = survey.select_candidate(choice)?;
         let finality = &candidate.branch.sources.finality;
         let previous = finality.latest_epoch();
-        let file = PlanFile {
-            format_version: FORMAT_VERSION,
-            start: create_start(previous, candidate),
-            earlier_starts: finality.list_epoch_starts(),
-        };
         let store_directory = directory.join(STORE_DIRECTORY);
         files::remove_directory(&store_directory)?;
         let disk = FileDisk::open(store_directory)?;
@@ -78,17 +73,41 @@ impl Plan {
             &deployment.genesis,
             StoreConfig::default().budget_bytes,
         )?;
-        rubicon_consensus::append_epoch_starts(&store, &file.earlier_starts, previous.number());
+        rubicon_consensus::append_epoch_starts(
+            &store,
+            &finality.list_epoch_starts(),
+            previous.number(),
+        );
         let shards = ShardSet::all(deployment.genesis.shard_count());
         Assembly::write(&candidate.branch, &candidate.state, &store, shards).await?;
         store.close().await?;
         write_dropped_payments(candidate, &directory.join(DROPPED_PAYMENTS_FILE)).await?;
-        files::write_json(&directory.join(PLAN_FILE), &file)?;
-        Self::open(deployment, directory)
+        Self::write_start(
+            deployment,
+            directory,
+            create_start(previous, candidate),
+            finality,
+        )
     }
 
-    /// Reads the plan in `directory`, and checks that it changes nothing but the epoch.
-    pub fn open(deployment: &Deployment, directory: &Path) -> Result<Self> {
+    /// Completes the plan in `directory` with `start`, which follows the epochs of `finality`.
+    pub(crate) fn write_start(
+        deployment: &Deployment,
+        directory: &Path,
+        start: EpochStart,
+        finality: &FinalityVerifier,
+    ) -> Result<Self> {
+        let file = PlanFile {
+            format_version: FORMAT_VERSION,
+            start,
+            earlier_starts: finality.list_epoch_starts(),
+        };
+        files::write_json(&directory.join(PLAN_FILE), &file)?;
+        Self::open(deployment, directory, file.start.reason)
+    }
+
+    /// Reads the plan in `directory`, and checks that it changes nothing but the epoch and its version.
+    pub fn open(deployment: &Deployment, directory: &Path, reason: StartReason) -> Result<Self> {
         let PlanFile {
             format_version,
             start,
@@ -103,9 +122,17 @@ impl Plan {
         let previous = finality.latest_epoch().clone();
         start.validate(&previous)?;
         ensure!(
-            start.reason == StartReason::Recovery
-                && *start.config == previous.config.create_successor(),
-            "the plan is not a recovery with the configuration of epoch {}",
+            start.reason == reason,
+            "the plan's reason is {:?}; expected {reason:?}",
+            start.reason
+        );
+        ensure!(
+            reason == StartReason::Recovery || start.dropped_blocks.is_empty(),
+            "the dropped_blocks of an upgrade must be empty"
+        );
+        ensure!(
+            *start.config == previous.config.create_successor(),
+            "the plan changes the configuration of epoch {}",
             previous.number()
         );
         Ok(Self {

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveError, ArchiveReader, ArchivedMasterBlock};
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
 use rubicon_engine::Block;
@@ -26,6 +26,8 @@ pub struct SourceOptions {
     pub archive_directory: Option<PathBuf>,
     /// Reads no archive.
     pub skips_archive: bool,
+    /// Treats damaged objects of the archive as missing.
+    pub skips_damaged_objects: bool,
 }
 
 /// One opened data directory.
@@ -74,6 +76,7 @@ pub struct Sources {
     pub(crate) finality: FinalityVerifier,
     pub(crate) directories: Vec<DataDirectory>,
     pub(crate) archive: Option<ArchiveReader<PaymentsApplication>>,
+    skips_damaged_objects: bool,
     /// For each shard, the master height up to which it is archived.
     pub(crate) archive_progress: Vec<u64>,
     /// The local configurations, which locate the opening states.
@@ -98,16 +101,44 @@ impl Sources {
             .collect();
         let archive = match &options.archive_directory {
             _ if options.skips_archive => None,
-            Some(path) => {
-                anyhow::ensure!(path.is_dir(), "{} is not a directory", path.display());
-                Some(ArchiveConfig::Directory(path.clone()))
-            }
-            None => (configs.iter().filter_map(|config| config.archive.clone())).find(
-                |archive| !matches!(archive, ArchiveConfig::Directory(path) if !path.is_dir()),
-            ),
+            Some(path) => Some(ArchiveConfig::Directory(path.clone())),
+            None if deployment.topology.list_archivers().is_empty() => None,
+            None => Some(configs.iter().find_map(|config| config.archive.clone()).context(
+                "no configuration on this machine names the chain's archive; pass --archive with a copy of it, or --no-archive",
+            )?),
         };
-        let sources = Self::read(&deployment.genesis, &paths, archive).await?;
-        Ok(Self { configs, ..sources })
+        if let Some(ArchiveConfig::Directory(path)) = &archive {
+            ensure!(
+                path.is_dir(),
+                "{ARCHIVE_FAILURE}: {} is not a directory",
+                path.display()
+            );
+        }
+        let sources = Self {
+            configs,
+            skips_damaged_objects: options.skips_damaged_objects,
+            ..Self::read(&deployment.genesis, &paths, archive).await?
+        };
+        sources.check_archive().await?;
+        Ok(sources)
+    }
+
+    /// Fails unless the archive says how far it reaches, and holds that master block.
+    async fn check_archive(&self) -> Result<()> {
+        let height = self.get_max_archive_height();
+        self.read_archive(async |archive| {
+            archive.check_markers().await?;
+            if height > 0 && archive.read_master_block(height).await?.is_none() {
+                return Err(ArchiveError::Invalid {
+                    name: "the archive".into(),
+                    reason: format!(
+                        "master block {height}, which a progress marker names, is missing"
+                    ),
+                });
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Reads exactly the data directories at `paths`, and `archive`.
@@ -134,6 +165,7 @@ impl Sources {
             genesis,
             chain_id,
             archive,
+            skips_damaged_objects: false,
             directories: Vec::new(),
             archive_progress: Vec::new(),
             configs: Vec::new(),
@@ -233,8 +265,8 @@ impl Sources {
         }
     }
 
-    /// Calls `read` if there is an archive. A damaged object counts as missing, but an outage is an
-    /// error: it must not make a recovery choose an older state.
+    /// Calls `read` if there is an archive. Damage and outages are errors, because they must not
+    /// make a recovery choose an older state.
     pub(crate) async fn read_archive<T: Default>(
         &self,
         read: impl AsyncFnOnce(&ArchiveReader<PaymentsApplication>) -> Result<T, ArchiveError>,
@@ -243,7 +275,8 @@ impl Sources {
             return Ok(T::default());
         };
         match read(archive).await {
-            Err(ArchiveError::Invalid { .. }) => Ok(T::default()),
+            Err(ArchiveError::Invalid { .. }) if self.skips_damaged_objects => Ok(T::default()),
+            result @ Err(ArchiveError::Invalid { .. }) => result.context(ARCHIVE_DAMAGE),
             result => result.context(ARCHIVE_FAILURE),
         }
     }
@@ -326,6 +359,8 @@ impl Sources {
     }
 }
 
+const ARCHIVE_DAMAGE: &str =
+    "the archive is empty or damaged; if no intact copy exists, pass --skip-damaged-objects";
 const ARCHIVE_FAILURE: &str = "cannot read the archive; if it is lost for good, pass --no-archive";
 
 /// The processes of `deployment` whose configuration is on this machine.

@@ -25,6 +25,8 @@ pub struct Report {
     pub epoch: u32,
     /// Each data directory, then the archive.
     pub sources: Vec<SourceReport>,
+    /// The chain time of the newest known final block. No source shows whether later ones existed.
+    pub known_until_ms: Option<u64>,
     /// Whether two of the branches hold conflicting final blocks.
     pub is_forked: bool,
     /// The branches, highest first. Without a fork, there are several only if history has a gap.
@@ -163,6 +165,7 @@ impl<'a> Survey<'a> {
         let mut report = Report {
             epoch: sources.finality.latest_epoch().number(),
             sources: describe_sources(sources, &branches).await?,
+            known_until_ms: branches.iter().map(|branch| branch.tip.time_ms).max(),
             is_forked: detect_fork(&branches).await?,
             branches: Vec::new(),
         };

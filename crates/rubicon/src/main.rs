@@ -49,6 +49,8 @@ enum Command {
     Reconfigure(commands::reconfigure::Arguments),
     /// Resume a halted or forked chain, or revive a lost shard, in a new epoch.
     Recover(commands::recover::Arguments),
+    /// Move a stopped chain to the latest protocol version, keeping every final block.
+    Upgrade(commands::upgrade::Arguments),
     /// Create an account key.
     Keygen(commands::keygen::Arguments),
     /// Print a key file's address.
@@ -123,6 +125,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::ConfirmClock(arguments) => commands::confirm_start::confirm_clock(arguments),
         Command::Reconfigure(arguments) => commands::reconfigure::run(arguments),
         Command::Recover(arguments) => commands::recover::run(arguments),
+        Command::Upgrade(arguments) => commands::upgrade::run(arguments),
         Command::Keygen(arguments) => commands::keygen::run(arguments),
         Command::Address(arguments) => commands::address::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),

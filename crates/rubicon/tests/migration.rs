@@ -1,4 +1,5 @@
-//! Migrates a killed chain of 0.3.0 with real processes. `scripts/create_v1_fixture.py` describes it.
+//! Migrates killed chains of 0.3.0 and 0.4.0 with real processes.
+//! `scripts/create_chain_fixture.py` describes them.
 
 mod common;
 
@@ -19,27 +20,31 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
-const FIXTURE: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/tests/fixtures/chain-0.3.0.tar.gz"
-);
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const SHARD_COUNT: u8 = 2;
 
 struct Fixture {
     temporary: TempDir,
     expected: Value,
+    /// The epoch in which the chain was killed.
+    epoch: u32,
 }
 
 impl Fixture {
-    fn unpack() -> Self {
+    fn unpack(release: &str) -> Self {
         let temporary = TempDir::new().unwrap();
         let status = Command::new("tar")
-            .args(["-xzf", FIXTURE])
+            .args([
+                "-xzf",
+                &format!("{FIXTURE_DIRECTORY}/chain-{release}.tar.gz"),
+            ])
             .current_dir(&temporary)
             .status();
         assert!(status.unwrap().success());
         let expected = fs::read_to_string(temporary.path().join("expected.json")).unwrap();
+        let deployment = Deployment::open(&temporary.path().join("chain")).unwrap();
         Self {
+            epoch: deployment.genesis.config.epoch,
             temporary,
             expected: parse_json(&expected),
         }
@@ -101,14 +106,14 @@ impl Fixture {
         }
     }
 
-    /// Every old block is exported unchanged. It replays, and so do the first blocks of epoch 1.
+    /// Every old block is exported unchanged. It replays, and so do the first new blocks.
     fn check_blocks(&self) {
         for shard in 0..SHARD_COUNT {
             let path = self.directory().join(format!("blocks/{shard}.jsonl"));
             let expected = parse_json_lines(&fs::read_to_string(path).unwrap());
             let blocks =
                 parse_json_lines(&self.run_client(&format!("export --shard {shard} --from 1")));
-            assert_eq!(blocks[expected.len()]["header"]["epoch"], 1);
+            assert_eq!(blocks[expected.len()]["header"]["epoch"], self.epoch + 1);
             for height in 1..=expected.len() + 2 {
                 let arguments =
                     format!("replay --data-dir chain --shard {shard} --height {height}");
@@ -119,7 +124,7 @@ impl Fixture {
         }
     }
 
-    /// The Parquet export has a row for every entry with one transfer in 0.3.0's statements.
+    /// The Parquet export has a row for every entry with one transfer in the old statements.
     fn check_parquet_export(&self) {
         let columns = ["payment_id", "kind", "outcome", "amount", "fee"];
         let rows = export_rows(self.directory(), "", &columns).unwrap();
@@ -174,7 +179,7 @@ impl Fixture {
             assert_eq!(result.status(), expected, "{name}: {result:?}");
             assert_eq!(
                 result.is_credit_unproved,
-                expected == PaymentStatus::Settled,
+                self.epoch == 0 && expected == PaymentStatus::Settled,
                 "{name}"
             );
             // A new client learns of epoch 1 only after it has proved the debit.
@@ -184,6 +189,15 @@ impl Fixture {
             fs::write(self.directory().join("receipt.json"), receipt).unwrap();
             self.verify_proof("receipt.json");
         }
+    }
+
+    fn is_upgrade_requested(&self) -> bool {
+        let arguments = format!("status --api {}", self.get_gateway_url());
+        let output = common::create_command(self.directory(), &arguments)
+            .output()
+            .unwrap();
+        assert!(!output.stdout.is_empty());
+        String::from_utf8_lossy(&output.stderr).contains("`rubicon upgrade`")
     }
 
     fn check_new_issuer(&self) {
@@ -236,17 +250,19 @@ fn assert_extends(actual: &Value, expected: &Value, path: &str) {
 
 #[test]
 fn devnet_migrates_with_every_balance_statement_block_and_receipt() {
-    let fixture = Fixture::unpack();
+    let fixture = Fixture::unpack("0.3.0");
     let devnet = Devnet::start(fixture.directory(), "");
     fixture.check_resends();
     fixture.check_accounts();
     fixture.check_blocks();
     fixture.check_old_proofs();
     fixture.check_new_payment("1006007");
+    assert!(fixture.is_upgrade_requested());
     assert!(devnet.stop(Signal::TERM));
 
     let devnet = Devnet::start(fixture.directory(), "");
     fixture.check_new_payment("1006014");
+    assert!(!fixture.is_upgrade_requested());
     fixture.check_new_issuer();
     assert!(devnet.stop(Signal::TERM));
     fixture.check_parquet_export();
@@ -254,7 +270,7 @@ fn devnet_migrates_with_every_balance_statement_block_and_receipt() {
 
 #[test]
 fn quorum_keeps_a_block_that_only_the_absent_validator_knows_as_final() {
-    let fixture = Fixture::unpack();
+    let fixture = Fixture::unpack("0.3.0");
     let cluster =
         LocalCluster::resume(&fixture.directory().join("chain"), create_local_options()).unwrap();
     let (supervisor, topology) = (
@@ -283,4 +299,70 @@ fn quorum_keeps_a_block_that_only_the_absent_validator_knows_as_final() {
     supervisor.wait_until_ready(TIMEOUT).unwrap();
     supervisor.kill_nodes(&[other]).unwrap();
     fixture.check_new_payment("1006007");
+}
+
+#[test]
+fn devnet_upgrades_version_2_with_every_balance_statement_block_and_receipt() {
+    let fixture = Fixture::unpack("0.4.0");
+    let devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_resends();
+    fixture.check_accounts();
+    fixture.check_blocks();
+    for status in ["settled", "bounced", "failed"] {
+        assert!(
+            fixture
+                .verify_proof(&format!("proofs/{status}.json"))
+                .contains(status)
+        );
+    }
+    fixture.check_new_payment("1006007");
+    assert!(!fixture.is_upgrade_requested());
+    assert!(devnet.stop(Signal::TERM));
+    fixture.check_parquet_export();
+}
+
+#[test]
+fn upgrade_keeps_a_final_block_that_its_approvers_hold_only_as_notarized() {
+    let fixture = Fixture::unpack("0.4.0");
+    let directory = fixture.directory().join("chain");
+    let cluster = LocalCluster::resume(&directory, create_local_options()).unwrap();
+    let (supervisor, deployment) = (&cluster.supervisor, cluster.supervisor.deployment());
+    // Runs a step as an operator whose machine has only `validator`, and returns its error.
+    let run_step = |validator: u16, step: &str| {
+        let mut others = supervisor.list_nodes();
+        others.retain(|&node| Some(node) != deployment.topology.find_consensus_node(validator));
+        let paths = others.iter().map(|&node| deployment.get_config_path(node));
+        paths
+            .clone()
+            .for_each(|path| fs::rename(&path, path.with_extension("remote")).unwrap());
+        let output = common::create_command(&directory, &format!("upgrade {step}"))
+            .output()
+            .unwrap();
+        paths.for_each(|path| fs::rename(path.with_extension("remote"), &path).unwrap());
+        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+    };
+    let assert_refusal = |validator, step, expected| {
+        let error = run_step(validator, step).expect(step);
+        assert!(error.contains::<&str>(expected), "{error}");
+    };
+    assert_eq!(run_step(3, "propose --plan outdated"), None);
+    assert_refusal(1, "approve --plan outdated", "that may be final");
+    assert_eq!(run_step(1, "propose --plan plan"), None);
+    assert_refusal(1, "approve --plan plan", "is empty, restored or damaged");
+    rubicon_deploy::confirm_local_start(deployment).unwrap();
+    for validator in 1..4 {
+        assert_refusal(validator, "apply --plan plan", "it needs 3");
+        assert_eq!(run_step(validator, "approve --plan plan"), None);
+    }
+    for validator in [1, 2, 3, 1] {
+        assert_eq!(run_step(validator, "apply --plan plan"), None);
+    }
+
+    rubicon_deploy::confirm_local_start(deployment).unwrap();
+    supervisor.start_all().unwrap();
+    supervisor.wait_until_ready(TIMEOUT).unwrap();
+    fixture.check_accounts();
+    fixture.check_blocks();
+    fixture.check_new_payment("1006007");
+    assert!(!fixture.is_upgrade_requested());
 }

@@ -10,7 +10,8 @@ use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_client::{Client, proto::PaymentStatus};
 use rubicon_deploy::{ChainSpec, Deployment, LocalCluster, LocalOptions, SupervisorEvent};
-use rubicon_types::{Currency, Genesis, SecretKey, derive_account_key};
+use rubicon_runtime::RuntimeConfig;
+use rubicon_types::{Currency, Genesis, PROTOCOL_VERSION, SecretKey, derive_account_key};
 
 use super::host::register_stop_signals;
 
@@ -64,6 +65,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .get_gateway_url()
         .context("the topology has no gateway")?;
     rubicon_deploy::confirm_local_start(deployment)?;
+    upgrade_chain(deployment)?;
     supervisor.start_all()?;
     println!(
         "starting {} shards and {} validators as {} processes in {}",
@@ -96,6 +98,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Ok(())
     })?;
     supervisor.stop_all()
+}
+
+/// Approves the latest protocol version with the devnet's validator keys.
+fn upgrade_chain(deployment: &Deployment) -> Result<()> {
+    let is_upgraded = rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
+        rubicon_recovery::upgrade_local_chain(&runtime, deployment).await
+    })??;
+    if is_upgraded {
+        println!("upgraded the chain to protocol version {PROTOCOL_VERSION}");
+        // Opening the stores has consumed the earlier confirmation.
+        rubicon_deploy::confirm_local_start(deployment)?;
+    }
+    Ok(())
 }
 
 fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {

@@ -32,4 +32,5 @@ pub mod status;
 pub mod submit;
 pub mod supply;
 pub mod trace;
+pub mod upgrade;
 pub mod verify;

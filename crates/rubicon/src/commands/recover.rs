@@ -9,7 +9,7 @@ use rubicon_recovery::{
     BlockReport, Choice, Plan, Report, SourceOptions, Sources, Survey, read_validator_keys,
 };
 use rubicon_runtime::{Runtime, RuntimeConfig};
-use rubicon_types::Hash;
+use rubicon_types::{Hash, StartReason};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -70,6 +70,9 @@ struct SourceArguments {
     /// Do not read the archive.
     #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
+    /// Read what is intact in a damaged archive. Final blocks in the rest may be dropped unreported.
+    #[arg(long, conflicts_with = "no_archive")]
+    skip_damaged_objects: bool,
 }
 
 impl SourceArguments {
@@ -78,6 +81,7 @@ impl SourceArguments {
             data_directories: self.data_directories.clone(),
             archive_directory: self.archive.clone(),
             skips_archive: self.no_archive,
+            skips_damaged_objects: self.skip_damaged_objects,
         }
     }
 }
@@ -130,13 +134,19 @@ async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Res
         } => {
             approve_plan(
                 deployment,
-                &Plan::open(deployment, &plan)?,
+                &Plan::open(deployment, &plan, StartReason::Recovery)?,
                 &review,
                 &key_files,
             )
             .await
         }
-        Step::Apply { plan } => apply_plan(runtime, &Plan::open(deployment, &plan)?).await,
+        Step::Apply { plan } => {
+            apply_plan(
+                runtime,
+                &Plan::open(deployment, &plan, StartReason::Recovery)?,
+            )
+            .await
+        }
         Step::Resume(proposal) => {
             let plan = propose_plan(runtime, deployment, &proposal, None).await?;
             approve_plan(deployment, &plan, &proposal.review, &[]).await?;
@@ -192,12 +202,16 @@ async fn approve_plan(
         )
         .await?;
     println!("approved {}, which drops {loss}", describe_plan(plan));
+    print_approval_count(plan);
+    Ok(())
+}
+
+pub(super) fn print_approval_count(plan: &Plan) {
     println!(
         "the plan has {} approvals and needs {}",
         plan.read_approvals().len(),
         plan.quorum()
     );
-    Ok(())
 }
 
 async fn apply_plan(runtime: &Runtime, plan: &Plan) -> Result<()> {
@@ -211,7 +225,7 @@ async fn apply_plan(runtime: &Runtime, plan: &Plan) -> Result<()> {
     Ok(())
 }
 
-fn describe_plan(Plan { start, .. }: &Plan) -> String {
+pub(super) fn describe_plan(Plan { start, .. }: &Plan) -> String {
     format!(
         "epoch {} with id {}, after master block {}",
         start.config.epoch,
@@ -220,10 +234,17 @@ fn describe_plan(Plan { start, .. }: &Plan) -> String {
     )
 }
 
+fn format_time(time_ms: u64) -> String {
+    let time = jiff::Timestamp::from_millisecond(time_ms as i64).unwrap_or(jiff::Timestamp::MAX);
+    format!("{time:.0}")
+}
+
 fn describe_block(block: &BlockReport) -> String {
-    let time =
-        jiff::Timestamp::from_millisecond(block.time_ms as i64).unwrap_or(jiff::Timestamp::MAX);
-    format!("master block {} of {time:.0}", block.height)
+    format!(
+        "master block {} of {}",
+        block.height,
+        format_time(block.time_ms)
+    )
 }
 
 fn print_report(report: &Report) {
@@ -264,5 +285,12 @@ fn print_report(report: &Report) {
             ),
             None => println!("  restores to: nothing"),
         }
+    }
+    if let Some(time_ms) = report.known_until_ms {
+        println!(
+            "\nUNKNOWN: no source covers {} to {} (now). If the chain ran in that time, a recovery undoes those payments and cannot list them",
+            format_time(time_ms),
+            format_time(rubicon_client::get_unix_time_ms())
+        );
     }
 }

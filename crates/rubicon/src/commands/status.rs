@@ -6,7 +6,7 @@ use rubicon_client::{
     json::{ChainStatusJson, ResultJson},
     proto::{PaymentLocator, PaymentResult},
 };
-use rubicon_types::Hash;
+use rubicon_types::{Hash, PROTOCOL_VERSION};
 
 use crate::client_arguments::ApiArguments;
 use crate::output::{OutputArguments, format_table};
@@ -46,6 +46,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let summary = client.get_summary().await?;
         let status = ChainStatusJson::new(&client, &summary, &indexers, now_ms);
         let printed = arguments.output.print_value(&status, format_chain);
+        let version = client.get_config().protocol_version;
+        if version < PROTOCOL_VERSION {
+            anstream::eprintln!("the chain runs protocol version {version}; its operators can approve version {PROTOCOL_VERSION} with `rubicon upgrade`");
+        }
         for shard in &status.shards {
             ensure!(
                 shard.state != "stalled",

@@ -263,3 +263,62 @@ fn shard_without_replicas_is_revived_from_the_archive() {
     chain.verify_receipt(&chain.fetch_receipt(&id));
     wait_for_archive(&id);
 }
+
+#[test]
+fn intact_collators_keep_every_payment_after_the_validators_are_restored() {
+    let chain = Chain::start(ChainSpec::for_test_chain(4, 2, 4));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    let validators = chain.list_nodes(RoleKind::Verifier);
+    chain.back_up_disks(&validators);
+    let id = chain.settle_payment(payer, payee, 100);
+    chain.supervisor().stop_all().unwrap();
+    chain.restore_disks(&validators);
+    check_archive_refusals(&chain);
+
+    let output = chain.run_command("recover propose --plan edited");
+    assert!(output.contains("UNKNOWN: no source covers"), "{output}");
+    let path = chain.get_path("edited/plan.json");
+    let mut plan = parse_json(&fs::read_to_string(&path).unwrap());
+    plan["start"]["dropped_blocks"] = vec![plan["start"]["parent_hash"].clone()].into();
+    fs::write(path, plan.to_string()).unwrap();
+    chain.assert_refusal(
+        "recover approve --plan edited --drop-final-blocks",
+        "which no source shows on an abandoned branch",
+    );
+
+    chain.run_command("recover resume --no-archive");
+    chain.start_all();
+    assert_eq!(
+        parse_json(&chain.fetch_receipt(&id))["claim"]["status"],
+        "settled"
+    );
+    chain.settle_payment(payer, payee, 20);
+    chain.assert_credits(payee, &[100, 20]);
+}
+
+/// Removes or damages each part of the archive in turn, and puts it back.
+fn check_archive_refusals(chain: &Chain) {
+    let (archive, moved) = (chain.get_path("archive"), chain.get_path("moved"));
+    let objects = archive.join(chain.deployment().genesis.compute_chain_id().to_string());
+    for (path, expected) in [
+        (&archive, "is not a directory"),
+        (&objects, "no marker has shard 0"),
+        (
+            &objects.join("epoch-1"),
+            "which a progress marker names, is missing",
+        ),
+    ] {
+        fs::rename(path, &moved).unwrap();
+        chain.assert_refusal("recover resume", expected);
+        fs::rename(&moved, path).unwrap();
+    }
+    for directory in ["progress", "epoch-1/master/000000000"] {
+        let entries = fs::read_dir(objects.join(directory)).unwrap();
+        let path = entries.map(|entry| entry.unwrap().path()).max().unwrap();
+        let intact = fs::read(&path).unwrap();
+        fs::write(&path, &intact[..intact.len() - 1]).unwrap();
+        chain.assert_refusal("recover resume", "the archive is empty or damaged");
+        chain.run_command("recover inspect --skip-damaged-objects");
+        fs::write(&path, intact).unwrap();
+    }
+}

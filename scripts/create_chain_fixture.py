@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Create the killed 0.3.0 chain that the migration tests start from.
+"""Create a killed chain of release 0.3.0 or 0.4.0, which the migration tests start from.
 
-Usage: scripts/create_v1_fixture.py RUBICON_0_3_0 crates/rubicon/tests/fixtures/chain-0.3.0.tar.gz
+Usage: scripts/create_chain_fixture.py RUBICON crates/rubicon/tests/fixtures/chain-RELEASE.tar.gz
 
 It needs `pip install ./clients/python`. The archive holds:
 
@@ -10,9 +10,9 @@ It needs `pip install ./clients/python`. The archive holds:
                      were killed early. `verifier-1-0` and `verifier-2-0` lost their unsynced
                      writes, so they hold the last final master block only as notarized.
     keys/NAME.key    The key of each account.
-    proofs/          Receipts and a balance proof, as 0.3.0 issued them.
+    proofs/          Receipts and a balance proof, as the release issued them.
     blocks/N.jsonl   The export of the blocks of shard N that were final at the kill.
-    expected.json    What 0.3.0 reports after it has resumed a copy of `chain/` and drained it.
+    expected.json    What the release reports after resuming and draining a copy of `chain/`.
 """
 
 import json
@@ -206,7 +206,8 @@ def kill_under_load(chain: Chain, addresses: dict[str, str], sequence: int) -> d
 
 
 def get_log_path(chain: Chain, node: str) -> Path:
-    (path,) = (chain.directory / "nodes" / node / "data").glob("log.v1.*")
+    paths = (chain.directory / "nodes" / node / "data").glob("log.v*")
+    (path,) = (path for path in paths if path.stat().st_size > 0)  # Markers are empty.
     return path
 
 
@@ -262,6 +263,8 @@ def create_fixture(executable: Path, directory: Path) -> None:
         master_heights = drop_unsynced_writes(chain)
 
         shutil.copytree(chain.directory, copy.directory)
+        for data_directory in copy.directory.glob("nodes/verifier-*/data"):
+            (data_directory / "confirm_start").touch()  # Release 0.4.0 detects the copy.
         copy.start_processes()
         wait_until(lambda: sum_shard_field("backlog_count") == 0)
         time.sleep(5)  # For the bounce, the forwarded share and the indexer.

@@ -1,0 +1,12 @@
+# What a recovery accepts as evidence
+
+A drill moved the archive directory away, and `recover resume` undid an archived payment while it reported no loss. A missing
+directory, an empty one, a damaged progress marker and a truncated object all read as "no blocks". Each is now an error.
+`--no-archive` alone would have made one bad object cost the whole archive, so `--skip-damaged-objects` reads the rest.
+
+No set of disks proves that the chain ended at its newest block, because all of them may be old copies. The report therefore
+always names the time range that no source covers, instead of guessing when to warn.
+
+Approvers also signed `dropped_blocks` unchecked, so a proposer could list blocks of the kept chain. Replacing the list with a Merkle root of
+the kept hashes would change a signed, released format. Instead, an approver accepts only hashes that its own sources show on an abandoned
+branch. The cost is that, after a fork, each approver needs a copy of a data directory of that branch.
