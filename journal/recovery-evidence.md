@@ -10,3 +10,7 @@ always names the time range that no source covers, instead of guessing when to w
 Approvers also signed `dropped_blocks` unchecked, so a proposer could list blocks of the kept chain. Replacing the list with a Merkle root of
 the kept hashes would change a signed, released format. Instead, an approver accepts only hashes that its own sources show on an abandoned
 branch. The cost is that, after a fork, each approver needs a copy of a data directory of that branch.
+
+A receipt that was fetched after an honest recovery said `debited` for a settled payment. The first guess was a timeout of the
+settlement proofs. In fact, a new client proved the debit in the old epoch, learned of the new one from the master state, and
+then ignored that state, since the recovery might have dropped the debit. It now assembles the receipt again when its epoch changes.

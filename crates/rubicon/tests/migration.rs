@@ -81,6 +81,10 @@ impl Fixture {
             for field in ["height", "master_height", "logical_time", "chain_time_ms"] {
                 entry.as_object_mut().unwrap().remove(field);
             }
+            if self.epoch > 0 {
+                // It executes in version 3, whose entry ids also name the epoch.
+                entry.as_object_mut().unwrap().remove("id");
+            }
         }
         entry
     }
@@ -162,11 +166,16 @@ impl Fixture {
         let client = runtime
             .block_on(Client::connect(&self.get_gateway_url()))
             .unwrap();
+        // Version 1 cannot prove a bounce.
+        let bounce_status = match self.epoch {
+            0 => PaymentStatus::Settled,
+            _ => PaymentStatus::Bounced,
+        };
         for (name, expected) in [
             ("settled", PaymentStatus::Settled),
             ("failed", PaymentStatus::Failed),
             ("in_flight", PaymentStatus::Settled),
-            ("in_flight_bounce", PaymentStatus::Settled),
+            ("in_flight_bounce", bounce_status),
             ("in_flight_forward", PaymentStatus::Settled),
             ("in_open_range", PaymentStatus::Settled),
         ] {

@@ -25,6 +25,17 @@ impl Client {
 
     /// Returns the evidence of an executed payment's result, and the result that it proves.
     pub async fn get_receipt(&self, locator: &PaymentLocator) -> Result<Receipt, ClientError> {
+        // Credits are matched only with a debit that was proved in the newest known epoch.
+        loop {
+            let epoch = self.get_config().epoch;
+            let receipt = self.assemble_receipt(locator).await?;
+            if self.get_config().epoch == epoch {
+                return Ok(receipt);
+            }
+        }
+    }
+
+    async fn assemble_receipt(&self, locator: &PaymentLocator) -> Result<Receipt, ClientError> {
         let Decision {
             payment,
             result,
