@@ -63,7 +63,7 @@ pub fn write_results(path: &Path, payments: &RowPayments, state: &JournalState) 
             return Ok(std::fs::write(path, contents)?);
         }
         let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
-        Ok(write_atomically(&target, |file| file.write_all(&contents))?)
+        write_atomically(&target, |file| file.write_all(&contents))
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
