@@ -9,6 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// The number of outages that a state lists.
 pub const MAX_OUTAGES: usize = 64;
 
+/// The smallest gap that the list records. The state hash depends on it.
+pub(crate) const MIN_OUTAGE_MS: u64 = 3_000;
+
 /// The first block after an outage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Resumption {

@@ -11,6 +11,7 @@ use rubicon_types::{
 use crate::{
     CertifiedHeader, Failover, LiveClock, MasterBlock, Outages, Readiness, TickVoteBundle,
     congestion,
+    outages::MIN_OUTAGE_MS,
     ownership::{OUTAGE_GAP_MS, OwnershipContext, ReadinessEffect},
 };
 
@@ -271,7 +272,7 @@ impl MasterState {
         if let Some(signed) = &block.config_change {
             next.revisions.record_change(block.height, &signed.change);
         }
-        if gap_ms >= OUTAGE_GAP_MS && config.protocol_version >= 2 {
+        if gap_ms >= MIN_OUTAGE_MS && config.protocol_version >= 2 {
             next.outages.record_resumption(block.height, block.time_ms);
         }
         let is_overloaded = self.has_many_late_shards(block.time_ms);

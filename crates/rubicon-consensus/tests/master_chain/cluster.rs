@@ -143,9 +143,15 @@ fn create_topology(validator_count: usize) -> Topology {
 impl Cluster {
     /// Creates a cluster with no running process. Validator `i` is node `i`.
     pub fn new(context: SimulatedContext, validator_count: usize) -> Self {
+        Self::with_last_role(context, validator_count, Role::Gateway)
+    }
+
+    /// Like [`Self::new`], with `role` instead of the gateway.
+    pub fn with_last_role(context: SimulatedContext, validator_count: usize, role: Role) -> Self {
         let runtime = SimulatedProcess::start(&context).runtime();
-        let topology = create_topology(validator_count);
+        let mut topology = create_topology(validator_count);
         let node_count = topology.nodes.len();
+        topology.nodes[node_count - 1].role = role;
         let fabric = Fabric::for_topology(&topology);
         let observations = Arc::new(Mutex::new(Observations::default()));
         let shared_observations = Arc::clone(&observations);

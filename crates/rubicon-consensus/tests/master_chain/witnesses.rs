@@ -18,9 +18,7 @@ const LONG_STOP_MS: u64 = 70_000;
 impl Cluster {
     /// Starts the replicas of a chain whose last node is an archiver instead of a gateway.
     async fn start_with_archive(context: SimulatedContext) -> Self {
-        let mut cluster = Self::new(context, 4);
-        Arc::make_mut(&mut cluster.topology).nodes[ARCHIVER.index()].role =
-            Role::Archiver { shards: None };
+        let mut cluster = Self::with_last_role(context, 4, Role::Archiver { shards: None });
         cluster.start_nodes(&REPLICAS).await;
         cluster.wait_for_progress(5_000).await;
         cluster

@@ -82,6 +82,7 @@ fn directory_without_markers_is_complete_only_if_allowed_and_gets_the_golden_mar
             let (store, _) =
                 Store::open(runtime.clone(), Arc::new(disk.clone()), CHAIN_ID, config).unwrap();
             assert_eq!(store.is_incomplete(), !allows_unmarked_log);
+            store.mark_complete().await.unwrap();
             let marker = "log.v2-origin.000000000007.aa269631f2ca76e1";
             assert_eq!(disk.list_files().unwrap(), [segment, marker]);
         }

@@ -149,6 +149,14 @@ fn archiver_refuses_a_conflicting_chain_and_acknowledges_none_of_it() {
     let objects = directory.list_objects("");
     // The same genesis and keys, with other payments.
     run_scenario(5, create_archived_parameters(), async |cluster| {
+        // As a witness, the archiver would stop this chain before it reached the archive's height.
+        cluster.set_filter(|delivery| {
+            let channels = [
+                rubicon_network::Channel::WitnessReport,
+                rubicon_network::Channel::Comparison,
+            ];
+            (!channels.contains(&delivery.channel)).then_some(delivery.payload)
+        });
         let archiver = directory.start_archiver(cluster, 0);
         let progress = directory.create_reader(cluster).read_progress().await;
         start_traffic(cluster).await;
