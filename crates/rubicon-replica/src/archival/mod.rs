@@ -57,6 +57,8 @@ const SCRUB_DELAY: Duration = Duration::from_secs(2);
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StorageReport {
     is_full: bool,
+    /// A sender that is catching up reports no floor, although it may have every block.
+    is_synced: bool,
     /// The master height up to which the sender has every unarchived block; 0 if a shard lacks one.
     covered_height: u64,
     /// Whether the sender needs its peers' reports for a repair.
@@ -215,6 +217,7 @@ impl<A: Application> HistoryKeeper<A> {
         if self.process.is_verifier() {
             let report = StorageReport {
                 is_full: self.is_full,
+                is_synced: self.is_synced(),
                 covered_height: if self.has_damage {
                     0
                 } else {
@@ -319,13 +322,14 @@ impl<A: Application> HistoryKeeper<A> {
         }
     }
 
-    /// The lowest floor of the other verifiers, once they and this process are a quorum of each shard.
+    /// The lowest floor of the other synced verifiers, once they and this process are a quorum of each shard.
     /// If none of them has a floor, there is nothing to copy.
     fn find_reported_floor_height(&self) -> Option<u64> {
         let mut floor_height = self.process.master.get_state().height;
         for shard in self.shards.values() {
             let verifiers = &shard.get_holders().verifiers;
-            let reports = verifiers.keys().filter_map(|node| self.reports.get(node));
+            let reports = (verifiers.keys().filter_map(|node| self.reports.get(node)))
+                .filter(|received| received.report.is_synced);
             if reports.clone().count() + 1 < compute_quorum(verifiers.len()) {
                 return None;
             }
