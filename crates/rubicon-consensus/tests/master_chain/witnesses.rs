@@ -1,6 +1,6 @@
 //! Starting validators ask the witnesses. The restores are device images, which no store recognizes.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use rubicon_consensus::Witness;
 use rubicon_master::{FinalityVerifier, ProvenBlock};
