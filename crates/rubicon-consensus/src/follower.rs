@@ -74,7 +74,7 @@ async fn receive_blocks(chain: Arc<Chain>, mut inbox: Inbox) {
 /// Keeps a subscription to `preferred_provider`, or to a substitute while that one fails.
 async fn maintain_subscription(chain: Arc<Chain>, preferred_provider: u16) {
     let node = &chain.node;
-    let mut provider = preferred_provider;
+    let (mut provider, mut last_asked) = (preferred_provider, preferred_provider);
     let (mut height, mut progress_at_ms) = (0, node.monotonic_ms());
     let (mut renew_at_ms, mut switch_at_ms) = (0, 0);
     while !chain.is_halted() {
@@ -94,9 +94,12 @@ async fn maintain_subscription(chain: Arc<Chain>, preferred_provider: u16) {
             {
                 provider = preferred_provider;
             }
+            last_asked = provider;
         }
         if needs_substitute {
-            let candidate = node.select_substitute(Some(provider));
+            // After another validator has failed, `provider` is a candidate again.
+            let candidate = node.select_substitute(Some(last_asked));
+            last_asked = candidate;
             if subscribe(&chain, candidate).await {
                 tracing::debug!(provider, candidate, "master provider replaced");
                 provider = candidate;

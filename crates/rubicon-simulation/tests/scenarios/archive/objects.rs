@@ -178,6 +178,8 @@ fn archiver_refuses_a_conflicting_chain_and_acknowledges_none_of_it() {
             directory.create_reader(cluster).read_progress().await,
             progress
         );
+        // The final liveness check removes the filter, and the witness would then halt the chain.
+        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
     });
     assert_eq!(directory.list_objects(""), objects);
 }
