@@ -10,11 +10,14 @@ use crate::{
     Result, Store, completeness::remove_markers, error::IoContext, recovery::Segment, store::Shared,
 };
 
-/// A request is made at a random share of the budget from this range, in percent, so that
+/// A pruning starts at a random share of the budget from this range, in percent, so that
 /// processes with the same write rate do not take their snapshots at the same time.
 const TRIGGER_PERCENT: std::ops::Range<u64> = 70..95;
-/// A request asks to shrink the log to this share of the budget, in percent.
+/// A pruning shrinks the log to this share of the budget, in percent.
 const TARGET_PERCENT: u64 = 40;
+/// One request covers at most this share of the free disk space, in percent, or one segment. Its
+/// copies are written before its segments are deleted, and may be larger than the originals.
+const MAX_REQUEST_PERCENT: u64 = 40;
 /// The pause after each deletion, which keeps the file system's journal commits small.
 const DELETION_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -57,16 +60,28 @@ struct Holder {
 
 struct PruningState {
     holders: Vec<Holder>,
+    /// The latest pruning deletes the segments below this one, in one or more requests.
+    target_segment: u64,
     requested_segment: u64,
     /// The segment that the writer has open. It and later ones are never deleted.
     written_segment: u64,
     trigger_percent: u64,
-    /// The log's size once the latest request was released.
+    /// The log's size once the latest pruning was released.
     released_bytes: Option<u64>,
     /// No request is for this segment or a later one.
     retained_segment: u64,
-    /// The size of the segments that the latest request left.
+    /// The size of the segments that the latest pruning left.
     kept_bytes: u64,
+}
+
+impl PruningState {
+    fn send_request(&mut self, segment: u64) {
+        self.requested_segment = segment;
+        tracing::info!(below_segment = segment, "requesting log pruning");
+        for holder in &self.holders {
+            holder.requests.send_replace(segment);
+        }
+    }
 }
 
 /// The requests and releases of one store.
@@ -105,9 +120,13 @@ impl Store {
 
     /// Returns the free space of the log's disk, or `u64::MAX` if it is unknown.
     pub async fn read_free_bytes(&self) -> u64 {
-        let read = self.shared.run_io(|shared| shared.disk.read_free_bytes());
-        read.await.unwrap_or(u64::MAX)
+        read_free_bytes(&self.shared).await
     }
+}
+
+async fn read_free_bytes(shared: &Arc<Shared>) -> u64 {
+    let read = shared.run_io(|shared| shared.disk.read_free_bytes());
+    read.await.unwrap_or(u64::MAX)
 }
 
 fn select_trigger_percent(random_value: u64) -> u64 {
@@ -118,6 +137,7 @@ impl Pruning {
     pub fn new(budget_bytes: u64, random_value: u64) -> Self {
         let state = PruningState {
             holders: Vec::new(),
+            target_segment: 0,
             requested_segment: 0,
             written_segment: 0,
             released_bytes: Some(0),
@@ -157,10 +177,12 @@ impl Pruning {
 
     /// Returns whether `segment` is above the previous value.
     pub fn set_retained_segment(&self, segment: u64) -> bool {
-        std::mem::replace(&mut self.state.lock().retained_segment, segment) < segment
+        let mut state = self.state.lock();
+        state.target_segment = (state.target_segment.min(segment)).max(state.requested_segment);
+        std::mem::replace(&mut state.retained_segment, segment) < segment
     }
 
-    /// Makes a request if the previous one is released and the segments that it left have reached
+    /// Starts a pruning if the previous one is released and the segments that it left have reached
     /// the trigger. The log must also have grown by half of what was copied forward: otherwise,
     /// with more live data than the budget, each round of copies would trigger the next one.
     pub fn handle_rotation(&self, segments: &BTreeMap<u64, Segment>, random_value: u64) {
@@ -182,6 +204,9 @@ impl Pruning {
             }
             return;
         }
+        if previous_request < state.target_segment {
+            return;
+        }
         let released_bytes = *state.released_bytes.get_or_insert(total_bytes);
         let copied_bytes = released_bytes.saturating_sub(
             state
@@ -196,12 +221,35 @@ impl Pruning {
         }
         let first_kept_segment = first_kept_segment.min(state.retained_segment);
         state.kept_bytes = count_bytes_from(segments, first_kept_segment);
-        state.requested_segment = first_kept_segment;
+        state.target_segment = first_kept_segment.max(previous_request);
         state.released_bytes = None;
         state.trigger_percent = select_trigger_percent(random_value);
-        tracing::info!(below_segment = first_kept_segment, "requesting log pruning");
-        for holder in &state.holders {
-            holder.requests.send_replace(first_kept_segment);
+        self.deleter_wakeup.notify_one();
+    }
+
+    /// Whether a pruning needs a request, and every segment of the previous request is deleted.
+    fn is_request_due(&self, first_segment: u64) -> bool {
+        let state = self.state.lock();
+        state.requested_segment <= first_segment && state.requested_segment < state.target_segment
+    }
+
+    /// Requests as many segments of the current pruning as `free_bytes` has room to copy.
+    fn request_segments(&self, segments: &BTreeMap<u64, Segment>, free_bytes: u64) {
+        let mut state = self.state.lock();
+        let mut covered_bytes = 0;
+        for (&number, segment) in segments.range(state.requested_segment..state.target_segment) {
+            let is_first = covered_bytes == 0;
+            covered_bytes += segment.length_bytes;
+            if !is_first && covered_bytes > free_bytes / 100 * MAX_REQUEST_PERCENT {
+                return state.send_request(number);
+            }
+        }
+        match covered_bytes {
+            0 => state.target_segment = state.requested_segment,
+            _ => {
+                let target_segment = state.target_segment;
+                state.send_request(target_segment);
+            }
         }
     }
 
@@ -220,7 +268,7 @@ impl Pruning {
     }
 }
 
-/// Deletes released segments, oldest first, until the store stops.
+/// Makes the requests, and deletes released segments, oldest first, until the store stops.
 pub(crate) async fn run_deleter(shared: Arc<Shared>, runtime: Runtime) {
     while shared.queue.lock().check_writable().is_ok() {
         let limit = shared.pruning.get_deletion_limit();
@@ -233,7 +281,13 @@ pub(crate) async fn run_deleter(shared: Arc<Shared>, runtime: Runtime) {
             oldest.map(|entry| entry.remove())
         };
         let Some(segment) = segment else {
-            shared.pruning.deleter_wakeup.notified().await;
+            let first_segment = shared.queue.lock().get_first_segment();
+            if shared.pruning.is_request_due(first_segment) {
+                let free_bytes = read_free_bytes(&shared).await;
+                (shared.pruning).request_segments(&shared.queue.lock().segments, free_bytes);
+            } else {
+                shared.pruning.deleter_wakeup.notified().await;
+            }
             continue;
         };
         let deletion = shared.run_io(move |shared| delete_segment(shared, segment));

@@ -439,7 +439,7 @@ fn payment_enters_the_next_block_beside_a_flood_from_its_own_address() {
                     (PaymentStatus::Debited, expected_time_ms)
                 );
                 // The flood also gets the space that was kept for late arrivals.
-                assert!(u64::from(header.external_count) > BLOCK_PAYMENTS * 9 / 10);
+                assert_eq!(u64::from(header.external_count), BLOCK_PAYMENTS);
             }
         });
     }

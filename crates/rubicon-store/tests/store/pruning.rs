@@ -87,3 +87,36 @@ fn requests_are_infrequent_and_differ_between_processes() {
         "a seed must replay its schedule"
     );
 }
+
+#[test]
+fn pruning_fits_on_a_disk_that_has_no_room_for_all_copies_at_once() {
+    run_simulated(1, async |runtime| {
+        let disk = MemoryDisk::new(1);
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        let mut pruner = store.register_pruner("test");
+        store.retain_segments(0);
+        let mut records = commit_records(&store, 0..400).await;
+        let (log_bytes, last_segment) = (store.get_log_bytes(), store.current_segment());
+        assert!(log_bytes > 3 * BUDGET_BYTES);
+        disk.set_capacity_bytes(Some(disk.get_used_bytes() + BUDGET_BYTES / 2));
+        let target_segment = last_segment / 2;
+        store.retain_segments(target_segment);
+        // Every record is still needed.
+        let mut request_count = 0;
+        while store.first_segment() < target_segment {
+            let segment = pruner.wait_for_request().await;
+            for (key, location) in &mut records {
+                if location.segment < segment {
+                    *location = store.append(*key, store.read(*location).await.unwrap());
+                }
+            }
+            store.sync().await.unwrap();
+            pruner.release(segment);
+            request_count += 1;
+            runtime.sleep(Duration::from_secs(1)).await;
+        }
+        assert!(request_count > 3);
+        assert_eq!(store.first_segment(), target_segment);
+        assert_readable(&store, &records).await;
+    });
+}

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use rubicon_client::proto::{PaymentStatus, Reason};
+use rubicon_network::Channel;
 use rubicon_replica::protocol::Request;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::NodeId;
@@ -16,12 +17,15 @@ const BUDGET_BYTES: u64 = ChainParameters::SMALL_DISK_BUDGET_BYTES;
 /// Exceeds what a pruning copies forward, as the default budget does.
 const LARGE_BUDGET_BYTES: u64 = 8 * BUDGET_BYTES;
 const CAPACITY_BYTES: u64 = 3 * LARGE_BUDGET_BYTES;
+/// A pruning copies forward about as much as this, so a disk of twice the size has no room for all copies at once.
+const MEDIUM_BUDGET_BYTES: u64 = 4 * BUDGET_BYTES;
+const COPYING_REASON: &str = "copying the blocks that are not archived yet";
 const RELEASE_EVENT: &str =
     "the disk is nearly full; pruning unarchived blocks that a quorum keeps";
 
-fn create_large_parameters() -> ChainParameters {
+fn create_budget_parameters(budget_bytes: u64) -> ChainParameters {
     ChainParameters {
-        disk_budgets_bytes: vec![LARGE_BUDGET_BYTES],
+        disk_budgets_bytes: vec![budget_bytes],
         ..create_archived_parameters()
     }
 }
@@ -84,148 +88,233 @@ fn replicas_exceed_their_budget_during_an_archive_outage_even_across_restarts() 
 #[test]
 fn one_full_verifier_prunes_and_does_not_stop_admission() {
     let directory = ArchiveDirectory::new();
-    run_scenario(2, create_large_parameters(), async |cluster| {
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        cluster
-            .get_disk(verifiers[0])
-            .set_capacity_bytes(Some(CAPACITY_BYTES));
-        start_traffic(cluster).await;
-        let has_exceeded_capacity = || {
-            assert!(!is_storage_full(cluster));
-            get_log_bytes(cluster, verifiers[1]) > CAPACITY_BYTES
-        };
-        cluster
-            .wait_until(
-                "the history exceeds the small disk",
-                300_000,
-                has_exceeded_capacity,
-            )
-            .await;
-        assert_event(cluster, RELEASE_EVENT);
-        directory.start_archiver(cluster, 0);
-        directory.assert_complete(cluster).await;
-    });
+    run_scenario(
+        2,
+        create_budget_parameters(MEDIUM_BUDGET_BYTES),
+        async |cluster| {
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            cluster
+                .get_disk(verifiers[0])
+                .set_capacity_bytes(Some(2 * MEDIUM_BUDGET_BYTES));
+            start_traffic(cluster).await;
+            let has_exceeded_capacity = || {
+                assert!(!is_storage_full(cluster));
+                get_log_bytes(cluster, verifiers[1]) > 3 * MEDIUM_BUDGET_BYTES
+            };
+            cluster
+                .wait_until(
+                    "the history exceeds the small disk",
+                    200_000,
+                    has_exceeded_capacity,
+                )
+                .await;
+            assert_event(cluster, RELEASE_EVENT);
+            directory.start_archiver(cluster, 0);
+            directory.assert_complete(cluster).await;
+        },
+    );
 }
 
 #[test]
 fn verifier_that_pruned_unarchived_blocks_is_still_full_after_a_restart() {
     let directory = ArchiveDirectory::new();
-    run_scenario(2, create_large_parameters(), async |cluster| {
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        let set_capacity = |index: usize, bytes| {
-            cluster.get_disk(verifiers[index]).set_capacity_bytes(bytes);
-        };
-        set_capacity(0, Some(CAPACITY_BYTES));
-        start_traffic(cluster).await;
-        let first_segment = get_first_segment(cluster, verifiers[0]);
-        let has_pruned = || get_first_segment(cluster, verifiers[0]) > first_segment;
-        (cluster.wait_until("the full verifier prunes", 300_000, has_pruned)).await;
-        set_capacity(0, None);
-        cluster.start_node(verifiers[0]);
-        cluster.wait_for_blocks(4, 10_000).await;
+    run_scenario(
+        2,
+        create_budget_parameters(LARGE_BUDGET_BYTES),
+        async |cluster| {
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            let set_capacity = |index: usize, bytes| {
+                cluster.get_disk(verifiers[index]).set_capacity_bytes(bytes);
+            };
+            set_capacity(0, Some(CAPACITY_BYTES));
+            start_traffic(cluster).await;
+            let first_segment = get_first_segment(cluster, verifiers[0]);
+            let has_pruned = || get_first_segment(cluster, verifiers[0]) > first_segment;
+            (cluster.wait_until("the full verifier prunes", 300_000, has_pruned)).await;
+            set_capacity(0, None);
+            cluster.start_node(verifiers[0]);
+            cluster.wait_for_blocks(4, 10_000).await;
 
-        let release_count = cluster.get_event_count(RELEASE_EVENT);
-        limit_free_space(cluster, verifiers[1]);
-        cluster.wait_for_blocks(5, 10_000).await;
-        assert_eq!(cluster.get_event_count(RELEASE_EVENT), release_count);
-        assert!(is_storage_full(cluster));
-        set_capacity(1, None);
-        directory.start_archiver(cluster, 0);
-        directory.assert_complete(cluster).await;
-    });
+            let release_count = cluster.get_event_count(RELEASE_EVENT);
+            limit_free_space(cluster, verifiers[1]);
+            cluster.wait_for_blocks(5, 10_000).await;
+            assert_eq!(cluster.get_event_count(RELEASE_EVENT), release_count);
+            assert!(is_storage_full(cluster));
+            set_capacity(1, None);
+            directory.start_archiver(cluster, 0);
+            directory.assert_complete(cluster).await;
+        },
+    );
 }
 
 #[test]
 fn verifier_that_synced_from_a_snapshot_does_not_count_as_keeping_unarchived_blocks() {
     let directory = ArchiveDirectory::new();
-    run_scenario(2, create_large_parameters(), async |cluster| {
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        start_outage_after_pruning(cluster, &directory).await;
-        refuse_old_blocks(cluster, verifiers[0]);
-        cluster.start_fault(&verifiers[..1], Fault::WipeDisk, 1_000);
-        cluster.wait_for_blocks(15, 20_000).await;
-        cluster.start_node(verifiers[0]);
-        cluster.wait_for_blocks(4, 10_000).await;
-        assert!(!is_storage_full(cluster));
+    run_scenario(
+        2,
+        create_budget_parameters(LARGE_BUDGET_BYTES),
+        async |cluster| {
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            start_outage_after_pruning(cluster, &directory).await;
+            refuse_old_blocks(cluster, verifiers[0]);
+            cluster.start_fault(&verifiers[..1], Fault::WipeDisk, 1_000);
+            cluster.wait_for_blocks(15, 20_000).await;
+            cluster.start_node(verifiers[0]);
+            cluster.wait_for_blocks(4, 10_000).await;
+            assert!(!is_storage_full(cluster));
 
-        limit_free_space(cluster, verifiers[1]);
-        cluster.wait_for_blocks(5, 10_000).await;
-        assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
-        assert!(is_storage_full(cluster));
-        assert_eq!(
-            cluster.get_node(verifiers[0]).unwrap().check_readiness(),
-            Err("copying the blocks that are not archived yet".into())
-        );
-        cluster.clear_filter();
-        cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
-        directory.end_outage();
-        directory.assert_complete(cluster).await;
-    });
+            limit_free_space(cluster, verifiers[1]);
+            cluster.wait_for_blocks(5, 10_000).await;
+            assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
+            assert!(is_storage_full(cluster));
+            assert_eq!(
+                cluster.get_node(verifiers[0]).unwrap().check_readiness(),
+                Err(COPYING_REASON.into())
+            );
+            cluster.clear_filter();
+            cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
+            directory.end_outage();
+            directory.assert_complete(cluster).await;
+        },
+    );
 }
 
 #[test]
 fn verifier_that_restarts_without_an_acknowledgement_counts_as_keeping_unarchived_blocks() {
     let directory = ArchiveDirectory::new();
-    run_scenario(2, create_large_parameters(), async |cluster| {
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        start_outage_after_pruning(cluster, &directory).await;
-        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
-        cluster.start_node(verifiers[0]);
-        cluster.wait_for_blocks(4, 10_000).await;
+    run_scenario(
+        2,
+        create_budget_parameters(LARGE_BUDGET_BYTES),
+        async |cluster| {
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            start_outage_after_pruning(cluster, &directory).await;
+            cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+            cluster.start_node(verifiers[0]);
+            cluster.wait_for_blocks(4, 10_000).await;
 
-        limit_free_space(cluster, verifiers[1]);
-        cluster.wait_for_blocks(5, 10_000).await;
-        assert_event(cluster, RELEASE_EVENT);
-        assert!(!is_storage_full(cluster));
-        cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
-        directory.end_outage();
-        directory.start_archiver(cluster, 0);
-        directory.assert_complete(cluster).await;
-    });
+            limit_free_space(cluster, verifiers[1]);
+            cluster.wait_for_blocks(5, 10_000).await;
+            assert_event(cluster, RELEASE_EVENT);
+            assert!(!is_storage_full(cluster));
+            cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
+            directory.end_outage();
+            directory.start_archiver(cluster, 0);
+            directory.assert_complete(cluster).await;
+        },
+    );
 }
 
 #[test]
 fn replacing_every_disk_in_turn_while_the_archiver_is_stopped_loses_no_block() {
     let directory = ArchiveDirectory::new();
-    run_scenario(2, create_large_parameters(), async |cluster| {
-        start_outage_after_pruning(cluster, &directory).await;
-        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
-        cluster.set_traffic(Traffic::default());
-        for node in cluster.chain.list_nodes() {
-            cluster.inject_fault(&[node], Fault::WipeDisk, 1).await;
-            wait_until_ready(cluster, node, 60_000).await;
-        }
-        directory.end_outage();
-        directory.start_archiver(cluster, 0);
-        directory.assert_complete(cluster).await;
-    });
+    run_scenario(
+        2,
+        create_budget_parameters(LARGE_BUDGET_BYTES),
+        async |cluster| {
+            start_outage_after_pruning(cluster, &directory).await;
+            cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+            cluster.set_traffic(Traffic::default());
+            replace_disks(cluster, &cluster.chain.list_nodes()).await;
+            directory.end_outage();
+            directory.start_archiver(cluster, 0);
+            directory.assert_complete(cluster).await;
+        },
+    );
+}
+
+#[test]
+fn new_disk_does_not_conclude_from_unsynced_verifiers_that_there_is_nothing_to_copy() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(
+        2,
+        create_budget_parameters(LARGE_BUDGET_BYTES),
+        async |cluster| {
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            let (new_node, unsynced) = (verifiers[0], [verifiers[1], verifiers[2]]);
+            let assert_copying = || {
+                let readiness = cluster.get_node(new_node).unwrap().check_readiness();
+                assert_eq!(readiness, Err(COPYING_REASON.into()));
+            };
+            start_outage_after_pruning(cluster, &directory).await;
+            cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+            cluster.set_traffic(Traffic::default());
+            cluster.set_filter(|delivery| {
+                (delivery.channel != Channel::Storage).then_some(delivery.payload)
+            });
+            cluster.inject_fault(&[new_node], Fault::WipeDisk, 1).await;
+            cluster.wait_for_blocks(15, 20_000).await;
+            assert_copying();
+
+            // Two verifiers restart and cannot query the validators. Only their reports arrive.
+            cluster.set_filter(move |delivery| {
+                let is_unsynced = unsynced.contains(&delivery.origin);
+                let is_dropped = match delivery.channel {
+                    Channel::Storage => !is_unsynced && delivery.recipient == new_node,
+                    Channel::ValidatorRequest => is_unsynced,
+                    _ => false,
+                };
+                (!is_dropped).then_some(delivery.payload)
+            });
+            unsynced.iter().for_each(|node| cluster.start_node(*node));
+            cluster.sleep_ms(5_000).await;
+            assert!(
+                unsynced
+                    .iter()
+                    .all(|node| !cluster.get_node(*node).unwrap().master.is_synced())
+            );
+            assert_copying();
+
+            cluster.clear_filter();
+            for node in verifiers {
+                wait_until_ready(cluster, node, 60_000).await;
+            }
+            let mut others = cluster.chain.list_nodes();
+            others.retain(|node| *node != new_node);
+            replace_disks(cluster, &others).await;
+            directory.end_outage();
+            directory.start_archiver(cluster, 0);
+            directory.assert_complete(cluster).await;
+        },
+    );
 }
 
 #[test]
 fn verifier_with_damaged_blocks_does_not_count_as_keeping_them_until_it_has_replaced_them() {
     let directory = ArchiveDirectory::new();
-    run_scenario(2, create_large_parameters(), async |cluster| {
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        start_outage_after_pruning(cluster, &directory).await;
-        cluster.set_traffic(Traffic::default());
-        cluster.wait_for_blocks(4, 10_000).await;
-        refuse_old_blocks(cluster, verifiers[0]);
-        for _ in 0..30 {
-            cluster.get_disk(verifiers[0]).flip_random_bit();
-        }
-        cluster.wait_for_blocks(10, 10_000).await;
-        limit_free_space(cluster, verifiers[1]);
-        cluster.wait_for_blocks(5, 10_000).await;
-        assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
-        assert!(is_storage_full(cluster));
+    run_scenario(
+        2,
+        create_budget_parameters(LARGE_BUDGET_BYTES),
+        async |cluster| {
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            start_outage_after_pruning(cluster, &directory).await;
+            cluster.set_traffic(Traffic::default());
+            cluster.wait_for_blocks(4, 10_000).await;
+            refuse_old_blocks(cluster, verifiers[0]);
+            for _ in 0..30 {
+                cluster.get_disk(verifiers[0]).flip_random_bit();
+            }
+            cluster.wait_for_blocks(10, 10_000).await;
+            limit_free_space(cluster, verifiers[1]);
+            cluster.wait_for_blocks(5, 10_000).await;
+            assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
+            assert!(is_storage_full(cluster));
 
-        cluster.clear_filter();
-        let has_released = || cluster.get_event_count(RELEASE_EVENT) > 0;
-        (cluster.wait_until("the full verifier prunes", 10_000, has_released)).await;
-        cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
-        directory.end_outage();
-        directory.assert_complete(cluster).await;
-    });
+            cluster.clear_filter();
+            let has_released = || cluster.get_event_count(RELEASE_EVENT) > 0;
+            (cluster.wait_until("the full verifier prunes", 10_000, has_released)).await;
+            cluster.get_disk(verifiers[1]).set_capacity_bytes(None);
+            directory.end_outage();
+            directory.assert_complete(cluster).await;
+        },
+    );
+}
+
+/// Wipes each disk once the previous node is ready.
+async fn replace_disks(cluster: &Cluster, nodes: &[NodeId]) {
+    for &node in nodes {
+        cluster.inject_fault(&[node], Fault::WipeDisk, 1).await;
+        wait_until_ready(cluster, node, 60_000).await;
+    }
 }
 
 /// Makes the peers refuse `node`'s requests for the blocks that are final now.
@@ -268,42 +357,46 @@ fn limit_free_space(cluster: &Cluster, node: NodeId) {
 #[test]
 fn admission_stops_before_a_quorum_fills_and_resumes_with_the_archiver() {
     let directory = ArchiveDirectory::new();
-    run_scenario(3, create_large_parameters(), async |cluster| {
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        let set_capacities = |bytes| {
-            verifiers
-                .iter()
-                .for_each(|node| cluster.get_disk(*node).set_capacity_bytes(bytes))
-        };
-        set_capacities(Some(CAPACITY_BYTES));
-        start_traffic(cluster).await;
-        cluster
-            .wait_until("admission stops", 100_000, || is_storage_full(cluster))
-            .await;
-        cluster.wait_for_blocks(4, 10_000).await;
-        assert_eq!(
-            crate::admission::submit_and_wait(cluster, 1, 1).await,
-            (PaymentStatus::Refused, Reason::Overloaded)
-        );
-        let owner = cluster.get_replica(cluster.get_owner(SOURCE), SOURCE);
-        let mempool = owner.unwrap().get_mempool().unwrap();
-        let is_drained = || {
-            assert!(is_storage_full(cluster));
-            mempool.lock().0.pending_count() == 0
-        };
-        (cluster.wait_until("the accepted payments are final", 10_000, is_drained)).await;
-        for _ in 0..20 {
-            cluster.wait_for_blocks(1, 10_000).await;
-            assert_eq!(crate::get_header(cluster, SOURCE).external_count, 0);
-        }
-        directory.start_archiver(cluster, 0);
-        cluster
-            .wait_until("admission resumes", 15_000, || {
-                crate::get_header(cluster, SOURCE).external_count > 0
-            })
-            .await;
-        directory.assert_complete(cluster).await;
-        assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
-        set_capacities(None);
-    });
+    run_scenario(
+        3,
+        create_budget_parameters(MEDIUM_BUDGET_BYTES),
+        async |cluster| {
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            let set_capacities = |bytes| {
+                verifiers
+                    .iter()
+                    .for_each(|node| cluster.get_disk(*node).set_capacity_bytes(bytes))
+            };
+            set_capacities(Some(2 * MEDIUM_BUDGET_BYTES));
+            start_traffic(cluster).await;
+            cluster
+                .wait_until("admission stops", 100_000, || is_storage_full(cluster))
+                .await;
+            cluster.wait_for_blocks(4, 10_000).await;
+            assert_eq!(
+                crate::admission::submit_and_wait(cluster, 1, 1).await,
+                (PaymentStatus::Refused, Reason::Overloaded)
+            );
+            let owner = cluster.get_replica(cluster.get_owner(SOURCE), SOURCE);
+            let mempool = owner.unwrap().get_mempool().unwrap();
+            let is_drained = || {
+                assert!(is_storage_full(cluster));
+                mempool.lock().0.pending_count() == 0
+            };
+            (cluster.wait_until("the accepted payments are final", 10_000, is_drained)).await;
+            for _ in 0..20 {
+                cluster.wait_for_blocks(1, 10_000).await;
+                assert_eq!(crate::get_header(cluster, SOURCE).external_count, 0);
+            }
+            directory.start_archiver(cluster, 0);
+            cluster
+                .wait_until("admission resumes", 15_000, || {
+                    crate::get_header(cluster, SOURCE).external_count > 0
+                })
+                .await;
+            directory.assert_complete(cluster).await;
+            assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
+            set_capacities(None);
+        },
+    );
 }
