@@ -14,3 +14,13 @@ branch. The cost is that, after a fork, each approver needs a copy of a data dir
 A receipt that was fetched after an honest recovery said `debited` for a settled payment. The first guess was a timeout of the
 settlement proofs. In fact, a new client proved the debit in the old epoch, learned of the new one from the master state, and
 then ignored that state, since the recovery might have dropped the debit. It now assembles the receipt again when its epoch changes.
+
+## Blocks beyond the marker, and complete lists
+
+A recovery read the archive only up to its progress markers. Blocks are written before the marker, and a restore in place resets the marker, so archived
+payments could be undone with "no known final block" reported. It now lists the objects. The archiver's witness had probed heights by doubling, which stops at a gap; both use the listing now.
+
+Master blocks in a gap between two surviving parts were not counted at all, so a loss could be understated. They are now counted, and their payments are reported as unknown.
+
+Approvers checked that each listed hash was abandoned, but not that each abandoned block or dropped payment was listed. They now derive both lists from their own sources.
+Refusing lines that an approver cannot confirm would make every approver hold every dropped shard block, so those lines are only counted.

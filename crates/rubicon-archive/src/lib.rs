@@ -26,6 +26,7 @@ mod storage;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod tip;
 
 pub use archiver::{Archiver, OpeningStateLoader};
 pub use config::{ArchiveConfig, S3Config};

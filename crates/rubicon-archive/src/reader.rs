@@ -186,9 +186,17 @@ impl<A: Application> ArchiveReader<A> {
         max_height: u64,
     ) -> Result<Option<(Arc<FinalMasterBlock>, Arc<MasterState>)>> {
         let tip_height = self.read_progress().await?.into_iter().max().unwrap_or(0);
+        self.find_checkpoint(max_height.min(tip_height)).await
+    }
+
+    /// Like [`Self::read_checkpoint`], also beyond the progress markers. It tries every height.
+    pub async fn find_checkpoint(
+        &self,
+        max_height: u64,
+    ) -> Result<Option<(Arc<FinalMasterBlock>, Arc<MasterState>)>> {
         // The consecutive full blocks above the current height, newest first.
         let mut descendants: Vec<Arc<FinalMasterBlock>> = Vec::new();
-        for height in (1..=max_height.min(tip_height)).rev() {
+        for height in (1..=max_height).rev() {
             let found = self.find_master_block(height).await?;
             let Some((Some(block), state)) =
                 found.map(|(block, object)| (block.full, object.get_state(height)))

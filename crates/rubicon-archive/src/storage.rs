@@ -75,6 +75,14 @@ impl Archive {
         Ok(names)
     }
 
+    /// Lists the last name component of each directory in `directory`. Archivers do not serve this.
+    pub(crate) async fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
+        let path = Path::from(directory);
+        let listing = self.get_store()?.list_with_delimiter(Some(&path)).await?;
+        let names = listing.common_prefixes.iter().filter_map(Path::filename);
+        Ok(names.map(str::to_owned).collect())
+    }
+
     /// Durably creates an object. Returns `false`, and changes nothing, if it exists.
     pub(crate) async fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool> {
         match &self.0 {

@@ -4,7 +4,7 @@
 //! and ends before the next object. Concurrent writers therefore compete for the same name.
 //! An entry that an object's writer skipped as lost is stored in a *late* object of its own.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -68,6 +68,16 @@ impl Stream {
         Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
+    /// A height in each directory of objects, descending.
+    pub async fn list_directory_heights(&self) -> Result<Vec<u64>> {
+        let names = self.archive.list_directories(&self.directory).await?;
+        let numbers = names.iter().filter_map(|name| name.parse::<u32>().ok());
+        let mut heights =
+            Vec::from_iter(numbers.map(|number| u64::from(number) * DIRECTORY_HEIGHTS));
+        heights.sort_unstable_by_key(|height| Reverse(*height));
+        Ok(heights)
+    }
+
     /// The highest first height of an object up to `height`, and the next one in that directory.
     async fn find_neighbors(&self, height: u64) -> Result<(Option<u64>, Option<u64>)> {
         let first_heights = self.list_first_heights(height).await?;
@@ -81,7 +91,7 @@ impl Stream {
     }
 
     /// The object at `first_height` with that height, if it reaches `height`.
-    async fn read_object<T: StreamObject>(
+    pub async fn read_object<T: StreamObject>(
         &self,
         first_height: Option<u64>,
         height: u64,

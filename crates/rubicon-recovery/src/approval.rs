@@ -1,7 +1,6 @@
 //! Checking a plan on an operator's own machine, and signing it.
 
 use std::{
-    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -16,8 +15,9 @@ use crate::{
     Loss, Plan, SourceOptions, Sources,
     assembly::Assembly,
     branch::Branch,
+    loss::DroppedHistory,
     sources::{check_stopped, list_local_replicas},
-    survey::{list_branches, list_dropped_blocks},
+    survey::list_branches,
 };
 
 /// In a plan directory, and in a deployment directory as the record of what its keys have signed.
@@ -49,19 +49,19 @@ pub fn read_validator_keys(
 
 impl Plan {
     /// Verifies that the plan's data is complete, and compares it with this machine's sources.
-    /// Then signs with each of `keys`. Returns what the plan drops of those sources.
+    /// Then signs with each of `keys`. Returns what the plan drops of those sources, and the number
+    /// of lines in its list of dropped payments that they do not confirm.
     pub async fn approve(
         &self,
         keys: &[SecretKey],
         options: &SourceOptions,
         drops_final_blocks: bool,
-    ) -> Result<Loss> {
+    ) -> Result<(Loss, usize)> {
         check_stopped(&self.deployment)?;
         self.verify_data(&self.open_data().await?).await?;
-        let loss = self.measure_loss(options).await?;
-        loss.check_consent(drops_final_blocks)?;
+        let review = self.review_loss(options, drops_final_blocks).await?;
         keys.iter().try_for_each(|key| self.write_approval(key))?;
-        Ok(loss)
+        Ok(review)
     }
 
     /// The valid approvals in the plan directory, in validator order.
@@ -108,7 +108,11 @@ impl Plan {
             .with_context(|| format!("the plan in {} is incomplete", self.directory.display()))
     }
 
-    async fn measure_loss(&self, options: &SourceOptions) -> Result<Loss> {
+    async fn review_loss(
+        &self,
+        options: &SourceOptions,
+        drops_final_blocks: bool,
+    ) -> Result<(Loss, usize)> {
         let mut options = options.clone();
         options.data_directories.push(self.get_store_directory());
         let sources = Sources::open(&self.deployment, &options).await?;
@@ -117,15 +121,12 @@ impl Plan {
             list_branches(&sources).await?,
             self.trace_parent(&sources).await?,
         );
-        let dropped = list_dropped_blocks(&branches, &chosen, self.start.parent_height).await?;
-        let hashes: BTreeSet<_> = dropped.iter().map(|block| block.hash).collect();
-        for hash in &self.start.dropped_blocks {
-            ensure!(
-                hashes.contains(hash),
-                "the plan's dropped_blocks lists {hash}, which no source shows on an abandoned branch; add a data directory of that branch with --disk"
-            );
-        }
-        Ok(Loss::measure(&dropped))
+        let dropped = DroppedHistory::find(&branches, &chosen, self.start.parent_height).await?;
+        let loss = dropped.measure_loss();
+        loss.check_consent(drops_final_blocks)?;
+        dropped.check_start(&self.start)?;
+        let unconfirmed_count = dropped.check_payments(&sources, &self.directory).await?;
+        Ok((loss, unconfirmed_count))
     }
 
     pub(crate) fn check_epoch(&self, sources: &Sources) -> Result<()> {

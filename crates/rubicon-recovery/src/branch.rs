@@ -104,7 +104,7 @@ impl<'a> Branch<'a> {
     async fn find_checkpoint(&self, max_height: u64) -> Result<Arc<MasterState>> {
         let (sources, archive_height) = (self.sources, max_height.min(self.archive_height));
         let archived = sources
-            .read_archive(async |archive| archive.read_checkpoint(archive_height).await)
+            .read_archive(async |archive| archive.find_checkpoint(archive_height).await)
             .await?;
         let mut states: Vec<_> = (sources.blocks.values())
             .filter_map(|known| known.proven.state.clone())

@@ -12,13 +12,15 @@ mod application;
 mod approval;
 mod assembly;
 mod branch;
+mod loss;
 mod plan;
 mod sources;
 mod survey;
 mod upgrade;
 
 pub use approval::read_validator_keys;
+pub use loss::Loss;
 pub use plan::Plan;
 pub use sources::{SourceOptions, Sources};
-pub use survey::{BlockReport, BranchReport, Choice, Loss, Report, SourceReport, Survey};
+pub use survey::{BlockReport, BranchReport, Choice, Report, SourceReport, Survey};
 pub use upgrade::upgrade_local_chain;

@@ -1,34 +1,22 @@
 //! The plan directory, which operators pass from machine to machine.
 
 use std::{
-    fs,
-    io::{BufWriter, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rubicon_deploy::{Deployment, files};
-use rubicon_ledger::Outcome;
 use rubicon_master::FinalityVerifier;
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store, StoreConfig};
-use rubicon_types::{
-    ApprovedEpochStart, Epoch, EpochStart, Genesis, MAX_DROPPED_BLOCKS, ShardSet, StartReason,
-};
+use rubicon_types::{ApprovedEpochStart, Epoch, EpochStart, Genesis, ShardSet, StartReason};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
-use crate::{
-    Choice, Survey,
-    assembly::Assembly,
-    sources::check_stopped,
-    survey::{Candidate, DroppedBlock},
-};
+use crate::{Choice, Survey, assembly::Assembly, sources::check_stopped, survey::Candidate};
 
 const FORMAT_VERSION: u32 = 1;
 pub(crate) const PLAN_FILE: &str = "plan.json";
-const DROPPED_PAYMENTS_FILE: &str = "dropped_payments.jsonl";
 const STORE_DIRECTORY: &str = "final_state";
 
 #[derive(Serialize, Deserialize)]
@@ -81,7 +69,9 @@ impl Plan {
         let shards = ShardSet::all(deployment.genesis.shard_count());
         Assembly::write(&candidate.branch, &candidate.state, &store, shards).await?;
         store.close().await?;
-        write_dropped_payments(candidate, &directory.join(DROPPED_PAYMENTS_FILE)).await?;
+        (candidate.dropped)
+            .write_payments(candidate.branch.sources, directory)
+            .await?;
         Self::write_start(
             deployment,
             directory,
@@ -171,64 +161,12 @@ pub(crate) fn create_store(
 }
 
 fn create_start(previous: &Epoch, Candidate { state, dropped, .. }: &Candidate) -> EpochStart {
-    let mut listed: Vec<&DroppedBlock> = dropped
-        .iter()
-        .filter(|block| block.height < state.height)
-        .collect();
-    // If not all fit, those that receipts rely on come first.
-    listed.sort_by_key(|block| block.count_payments() == 0);
-    let mut dropped_blocks: Vec<_> = listed
-        .iter()
-        .take(MAX_DROPPED_BLOCKS)
-        .map(|block| block.hash)
-        .collect();
-    dropped_blocks.sort();
     EpochStart {
         previous_id: previous.id,
         reason: StartReason::Recovery,
         config: Arc::new(previous.config.create_successor()),
         parent_height: state.height,
         parent_hash: state.block_hash,
-        dropped_blocks,
+        dropped_blocks: dropped.list_abandoned_hashes(),
     }
-}
-
-/// Writes one line for each dropped payment, and one for each dropped block whose payments are lost.
-async fn write_dropped_payments(candidate: &Candidate<'_>, path: &Path) -> Result<()> {
-    let file =
-        fs::File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
-    let mut writer = BufWriter::new(file);
-    for dropped in &candidate.dropped {
-        for header in dropped
-            .headers
-            .iter()
-            .filter(|header| header.external_count > 0)
-        {
-            let location = json!({"master_height": dropped.height, "shard": header.shard, "height": header.height});
-            let Some(block) = candidate.branch.sources.read_dropped_block(header).await? else {
-                writeln!(
-                    writer,
-                    "{}",
-                    json!({"block": location, "lost_payment_count": header.external_count})
-                )?;
-                continue;
-            };
-            for (payment, &outcome) in block.externals.iter().zip(&block.outcomes) {
-                let transfers: Vec<_> = (payment.recipients())
-                    .map(|recipient| json!({"to": recipient.address, "amount": recipient.amount.to_string()}))
-                    .collect();
-                let line = json!({
-                    "block": location,
-                    "id": payment.id(),
-                    "from": payment.sender(),
-                    "sequence": payment.sequence().to_string(),
-                    "expires_at_ms": payment.expires_at_ms().to_string(),
-                    "transfers": transfers,
-                    "outcome": Outcome::try_from(outcome)?,
-                });
-                writeln!(writer, "{line}")?;
-            }
-        }
-    }
-    Ok(writer.into_inner()?.sync_data()?)
 }

@@ -12,7 +12,7 @@ use rubicon_archive::{Archive, ArchiveConfig, ArchiveError, ArchiveReader, Archi
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
 use rubicon_engine::Block;
 use rubicon_ledger::{Payments, PaymentsApplication, PaymentsEngine};
-use rubicon_master::{FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
+use rubicon_master::{BlockSummary, FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
 use rubicon_replica::{BatchCodec, ShardStore, protocol::ProvenSlice};
 use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
 use rubicon_types::{Genesis, Hash, Header, NodeId, ShardId, ShardSet};
@@ -79,6 +79,8 @@ pub struct Sources {
     skips_damaged_objects: bool,
     /// For each shard, the master height up to which it is archived.
     pub(crate) archive_progress: Vec<u64>,
+    /// The archive's highest master block that no earlier recovery has dropped.
+    pub(crate) archive_tip: Option<BlockSummary>,
     /// The local configurations, which locate the opening states.
     pub(crate) configs: Vec<NodeConfig>,
     pub(crate) blocks: BTreeMap<Hash, KnownBlock>,
@@ -114,18 +116,21 @@ impl Sources {
                 path.display()
             );
         }
-        let sources = Self {
+        let mut sources = Self {
             configs,
             skips_damaged_objects: options.skips_damaged_objects,
             ..Self::read(&deployment.genesis, &paths, archive).await?
         };
         sources.check_archive().await?;
+        let tip = sources
+            .read_archive(async |archive| archive.read_tip(options.skips_damaged_objects).await);
+        sources.archive_tip = tip.await?.map(|block| block.summary.clone());
         Ok(sources)
     }
 
     /// Fails unless the archive says how far it reaches, and holds that master block.
     async fn check_archive(&self) -> Result<()> {
-        let height = self.get_max_archive_height();
+        let height = self.archive_progress.iter().copied().max().unwrap_or(0);
         self.read_archive(async |archive| {
             archive.check_markers().await?;
             if height > 0 && archive.read_master_block(height).await?.is_none() {
@@ -168,6 +173,7 @@ impl Sources {
             skips_damaged_objects: false,
             directories: Vec::new(),
             archive_progress: Vec::new(),
+            archive_tip: None,
             configs: Vec::new(),
             blocks: BTreeMap::new(),
         };
@@ -282,7 +288,7 @@ impl Sources {
     }
 
     pub(crate) fn get_max_archive_height(&self) -> u64 {
-        self.archive_progress.iter().copied().max().unwrap_or(0)
+        self.archive_tip.as_ref().map_or(0, |tip| tip.height)
     }
 
     pub(crate) async fn read_archived_block(

@@ -1,21 +1,17 @@
 //! Finds the branches of the final chain, how far each can be restored, and what choosing it drops.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    sync::Arc,
-};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use rubicon_master::{BlockSummary, MasterState, ProvenBlock};
-use rubicon_types::{Hash, Header};
+use rubicon_types::Hash;
 use serde::Serialize;
 
 use crate::{
     Sources,
     assembly::{Assembly, MissingData},
     branch::Branch,
+    loss::{DroppedHistory, Loss},
 };
 
 /// What the sources hold.
@@ -80,45 +76,6 @@ pub struct BranchReport {
     pub loss: Loss,
 }
 
-/// The known final history that a recovery drops.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Loss {
-    /// The number of master blocks.
-    pub master_block_count: usize,
-    /// The number of payments in the shard blocks that they list.
-    pub payment_count: u64,
-}
-
-impl Loss {
-    pub(crate) fn measure(dropped: &[DroppedBlock]) -> Self {
-        Self {
-            master_block_count: dropped.len(),
-            payment_count: dropped.iter().map(DroppedBlock::count_payments).sum(),
-        }
-    }
-
-    pub(crate) fn check_consent(self, drops_final_blocks: bool) -> Result<()> {
-        ensure!(
-            drops_final_blocks || self.master_block_count == 0,
-            "this recovery drops {self}; add the missing data, or accept the loss with --drop-final-blocks"
-        );
-        Ok(())
-    }
-}
-
-impl fmt::Display for Loss {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.master_block_count {
-            0 => formatter.write_str("no known final block"),
-            count => write!(
-                formatter,
-                "{count} final master blocks with {} payments",
-                self.payment_count
-            ),
-        }
-    }
-}
-
 /// The operator's decisions.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Choice {
@@ -128,27 +85,11 @@ pub struct Choice {
     pub drops_final_blocks: bool,
 }
 
-/// A final master block that is not an ancestor of the chosen one.
-pub(crate) struct DroppedBlock {
-    pub height: u64,
-    pub hash: Hash,
-    pub headers: Vec<Header>,
-}
-
-impl DroppedBlock {
-    pub fn count_payments(&self) -> u64 {
-        self.headers
-            .iter()
-            .map(|header| u64::from(header.external_count))
-            .sum()
-    }
-}
-
 /// A branch with the newest state from which it can continue.
 pub(crate) struct Candidate<'a> {
     pub branch: Branch<'a>,
     pub state: Arc<MasterState>,
-    pub dropped: Vec<DroppedBlock>,
+    pub dropped: DroppedHistory,
 }
 
 /// The result of examining [`Sources`].
@@ -180,13 +121,13 @@ impl<'a> Survey<'a> {
                 loss: Loss::default(),
             };
             if let Some(state) = state {
-                let dropped = list_dropped_blocks(&branches, branch, state.height).await?;
+                let dropped = DroppedHistory::find(&branches, branch, state.height).await?;
                 entry.restorable = Some(BlockReport {
                     height: state.height,
                     hash: state.block_hash,
                     time_ms: state.time_ms,
                 });
-                entry.loss = Loss::measure(&dropped);
+                entry.loss = dropped.measure_loss();
                 candidates.push(Candidate {
                     branch: branch.clone(),
                     state,
@@ -215,19 +156,9 @@ impl<'a> Survey<'a> {
                 Some(hash) => format!("no restorable branch has the tip {hash}"),
                 None => "no final state can be restored; add data with --disk or --archive".into(),
             })?;
-        Loss::measure(&candidate.dropped).check_consent(choice.drops_final_blocks)?;
+        (candidate.dropped.measure_loss()).check_consent(choice.drops_final_blocks)?;
         Ok(candidate)
     }
-}
-
-/// The archive's highest master block that no earlier recovery has dropped.
-async fn read_archive_tip(sources: &Sources) -> Result<Option<BlockSummary>> {
-    for height in (1..=sources.get_max_archive_height()).rev() {
-        if let Some(block) = sources.read_archived_block(height).await? {
-            return Ok(Some(block.summary.clone()));
-        }
-    }
-    Ok(None)
 }
 
 /// One branch for each final master block that has no known descendant, highest first.
@@ -241,7 +172,7 @@ pub(crate) async fn list_branches(sources: &Sources) -> Result<Vec<Branch<'_>>> 
         .filter(|summary| !parents.contains(&summary.hash()))
         .cloned()
         .collect();
-    tips.extend(read_archive_tip(sources).await?);
+    tips.extend(sources.archive_tip.clone());
     tips.sort_by_key(|tip| Reverse(tip.height));
     let mut branches = Vec::new();
     for tip in tips {
@@ -278,7 +209,7 @@ async fn describe_sources(sources: &Sources, branches: &[Branch<'_>]) -> Result<
         ));
     }
     if sources.archive.is_some() {
-        entries.push(("archive".into(), read_archive_tip(sources).await?, false));
+        entries.push(("archive".into(), sources.archive_tip.clone(), false));
     }
     let mut reports = Vec::new();
     for (name, tip, has_fork_evidence) in entries {
@@ -341,39 +272,4 @@ async fn find_restorable_state(
         missing_data.push(missing.to_string());
     }
     Ok((None, missing_data))
-}
-
-/// The blocks of `branches` that are neither block `parent_height` of `chosen` nor its ancestors,
-/// by ascending height. Below the surviving part of `chosen`, that cannot be told.
-pub(crate) async fn list_dropped_blocks(
-    branches: &[Branch<'_>],
-    chosen: &Branch<'_>,
-    parent_height: u64,
-) -> Result<Vec<DroppedBlock>> {
-    let mut dropped = BTreeMap::new();
-    for branch in branches {
-        for height in (1..=branch.tip.height).rev() {
-            let Some(hash) = branch.read_hash(height).await? else {
-                break;
-            };
-            if height <= parent_height
-                && chosen
-                    .read_hash(height)
-                    .await?
-                    .is_none_or(|kept| kept == hash)
-            {
-                break;
-            }
-            let headers = branch.read_headers(height).await?.unwrap_or_default();
-            dropped.insert(
-                (height, hash),
-                DroppedBlock {
-                    height,
-                    hash,
-                    headers,
-                },
-            );
-        }
-    }
-    Ok(dropped.into_values().collect())
 }

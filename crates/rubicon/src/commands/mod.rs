@@ -11,6 +11,7 @@ pub mod collect_fees;
 pub mod confirm_start;
 pub mod cosign;
 pub mod devnet;
+mod epoch_plan;
 pub mod export;
 pub mod forward;
 pub mod genesis;

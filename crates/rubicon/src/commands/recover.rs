@@ -8,20 +8,15 @@ use rubicon_deploy::Deployment;
 use rubicon_recovery::{
     BlockReport, Choice, Plan, Report, SourceOptions, Sources, Survey, read_validator_keys,
 };
-use rubicon_runtime::{Runtime, RuntimeConfig};
-use rubicon_types::{Hash, StartReason};
+use rubicon_runtime::Runtime;
+use rubicon_types::{Hash, SecretKey, StartReason};
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// A devnet's, a deployment's or a host's directory.
-    #[arg(long, global = true, default_value = ".")]
-    deployment: PathBuf,
-    #[command(subcommand)]
-    step: Step,
-}
+use super::epoch_plan::{ApprovalArguments, StepArguments, print_approval, print_proposal};
+
+pub type Arguments = StepArguments<Step>;
 
 #[derive(clap::Subcommand)]
-enum Step {
+pub enum Step {
     /// Show the final blocks that have survived, and what a recovery would drop. Changes nothing.
     Inspect {
         #[command(flatten)]
@@ -42,12 +37,8 @@ enum Step {
     Approve {
         #[command(flatten)]
         review: ReviewArguments,
-        /// The plan directory.
-        #[arg(long)]
-        plan: PathBuf,
-        /// A validator's key file. Defaults to every validator key in the deployment directory.
-        #[arg(long = "key", value_name = "KEY_FILE")]
-        key_files: Vec<PathBuf>,
+        #[command(flatten)]
+        approval: ApprovalArguments,
     },
     /// Install an approved plan in the data directories on this machine.
     Apply {
@@ -60,7 +51,7 @@ enum Step {
 }
 
 #[derive(clap::Args)]
-struct SourceArguments {
+pub struct SourceArguments {
     /// A further data directory, such as a copy from another machine. Repeats.
     #[arg(long = "disk", value_name = "DIRECTORY")]
     data_directories: Vec<PathBuf>,
@@ -87,7 +78,7 @@ impl SourceArguments {
 }
 
 #[derive(clap::Args)]
-struct ReviewArguments {
+pub struct ReviewArguments {
     #[command(flatten)]
     sources: SourceArguments,
     /// Accept that final blocks, and the payments in them, are undone.
@@ -96,7 +87,7 @@ struct ReviewArguments {
 }
 
 #[derive(clap::Args)]
-struct ProposalArguments {
+pub struct ProposalArguments {
     #[command(flatten)]
     review: ReviewArguments,
     /// After a fork, the branch to continue, as `inspect` names it.
@@ -105,10 +96,7 @@ struct ProposalArguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let deployment = Deployment::open(&arguments.deployment)?;
-    rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
-        run_step(&runtime, &deployment, arguments.step).await
-    })?
+    arguments.run(run_step)
 }
 
 async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Result<()> {
@@ -127,18 +115,9 @@ async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Res
                 .await
                 .map(drop)
         }
-        Step::Approve {
-            review,
-            plan,
-            key_files,
-        } => {
-            approve_plan(
-                deployment,
-                &Plan::open(deployment, &plan, StartReason::Recovery)?,
-                &review,
-                &key_files,
-            )
-            .await
+        Step::Approve { review, approval } => {
+            let (plan, keys) = approval.open_plan(deployment, StartReason::Recovery)?;
+            approve_plan(&plan, &review, &keys).await
         }
         Step::Apply { plan } => {
             apply_plan(
@@ -149,7 +128,12 @@ async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Res
         }
         Step::Resume(proposal) => {
             let plan = propose_plan(runtime, deployment, &proposal, None).await?;
-            approve_plan(deployment, &plan, &proposal.review, &[]).await?;
+            approve_plan(
+                &plan,
+                &proposal.review,
+                &read_validator_keys(deployment, &[])?,
+            )
+            .await?;
             apply_plan(runtime, &plan).await
         }
     }
@@ -179,39 +163,23 @@ async fn propose_plan(
         directory.unwrap_or(&default_directory),
     )
     .await?;
-    println!(
-        "\nwrote {}: {}",
-        plan.directory.display(),
-        describe_plan(&plan)
-    );
+    println!();
+    print_proposal(&plan);
     Ok(plan)
 }
 
-async fn approve_plan(
-    deployment: &Deployment,
-    plan: &Plan,
-    review: &ReviewArguments,
-    key_files: &[PathBuf],
-) -> Result<()> {
-    let keys = read_validator_keys(deployment, key_files)?;
-    let loss = plan
-        .approve(
-            &keys,
-            &review.sources.to_options(),
-            review.drop_final_blocks,
-        )
+async fn approve_plan(plan: &Plan, review: &ReviewArguments, keys: &[SecretKey]) -> Result<()> {
+    let options = review.sources.to_options();
+    let (loss, unconfirmed_count) = plan
+        .approve(keys, &options, review.drop_final_blocks)
         .await?;
-    println!("approved {}, which drops {loss}", describe_plan(plan));
-    print_approval_count(plan);
+    print_approval(plan, &format!(", which drops {loss}"));
+    if unconfirmed_count > 0 {
+        println!(
+            "UNCONFIRMED: no source on this machine shows {unconfirmed_count} lines of dropped_payments.jsonl"
+        );
+    }
     Ok(())
-}
-
-pub(super) fn print_approval_count(plan: &Plan) {
-    println!(
-        "the plan has {} approvals and needs {}",
-        plan.read_approvals().len(),
-        plan.quorum()
-    );
 }
 
 async fn apply_plan(runtime: &Runtime, plan: &Plan) -> Result<()> {
@@ -223,15 +191,6 @@ async fn apply_plan(runtime: &Runtime, plan: &Plan) -> Result<()> {
         plan.start.config.epoch
     );
     Ok(())
-}
-
-pub(super) fn describe_plan(Plan { start, .. }: &Plan) -> String {
-    format!(
-        "epoch {} with id {}, after master block {}",
-        start.config.epoch,
-        start.hash(),
-        start.parent_height
-    )
 }
 
 fn format_time(time_ms: u64) -> String {

@@ -5,25 +5,18 @@ use std::path::PathBuf;
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use rubicon_deploy::Deployment;
-use rubicon_recovery::{Plan, read_validator_keys, upgrade_local_chain};
-use rubicon_runtime::{Runtime, RuntimeConfig};
+use rubicon_recovery::{Plan, upgrade_local_chain};
+use rubicon_runtime::Runtime;
 use rubicon_types::{PROTOCOL_VERSION, StartReason};
 
-use super::recover::{describe_plan, print_approval_count};
+use super::epoch_plan::{ApprovalArguments, StepArguments, print_approval, print_proposal};
 
 const NO_UPGRADE: &str = "nothing to upgrade: the chain is in the latest protocol version, or has not yet made a block in its epoch";
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// A devnet's, a deployment's or a host's directory.
-    #[arg(long, global = true, default_value = ".")]
-    deployment: PathBuf,
-    #[command(subcommand)]
-    step: Step,
-}
+pub type Arguments = StepArguments<Step>;
 
 #[derive(clap::Subcommand)]
-enum Step {
+pub enum Step {
     /// Write a plan: the start of an epoch with the latest protocol version.
     Propose {
         /// The plan directory to write.
@@ -31,14 +24,7 @@ enum Step {
         plan: PathBuf,
     },
     /// Check that a plan keeps every block that this machine's validators may have finalized, and sign it.
-    Approve {
-        /// The plan directory.
-        #[arg(long)]
-        plan: PathBuf,
-        /// A validator's key file. Defaults to every validator key in the deployment directory.
-        #[arg(long = "key", value_name = "KEY_FILE")]
-        key_files: Vec<PathBuf>,
-    },
+    Approve(ApprovalArguments),
     /// Install an approved plan in the data directories on this machine.
     Apply {
         /// The plan directory.
@@ -50,14 +36,10 @@ enum Step {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let deployment = Deployment::open(&arguments.deployment)?;
-    rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
-        run_step(&runtime, &deployment, arguments.step).await
-    })?
+    arguments.run(run_step)
 }
 
 async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Result<()> {
-    let open_plan = |path: PathBuf| Plan::open(deployment, &path, StartReason::Migration);
     let print_completion = || {
         println!(
             "this machine is ready for protocol version {PROTOCOL_VERSION}; start its processes"
@@ -68,23 +50,17 @@ async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Res
             let plan = Plan::create_upgrade(deployment, &plan)
                 .await?
                 .context(NO_UPGRADE)?;
-            println!(
-                "wrote {}: {}",
-                plan.directory.display(),
-                describe_plan(&plan)
-            );
+            print_proposal(&plan);
         }
-        Step::Approve { plan, key_files } => {
-            let (plan, keys) = (
-                open_plan(plan)?,
-                read_validator_keys(deployment, &key_files)?,
-            );
+        Step::Approve(approval) => {
+            let (plan, keys) = approval.open_plan(deployment, StartReason::Migration)?;
             plan.approve_upgrade(runtime, &keys).await?;
-            println!("approved {}", describe_plan(&plan));
-            print_approval_count(&plan);
+            print_approval(&plan, "");
         }
         Step::Apply { plan } => {
-            open_plan(plan)?.apply_upgrade(runtime).await?;
+            Plan::open(deployment, &plan, StartReason::Migration)?
+                .apply_upgrade(runtime)
+                .await?;
             print_completion();
         }
         Step::Resume => {

@@ -4,6 +4,7 @@
 mod chain;
 #[path = "../common/mod.rs"]
 mod common;
+mod loss;
 
 use std::{fs, time::Duration};
 
@@ -164,6 +165,7 @@ fn recover_from_fork(keeps_original: bool) {
         &format!("recover resume --branch {branch}"),
         &format!("with {} payments", dropped_amounts.len()),
     );
+    loss::check_edited_lists(&chain, branch);
     chain.run_command(&format!(
         "recover resume --branch {branch} --drop-final-blocks"
     ));

@@ -1,0 +1,102 @@
+//! A recovery neither overlooks final blocks nor understates what it drops.
+
+use std::{fs, path::PathBuf};
+
+use rubicon_deploy::{ChainSpec, RoleKind};
+use rubicon_types::ShardId;
+
+use crate::{
+    chain::{Chain, wait_until},
+    common::parse_json,
+    find_source,
+};
+
+fn list_files(chain: &Chain, archive_directory: &str) -> Vec<PathBuf> {
+    let chain_id = chain.deployment().genesis.compute_chain_id();
+    let directory = chain.get_path(format!("archive/{chain_id}/{archive_directory}"));
+    let entries = fs::read_dir(directory).unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+#[test]
+fn archived_blocks_beyond_the_marker_are_kept_or_reported() {
+    let chain = Chain::start(ChainSpec::for_test_chain(5, 2, 4));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    // Returns the archive's master objects once they hold the payment.
+    let archive_payment = |amount| {
+        chain.settle_payment(payer, payee, amount);
+        let get_height =
+            |name| find_source(&chain.inspect_sources(), name)["tip"]["height"].as_u64();
+        let height = get_height("verifier-0-0/data");
+        wait_until("the payment is archived", || {
+            get_height("archive") >= height
+        });
+        list_files(&chain, "epoch-1/master/000000000")
+    };
+    let early_paths = archive_payment(1);
+    let marker_path = list_files(&chain, "progress").into_iter().min().unwrap();
+    let old_marker = fs::read(&marker_path).unwrap();
+    let mut middle_paths = archive_payment(20);
+    middle_paths.retain(|path| !early_paths.contains(path));
+    archive_payment(300);
+    chain.supervisor().stop_all().unwrap();
+    for role in [RoleKind::Collator, RoleKind::Verifier] {
+        chain.wipe_disks(&chain.list_nodes(role));
+    }
+    fs::write(marker_path, old_marker).unwrap();
+
+    let objects = Vec::from_iter(middle_paths.iter().map(|path| fs::read(path).unwrap()));
+    middle_paths.iter().try_for_each(fs::remove_file).unwrap();
+    chain.assert_refusal(
+        "recover resume",
+        "with 1 payments, and an unknown number of payments in",
+    );
+    for (path, bytes) in middle_paths.iter().zip(objects) {
+        fs::write(path, bytes).unwrap();
+    }
+
+    chain.run_command("recover resume");
+    chain.start_all();
+    chain.assert_credits(payee, &[1, 20, 300]);
+}
+
+/// Proposes to continue `branch` of a fork, and checks that an approver notices each edit of the plan's lists.
+pub fn check_edited_lists(chain: &Chain, branch: &str) {
+    chain.run_command(&format!(
+        "recover propose --branch {branch} --drop-final-blocks --plan edited"
+    ));
+    let approve = "recover approve --plan edited --drop-final-blocks";
+    let [plan_path, list_path] =
+        ["plan.json", "dropped_payments.jsonl"].map(|name| chain.get_path("edited").join(name));
+    let [plan, list] = [&plan_path, &list_path].map(|path| fs::read_to_string(path).unwrap());
+
+    let mut edited_plan = parse_json(&plan);
+    let hashes = edited_plan["start"]["dropped_blocks"].as_array_mut();
+    let hash = hashes.unwrap().pop().unwrap();
+    fs::write(&plan_path, edited_plan.to_string()).unwrap();
+    let expected = format!(
+        "omits the abandoned master block {}",
+        hash.as_str().unwrap()
+    );
+    chain.assert_refusal(approve, &expected);
+    fs::write(&plan_path, plan).unwrap();
+
+    let (first_line, other_lines) = list.split_once('\n').unwrap();
+    let mut false_line = parse_json(first_line);
+    false_line["transfers"][0]["amount"] = "77".into();
+    for edited_list in [
+        other_lines.to_owned(),
+        format!("{false_line}\n{other_lines}"),
+    ] {
+        fs::write(&list_path, edited_list).unwrap();
+        chain.assert_refusal(approve, &format!("omits the dropped {first_line}"));
+    }
+    fs::write(&list_path, format!("{list}{false_line}\n")).unwrap();
+    let output = chain.run_command(approve);
+    assert!(
+        output.contains("UNCONFIRMED: no source on this machine shows 1 lines"),
+        "{output}"
+    );
+    fs::write(&list_path, list).unwrap();
+    assert!(!chain.run_command(approve).contains("UNCONFIRMED"));
+}
