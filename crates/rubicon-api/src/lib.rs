@@ -15,7 +15,7 @@ pub mod response_budget;
 mod summary;
 mod time;
 
-pub use durable_file::{sync_parent_directory, write_atomically};
+pub use durable_file::{AtomicFile, sync_parent_directory, write_atomically};
 pub use error::{ClientError, ResumePoint};
 pub use framing::MessageParser;
 pub use key_file::{KeyFileError, is_key_file_exposed, read_key_file, write_key_file};

@@ -1,11 +1,12 @@
 //! Saves the payments that a recovery has dropped, since the index may be their last record.
 
 use std::{
-    fs::{self, File},
-    io::{BufWriter, Write},
+    fs,
+    io::Write,
     path::{Path, PathBuf},
 };
 
+use rubicon_api::AtomicFile;
 use rubicon_types::SourceBlock;
 use serde_json::json;
 
@@ -39,11 +40,8 @@ impl Reader<'_> {
     /// Durably writes the payments of the indexed blocks that the start of `epoch` has dropped to
     /// `dropped/epoch-EPOCH.jsonl`, unless there are none.
     pub fn save_dropped_payments(&mut self, data_directory: &Path, epoch: u32) -> Result<()> {
-        let directory = get_directory(data_directory);
-        let path = directory.join(format!("epoch-{epoch}.{EXTENSION}"));
-        let temporary_path = path.with_extension("tmp");
-        fs::create_dir_all(&directory)?;
-        let (mut writer, mut payment_count) = (BufWriter::new(File::create(&temporary_path)?), 0);
+        let path = get_directory(data_directory).join(format!("epoch-{epoch}.{EXTENSION}"));
+        let (mut writer, mut payment_count) = (AtomicFile::create(&path)?, 0);
         for (block, row) in self.list_dropped_blocks(epoch)? {
             let header = row.head.header;
             for input_index in (0..header.external_count).step_by(PAGE_LENGTH as usize) {
@@ -55,15 +53,10 @@ impl Reader<'_> {
                 }
             }
         }
-        writer.flush()?;
         if payment_count == 0 {
-            return Ok(fs::remove_file(temporary_path)?);
+            return Ok(());
         }
-        writer.get_ref().sync_all()?;
-        fs::rename(temporary_path, &path)?;
-        for directory in [&directory, data_directory] {
-            File::open(directory)?.sync_all()?;
-        }
+        writer.commit()?;
         tracing::error!(payment_count, path = %path.display(), "a recovery has undone final payments");
         Ok(())
     }

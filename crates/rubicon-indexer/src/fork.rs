@@ -2,13 +2,13 @@
 //! It also shows the validators the newest indexed block.
 
 use std::{
-    fs::{self, File},
-    io::{ErrorKind, Write},
+    fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use rubicon_api::Code;
+use rubicon_api::{Code, write_atomically};
 use rubicon_archive::Witness;
 use rubicon_master::{
     BlockSummary, FinalityProof, FinalityVerifier, ForkDetector, ForkEvidence, ProvenBlock,
@@ -76,16 +76,8 @@ impl ForkGuard {
     fn store_evidence(&self, evidence: &ForkEvidence) -> Result<()> {
         tracing::error!(%evidence, "halted");
         let path = self.data_directory.join(EVIDENCE_FILE);
-        let temporary_path = path.with_extension("tmp");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&encode(&(
-            self.verifier.list_epoch_starts(),
-            evidence.encode(),
-        )))?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)?;
-        File::open(&self.data_directory)?.sync_all()?;
-        Ok(())
+        let bytes = encode(&(self.verifier.list_epoch_starts(), evidence.encode()));
+        Ok(write_atomically(&path, |file| file.write_all(&bytes))?)
     }
 
     /// Fails with `UNAVAILABLE` from a conflict until a recovery drops one of its blocks.

@@ -286,8 +286,9 @@ impl IndexerConfig {
     fn replace_database(&self, history: &History, reason: &str) -> Result<Database> {
         tracing::error!(reason, "rebuilding the index from the archive");
         metrics::counter!("rubicon_indexer_rebuilds_total").increment(1);
-        fs::create_dir(self.get_database_directory(self.delete_old_generations()? + 1))?;
-        File::open(self.get_index_directory())?.sync_all()?;
+        let directory = self.get_database_directory(self.delete_old_generations()? + 1);
+        fs::create_dir(&directory)?;
+        rubicon_api::sync_parent_directory(&directory)?;
         self.open_database(history)
     }
 }

@@ -111,7 +111,7 @@ impl<'a> ChainPin<'a> {
         writeln!(file, "{}", serde_json::to_string(&pin)?)?;
         file.as_file().sync_all()?;
         file.persist_noclobber(&path)?;
-        fs::File::open(directory)?.sync_all()?;
+        rubicon_api::sync_parent_directory(&path)?;
         Ok(path)
     }
 }

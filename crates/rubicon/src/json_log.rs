@@ -30,8 +30,7 @@ impl<T: Serialize + DeserializeOwned> JsonLog<T> {
         file.set_len(lines.len() as u64)?;
         // A complete line may still be unsynced if its writer was killed.
         file.sync_all()?;
-        let path = std::path::absolute(path)?;
-        File::open(path.parent().unwrap_or(&path))?.sync_all()?;
+        rubicon_api::sync_parent_directory(path)?;
         let log = Self {
             file,
             entry_type: PhantomData,

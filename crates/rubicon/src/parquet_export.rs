@@ -1,6 +1,6 @@
 //! Writes the archive's executed messages as a Parquet file. `docs/archive.md` describes the columns.
 
-use std::{fs::File, ops::RangeInclusive, path::Path, sync::Arc};
+use std::{ops::RangeInclusive, path::Path, sync::Arc};
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
@@ -13,11 +13,12 @@ use parquet::{
     },
     schema::parser::parse_message_type,
 };
+use rubicon_api::AtomicFile;
 use rubicon_archive::{Archive, ArchiveReader};
 use rubicon_client::json::format_reference;
 use rubicon_indexer::{ArchiveScanner, BlockMessages, MessageRow};
 use rubicon_ledger::PaymentsApplication;
-use rubicon_node::{NodeConfig, files::get_parent, read_genesis};
+use rubicon_node::{NodeConfig, read_genesis};
 use rubicon_types::{Hash, Header, ShardId, ShardSet};
 
 /// A row group ends with the master block that brings it to this size.
@@ -72,12 +73,9 @@ pub async fn export_archive(
 ) -> Result<()> {
     let mut scanner = open_scanner(config_path, expected_chain_id, shard, heights).await?;
     let describe_output = || format!("cannot write {}", output_path.display());
-    let file = tempfile::Builder::new()
-        .make_in(get_parent(output_path), |path| File::create_new(path))
-        .with_context(describe_output)?;
-    let row_count = write_rows(&mut scanner, file.as_file()).await?;
-    file.as_file().sync_all().with_context(describe_output)?;
-    file.persist(output_path).with_context(describe_output)?;
+    let mut file = AtomicFile::create(output_path).with_context(describe_output)?;
+    let row_count = write_rows(&mut scanner, &mut file).await?;
+    file.commit().with_context(describe_output)?;
     println!(
         "wrote {row_count} rows to {}; the archive ends at master height {}",
         output_path.display(),
@@ -135,7 +133,7 @@ async fn open_scanner(
 }
 
 /// Returns the row count.
-async fn write_rows(scanner: &mut ArchiveScanner, file: &File) -> Result<i64> {
+async fn write_rows(scanner: &mut ArchiveScanner, file: &mut AtomicFile) -> Result<i64> {
     let fields = COLUMNS.map(|(name, column)| match column {
         Column::Integer(_) => format!("optional int64 {name} (INTEGER(64, false));"),
         Column::Timestamp(_) => format!("optional int64 {name} (TIMESTAMP(MILLIS, true));"),
@@ -160,7 +158,7 @@ async fn write_rows(scanner: &mut ArchiveScanner, file: &File) -> Result<i64> {
 }
 
 fn write_row_group(
-    mut group: SerializedRowGroupWriter<'_, &File>,
+    mut group: SerializedRowGroupWriter<'_, &mut AtomicFile>,
     blocks: &[BlockMessages],
 ) -> Result<()> {
     for (_, column) in COLUMNS {
@@ -184,7 +182,7 @@ fn write_row_group(
 }
 
 fn write_column<T: DataType>(
-    group: &mut SerializedRowGroupWriter<'_, &File>,
+    group: &mut SerializedRowGroupWriter<'_, &mut AtomicFile>,
     values: impl Iterator<Item = Option<T::T>>,
 ) -> Result<()> {
     let (mut definition_levels, mut present_values) = (Vec::new(), Vec::new());

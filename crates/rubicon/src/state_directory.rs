@@ -59,7 +59,14 @@ impl StateDirectory {
     /// Creates the subdirectory `name`, for this user only, if it is missing.
     pub fn create_subdirectory(&self, name: &str) -> Result<PathBuf> {
         let path = self.get_subdirectory(name)?;
+        let missing_count = (path.ancestors().take_while(|path| !path.is_dir())).count();
+        // A journal is durable only if its directory is.
         (DirBuilder::new().recursive(true).mode(0o700).create(&path))
+            .and_then(|()| {
+                (path.ancestors().take(missing_count))
+                    .filter(|path| !path.as_os_str().is_empty())
+                    .try_for_each(rubicon_api::sync_parent_directory)
+            })
             .with_context(|| format!("cannot create {}; set --state-dir", path.display()))?;
         Ok(path)
     }
