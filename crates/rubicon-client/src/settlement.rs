@@ -145,7 +145,7 @@ impl Client {
 
     /// Returns `decided`, or its settlement if it is a debit whose credits the master state shows as
     /// executed. Behind a gateway, it first waits for the state at `reported_height`. A debit has the
-    /// reason `UNAVAILABLE` if no server proves the outcome of an executed credit.
+    /// reason `UNAVAILABLE` if no server sends that state, or proves the outcome of an executed credit.
     pub(crate) async fn check_settlement(
         &self,
         payment: &SignedPayment,
@@ -162,7 +162,12 @@ impl Client {
         let mut settler = Settler::new(self.clone());
         settler.add_debit((), payment, decided.clone());
         // If the servers withhold that state, an older one may still show the credits.
-        let _ = timeout(STATE_TIMEOUT, self.wait_for_state(position)).await;
+        if timeout(STATE_TIMEOUT, self.wait_for_state(position))
+            .await
+            .is_err()
+        {
+            decided.set_reason(Reason::Unavailable);
+        }
         if let Some(state) = self.routing().get_state() {
             settler.apply_state(&state);
         }
@@ -193,11 +198,14 @@ impl Client {
         })
     }
 
-    /// Returns the proofs for `queries`, whose credits have been executed, or none after a timeout.
-    pub(crate) async fn fetch_proofs(&self, queries: &[CreditQuery]) -> Vec<SettlementEvidence> {
+    /// Returns the proofs for `queries`, whose credits have been executed, or `None` after a timeout.
+    pub(crate) async fn fetch_proofs(
+        &self,
+        queries: &[CreditQuery],
+    ) -> Option<Vec<SettlementEvidence>> {
         let fetch_all = join_all(queries.iter().map(|query| self.wait_for_proof(query)));
-        let answers = timeout(PROOF_TIMEOUT, fetch_all).await.unwrap_or_default();
-        answers.into_iter().map(|(evidence, _)| evidence).collect()
+        let answers = timeout(PROOF_TIMEOUT, fetch_all).await.ok()?;
+        Some(answers.into_iter().map(|(evidence, _)| evidence).collect())
     }
 
     /// Retries without limit: a final header has shown that the credits were executed.

@@ -24,6 +24,9 @@ impl Client {
     }
 
     /// Returns the evidence of an executed payment's result, and the result that it proves.
+    ///
+    /// It is `DEBITED` only if the newest known master state shows a credit in flight. If no server
+    /// sends that state or the proof of an executed credit, the call fails with `UNAVAILABLE`.
     pub async fn get_receipt(&self, locator: &PaymentLocator) -> Result<Receipt, ClientError> {
         // Credits are matched only with a debit that was proved in the newest known epoch.
         loop {
@@ -54,13 +57,23 @@ impl Client {
         evidence.outcomes.truncate(1);
 
         let status = self.check_settlement(&payment, result.clone(), reported_settlement_height);
-        let mut queries = Vec::new();
-        if status.await.status() != PaymentStatus::Debited {
+        let (status, mut queries) = (status.await, Vec::new());
+        let describe_timeout = || {
+            let message = format!(
+                "payment {} is debited, but no server has proved the outcome of its credits; try again",
+                payment.id()
+            );
+            ClientError::new(Code::Unavailable, message)
+        };
+        if status.reason() == Reason::Unavailable {
+            return Err(describe_timeout());
+        }
+        if status.status() != PaymentStatus::Debited {
             let mut tracker = self.verifier().track_credits(&payment, &result);
             let shards = ShardSet::all(self.shard_count());
             queries.extend(shards.iter().flat_map(|shard| tracker.take_queries(shard)));
         }
-        let settlements = self.fetch_proofs(&queries).await;
+        let settlements = (self.fetch_proofs(&queries).await).ok_or_else(describe_timeout)?;
         let result = self
             .verifier()
             .apply_settlements(&payment, result, &settlements)?;

@@ -288,3 +288,31 @@ async fn withheld_settlement_proof_is_not_reported_as_a_credit_in_flight() {
         (Debited, Reason::Unavailable)
     );
 }
+
+#[tokio::test]
+async fn receipt_is_debited_only_while_the_newest_state_shows_a_credit_in_flight() {
+    let payment = create_transfers(0, 1);
+    let locator = PaymentLocator::from_payment(&payment);
+    let assert_unavailable = async |client: &Client| {
+        let error = client.get_receipt(&locator).await.unwrap_err();
+        assert_eq!(error.code, Code::Unavailable, "{error}");
+        assert!(error.message.contains("is debited, but"), "{error}");
+    };
+    // The mock serves no settlement proof. Only after a bounce does a status need one too.
+    let check_withheld_proof = async |last_bounce_master_height| {
+        let client = connect_after_credit(&payment, LATER_MASTER_HEIGHT, last_bounce_master_height);
+        assert_unavailable(&client.await).await;
+    };
+    let check_withheld_state = async {
+        let (client, owner) = connect_with_statuses(&[prove_outcome(&payment, Outcome::Executed)]);
+        assert_unavailable(&client).await;
+        owner.publish_summary(LATER_MASTER_HEIGHT, 0, 0);
+        let result = client.get_receipt(&locator).await.unwrap().result.unwrap();
+        assert_eq!((result.status(), result.reason()), (Debited, Reason::None));
+    };
+    tokio::join!(
+        check_withheld_proof(0),
+        check_withheld_proof(LATER_MASTER_HEIGHT),
+        check_withheld_state
+    );
+}
