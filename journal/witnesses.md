@@ -26,9 +26,15 @@ Archivers, collators and indexers held finalizations that proved each restore, a
 The first version did not sync the adopted certificate. In the test that restarts stale validators without their witness, a power loss
 erased it, and a validator voted to nullify a view that it had finalized.
 
-## What file metadata gave up
+## Telling `chown` from `cp -a`
 
 A hard link and `chown` change the change time of every file and nothing else. So does `cp -a` over the existing files, as far as timestamps show.
-Tolerating the first two means that only witnesses catch the third. `rsync -a --inplace` is still recognized, because it skips the unchanged
-markers, and plain `cp` because it writes to them. A marker with the log's length would catch `cp -a` after a clean stop; it was not built.
-`cp` deletes nothing, so the archiver looks past its restored progress marker for later objects.
+`rsync -a --inplace` is recognized because it skips the unchanged markers, and plain `cp` because it writes to them.
+
+| Option | Outcome |
+|---|---|
+| Tolerate all three, and leave `cp -a` to the witnesses | Built first. A restore of the whole deployment with `cp -a` rolls back the indexer and the collators too, and 0.4.0 had recognized it |
+| Rename a file with the log's length at each sync | Not built: `cp -r` of a running node would fail on the vanished file |
+| Write that file at opening and closing (**chosen**) | `cp` deletes nothing, so the newer file stays beside the restored one. After a crash the length proves nothing, so `chown` then counts as a restore, as in 0.4.0 |
+
+For the same reason, the archiver looks past its restored progress marker for later objects.

@@ -4,7 +4,8 @@
 //! file records that until the process has made up for the loss, or an operator confirms the start.
 //!
 //! A copy is recognized by markers: empty files whose names hold a fingerprint of a segment's inode
-//! number and birth time. Other markers name the damage that an earlier run has already seen.
+//! number and birth time. Other markers name the damage that an earlier run has already seen. One
+//! more empty file names the log's length at the last opening or closing.
 
 use std::{
     collections::BTreeSet,
@@ -29,6 +30,7 @@ use crate::{
 };
 
 const INCOMPLETE_FILE: &str = "incomplete";
+const LENGTH_FILE_PREFIX: &str = "length.";
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The timestamps that one system call sets differ by less than this.
 const TIMESTAMP_TOLERANCE_NS: i128 = 100_000_000;
@@ -231,6 +233,7 @@ fn was_rewritten(marker: &FileMetadata) -> bool {
 
 /// A write sets both timestamps, while `rsync --archive --inplace` restores an older modification
 /// time. A hard link or `chown` has the same effect, but unlike `rsync` it changes the markers too.
+/// So does `cp --archive`, so such a change is accepted only if the log provably has its last length.
 fn was_backdated(disk: &dyn Disk, markers: &BTreeSet<Marker>, id: SegmentId) -> Result<bool> {
     let Some(&marker) = markers.first() else {
         return Ok(false);
@@ -241,7 +244,38 @@ fn was_backdated(disk: &dyn Disk, markers: &BTreeSet<Marker>, id: SegmentId) -> 
         |file: &FileMetadata| file.changed_at_ns - file.modified_at_ns > TIMESTAMP_TOLERANCE_NS;
     let is_traversal = has_inode_change(&marker)
         && segment.changed_at_ns - marker.changed_at_ns < TRAVERSAL_TOLERANCE_NS;
-    Ok(has_inode_change(&segment) && !is_traversal)
+    Ok(has_inode_change(&segment)
+        && !(is_traversal && list_length_files(disk)? == [format_length_file(disk, id)?]))
+}
+
+/// Replaces the file that names the length of the last segment. `cp` deletes no file, so this one
+/// outlasts a restore in place.
+pub(crate) fn record_length(disk: &dyn Disk) -> Result<()> {
+    let names = FileName::list(disk)?.into_iter();
+    let last_segment = names
+        .filter(|name| matches!(name, FileName::Segment(_)))
+        .max();
+    let Some(FileName::Segment(id)) = last_segment else {
+        return Ok(());
+    };
+    for name in list_length_files(disk)? {
+        disk.remove_file(&name).with_context("remove", &name)?;
+    }
+    create_empty_file(disk, &format_length_file(disk, id)?)?;
+    sync_directory(disk)
+}
+
+fn list_length_files(disk: &dyn Disk) -> Result<Vec<String>> {
+    let mut names = (disk.list_files()).with_context("list", "the store directory")?;
+    names.retain(|name| name.starts_with(LENGTH_FILE_PREFIX));
+    Ok(names)
+}
+
+fn format_length_file(disk: &dyn Disk, id: SegmentId) -> Result<String> {
+    let name = id.to_file_name();
+    let length_bytes =
+        (disk.open_file(&name).and_then(|file| file.get_length())).with_context("stat", &name)?;
+    Ok(format!("{LENGTH_FILE_PREFIX}{}.{length_bytes}", id.number))
 }
 
 fn compute_origin_marker(disk: &dyn Disk, id: SegmentId) -> Result<Marker> {

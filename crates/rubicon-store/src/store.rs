@@ -11,7 +11,7 @@ use tokio::sync::{Notify, oneshot, watch};
 
 use crate::{
     Damage, Disk, DiskFile, Location, MAX_RECORD_BYTES, Pruner, RecordKey, Result, StoreError,
-    completeness::{Completeness, poll_confirmations, record_loss},
+    completeness::{Completeness, poll_confirmations, record_length, record_loss},
     error::IoContext,
     file_name::FileName,
     pruning::{Pruning, run_deleter},
@@ -107,6 +107,7 @@ impl Store {
             disk.remove_file(&name).with_context("remove", &name)?;
         }
         let segment = SegmentWriter::resume(&*disk, &mut recovery, chain_id, runtime.random_u64())?;
+        record_length(&*disk)?;
         let (store, records) = Self::new(Some(runtime.clone()), disk, chain_id, config, recovery);
         let shared = &store.shared;
         shared.load_completeness()?;
@@ -315,7 +316,8 @@ impl Store {
         let result = self.sync().await;
         self.shared.stop();
         drop(self.shared.writer_lock.lock().await);
-        result
+        result?;
+        (self.shared.run_io(|shared| record_length(&*shared.disk))).await
     }
 }
 

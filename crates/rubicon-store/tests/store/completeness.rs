@@ -84,7 +84,9 @@ fn directory_without_markers_is_complete_only_if_allowed_and_gets_the_golden_mar
             assert_eq!(store.is_incomplete(), !allows_unmarked_log);
             store.mark_complete().await.unwrap();
             let marker = "log.v2-origin.000000000007.aa269631f2ca76e1";
-            assert_eq!(disk.list_files().unwrap(), [segment, marker]);
+            let length_bytes = disk.open_file(segment).unwrap().get_length().unwrap();
+            let length_file = format!("length.7.{length_bytes}");
+            assert_eq!(disk.list_files().unwrap(), [&length_file, segment, marker]);
         }
     });
 }
@@ -167,6 +169,7 @@ async fn restores_on_a_real_file_system_are_recognized() {
         ("rm -r data && cp -Rp backup data", true),
         ("rm -r data && mv backup data", true),
         ("cp backup/* data/", true),
+        ("cp -a backup/. data/", true),
         (restore_in_place, true),
         ("tar -C backup -cf - . | tar -C data -xf -", true),
     ] {
