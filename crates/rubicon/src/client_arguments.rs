@@ -58,6 +58,24 @@ impl ApiArguments {
     }
 }
 
+/// The chain for which a command without network access may sign.
+#[derive(clap::Args)]
+pub struct ChainArguments {
+    /// Refuse a file of any other chain
+    #[arg(long, value_name = "HEX", env = "RUBICON_CHAIN_ID")]
+    chain_id: Option<Hash>,
+}
+
+impl ChainArguments {
+    /// Fails if another chain than `chain_id` is pinned.
+    pub fn check_chain(&self, chain_id: &Hash) -> Result<()> {
+        match self.chain_id.filter(|pinned_id| pinned_id != chain_id) {
+            Some(pinned_id) => bail!("the file's chain_id is {chain_id}; expected {pinned_id}"),
+            None => Ok(()),
+        }
+    }
+}
+
 /// How old the state that a command reads may be.
 #[derive(clap::Args)]
 pub struct AgeArguments {

@@ -212,8 +212,18 @@ impl Fixture {
     fn check_new_issuer(&self) {
         let payer = self.get_address("payer");
         self.run_client(&format!(
-            "reconfigure --deployment chain --issuer {payer} --fee-account {payer} --currency USD --decimals 2"
+            "reconfigure propose --output change --issuer {payer} --fee-account {payer} --currency USD --decimals 2"
         ));
+        // Two epoch starts lie between the chain id and the change.
+        let genesis = Deployment::open(&self.directory().join("chain"))
+            .unwrap()
+            .genesis;
+        for validator in 0..3 {
+            let sign =
+                format!("reconfigure sign change --key chain/nodes/verifier-{validator}-0/key");
+            common::run_pinned_command(self.directory(), &sign, genesis.compute_chain_id());
+        }
+        self.run_client("reconfigure submit change");
         let payee = self.get_address("payee");
         self.run_client(&format!(
             "mint --from keys/payer.key --to {payee} --amount 250"
@@ -266,7 +276,7 @@ fn devnet_migrates_with_every_balance_statement_block_and_receipt() {
     fixture.check_blocks();
     fixture.check_old_proofs();
     fixture.check_new_payment("1006007");
-    assert!(fixture.is_upgrade_requested());
+    assert!(!fixture.is_upgrade_requested());
     assert!(devnet.stop(Signal::TERM));
 
     let devnet = Devnet::start(fixture.directory(), "");
@@ -308,6 +318,7 @@ fn quorum_keeps_a_block_that_only_the_absent_validator_knows_as_final() {
     supervisor.wait_until_ready(TIMEOUT).unwrap();
     supervisor.kill_nodes(&[other]).unwrap();
     fixture.check_new_payment("1006007");
+    assert!(fixture.is_upgrade_requested());
 }
 
 #[test]

@@ -202,9 +202,10 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
         write_file("payroll.json", devnet.run_client(&format!("pay --account {account} --batch payroll.csv --prepare --signer {first} --signer {signer}")));
         write_file(
             &format!("{index}.json"),
-            run_command(
+            common::run_pinned_command(
                 directory,
                 &format!("cosign payroll.json --from 0.key --from {index}.key"),
+                devnet.deployment.genesis.compute_chain_id(),
             ),
         );
     }
@@ -220,4 +221,62 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
     }
     assert_eq!(count_rows(",settled,"), 2);
     assert_eq!(devnet.get_balance(&recipient), "3121");
+
+    // One invoice is prepared for two sets of signers, and a further payment follows it.
+    let sequence =
+        parse_json(&devnet.run_client(&format!("balance {account} --json")))["next_sequence"]
+            .as_u64()
+            .unwrap();
+    let prepare = |offset, signer| {
+        format!(
+            "{pay} --prepare --sequence {} --signer {first} --signer {signer}",
+            sequence + offset
+        )
+    };
+    let ids = [
+        ("paid", 0, 1, &second),
+        ("copy", 0, 2, &third),
+        ("next", 1, 2, &third),
+    ]
+    .map(|(name, offset, index, signer)| {
+        write_file(name, devnet.run_client(&prepare(offset, signer)));
+        let signed = run_command(
+            directory,
+            &format!("cosign {name} --from 0.key --from {index}.key"),
+        );
+        write_file(name, signed.clone());
+        parse_json(&signed)["id"].take()
+    });
+    devnet.run_client("submit paid");
+    let expected = format!("That number went to payment {}", ids[0].as_str().unwrap());
+    devnet.run_failing_client("submit copy", &expected);
+    devnet.run_failing_client(&prepare(0, &third), "is already used");
+    devnet.run_client("submit next");
+    assert_eq!(devnet.get_balance(&recipient), "3135");
+    for (flags, expected) in [
+        (
+            format!("--signer {first} --signer {recipient} --amount 1"),
+            UNAUTHORIZED,
+        ),
+        (
+            format!(
+                "--signer {first} --signer {second} --amount {}",
+                u64::MAX / 2
+            ),
+            "but the balance of",
+        ),
+        (
+            format!("--signer {first} --signer {second} --amount 1 --lifetime-s 86401"),
+            "limit is 86400",
+        ),
+        (
+            format!("--signer {first} --signer {second} --amount 1 --max-fee 0"),
+            "the fee is 0.01 USD",
+        ),
+    ] {
+        devnet.run_failing_client(
+            &format!("pay --account {account} --to {recipient} --prepare {flags}"),
+            expected,
+        );
+    }
 }

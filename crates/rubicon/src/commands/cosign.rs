@@ -7,7 +7,10 @@ use rubicon_client::json::PaymentJson;
 use rubicon_ledger::PAYMENT_NAMESPACE;
 use rubicon_types::Hash;
 
-use crate::{client_arguments::read_keys, output::print_json};
+use crate::{
+    client_arguments::{ChainArguments, read_keys},
+    output::print_json,
+};
 
 /// The arguments of `rubicon cosign`.
 #[derive(clap::Args)]
@@ -17,12 +20,17 @@ pub struct Arguments {
     /// The key file of one of the payment's signers. It can be repeated
     #[arg(long, value_name = "KEY_FILE", required = true)]
     from: Vec<PathBuf>,
+    #[command(flatten)]
+    chain: ChainArguments,
 }
 
 /// Prints each of the file's payments with the further signatures.
 pub fn run(arguments: Arguments) -> Result<()> {
     let keys = read_keys(&arguments.from)?;
-    for (mut payment, id) in read_payment_file(&arguments.payment_file)? {
+    let payments = read_payment_file(&arguments.payment_file)?;
+    (payments.iter())
+        .try_for_each(|(payment, _)| arguments.chain.check_chain(&payment.chain_id))?;
+    for (mut payment, id) in payments {
         for key in &keys {
             let signer = (payment.signers.iter_mut())
                 .find(|signer| signer.key == key.address())

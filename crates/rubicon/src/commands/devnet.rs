@@ -3,13 +3,15 @@
 use std::{
     path::{Path, PathBuf},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_client::{Client, proto::PaymentStatus};
-use rubicon_deploy::{ChainSpec, Deployment, LocalCluster, LocalOptions, SupervisorEvent};
+use rubicon_deploy::{
+    ChainSpec, Deployment, LocalCluster, LocalOptions, Supervisor, SupervisorEvent,
+};
 use rubicon_runtime::RuntimeConfig;
 use rubicon_types::{Currency, Genesis, PROTOCOL_VERSION, SecretKey, derive_account_key};
 
@@ -27,6 +29,8 @@ const ISSUER_KEY_INDEX: u64 = u64::MAX;
 
 /// The accounts that `rubicon bench --api` can use.
 const TEST_ACCOUNT_COUNT: u64 = 10_000;
+
+const UPGRADE_STEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 const DEMO_PAYMENT_COUNT: usize = 5;
 
@@ -82,6 +86,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 bail!("{} failed to start: {}", failure.name, failure.reason)
             }
             SupervisorEvent::Ready => {
+                if deployment.genesis.config.protocol_version == 1 {
+                    upgrade_migrated_chain(supervisor, url)?;
+                }
                 has_been_ready = true;
                 print_usage(
                     deployment,
@@ -109,6 +116,28 @@ fn upgrade_chain(deployment: &Deployment) -> Result<()> {
         println!("upgraded the chain to protocol version {PROTOCOL_VERSION}");
         // Opening the stores has consumed the earlier confirmation.
         rubicon_deploy::confirm_local_start(deployment)?;
+    }
+    Ok(())
+}
+
+/// A chain of 0.3.0 migrates to version 2 while it runs, and only then can it be upgraded.
+fn upgrade_migrated_chain(supervisor: &Supervisor, url: &str) -> Result<()> {
+    let needs_upgrade = tokio::runtime::Runtime::new()?.block_on(async {
+        let client = Client::connect(url).await?;
+        let is_outdated = client.fetch_config().await?.protocol_version < PROTOCOL_VERSION;
+        if is_outdated {
+            // An upgrade follows a block of the current epoch.
+            let next_blocks = client.wait_for_revision(client.get_summary().await?.master_height);
+            (tokio::time::timeout(UPGRADE_STEP_TIMEOUT, next_blocks).await)
+                .context("the migrated chain makes no blocks")?;
+        }
+        anyhow::Ok(is_outdated)
+    })?;
+    if needs_upgrade {
+        supervisor.stop_all()?;
+        upgrade_chain(supervisor.deployment())?;
+        supervisor.start_all()?;
+        supervisor.wait_until_ready(UPGRADE_STEP_TIMEOUT)?;
     }
     Ok(())
 }

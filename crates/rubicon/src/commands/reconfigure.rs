@@ -11,12 +11,17 @@ use rubicon_client::Client;
 use rubicon_deploy::{Deployment, files};
 use rubicon_ledger::check_recipient;
 use rubicon_recovery::read_validator_keys;
-use rubicon_types::{ConfigChange, EpochConfig, Issuer, SignedConfigChange};
-use serde::Serialize;
+use rubicon_types::{
+    Approval, ConfigChange, EpochConfig, EpochStart, Hash, Issuer, SignedConfigChange,
+};
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use tokio::time::timeout;
 
-use crate::{client_arguments::ApiArguments, money_arguments::MoneyArguments};
+use crate::{
+    client_arguments::{ApiArguments, ChainArguments},
+    money_arguments::MoneyArguments,
+};
 
 /// For the inclusion in a master block, and again for the adoption by every shard.
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -78,6 +83,8 @@ enum Step {
         /// The validator's key file
         #[arg(long, value_name = "KEY_FILE")]
         key: PathBuf,
+        #[command(flatten)]
+        chain: ChainArguments,
     },
     /// Merge the approvals in several copies of one change. Needs no network.
     Combine {
@@ -95,6 +102,36 @@ enum Step {
         #[command(flatten)]
         api: ApiArguments,
     },
+}
+
+/// A change and its approvals, with what an offline signer needs to derive its chain id.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChangeFile {
+    change: ConfigChange,
+    approvals: Vec<Approval>,
+    /// The starts of the epochs after the genesis's, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    epoch_starts: Vec<EpochStart>,
+}
+
+impl ChangeFile {
+    /// Follows the hashes from the change's epoch back to the genesis.
+    fn derive_chain_id(&self) -> Hash {
+        (self.epoch_starts.iter().rev()).fold(self.change.epoch_id, |id, start| {
+            match start.hash() == id {
+                true => start.previous_id,
+                false => id,
+            }
+        })
+    }
+
+    fn to_signed(&self) -> SignedConfigChange {
+        SignedConfigChange {
+            change: self.change.clone(),
+            approvals: self.approvals.clone(),
+        }
+    }
 }
 
 /// Runs one step or, without one, proposes, signs and submits.
@@ -119,17 +156,27 @@ fn run_step(step: Step) -> Result<()> {
             output,
             api,
         } => api.run_command(async |client| {
-            write_change(&output, &propose_change(&client, &values).await?)
+            let change = propose_change(&client, &values).await?.change;
+            let starts = client.verifier().finality().list_epoch_starts().into_iter();
+            let contents = ChangeFile {
+                change,
+                approvals: Vec::new(),
+                epoch_starts: starts.map(|approved| approved.start).collect(),
+            };
+            write_change(&output, &contents)
         }),
-        Step::Show { file } => print_change(&read_change(&file)?),
-        Step::Sign { file, key } => {
-            let mut signed = read_change(&file)?;
+        Step::Show { file } => print_change(&read_change(&file)?.to_signed()),
+        Step::Sign { file, key, chain } => {
+            let mut contents = read_change(&file)?;
+            chain.check_chain(&contents.derive_chain_id())?;
+            let mut signed = contents.to_signed();
             signed.sign_with_key(&rubicon_client::read_key_file(&key)?)?;
-            write_change(&file, &signed)
+            contents.approvals = signed.approvals;
+            write_change(&file, &contents)
         }
         Step::Combine { files, output } => write_change(&output, &combine_changes(&files)?),
         Step::Submit { file, api } => {
-            let signed = read_change(&file)?;
+            let signed = read_change(&file)?.to_signed();
             api.run_command(async |client| submit_change(&client, &signed).await)
         }
     }
@@ -201,8 +248,9 @@ fn validate_change(change: &ConfigChange) -> Result<()> {
     Ok(change.validate()?)
 }
 
-fn combine_changes(paths: &[PathBuf]) -> Result<SignedConfigChange> {
-    let mut combined = read_change(&paths[0])?;
+fn combine_changes(paths: &[PathBuf]) -> Result<ChangeFile> {
+    let mut contents = read_change(&paths[0])?;
+    let mut combined = contents.to_signed();
     for path in &paths[1..] {
         let signed = read_change(path)?;
         ensure!(
@@ -215,7 +263,8 @@ fn combine_changes(paths: &[PathBuf]) -> Result<SignedConfigChange> {
             combined.add_approval(approval);
         }
     }
-    Ok(combined)
+    contents.approvals = combined.approvals;
+    Ok(contents)
 }
 
 async fn submit_change(client: &Client, signed: &SignedConfigChange) -> Result<()> {
@@ -241,17 +290,17 @@ async fn submit_change(client: &Client, signed: &SignedConfigChange) -> Result<(
     Ok(())
 }
 
-fn read_change(path: &Path) -> Result<SignedConfigChange> {
-    let signed: SignedConfigChange = files::read_json(path)?;
-    validate_change(&signed.change)
-        .and_then(|()| Ok(signed.verify_signatures()?))
+fn read_change(path: &Path) -> Result<ChangeFile> {
+    let contents: ChangeFile = files::read_json(path)?;
+    validate_change(&contents.change)
+        .and_then(|()| Ok(contents.to_signed().verify_signatures()?))
         .with_context(|| format!("the change in {} is invalid", path.display()))?;
-    Ok(signed)
+    Ok(contents)
 }
 
-fn write_change(path: &Path, signed: &SignedConfigChange) -> Result<()> {
-    files::write_json(path, signed)?;
-    print_change(signed)?;
+fn write_change(path: &Path, contents: &ChangeFile) -> Result<()> {
+    files::write_json(path, contents)?;
+    print_change(&contents.to_signed())?;
     println!("wrote {}", path.display());
     Ok(())
 }

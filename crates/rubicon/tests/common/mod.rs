@@ -160,6 +160,22 @@ pub fn run_command(directory: &Path, arguments: &str) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// Runs a command with `RUBICON_CHAIN_ID` set to another chain, which it must refuse, and then to `chain_id`.
+pub fn run_pinned_command(directory: &Path, arguments: &str, chain_id: Hash) -> String {
+    let [refused, accepted] = [Hash::ZERO, chain_id].map(|id| {
+        let mut command = create_command(directory, arguments);
+        (command.env("RUBICON_CHAIN_ID", id.to_string()).output()).unwrap()
+    });
+    let message = String::from_utf8_lossy(&refused.stderr);
+    assert!(
+        message.contains(&format!("chain_id is {chain_id}")),
+        "{message}"
+    );
+    assert!(!refused.status.success() && refused.stdout.is_empty());
+    assert!(accepted.status.success(), "{accepted:?}");
+    String::from_utf8(accepted.stdout).unwrap()
+}
+
 pub fn create_address(index: u64) -> Address {
     Address(Hash::of(&index.to_le_bytes()).0)
 }
