@@ -193,7 +193,40 @@ async fn oversized_and_unlisted_requests_are_refused_before_their_contents_arriv
 }
 
 #[tokio::test]
-async fn unread_responses_count_against_the_byte_budget() {
+async fn unread_streams_of_small_chunks_count_against_the_byte_budget() {
+    // Below the size of a large answer, and above what the sockets can buffer in all.
+    const CHUNK_BYTES: usize = 120 << 10;
+    const CHUNK_COUNT: usize = 512;
+    const READER_COUNT: usize = 48;
+    let stream_chunks = async || {
+        let chunk = Ok::<_, std::convert::Infallible>(Bytes::from(vec![0; CHUNK_BYTES]));
+        Body::from_stream(stream::repeat(chunk).take(CHUNK_COUNT))
+    };
+    let (_, address) = start_port(
+        create_small_config(),
+        Router::new().route("/chunks", get(stream_chunks)),
+    );
+    let mut readers = Vec::new();
+    for index in 0..READER_COUNT {
+        readers.push(send_text(address, "GET /chunks HTTP/1.0\r\n\r\n").await);
+        read_status(&mut readers[index]).await;
+    }
+    let mut complete_count = 0;
+    for mut reader in readers {
+        let byte_count = tokio::io::copy(&mut reader, &mut tokio::io::sink()).await;
+        complete_count +=
+            usize::from(byte_count.is_ok_and(|count| count > (CHUNK_BYTES * CHUNK_COUNT) as u64));
+    }
+    // A client has 12 MiB, and each stream is charged three times a chunk or more.
+    assert!(
+        (1..=(12 << 20) / (3 * CHUNK_BYTES)).contains(&complete_count),
+        "{complete_count}"
+    );
+    assert_ordinary_request_succeeds(address).await;
+}
+
+#[tokio::test]
+async fn unread_large_response_counts_against_its_own_budget() {
     const RESPONSE_BYTES: usize = 64 << 20;
     let response = Bytes::from(vec![0; RESPONSE_BYTES]);
     let (_, address) = start_port(

@@ -104,6 +104,19 @@ fn check_killed_batch_pays_nobody_twice(devnet: &Devnet, directory: &Path) {
     });
     first_run.kill().unwrap();
     first_run.wait().unwrap();
+    let results = fs::read_to_string(directory.join("payouts.results.csv")).unwrap();
+    for row in results.lines().skip(1) {
+        let (row, id) = row.rsplit_once(',').unwrap();
+        assert!(
+            id.len() == 64 && (row.ends_with(",unknown") || row.ends_with(",settled")),
+            "{row}"
+        );
+    }
+    assert_eq!(results.lines().count() as u64, ROW_COUNT + 1);
+    let earlier =
+        &parse_json(&devnet.run_client(&format!("{arguments} --dry-run")))["earlier_runs"];
+    let counts = ["settled_count", "unknown_count"].map(|name| earlier[name].as_u64().unwrap());
+    assert_eq!(counts.iter().sum::<u64>(), ROW_COUNT);
 
     for _ in 0..2 {
         assert_eq!(
@@ -221,4 +234,49 @@ fn check_trace_follows_forward_and_bounce(devnet: &Devnet, directory: &Path) {
         ["bounce 100 order-9", "credit 400 order-9"]
     );
     assert_eq!(statement["has_more"], true);
+    check_audit_fields(devnet, [forwarder.trim_end(), closed.trim_end()], &payment);
+}
+
+/// `accounts` have set a forwarding rule and closed, and the first has received `payment`.
+fn check_audit_fields(devnet: &Devnet, accounts: [&str; 2], payment: &Value) {
+    let url = devnet.deployment.get_gateway_url().unwrap();
+    let fetch_text = |path: String| {
+        let mut response = ureq::get(format!("{url}/v1/{path}")).call().unwrap();
+        response.body_mut().read_to_string().unwrap()
+    };
+    let result = fetch_text(format!("payments/{}", payment["id"].as_str().unwrap()));
+    assert_eq!(parse_json(&result)["fee"], "1");
+
+    let now_ms = rubicon_client::get_unix_time_ms();
+    let mut ids = HashSet::new();
+    for (account, action) in accounts.into_iter().zip(["set_forwarding", "close"]) {
+        let path = format!("accounts/{account}/statement");
+        for (query, expected) in [
+            (String::new(), Value::Null),
+            (format!("to_time_ms={now_ms}"), true.into()),
+            (format!("to_time_ms={}", now_ms + 3_600_000), false.into()),
+        ] {
+            let page = parse_json(&fetch_text(format!("{path}?{query}")));
+            assert_eq!(page["is_period_complete"], expected, "{query}");
+            assert_eq!(page["entries"][0]["action"], action);
+            assert_eq!(page["entries"][1]["action"], Value::Null);
+            ids.extend(
+                (page["entries"].as_array().unwrap().iter())
+                    .map(|entry| entry["id"].as_str().unwrap().to_owned()),
+            );
+        }
+        let csv = fetch_text(format!("{path}.csv"));
+        assert_eq!(csv.lines().nth(1).unwrap().rsplit(',').next(), Some(action));
+    }
+    // Each account's own change, the credit, the bounced share, and its return.
+    assert_eq!(ids.len(), 5);
+    assert!(ids.iter().all(|id| id.len() == 58), "{ids:?}");
+
+    let statement = format!("statement {}", accounts[0]);
+    devnet.run_failing_client(
+        &format!("{statement} --csv --before 2999-01-01"),
+        "still open",
+    );
+    let text = devnet.run_client(&format!("{statement} --reference absent"));
+    assert!(!text.contains("closing balance"), "{text}");
 }

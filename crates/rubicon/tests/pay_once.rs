@@ -5,6 +5,7 @@ mod common;
 use std::{fs, path::Path, process::Stdio, thread};
 
 use common::{Devnet, create_address, create_command, parse_json, run_command, wait_until};
+use rubicon_client::{Client, StreamOptions, Submission, json::PaymentJson};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
@@ -21,7 +22,109 @@ fn repeated_commands_pay_once() {
         scope.spawn(|| check_interrupted_payment_is_resolved(&devnet, directory, 3, Signal::TERM));
         scope.spawn(|| check_interrupted_payment_is_resolved(&devnet, directory, 4, Signal::KILL));
         scope.spawn(|| check_bounces_are_reported(&devnet, directory));
+        scope.spawn(|| check_currency_column_is_obeyed(&devnet, directory));
+        scope.spawn(|| check_new_key_finishes_a_killed_batch(&devnet, directory));
+        scope.spawn(|| check_failed_payment_is_retried(&devnet, directory));
     });
+    check_fee_increase_stops_a_batch(&devnet, directory);
+}
+
+fn read_address(directory: &Path, account_index: u64) -> String {
+    let arguments = format!("address chain/accounts/{account_index}.key");
+    run_command(directory, &arguments).trim_end().to_owned()
+}
+
+fn check_currency_column_is_obeyed(devnet: &Devnet, directory: &Path) {
+    let recipient = create_address(7);
+    let pay = "pay --from chain/accounts/7.key --batch units.csv";
+    let write_batch = |rows: &[&str]| {
+        let rows = String::from_iter(rows.iter().map(|row| format!("{recipient},{row}\n")));
+        fs::write(
+            directory.join("units.csv"),
+            format!("to,amount,currency\n{rows}"),
+        )
+        .unwrap();
+    };
+    write_batch(&["1500.00,USD", "20.00,EUR"]);
+    devnet.run_failing_client(pay, "EUR");
+    write_batch(&["1500,USD"]);
+    devnet.run_failing_client(pay, "1500");
+    write_batch(&["1500,USD", "20.50,USD"]);
+    assert!(devnet.run_client(pay).contains("1520.50 USD in total"));
+    assert_eq!(devnet.get_balance(&recipient), "152050");
+}
+
+/// Journals 300 rows of 2 units from `account_index`. Only the first 100 are paid, and the journal
+/// has no result, as after a kill.
+fn interrupt_batch(devnet: &Devnet, directory: &Path, account_index: u64) -> String {
+    let (name, account) = (
+        format!("interrupted-{account_index}.csv"),
+        read_address(directory, account_index),
+    );
+    let rows = format!("{},2\n", create_address(account_index)).repeat(300);
+    fs::write(directory.join(&name), format!("to,amount\n{rows}")).unwrap();
+    let pay = format!("pay --account {account} --batch {name}");
+    let prepared = format!("{name}.json");
+    let payments = devnet.run_client(&format!("{pay} --prepare --signer {account}"));
+    fs::write(directory.join(&prepared), payments).unwrap();
+    let cosign = format!("cosign {prepared} --from chain/accounts/{account_index}.key");
+    let signed = run_command(directory, &cosign);
+    let payments = serde_json::Deserializer::from_str(&signed).into_iter::<PaymentJson>();
+    let submissions = (0..)
+        .zip(payments.take(100))
+        .map(|(tag, json)| Submission::new(tag, &json.unwrap().to_payment().unwrap()));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(devnet.deployment.get_gateway_url().unwrap());
+        let (mut sender, mut receiver) =
+            client.await.unwrap().open_stream(StreamOptions::default());
+        sender.send(submissions.collect()).await.unwrap();
+        drop(sender);
+        while receiver.recv().await.is_some() {}
+    });
+    assert_eq!(devnet.get_balance(&create_address(account_index)), "200");
+    pay
+}
+
+fn check_new_key_finishes_a_killed_batch(devnet: &Devnet, directory: &Path) {
+    let pay = interrupt_batch(devnet, directory, 8);
+    let new_key = read_address(directory, 9);
+    devnet.run_client(&format!(
+        "set-keys --from chain/accounts/8.key --key {new_key} --threshold 1"
+    ));
+    devnet.run_failing_client(
+        &format!("{pay} --from chain/accounts/8.key"),
+        "current keys",
+    );
+    let output = devnet.run_client(&format!("{pay} --from chain/accounts/9.key"));
+    assert!(output.starts_with("300 of 300 rows settled"), "{output}");
+    assert_eq!(devnet.get_balance(&create_address(8)), "600");
+}
+
+fn check_failed_payment_is_retried(devnet: &Devnet, directory: &Path) {
+    let recipient = create_address(10);
+    let pay = format!(
+        "pay --from chain/accounts/10.key --to {recipient} --amount 1000000000000 --idempotency-key rent"
+    );
+    devnet.run_failing_client(&pay, "not paid");
+    let account = read_address(directory, 10);
+    devnet.run_client(&format!(
+        "pay --from chain/accounts/11.key --to {account} --amount 1500000000"
+    ));
+    devnet.run_client(&pay);
+    devnet.run_client(&pay);
+    assert_eq!(devnet.get_balance(&recipient), "1000000000000");
+}
+
+fn check_fee_increase_stops_a_batch(devnet: &Devnet, directory: &Path) {
+    let pay = interrupt_batch(devnet, directory, 12) + " --from chain/accounts/12.key";
+    devnet.run_client("reconfigure --deployment chain --fee 10000000000");
+    let output = devnet.run_failing_client(&pay, "add --max-fee 10000000000");
+    assert!(output.starts_with("100 of 300 rows settled"), "{output}");
+    let pay = format!("{pay} --max-fee 10000000000");
+    devnet.run_failing_client(&pay, "200 remaining rows would cost 20000000004.00 USD");
+    devnet.run_client("reconfigure --deployment chain --fee 50");
+    devnet.run_client(&pay);
+    assert_eq!(devnet.get_balance(&create_address(12)), "600");
 }
 
 fn check_overwritten_batch_is_refused(devnet: &Devnet, directory: &Path) {

@@ -140,6 +140,15 @@ fn check_lost_quorum(script: &str, is_witnessed: bool, witnesses: &[&str]) {
 
     run_command(directory, "confirm-start chain --name local");
     if is_witnessed {
+        for node in (0..INTACT_VALIDATOR).map(|index| hosts.get_validator(index)) {
+            let path = supervisor
+                .get_data_directory(node)
+                .unwrap()
+                .join("confirm_start");
+            wait_until("the validator has read the confirmation", || !path.exists());
+        }
+        // A validator that obeyed the confirmation would fork within this time.
+        std::thread::sleep(std::time::Duration::from_secs(3));
         let gateway = hosts.find_node("gateway-0");
         supervisor.start_node(gateway).unwrap();
         let url = supervisor.deployment().topology.nodes[gateway.index()]

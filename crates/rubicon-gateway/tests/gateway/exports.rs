@@ -30,7 +30,7 @@ async fn open_exports(
 }
 
 #[tokio::test]
-async fn upstream_windows_and_buffered_blocks_are_charged_to_the_byte_budget() {
+async fn upstream_windows_and_buffered_blocks_are_charged_to_their_budgets() {
     let (chain_info, [_owner, standby]) = start_collators();
     // One connection may hold 12 MiB of it.
     let config = GatewayConfig {

@@ -1,20 +1,21 @@
 use super::*;
 
+const IDENTITY: BatchIdentity = BatchIdentity {
+    chain_id: Some(Hash([1; 32])),
+    sender: Address([2; 32]),
+    signers_hash: None,
+    rows_hash: Hash([3; 32]),
+    row_count: 3,
+    notes_hash: None,
+};
+
 #[test]
 fn old_journal_opens_and_a_recovery_requires_new_proofs() {
-    let identity = BatchIdentity {
-        chain_id: Some(Hash([1; 32])),
-        sender: Address([2; 32]),
-        signers_hash: None,
-        rows_hash: Hash([3; 32]),
-        row_count: 3,
-        notes_hash: None,
-    };
     for version in [1, 2] {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("journal");
         let lines = [
-            &serde_json::json!({"batch": {"format_version": version, "identity": identity}})
+            &serde_json::json!({"batch": {"format_version": version, "identity": IDENTITY}})
                 .to_string(),
             r#"{"signed":{"first_sequence":40,"expires_at_ms":9000,"row_indexes":[0,2]}}"#,
             r#"{"finished":{"status":"PAYMENT_STATUS_SUPERSEDED","row_indexes":[0]}}"#,
@@ -24,13 +25,13 @@ fn old_journal_opens_and_a_recovery_requires_new_proofs() {
         std::fs::write(&path, lines.join("\n")).unwrap();
         let edited = BatchIdentity {
             rows_hash: Hash::ZERO,
-            ..identity
+            ..IDENTITY
         };
         let error = Journal::open(&path, Some(edited), &[]).err().unwrap();
         assert!(error.to_string().contains("with other rows"), "{error}");
-        let mut journal = Journal::open(&path, Some(identity), &[]).unwrap();
+        let mut journal = Journal::open(&path, Some(IDENTITY), &[]).unwrap();
         assert!(
-            Journal::open(&path, Some(identity), &[]).is_err(),
+            Journal::open(&path, Some(IDENTITY), &[]).is_err(),
             "the file is locked"
         );
         let plan_rows = |state: &JournalState, next_sequence| {
@@ -48,10 +49,54 @@ fn old_journal_opens_and_a_recovery_requires_new_proofs() {
             [create_step(40), Step::Sign, Step::Done]
         );
         journal.record_recovery(2).unwrap();
-        let state = JournalState::read(&path, Some(identity), &[]).unwrap();
+        let state = JournalState::read(&path, Some(IDENTITY), &[]).unwrap();
         assert_eq!(
             plan_rows(&state, 41),
             [create_step(40), Step::Sign, Step::Replace(41)]
         );
     }
+}
+
+#[test]
+fn rows_are_fixed_by_the_first_signing_and_a_torn_line_is_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal");
+    let open_journal = |rows_hash| {
+        Journal::open(
+            &path,
+            Some(BatchIdentity {
+                rows_hash,
+                ..IDENTITY
+            }),
+            &[],
+        )
+    };
+    drop(open_journal(Hash::ZERO).unwrap());
+    let terms = Terms {
+        expires_at_ms: 9000,
+        max_fee: Some(2),
+        signers: Vec::new(),
+    };
+    let mut journal = open_journal(IDENTITY.rows_hash).unwrap();
+    journal
+        .record_signing(terms, vec![(0, 40), (2, 41)])
+        .unwrap();
+    drop(journal);
+    let error = open_journal(Hash::ZERO).err().unwrap();
+    assert!(error.to_string().contains("with other rows"), "{error}");
+
+    let torn = std::fs::read_to_string(&path).unwrap() + r#"{"finished":{"sta"#;
+    std::fs::write(&path, torn).unwrap();
+    let mut journal = open_journal(IDENTITY.rows_hash).unwrap();
+    (journal.record_finished(0, vec![2], PaymentStatus::Settled)).unwrap();
+    journal.record_recovery(2).unwrap();
+    let contents = std::fs::read_to_string(&path).unwrap();
+    assert_eq!(
+        Vec::from_iter(contents.lines().skip(1)),
+        [
+            r#"{"signing":{"terms":{"expires_at_ms":9000,"max_fee":2,"signers":[]},"rows":[[0,40],[2,41]]}}"#,
+            r#"{"finished":{"status":"PAYMENT_STATUS_SETTLED","signing_index":0,"row_indexes":[2]}}"#,
+            r#"{"recovered":{"epoch":2}}"#,
+        ]
+    );
 }

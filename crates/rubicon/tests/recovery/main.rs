@@ -224,7 +224,19 @@ fn shard_without_replicas_is_revived_from_the_archive() {
 
     // The shard is lost again with a payment that the archive lacks, so every shard goes back.
     chain.kill_nodes(&chain.list_nodes(RoleKind::Archiver));
-    chain.settle_payment(payer, payee, 4_000);
+    fs::write(
+        chain.get_path("rows.csv"),
+        format!("{},4000", payee.address),
+    )
+    .unwrap();
+    let pay_batch = format!(
+        "pay --from accounts/{}.key --batch rows.csv --json",
+        payer.index
+    );
+    assert_eq!(
+        parse_json(&chain.run_client(&pay_batch))["settled_count"],
+        1
+    );
     change_fee(4);
     chain.assert_credits(payee, &[1, 20, 300, 4_000]);
     let archiver = &common::parse_json(&chain.run_client("status --json"))["archivers"][0];
@@ -256,6 +268,23 @@ fn shard_without_replicas_is_revived_from_the_archive() {
         assert!(entries.map(is_kept).eq([true, true, true, false]));
         let entry = &fetch_statement("statement", &error["resume_cursor"])["entries"][0];
         assert_eq!(entry["amount"], "50000");
+    }
+    let [dropped_id, reused_id] = [dropped_page, fetch_statement("statement", &Value::Null)]
+        .map(|page| page["entries"][3]["id"].as_str().unwrap().to_owned());
+    assert_ne!(
+        dropped_id[18..26],
+        reused_id[18..26],
+        "an id names its epoch"
+    );
+    // The journal says `settled`, but the recovery has undone that payment.
+    let preview = parse_json(&chain.run_client(&format!("{pay_batch} --dry-run")));
+    assert_eq!(preview["earlier_runs"]["settled_count"], 0);
+    for _ in 0..2 {
+        assert_eq!(
+            parse_json(&chain.run_client(&pay_batch))["settled_count"],
+            1
+        );
+        chain.assert_credits(payee, &[1, 20, 300, 50_000, 4_000]);
     }
     // The first revision has survived two recoveries, and the second was dropped with its block.
     assert_eq!(
