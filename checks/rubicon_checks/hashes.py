@@ -99,7 +99,7 @@ def compute_diff_root(slices: Iterable[list[Json]]) -> bytes:
     return compute_list_root([blake3(encoding).digest() for encoding in encodings])
 
 
-def compute_input_hashes(block: Json) -> dict[str, bytes]:
+def compute_input_hashes(block: Json, protocol_version: int) -> dict[str, bytes]:
     """Returns the hashes that follow from the exported messages alone, by header field."""
     groups_hasher, externals = blake3(), {}
     for group in block["groups"]:
@@ -112,6 +112,10 @@ def compute_input_hashes(block: Json) -> dict[str, bytes]:
                     externals[source["input_index"]] = source["payment"]
                     encoding += struct.pack("<BI", 2, source["input_index"])
                     is_hashed = is_version_1(block)
+                elif protocol_version >= 3:
+                    payload = encode_transfer(source["transfer"])
+                    encoding += struct.pack("<BQBQI", 4, *parse_key(source["key"]))
+                    encoding += struct.pack("<QB", source["emitted_lt"], len(payload)) + payload
                 else:
                     encoding += struct.pack("<BQBQI", 3, *parse_key(source["key"]))
         if is_hashed:

@@ -178,7 +178,8 @@ class Ledger:
         self.report.require(actual == expected, "header_totals", expected, header)
         self.check_position(block)
         state_root = self.trees[shard].compute_root()
-        self.check_hashes(block, state_root=state_root, **compute_input_hashes(block))
+        input_hashes = compute_input_hashes(block, 1 if is_version_1(block) else 3)
+        self.check_hashes(block, state_root=state_root, **input_hashes)
         leaves = [leaf for _, leaf in sorted(self.leaves.items())]
         self.check_hashes(block, outcomes_root=compute_list_root(leaves))
         if is_version_1(block):

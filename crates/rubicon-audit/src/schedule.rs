@@ -14,6 +14,7 @@ const GROUP_TAG: u8 = 0;
 const SLOT_TAG: u8 = 1;
 const EXTERNAL_TAG: u8 = 2;
 const INTERNAL_TAG: u8 = 3;
+const INTERNAL_WITH_CONTENT_TAG: u8 = 4;
 
 /// Orders one account's messages in a block: externals by input index, and internals by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +96,7 @@ impl ScheduleChecker {
     pub fn check_message(
         &mut self,
         header: &Header,
+        protocol_version: u32,
         message: &TracedMessage<'_>,
         emitted_count: usize,
         violations: &mut Violations,
@@ -120,9 +122,21 @@ impl ScheduleChecker {
                 }
             }
             TracedSource::Internal {
-                key, emitted_lt, ..
+                key,
+                emitted_lt,
+                payload,
             } => {
-                self.encode_step((INTERNAL_TAG, key));
+                if protocol_version >= 3 {
+                    self.encode_step((
+                        INTERNAL_WITH_CONTENT_TAG,
+                        key,
+                        emitted_lt,
+                        payload.len() as u8,
+                    ));
+                    self.encoded_plan.extend_from_slice(payload);
+                } else {
+                    self.encode_step((INTERNAL_TAG, key));
+                }
                 self.max_inbound_lt = self.max_inbound_lt.max(Some(emitted_lt));
                 MessageRank::Internal(key)
             }

@@ -36,10 +36,10 @@ impl BlockPlan {
         self.queue.list_master_heights()
     }
 
-    /// The value of [`Header::groups_hash`].
-    pub fn compute_groups_hash(&self) -> Hash {
+    /// The value of [`Header::groups_hash`]. From protocol version 3 on, it `includes_contents`.
+    fn compute_groups_hash(&self, includes_contents: bool) -> Hash {
         let mut hasher = StreamHasher::default();
-        self.queue.hash_groups(&mut hasher);
+        self.queue.hash_groups(&mut hasher, includes_contents);
         Schedule::finish_groups_hash(hasher, self.end_lt)
     }
 }
@@ -49,6 +49,7 @@ impl BlockPlan {
 pub struct Engine<E> {
     pub(crate) executor: E,
     pub(crate) epoch: u32,
+    pub(crate) has_v3_rules: bool,
     pub(crate) shard: ShardId,
     pub(crate) shard_count: u8,
     pub(crate) limits: Limits,
@@ -66,6 +67,7 @@ impl<E: Executor> Engine<E> {
             limits: executor.get_size_bounds().fit_limits(&config.limits),
             executor,
             epoch: config.epoch,
+            has_v3_rules: config.has_v3_rules(),
             shard,
             shard_count,
         }
@@ -191,11 +193,16 @@ impl<E: Executor> Engine<E> {
         let header = &block.header;
         check_parent(header, parent_header.hash())?;
         let plan = self.plan_block(parent_header, parent_position, block, queue)?;
+        let mut groups_hash = plan.compute_groups_hash(self.has_v3_rules);
+        // The protocol version of another epoch is unknown here. The two encodings never coincide.
+        if groups_hash != header.groups_hash && header.epoch != self.epoch {
+            groups_hash = plan.compute_groups_hash(!self.has_v3_rules);
+        }
         check_field(
             "groups_hash",
             header.height,
             header.groups_hash,
-            plan.compute_groups_hash(),
+            groups_hash,
         )?;
         check_field(
             "position_hash",

@@ -1,8 +1,8 @@
 //! Checks a trace against its final header.
 //!
 //! The header commits to the externals, their outcomes, the plan and the emitted messages. Logical
-//! times and internal outcomes follow from those. It does not commit to the content of inbound
-//! messages, so a reader compares each with the block that emitted it.
+//! times and internal outcomes follow from those. Before protocol version 3 it does not commit to the
+//! content of inbound messages, so a reader compares each with the block that emitted it.
 
 use std::collections::BTreeSet;
 
@@ -33,8 +33,8 @@ fn check(is_valid: bool, field: &str) -> Result<(), DecodeError> {
         .ok_or_else(|| DecodeError(format!("the trace does not match the header's {field}")))
 }
 
-/// Checks the encoded trace `bytes` against the final `header`. It cannot check the payloads and
-/// emission times of inbound messages, nor, after epoch 0, how externals are divided into groups.
+/// Checks the encoded trace `bytes` against the final `header`. After epoch 0 it cannot check how
+/// externals are divided into groups, nor, before protocol version 3, the content of inbound messages.
 pub fn verify_trace(
     bytes: Bytes,
     header: &Header,
@@ -47,7 +47,8 @@ pub fn verify_trace(
         trace.position.hash() == header.position_hash,
         "position_hash",
     )?;
-    let messages = list_messages(&trace)?;
+    // The two encodings have different tags, so only that of the block's version can match.
+    let messages = list_messages(&trace, true).or_else(|_| list_messages(&trace, false))?;
     check(
         list_bounces(&trace)?.root() == header.bounces_root,
         "bounces_root",
@@ -67,7 +68,11 @@ pub fn verify_trace(
 }
 
 /// Returns the messages in logical-time order, and checks their phases, slots and `groups_hash`.
-fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeError> {
+/// From protocol version 3 on, that hash `includes_contents` of the inbound messages.
+fn list_messages(
+    trace: &BlockTrace,
+    includes_contents: bool,
+) -> Result<Vec<TracedMessage<'_>>, DecodeError> {
     fn append(plan: &mut Vec<u8>, value: impl BorshSerialize) {
         value
             .serialize(plan)
@@ -77,7 +82,7 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeErr
     let message_count = header.external_count as usize + header.internal_count as usize;
     let (mut messages, mut plan) = (
         Vec::with_capacity(message_count),
-        Vec::with_capacity(message_count * 48),
+        Vec::with_capacity(message_count * 128),
     );
     let has_phases = header.epoch != v1::EPOCH;
     let queue_start = header.leading_external_count as usize;
@@ -120,6 +125,14 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeErr
                             "outcomes_root",
                         )?;
                         append(&mut plan, (2u8, input_index));
+                    }
+                    TracedSource::Internal {
+                        key,
+                        emitted_lt,
+                        payload,
+                    } if includes_contents => {
+                        append(&mut plan, (4u8, key, emitted_lt, payload.len() as u8));
+                        plan.extend_from_slice(payload);
                     }
                     TracedSource::Internal { key, .. } => append(&mut plan, (3u8, key)),
                 }

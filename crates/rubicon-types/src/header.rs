@@ -41,7 +41,8 @@ pub struct Header {
     pub externals_hash: Hash,
     /// The Merkle root of each external's [`OutcomeLeaf`](crate::OutcomeLeaf), in input order.
     pub outcomes_root: Hash,
-    /// The hash of the queue's groups, their slots and their messages.
+    /// The hash of the queue's groups, their slots and their messages; before protocol version 3,
+    /// of each message only its key.
     pub groups_hash: Hash,
     /// The Merkle root of the accounts after this block.
     pub state_root: Hash,

@@ -256,6 +256,7 @@ impl ShardAuditor {
         let emitted_count = traced.emitted().count();
         let Some(account) = self.schedule.check_message(
             &replay.trace.header,
+            self.ledger.protocol_version,
             traced,
             emitted_count,
             &mut self.violations,

@@ -118,7 +118,7 @@ fn reordered_credits_with_their_keys_left_in_order() {
             std::mem::swap(left, right);
         }
     });
-    assert_eq!(list_kinds(&report), [ExactlyOnce]);
+    assert_eq!(list_kinds(&report), [Commitment, ExactlyOnce]);
 }
 
 #[test]

@@ -228,7 +228,7 @@ impl<E: Executor> Engine<E> {
         block.header.inbound_work_budget = inputs.work_budget.min(self.limits.max_block_work);
         block.status = status;
         block.add_piece(self, accounts, &plan.schedule, externals, pool);
-        block.record_queue_plan(plan);
+        block.record_queue_plan(self, plan);
         Ok(())
     }
 

@@ -111,8 +111,8 @@ impl<E: Executor> OpenBlock<E> {
     }
 
     /// Keeps what the header says about the queue.
-    pub fn record_queue_plan(&mut self, plan: QueuePlan) {
-        plan.schedule.hash_groups(&mut self.groups_hasher);
+    pub fn record_queue_plan(&mut self, engine: &Engine<E>, plan: QueuePlan) {
+        (plan.schedule).hash_groups(&mut self.groups_hasher, engine.has_v3_rules);
         self.header.internal_count = plan.internal_count;
         self.header.position_hash = plan.position.hash();
         (self.header.progress, self.position) = (plan.progress, plan.position);

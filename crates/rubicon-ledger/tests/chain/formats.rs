@@ -96,7 +96,11 @@ fn record_and_snapshot_match_their_golden_hashes() {
 
 #[test]
 fn groups_hash_follows_from_the_trace() {
-    let (chain, parent, block) = create_fixture(1);
+    [1, 2].into_iter().for_each(check_groups_hash);
+}
+
+fn check_groups_hash(epoch: u32) {
+    let (chain, parent, block) = create_fixture(epoch);
     let shard = &chain.shards[0];
     let trace = shard
         .engine
@@ -112,7 +116,16 @@ fn groups_hash_follows_from_the_trace() {
         TraceEvent::Slot(account) => encode(&(1u8, account)),
         TraceEvent::Message(message) => match message.source {
             TracedSource::External { .. } => panic!("an external is in a group of the queue"),
-            TracedSource::Internal { key, .. } => encode(&(3u8, key)),
+            TracedSource::Internal { key, .. } if epoch == 1 => encode(&(3u8, key)),
+            TracedSource::Internal {
+                key,
+                emitted_lt,
+                payload,
+            } => [
+                &encode(&(4u8, key, emitted_lt, payload.len() as u8)),
+                payload,
+            ]
+            .concat(),
         },
     };
     let trace = rubicon_types::BlockTrace::decode(trace).unwrap();

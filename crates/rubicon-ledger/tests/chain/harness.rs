@@ -145,6 +145,7 @@ impl Chain {
         for (shard, Shard { engine, .. }) in (0..).map(ShardId).zip(&mut self.shards) {
             let config = EpochConfig {
                 epoch,
+                protocol_version: executor.protocol_version,
                 limits: engine.limits().clone(),
                 ..defaults.clone()
             };
