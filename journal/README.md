@@ -30,6 +30,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [A backlog of 3 million messages](deep-backlog.md)
 - [How a process changes its epoch](epoch-changes.md)
 - [Sharing a process's cores among its shards](execution-capacity.md)
+- [An explorer that marks what it does not know](explorer.md)
 - [Showing that a new tip descends from the known one](fork-detection.md)
 - [Fuzzing the decoders](fuzzing.md)
 - [How the gateway forwards payments and reads](gateway-forwarding.md)

@@ -66,6 +66,24 @@ def test_resent_payment_pays_once(devnet: tuple[Client, Path]) -> None:
     assert client.get_account(recipient)["balance"] == "250"
 
 
+def test_status_by_id_has_the_payment_without_its_signature(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    key, now_ms = read_key_file(accounts / "9.key"), time.time_ns() // 1_000_000
+    for expires_at_ms, expected_status in [
+        (now_ms - 60_000, "expired"),
+        (now_ms + 60_000, "settled"),
+    ]:
+        payment = Payment([(get_address(key), 1)], 0, expires_at_ms, "invoice 8")
+        body = payment.sign(client.chain_id, key)
+        client.submit_payment(body)
+        result = client.get_status(body["id"])
+        del body["signature"]
+        assert (result["status"], result["payment"]) == (expected_status, body)
+    forged = Payment([(get_address(key), 1)], 1, now_ms + 60_000).sign(client.chain_id, key)
+    client.submit_payment(forged | {"signature": "00" * 64})
+    assert "payment" not in client.get_status(forged["id"])
+
+
 def test_issuer_mints_and_burns_with_two_of_its_new_keys(devnet: tuple[Client, Path]) -> None:
     client, accounts = devnet
     old_key = read_key_file(accounts / "issuer.key")

@@ -13,9 +13,11 @@ mod multiplexer;
 mod router;
 mod stream_shares;
 mod submit_stream;
+mod unexecuted;
 
 use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use rubicon_client::{
     Client, ClientError,
     proto::{ChainInfo, PaymentLocator, PaymentResult, WaitLevel},
@@ -24,7 +26,9 @@ use rubicon_ledger::SignedPayment;
 use rubicon_listener::{Acceptor, Caller, PortConfig, TlsError};
 use tokio::net::TcpListener;
 
-use crate::{activity::Activity, limits::Limits, multiplexer::Multiplexer};
+use crate::{
+    activity::Activity, limits::Limits, multiplexer::Multiplexer, unexecuted::UnexecutedPayments,
+};
 pub use config::GatewayConfig;
 pub use rubicon_listener::TlsConfig;
 
@@ -52,6 +56,7 @@ struct Shared {
     limits: Limits,
     activity: Activity,
     multiplexer: Multiplexer,
+    unexecuted: Mutex<UnexecutedPayments>,
 }
 
 impl Gateway {
@@ -69,6 +74,7 @@ impl Gateway {
             limits: Limits::new(&config),
             activity: Activity::new(&client),
             multiplexer: Multiplexer::new(&client),
+            unexecuted: Mutex::default(),
             client,
             config,
         })))
@@ -107,6 +113,7 @@ impl Gateway {
         metrics::counter!("rubicon_gateway_payments_total").increment(1);
         let timeout = Duration::from_millis(self.0.config.submit_timeout_ms);
         let (caller, mut answer) = (Caller::current(), None);
+        self.0.unexecuted.lock().add_payment(payment);
         let submission = async {
             let result = answer.insert(
                 self.0
@@ -114,6 +121,7 @@ impl Gateway {
                     .submit_payment(payment, caller.id())
                     .await?,
             );
+            self.0.unexecuted.lock().record_result(payment.id(), result);
             if wait_level == WaitLevel::Settled {
                 *result = client.wait_for_settlement(payment, result.clone()).await;
             }

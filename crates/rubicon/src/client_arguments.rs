@@ -14,7 +14,7 @@ use crate::{chain_pins::ChainPin, state_directory::StateDirectory};
 #[derive(clap::Args)]
 pub struct ApiArguments {
     /// The gateway's URL
-    #[arg(long, value_name = "URL", default_value = DEFAULT_API_URL)]
+    #[arg(long, value_name = "URL", env = "RUBICON_API", default_value = DEFAULT_API_URL)]
     api: String,
     /// Refuse a server of any other chain [default: the chain that the address served at its first
     /// use; any chain for a loopback address]

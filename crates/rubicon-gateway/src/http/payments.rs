@@ -7,14 +7,15 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
+use rubicon_api::evidence::Evidence;
 use rubicon_client::{
     Proof,
     json::{PaymentJson, ResultJson, TraceJson},
     proto::{GetTraceRequest, PaymentLocator, PaymentResult, PaymentStatus, Reason, WaitLevel},
 };
 use rubicon_ledger::SignedPayment;
-use rubicon_types::{Address, Hash};
-use serde::Deserialize;
+use rubicon_types::{Address, Hash, decode};
+use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{ApiError, Path, Query, error::create_response};
@@ -141,18 +142,52 @@ fn select_status_code(result: &PaymentResult, wait_level: WaitLevel) -> StatusCo
     }
 }
 
+/// What is known about a payment, with its fields.
+#[derive(Serialize, ToSchema)]
+pub(super) struct StatusJson {
+    #[serde(flatten)]
+    result: ResultJson,
+    /// The payment, without its signatures. Absent unless a block has it, or it was recently
+    /// submitted to this gateway outside a stream.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payment: Option<PaymentJson>,
+}
+
 /// Returns what is known about a payment now
 #[utoipa::path(get, path = "/v1/payments/{id}", tag = "payments", params(("id" = String, Path), SenderQuery), responses(
-    (status = 200, description = "The status, which may be `unknown`", body = ResultJson),
+    (status = 200, description = "The status, which may be `unknown`", body = StatusJson),
     (status = "default", description = "No answer", body = ApiError),
 ))]
 pub(super) async fn get_status(
     State(gateway): State<Gateway>,
     Path(id): Path<Hash>,
     Query(query): Query<SenderQuery>,
-) -> Result<Json<ResultJson>, ApiError> {
-    let locator = PaymentLocator::from_id(&id, query.from.as_ref());
-    Ok(Json((&gateway.0.client.get_status(&locator).await?).into()))
+) -> Result<Json<StatusJson>, ApiError> {
+    let client = &gateway.0.client;
+    let decode_payment = |bytes| SignedPayment::decode(client.chain_id(), bytes).ok();
+    let submitted_bytes = gateway.0.unexecuted.lock().get_payment(&id);
+    let submitted = submitted_bytes.and_then(decode_payment);
+    let locator = match &submitted {
+        Some(payment) => PaymentLocator::from_payment(payment),
+        None => PaymentLocator::from_id(&id, query.from.as_ref()),
+    };
+    let result = client.get_status_with_evidence(&locator).await?;
+    let payment = submitted
+        .or_else(|| decode_payment(decode::<Evidence>(&result.evidence).ok()?.payment.into()));
+    Ok(Json(StatusJson {
+        result: (&result).into(),
+        payment: payment.map(|payment| describe_unsigned(client.chain_id(), &payment)),
+    }))
+}
+
+/// With the signatures, anyone who knows the id could submit a payment that was refused.
+fn describe_unsigned(chain_id: &Hash, payment: &SignedPayment) -> PaymentJson {
+    let mut json = PaymentJson::new(chain_id, payment);
+    json.signature = None;
+    for signer in &mut json.signers {
+        signer.signature = None;
+    }
+    json
 }
 
 /// Follows a payment through every credit, forward and bounce

@@ -27,7 +27,7 @@ pub struct Arguments {
     #[arg(long)]
     headers_only: bool,
     /// Write one row per executed message or transfer to this file, from the archive
-    #[arg(long, value_name = "FILE", requires = "config", conflicts_with_all = ["follow", "headers_only", "api"])]
+    #[arg(long, value_name = "FILE", requires = "config", conflicts_with_all = ["follow", "headers_only"])]
     parquet: Option<PathBuf>,
     /// An archiver's config.toml, which names the archive and the genesis
     #[arg(long, value_name = "FILE", requires = "parquet")]

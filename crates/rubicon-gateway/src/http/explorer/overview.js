@@ -1,13 +1,15 @@
 // The chain's figures, charts and shard tiles.
 
-import { createElement, createLink, formatCompact, formatNumber, getElement } from "./elements.js";
-import { fetchJson } from "./requests.js";
+import { createElement, createLink, getElement, updateChildren } from "./elements.js";
+import { formatCompact, formatNumber, formatTimeOfDay } from "./formats.js";
+import { fetchJson, sleep } from "./requests.js";
+import { STATUS_INTERVAL_MS, STATUS_TIMEOUT_MS, getStatus } from "./status.js";
 
-const REFRESH_INTERVAL_MS = 1200;
-const STALE_TIMEOUT_MS = 4000;
 const TICK_MS = 600;
 const SAMPLE_INTERVAL_MS = 1200;
 const MIN_CHART_SPAN_MS = 30000;
+/** The newest complete sample of a running chain is at most this old. */
+const MAX_SAMPLE_AGE_MS = 5000;
 
 /** @param {string} tag @param {Record<string, string | number>} attributes */
 function createShape(tag, attributes, text = "") {
@@ -17,14 +19,13 @@ function createShape(tag, attributes, text = "") {
   return shape;
 }
 
-/** @param {Element} svg @param {Sample[]} samples @param {Record<string, string>} fieldsByClass */
-function drawChart(svg, samples, fieldsByClass) {
+/** @param {Element} svg @param {Sample[]} samples @param {number} endMs @param {Record<string, string>} fieldsByClass */
+function drawChart(svg, samples, endMs, fieldsByClass) {
   const { width, height } = svg.getBoundingClientRect();
   const [left, top, bottom] = [44, 8, height - 20];
   const peak = Math.max(2, ...samples.flatMap((sample) => Object.values(fieldsByClass).map((field) => sample[field])));
   const magnitude = 10 ** Math.floor(Math.log10(peak));
   const maximum = [1, 2, 3, 4, 6, 8, 10].map((step) => step * magnitude).find((value) => value >= peak) ?? peak;
-  const endMs = samples.at(-1)?.time_ms ?? Date.now();
   const spanMs = Math.max(MIN_CHART_SPAN_MS, endMs - (samples[0]?.time_ms ?? endMs));
   /** @param {number} timeMs */
   const getX = (timeMs) => width - ((endMs - timeMs) / spanMs) * (width - left);
@@ -36,8 +37,7 @@ function drawChart(svg, samples, fieldsByClass) {
   ]);
   const timeAxis = ["start", "middle", "end"].map((anchor, index) => {
     const timeMs = endMs - spanMs * (1 - index / 2);
-    const label = new Date(timeMs).toLocaleTimeString("en-GB");
-    return createShape("text", { x: getX(timeMs), y: height - 4, "text-anchor": anchor }, label);
+    return createShape("text", { x: getX(timeMs), y: height - 4, "text-anchor": anchor }, formatTimeOfDay(timeMs));
   });
   // An interval without blocks has no sample, and shows as a gap.
   const lines = Object.entries(fieldsByClass).map(([className, field]) => {
@@ -65,45 +65,42 @@ function createShardTile(shard) {
   return Object.assign(tile, { className: `shard ${shard.state}` });
 }
 
-/** @param {string} className @param {string} text */
-function showHealth(className, text) {
-  Object.assign(getElement("health"), { className: `badge ${className}`, textContent: `● ${text}` });
-}
-
 /** @param {ChainStatus} status @param {Sample[]} samples */
-function showChain(status, samples) {
-  const stalledCount = status.shards.filter((shard) => shard.state === "stalled").length;
-  const latest = stalledCount < status.shards.length ? samples.at(-1) : undefined;
-  const texts = {
-    chain: `${status.name} · ${status.shards.length} shards · ${status.validator_count} validators · chain ${status.chain_id.slice(0, 12)}`,
-    rate: latest ? formatNumber(latest.payments_per_s) : "–",
-    finality: latest ? `${formatNumber(latest.mean_finality_ms)} ms` : "–",
-    backlog: stalledCount > 0 ? "unknown" : formatNumber(status.shards.reduce((sum, shard) => sum + shard.backlog_count, 0)),
-    "master-height": formatNumber(status.master_height),
+function showChain({ shards, time_ms, master_height }, samples) {
+  const isStalled = (/** @type {ShardStatus} */ shard) => shard.state === "stalled";
+  // The browser's clock may be wrong, so the present time comes from the gateway.
+  const nowMs = time_ms + Math.min(...shards.map((shard) => shard.age_ms));
+  const lastSample = samples.at(-1);
+  const current = lastSample && nowMs - lastSample.time_ms <= MAX_SAMPLE_AGE_MS ? lastSample : undefined;
+  const textsById = {
+    rate: current ? formatNumber(current.payments_per_s) : "–",
+    finality: current ? `${formatNumber(current.mean_finality_ms)} ms` : "–",
+    backlog: shards.some(isStalled) ? "unknown" : formatNumber(shards.reduce((sum, shard) => sum + shard.backlog_count, 0)),
+    "master-height": formatNumber(master_height),
   };
-  Object.entries(texts).forEach(([id, text]) => (getElement(id).textContent = text));
-  const indexerState = status.indexers.find(({ state }) => state !== "ok")?.state;
-  const congestedCount = status.shards.filter((shard) => shard.state === "congested").length;
-  if (stalledCount > 0) showHealth("stalled", `${stalledCount} of ${status.shards.length} shards stalled`);
-  else if (indexerState) showHealth("congested", `All shards are producing blocks; an indexer is ${indexerState}`);
-  else if (congestedCount > 0) showHealth("congested", `${congestedCount} of ${status.shards.length} shards congested`);
-  else showHealth("ok", "All shards are producing blocks");
-  getElement("shards").replaceChildren(...status.shards.map(createShardTile));
-  drawChart(getElement("rate-chart"), samples, { secondary: "messages_per_s", primary: "payments_per_s" });
-  drawChart(getElement("finality-chart"), samples, { secondary: "max_finality_ms", primary: "mean_finality_ms" });
+  Object.entries(textsById).forEach(([id, text]) => updateChildren(getElement(id), [text]));
+  updateChildren(getElement("shards"), shards.map(createShardTile));
+  const endMs = current?.time_ms ?? nowMs;
+  drawChart(getElement("rate-chart"), samples, endMs, { secondary: "messages_per_s", primary: "payments_per_s" });
+  drawChart(getElement("finality-chart"), samples, endMs, { secondary: "max_finality_ms", primary: "mean_finality_ms" });
 }
 
-/** Removes everything that claims to be current. @param {Error} error */
-function showOutage(error) {
-  showHealth("stalled", `No data from the gateway: ${error.message}`);
+/** Removes everything that claims to be current. */
+function clearOverview() {
   ["rate", "finality", "backlog", "master-height"].forEach((id) => (getElement(id).textContent = "–"));
   ["shards", "rate-chart", "finality-chart"].forEach((id) => getElement(id).replaceChildren());
 }
 
-async function refreshChain() {
-  const requests = ["v1/status", "v1/activity"].map((path) => fetchJson(path, STALE_TIMEOUT_MS));
-  await Promise.all(requests).then(([status, samples]) => showChain(status, samples)).catch(showOutage);
-  setTimeout(refreshChain, REFRESH_INTERVAL_MS);
+/** Keeps the overview current until `signal` is aborted. @param {AbortSignal} signal */
+export async function refreshOverview(signal) {
+  clearOverview();
+  while (!signal.aborted) {
+    /** @type {Sample[]} */
+    const samples = await fetchJson("v1/activity", AbortSignal.timeout(STATUS_TIMEOUT_MS)).catch(() => []);
+    const status = await getStatus();
+    if (signal.aborted) return;
+    if (status) showChain(status, samples);
+    else clearOverview();
+    await sleep(STATUS_INTERVAL_MS);
+  }
 }
-
-refreshChain();

@@ -1,0 +1,98 @@
+// A payment's result, its fields and the messages that it caused.
+
+import {
+  createEntryTable, describeForwarding, describeKeySet, describeReference, formatPaymentAmount, getActionName, linkBlock, linkFullAccount, listTransfers,
+} from "./components.js";
+import { createElement, createFieldList, createHeading, createLine } from "./elements.js";
+import { formatAmount, formatTime } from "./formats.js";
+import { fetchCurrency, fetchJson, ignoreError } from "./requests.js";
+
+/** By action name: what the payment requests, and what holds once it has settled. @type {Record<string, string[]>} */
+const ACTION_TEXTS = {
+  debit: ["Transfer", "the debit is final, and every recipient took its amount"],
+  mint: ["Mint", "the money was created, and the recipient took it"],
+  burn: ["Burn", "the money was destroyed"],
+  close: ["Close the account", "the account was closed, so later credits bounce"],
+  set_forwarding: ["Change the forwarding rule", "the forwarding rule was changed"],
+  set_keys: ["Replace the keys", "the account's keys were replaced"],
+};
+/** @type {Record<string, string>} */
+const CLASS_NAMES_BY_STATUS = { settled: "success", bounced: "failure", failed: "failure", expired: "failure", superseded: "failure" };
+
+/** @param {PaymentStatus} result */
+function explainStatus({ status, message, reason, payment, is_credit_unproved }) {
+  if (status === "settled" && payment && !is_credit_unproved) return ACTION_TEXTS[getActionName(payment)]?.[1] ?? message;
+  if (status === "expired") return "no block executed it before its expiry, and none can now";
+  if (status === "unknown" && payment && !reason) return "it was submitted to this gateway, but no final block has executed it. It can still execute until it expires";
+  return message;
+}
+
+/** @param {PaymentStatus} result */
+function describeResult(result) {
+  if (result.status === "unknown" && !result.reason && !result.payment) {
+    const note = "A payment that is in flight, expired or superseded is also not found if it was sent through another gateway, in a stream or long ago. Its sender gets the result by resending it.";
+    return [
+      createLine("warning", "not found", ": no final block has executed this id, and this gateway has no record of its submission. Check it for a typo."),
+      createElement("p", "muted", note),
+    ];
+  }
+  const className = result.is_credit_unproved ? "warning" : (CLASS_NAMES_BY_STATUS[result.status] ?? "warning");
+  return [createLine(className, result.status, `: ${explainStatus(result)}.`, result.is_debited === false ? " No amount was moved." : "")];
+}
+
+/** @param {PaymentStatus} result @param {Payment} payment @param {Currency | null} currency */
+function describePayment(result, payment, currency) {
+  const transfers = listTransfers(payment);
+  const recipients = transfers.map(({ to, amount }, index) =>
+    createElement(
+      "div",
+      "",
+      linkFullAccount(to),
+      transfers.length > 1 ? ` ${formatAmount(amount, currency)} ` : " ",
+      result.bounced_transfers?.includes(index) ? createElement("strong", "failure", "bounced") : "",
+    ),
+  );
+  const isExecuted = result.is_debited || result.status === "failed";
+  const { forwarding, set_keys } = payment;
+  return createFieldList({
+    Request: ACTION_TEXTS[getActionName(payment)]?.[0] ?? "",
+    Amount: formatPaymentAmount(payment, currency),
+    From: linkFullAccount(payment.from),
+    To: recipients.length > 0 ? createElement("div", "", ...recipients) : "",
+    Forwarding: forwarding ? (forwarding.share_basis_points > 0 ? describeForwarding(forwarding) : "none") : "",
+    Keys: set_keys ? describeKeySet(set_keys) : "",
+    Reference: describeReference(payment),
+    Fee: result.fee ? formatAmount(result.fee, currency) : "",
+    Sequence: payment.sequence_decimal ?? String(payment.sequence),
+    Expiry: isExecuted ? "" : formatTime(payment.expires_at_ms),
+    "Executed in": isExecuted ? linkBlock(result, payment.id) : "",
+  });
+}
+
+/** @param {string} id @param {AbortSignal} signal */
+async function loadResult(id, signal) {
+  /** @type {[PaymentStatus, Currency | null]} */
+  const [result, currency] = await Promise.all([fetchJson(`v1/payments/${id}`, signal), fetchCurrency(signal)]);
+  return [...describeResult(result), result.payment ? describePayment(result, result.payment, currency) : ""];
+}
+
+/** @param {string} id @param {AbortSignal} signal */
+async function loadTrace(id, signal) {
+  /** @type {[Trace | undefined, Currency | null]} */
+  const [trace, currency] = await Promise.all([fetchJson(`v1/payments/${id}/trace`, signal).catch(ignoreError("not_found")), fetchCurrency(signal)]);
+  if (!trace) return [];
+  return [
+    createHeading("Messages"),
+    trace.is_complete ? "" : createLine("warning", "Incomplete", ": further messages are in flight, or are not indexed."),
+    createEntryTable(trace.entries, currency, "trace"),
+  ];
+}
+
+/** @param {string} id @returns {Page} */
+export const createPaymentPage = (id) => ({
+  title: `Payment ${id}`,
+  sections: [
+    { subject: "The result", load: (signal) => loadResult(id, signal) },
+    { subject: "History", load: (signal) => loadTrace(id, signal) },
+  ],
+});

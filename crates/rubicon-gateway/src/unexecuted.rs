@@ -1,0 +1,102 @@
+//! The single submissions that no block is known to have executed.
+//!
+//! An id is a hash, and no block has a payment that expired or was superseded. Only its bytes let a
+//! search by id prove such a result, or name the recipients of a pending payment.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use rubicon_client::proto::{PaymentResult, Reason};
+use rubicon_ledger::SignedPayment;
+use rubicon_types::Hash;
+
+/// The size of one generation: about 30,000 payments with one transfer.
+const MAX_GENERATION_BYTES: usize = 8 << 20;
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+/// Two generations of encoded payments by id. A full `current` one replaces `previous`.
+#[derive(Default)]
+pub(crate) struct UnexecutedPayments {
+    current: HashMap<Hash, Bytes>,
+    current_byte_count: usize,
+    previous: HashMap<Hash, Bytes>,
+}
+
+impl UnexecutedPayments {
+    pub fn add_payment(&mut self, payment: &SignedPayment) {
+        self.insert_entry(*payment.id(), payment.as_bytes());
+    }
+
+    /// Forgets the payment `id` if a block has it, or if its sender did not sign it.
+    pub fn record_result(&mut self, id: &Hash, result: &PaymentResult) {
+        if result.status().is_executed() || result.reason() == Reason::BadSignature {
+            self.remove_entry(id);
+        }
+    }
+
+    pub fn get_payment(&self, id: &Hash) -> Option<Bytes> {
+        self.current.get(id).or(self.previous.get(id)).cloned()
+    }
+
+    fn insert_entry(&mut self, id: Hash, bytes: &[u8]) {
+        self.remove_entry(&id);
+        if self.current_byte_count >= MAX_GENERATION_BYTES {
+            self.previous = std::mem::take(&mut self.current);
+            self.current_byte_count = 0;
+        }
+        // A slice of the request would keep the connection's whole buffer allocated.
+        self.current.insert(id, Bytes::copy_from_slice(bytes));
+        self.current_byte_count += bytes.len() + ENTRY_OVERHEAD_BYTES;
+    }
+
+    fn remove_entry(&mut self, id: &Hash) {
+        self.previous.remove(id);
+        if let Some(bytes) = self.current.remove(id) {
+            self.current_byte_count -= bytes.len() + ENTRY_OVERHEAD_BYTES;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_client::proto::PaymentStatus;
+
+    use super::*;
+
+    const QUARTER_GENERATION: &[u8] = &[0; MAX_GENERATION_BYTES / 4];
+
+    fn list_known_ids(payments: &UnexecutedPayments) -> Vec<u8> {
+        let is_known = |&byte: &u8| payments.get_payment(&Hash([byte; 32])).is_some();
+        (0..=u8::MAX).filter(is_known).collect()
+    }
+
+    #[test]
+    fn oldest_generation_is_evicted() {
+        let mut payments = UnexecutedPayments::default();
+        for byte in 0..10 {
+            payments.insert_entry(Hash([byte; 32]), QUARTER_GENERATION);
+        }
+        assert_eq!(list_known_ids(&payments), [4, 5, 6, 7, 8, 9]);
+    }
+
+    #[test]
+    fn executed_forged_and_resent_payments_evict_nothing() {
+        let mut payments = UnexecutedPayments::default();
+        let create_result = |status: PaymentStatus| PaymentResult {
+            status: status.into(),
+            ..PaymentResult::default()
+        };
+        let results = [
+            (0, create_result(PaymentStatus::Expired)),
+            (1, PaymentResult::from_refusal(Reason::Overloaded)),
+            (2, create_result(PaymentStatus::Settled)),
+            (3, create_result(PaymentStatus::Failed)),
+            (4, PaymentResult::from_refusal(Reason::BadSignature)),
+        ];
+        for (byte, result) in results.iter().chain(results[1..].iter().cycle().take(40)) {
+            payments.insert_entry(Hash([*byte; 32]), QUARTER_GENERATION);
+            payments.record_result(&Hash([*byte; 32]), result);
+        }
+        assert_eq!(list_known_ids(&payments), [0, 1]);
+    }
+}
