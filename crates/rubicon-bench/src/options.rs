@@ -57,6 +57,15 @@ pub struct RunOptions {
     /// Use the running test chain with this gateway or collator. May be repeated.
     #[arg(long, value_name = "URL", help_heading = "Running cluster")]
     pub api: Vec<String>,
+    /// Submit through this gateway instead of straight to the collators. May be repeated; the
+    /// sender shards then take the gateways in turn.
+    #[arg(
+        long,
+        value_name = "URL",
+        requires = "api",
+        help_heading = "Running cluster"
+    )]
+    pub gateway: Vec<String>,
     /// Drive and audit only the sender shards whose number modulo COUNT is INDEX, and write a
     /// partial report for `rubicon bench-merge`.
     #[arg(long, value_name = "INDEX/COUNT", requires_all = ["api", "start_at_ms"], help_heading = "Running cluster")]

@@ -13,8 +13,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use rubicon_client::get_unix_time_ms;
 use rubicon_client::proto::{PaymentStatus, WaitLevel};
+use rubicon_client::{Client, get_unix_time_ms};
 use rubicon_ledger::SignedPayment;
 use rubicon_types::{EpochConfig, ShardId, ShardSet};
 use tokio::task::JoinSet;
@@ -202,8 +202,10 @@ impl<'a> Run<'a> {
             .context("the chain is not live")?;
         audit.catch_up(&summary, self.timeout).await?;
         self.set_forwarding_rules(&mut generators).await?;
-        let submitters =
-            (generators.into_iter().zip(answer_senders)).map(|(generator, answers)| {
+        let submit_clients = self.connect_submit_clients().await?;
+        let submitters = (generators.into_iter().zip(answer_senders))
+            .zip(submit_clients.iter().cycle())
+            .map(|((generator, answers), client)| {
                 Submitter::connect(
                     client,
                     &self.workload.classes,
@@ -217,6 +219,24 @@ impl<'a> Run<'a> {
             submitters.collect::<Result<_>>()?,
             Arc::new(injector),
         ))
+    }
+
+    /// Returns a client for each `--gateway`, or else the one that reaches the collators directly.
+    async fn connect_submit_clients(&self) -> Result<Vec<Client>> {
+        let direct_client = &self.cluster.client;
+        if self.options.gateway.is_empty() {
+            return Ok(vec![direct_client.clone()]);
+        }
+        let connections = self.options.gateway.iter().map(async |url| {
+            let client = (Client::connect(url).await)
+                .with_context(|| format!("cannot connect to --gateway {url}"))?;
+            ensure!(
+                client.chain_id() == direct_client.chain_id(),
+                "--gateway {url} serves another chain than --api"
+            );
+            Ok(client)
+        });
+        futures::future::try_join_all(connections).await
     }
 
     /// Returns once a final block has set each forwarding rule of this part's shards.
