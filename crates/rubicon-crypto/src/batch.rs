@@ -175,31 +175,18 @@ fn decompress_points<F: Field<Vector: Vector>>(
     let unknown_count = (encodings.len() - known_roots.len()).next_multiple_of(lane_count);
     let (unknown, known) = encodings.split_at(unknown_count.min(encodings.len()));
     let mut points = Vec::with_capacity(encodings.len().div_ceil(lane_count));
-    let (mut compressed, mut powers) = (Vec::new(), Vec::new());
-    for chains in unknown.chunks(CHAIN_COUNT * lane_count) {
-        compressed.clear();
-        powers.clear();
-        for rows in chains.chunks(lane_count) {
-            let vector = CompressedPoints::<F>::new(load_padded(rows));
-            powers.push(vector.compute_base());
-            compressed.push(vector);
-        }
-        raise_to_root_exponent(&mut powers);
-        for (vector, power) in compressed.iter().zip(&powers) {
-            let (root, start) = (vector.compute_root(power), points.len() * lane_count);
-            points.push(vector.decompress(&root)?.pack());
-            let key_terms = start.max(first_key)..unknown.len().min(start + lane_count);
-            if let Some(cache) = cache
-                && !key_terms.is_empty()
-            {
-                let digits = root.to_canonical_digits();
-                for term in key_terms {
-                    let get_digit = |index: usize| digits[index].as_lanes()[term - start];
-                    cache.store_root(unknown[term], std::array::from_fn(get_digit));
-                }
+    visit_roots::<F>(
+        unknown,
+        #[inline(always)]
+        |start, vector, root| {
+            points.push(vector.decompress(root)?.pack());
+            if let Some(cache) = cache {
+                let keys = &unknown[start..unknown.len().min(start + lane_count)];
+                store_roots(cache, keys, first_key.saturating_sub(start), root);
             }
-        }
-    }
+            Some(())
+        },
+    )?;
     let known_roots = &known_roots[known_roots.len() - known.len()..];
     for (rows, roots) in known.chunks(lane_count).zip(known_roots.chunks(lane_count)) {
         let vector = CompressedPoints::<F>::new(load_padded(rows));
@@ -210,4 +197,67 @@ fn decompress_points<F: Field<Vector: Vector>>(
         );
     }
     Some(points)
+}
+
+/// Stores the roots of `keys` in `cache`. A key that is not on the curve gets an entry that no check accepts.
+pub(crate) fn cache_roots<F: Field<Vector: Vector>>(keys: &[Row], cache: &RootCache) {
+    let keys = Vec::from_iter(keys);
+    F::Vector::call_outlined(
+        #[inline(always)]
+        || {
+            visit_roots::<F>(
+                &keys,
+                #[inline(always)]
+                |start, _, root| {
+                    let end = keys.len().min(start + F::Vector::LANE_COUNT);
+                    store_roots(cache, &keys[start..end], 0, root);
+                    Some(())
+                },
+            )
+        },
+    );
+}
+
+/// Calls `visit` with the first index, the points and the candidate roots of each vector of
+/// `encodings`, until it returns `None`.
+#[inline(always)]
+fn visit_roots<F: Field<Vector: Vector>>(
+    encodings: &[&Row],
+    mut visit: impl FnMut(usize, &CompressedPoints<F>, &F) -> Option<()>,
+) -> Option<()> {
+    let lane_count = F::Vector::LANE_COUNT;
+    let (mut compressed, mut powers, mut start) = (Vec::new(), Vec::new(), 0);
+    for chains in encodings.chunks(CHAIN_COUNT * lane_count) {
+        compressed.clear();
+        powers.clear();
+        for rows in chains.chunks(lane_count) {
+            let vector = CompressedPoints::<F>::new(load_padded(rows));
+            powers.push(vector.compute_base());
+            compressed.push(vector);
+        }
+        raise_to_root_exponent(&mut powers);
+        for (vector, power) in compressed.iter().zip(&powers) {
+            visit(start, vector, &vector.compute_root(power))?;
+            start += lane_count;
+        }
+    }
+    Some(())
+}
+
+/// Stores the lanes of `roots` from `first_lane` on, each under the key with its index in `keys`.
+#[inline(always)]
+fn store_roots<F: Field<Vector: Vector>>(
+    cache: &RootCache,
+    keys: &[&Row],
+    first_lane: usize,
+    roots: &F,
+) {
+    if first_lane >= keys.len() {
+        return;
+    }
+    let digits = roots.to_canonical_digits();
+    for (lane, key) in keys.iter().enumerate().skip(first_lane) {
+        let get_digit = |index: usize| digits[index].as_lanes()[lane];
+        cache.store_root(key, std::array::from_fn(get_digit));
+    }
 }

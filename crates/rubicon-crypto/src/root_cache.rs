@@ -8,7 +8,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use crate::simd::Row;
+use crate::{Kernel, simd::Row};
 
 /// 256 MiB.
 const MAX_SLOT_COUNT: usize = 1 << 23;
@@ -26,6 +26,13 @@ pub(crate) struct RootCache(Box<[Slot]>);
 /// each and 256 MiB at most. Only the first call has an effect.
 pub fn reserve_key_cache(key_count: usize) {
     SHARED.get_or_init(|| RootCache::new((key_count + key_count / 2).clamp(1, MAX_SLOT_COUNT)));
+}
+
+/// Enters the public `keys` into the cache of [`reserve_key_cache`], ahead of their first signatures.
+pub fn cache_keys(keys: &[[u8; 32]]) {
+    if let Some((kernel, cache)) = Kernel::get_default().zip(SHARED.get()) {
+        (kernel.cache_roots)(keys, cache);
+    }
 }
 
 impl RootCache {

@@ -432,8 +432,18 @@ fn write_node(
     if let Some(core_count) = host.cores {
         let sibling_count = nodes.iter().filter(is_sibling).count();
         size_thread_pools(&mut config, core_count.get(), sibling_count);
-        config.min_resident_mib =
-            size_resident_memory(&deployment.genesis, role, core_count.get(), sibling_count);
+        let is_alone = (nodes
+            .iter()
+            .filter(|other| other.host_index == node.host_index))
+        .count()
+            == 1;
+        config.min_resident_mib = size_resident_memory(
+            &deployment.genesis,
+            role,
+            core_count.get(),
+            sibling_count,
+            is_alone,
+        );
     }
     let key_files = [
         (Some(&config.key_file), Some(id)),
@@ -463,17 +473,19 @@ fn size_resident_memory(
     role: RoleKind,
     core_count: usize,
     sibling_count: usize,
+    is_alone_on_host: bool,
 ) -> u64 {
     const MIN_ACCOUNT_COUNT: u64 = 500_000;
-    const MIB_PER_CORE: usize = 320;
     let account_count: u64 = genesis.shards.iter().map(|shard| shard.account_count).sum();
-    let max_mib = match role {
-        _ if account_count < MIN_ACCOUNT_COUNT => 0,
-        RoleKind::Collator => 384,
-        RoleKind::Verifier => 768,
-        _ => 0,
+    let (mib_per_core, max_mib) = match (role, is_alone_on_host) {
+        _ if account_count < MIN_ACCOUNT_COUNT => (0, 0),
+        (RoleKind::Collator, false) => (320, 384),
+        (RoleKind::Collator, true) => (400, 1600),
+        (RoleKind::Verifier, false) => (320, 768),
+        (RoleKind::Verifier, true) => (640, 3840),
+        _ => (0, 0),
     };
-    (MIB_PER_CORE * core_count / sibling_count).min(max_mib) as u64
+    (mib_per_core * core_count / sibling_count).min(max_mib) as u64
 }
 
 /// Gives a process twice its share of the cores, because load is uneven across shards.

@@ -174,6 +174,13 @@ impl Network {
         self.endpoint.gate.is_muted(origin, channel, now_us)
     }
 
+    /// Starts one attempt to connect to `peer` on `lane`, ahead of the first message.
+    pub fn connect(&self, peer: NodeId, lane: Lane) {
+        if let Some(peer) = self.endpoint.get_peer(peer) {
+            peer.get_link(lane).connect(&self.endpoint);
+        }
+    }
+
     /// Returns `false` if `peer` recently failed and nothing has arrived from it since.
     pub fn is_reachable(&self, peer: NodeId) -> bool {
         let now_us = self.endpoint.runtime.monotonic_us();

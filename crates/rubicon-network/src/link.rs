@@ -1,6 +1,6 @@
 //! Peers and links. A link is the send queue, connections and pending requests of one peer and lane.
 //!
-//! A link dials only while it has something to send. It holds at most one dialed and one accepted
+//! A link redials only while it has something to send. It holds at most one dialed and one accepted
 //! connection, reads from both and writes to the older, so simultaneous dials need no tie-break.
 
 use std::collections::{BTreeMap, VecDeque};

@@ -22,6 +22,7 @@ mod process;
 mod replay;
 mod telemetry;
 mod usage;
+mod warm_up;
 
 pub use admin_bodies::{FaultSettings, NodeStatus, ReplicaStatus, SliceFault};
 pub use builder::NodeBuilder;

@@ -15,6 +15,7 @@ use crate::{
     admin::Admin,
     lifecycle::{self, Service},
     telemetry,
+    warm_up::warm_up,
 };
 
 /// Runs the role that `start_service` starts, with logs, the admin port and signal handling.
@@ -92,18 +93,12 @@ pub(crate) async fn start_node(
     let node = Node::start(application, parts)
         .await
         .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
-    if config.role == RoleKind::Verifier {
-        let state = node.master.get_state();
-        let shards = node
-            .replicas
-            .handles()
-            .iter()
-            .map(|handle| &state.shards[handle.shard().index()]);
-        let account_count: u64 = shards.map(|shard| shard.header.account_count).sum();
-        tokio::task::spawn_blocking(move || {
-            rubicon_crypto::reserve_key_cache(account_count as usize)
-        });
-    }
+    let warm_up = tokio::spawn(warm_up(
+        runtime.clone(),
+        node.clone(),
+        config.role,
+        Arc::new(topology.clone()),
+    ));
     let (api, api_task) = match config.role {
         RoleKind::Collator => {
             let service = CollatorService::new(
@@ -124,7 +119,13 @@ pub(crate) async fn start_node(
             Some(result) = OptionFuture::from(api_task) => result,
         }
     };
-    let mut service = Service::new(task, move || ready_node.check_readiness());
+    let mut service = Service::new(task, move || {
+        ready_node.check_readiness()?;
+        match warm_up.is_finished() {
+            true => Ok(()),
+            false => Err("the process is warming up".into()),
+        }
+    });
     service.node = Some(Arc::new(node));
     service.api = api;
     Ok(service)

@@ -92,6 +92,24 @@ fn cached_roots_are_found_again_and_wrong_ones_are_replaced() {
 }
 
 #[test]
+fn filling_the_cache_stores_the_same_roots_and_passes_over_invalid_keys() {
+    let mut rng = StdRng::seed_from_u64(8);
+    let items = [(); 43].map(|()| draw_item(&mut rng));
+    // About half of these are not on the curve.
+    let arbitrary_keys = (0..16).map(|byte| [byte; 32]);
+    let keys = Vec::from_iter(arbitrary_keys.chain(items.iter().map(|item| item.public_key)));
+    for kernel in list_kernels() {
+        let [filled, used] = [1 << 18; 2].map(RootCache::new);
+        (kernel.cache_roots)(&keys, &filled);
+        assert!((kernel.verify_batch)(PREFIX, &items, Some(&used)));
+        for BatchItem { public_key, .. } in &items {
+            assert_eq!(filled.guess_root(public_key), used.guess_root(public_key));
+            assert_ne!(filled.guess_root(public_key), [0; 32]);
+        }
+    }
+}
+
+#[test]
 fn one_forgery_fails_a_batch_of_any_size() {
     let mut rng = StdRng::seed_from_u64(1);
     for length in (0..48).chain([100, 150, 350, 700, 2048]) {

@@ -134,6 +134,12 @@ impl<E: Executor> ShardState<E> {
         self.pending.len()
     }
 
+    /// The accounts' addresses in the order of their creation, from the one with index `start`.
+    pub fn iter_addresses(&self, start: usize) -> impl Iterator<Item = Address> {
+        let entries = &self.accounts.entries;
+        (start..entries.len()).map(|index| entries[index].address)
+    }
+
     /// The account `address` at the tip.
     pub fn get_account(&self, address: &Address) -> Option<&E::Account> {
         self.get_account_before(self.pending.len(), self.accounts.find(address)?)

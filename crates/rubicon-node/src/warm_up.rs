@@ -1,0 +1,61 @@
+//! Pays the one-time costs of a process's first burst before it reports ready.
+
+use std::{sync::Arc, time::Duration};
+
+use rubicon_engine::Application;
+use rubicon_network::Lane;
+use rubicon_runtime::{Priority, Runtime};
+use rubicon_types::Topology;
+
+use crate::{Node, RoleKind};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Keeps each hold of a shard's state lock, and each job, to a few milliseconds.
+const ACCOUNTS_PER_JOB: usize = 1 << 14;
+
+/// Waits until `node` has caught up. A collator then dials its verifiers, and a verifier fills the key cache.
+pub(crate) async fn warm_up(
+    runtime: Runtime,
+    node: Node<impl Application>,
+    role: RoleKind,
+    topology: Arc<Topology>,
+) {
+    while !node.is_ready() {
+        runtime.sleep(POLL_INTERVAL).await;
+    }
+    match role {
+        RoleKind::Collator => dial_verifiers(&node, &topology),
+        _ => fill_key_cache(&runtime, &node).await,
+    }
+}
+
+/// An idle shard sends no batch, so its first one would otherwise wait for the handshakes.
+fn dial_verifiers(node: &Node<impl Application>, topology: &Topology) {
+    for handle in node.replicas.handles() {
+        for (verifier, _) in topology.list_verifiers(handle.shard()) {
+            node.network.connect(verifier, Lane::Bulk);
+        }
+    }
+}
+
+/// An account's address is its first public key.
+async fn fill_key_cache(runtime: &Runtime, node: &Node<impl Application>) {
+    let (state, handles) = (node.master.get_state(), node.replicas.handles());
+    let account_counts = Vec::from_iter(
+        (handles.iter()).map(|handle| state.shards[handle.shard().index()].header.account_count),
+    );
+    let key_count = account_counts.iter().sum::<u64>() as usize;
+    let reserve = move || rubicon_crypto::reserve_key_cache(key_count);
+    runtime.compute(Priority::Service, reserve).await;
+    for (handle, account_count) in handles.iter().zip(account_counts) {
+        for start in (0..account_count as usize).step_by(ACCOUNTS_PER_JOB) {
+            let keys = handle.read_state(|state, _| {
+                let addresses = state.iter_addresses(start).take(ACCOUNTS_PER_JOB);
+                Vec::from_iter(addresses.map(|address| address.0))
+            });
+            let keys = keys.await.unwrap_or_default();
+            let cache = move || rubicon_crypto::cache_keys(&keys);
+            runtime.compute(Priority::Service, cache).await;
+        }
+    }
+}
