@@ -76,3 +76,35 @@ fn cross_shard_payment_survives_restarts_and_is_exported_and_replayed() {
     assert_eq!(devnet.get_balance(&recipient), "1240");
     assert!(devnet.stop(Signal::INT));
 }
+
+#[test]
+fn bench_sends_every_payment_through_the_given_gateway() {
+    let temporary = TempDir::new().unwrap();
+    let directory = temporary.path();
+    let devnet = Devnet::start(directory, &format!("--shards {SHARD_COUNT}"));
+    let workload = r#"name = "test"
+        seed = 1
+        shards = 2
+        accounts = 100
+        validators = 4
+        class = [{ name = "retail", sender = { dist = "uniform" }, receiver = { dist = "uniform" }, ttl_s = 120 }]
+        phase = [{ name = "steady", duration_s = 2, rate = 50, weights = { retail = 1 } }]"#;
+    std::fs::write(directory.join("workload.toml"), workload).unwrap();
+    let url = devnet.deployment.get_gateway_url().unwrap();
+    devnet.run_client(&format!(
+        "bench workload.toml --gateway {url} --report report.json"
+    ));
+    let report = parse_json(&std::fs::read_to_string(directory.join("report.json")).unwrap());
+    let total = &report["phases"][0]["total"];
+    assert_eq!(total["settled"], total["good"]);
+    let mut nodes = devnet.deployment.topology.nodes.iter();
+    let gateway = nodes.find(|node| node.name == "gateway-0").unwrap();
+    let metrics = ureq::get(format!("http://{}/metrics", gateway.admin_address)).call();
+    let metrics = metrics.unwrap().body_mut().read_to_string().unwrap();
+    let forwarded_count: u64 = (metrics.lines())
+        .filter(|line| line.starts_with("rubicon_gateway_payments_total"))
+        .map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap())
+        .sum();
+    assert_eq!(total["good"], forwarded_count, "{metrics}");
+    assert!(forwarded_count > 0);
+}
