@@ -97,6 +97,8 @@ fn check_issuer_changes_supply_and_collects_fees(devnet: &Devnet, directory: &Pa
     assert!((Some(2)..=account["height"].as_u64()).contains(&block["height"].as_u64()));
     let text = devnet.run_client(&format!("balance {recipient}"));
     assert!(text.starts_with("1500.00 USD (block "), "{text}");
+    let text = devnet.run_client("supply");
+    assert!(text.contains("1500.00 USD"), "{text}");
     let growth = parse_integer(&supply["supply"]) - parse_integer(&supply["genesis_supply"]);
     assert_eq!(growth, 149_600);
     let proof = devnet.run_client(&format!("balance {issuer} --proof"));
@@ -248,10 +250,27 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
         parse_json(&signed)["id"].take()
     });
     devnet.run_client("submit paid");
-    let expected = format!("That number went to payment {}", ids[0].as_str().unwrap());
+    let expected = format!("went to payment {}", ids[0].as_str().unwrap());
     devnet.run_failing_client("submit copy", &expected);
+    let url = format!(
+        "{}/v1/payments",
+        devnet.deployment.get_gateway_url().unwrap()
+    );
+    let request = ureq::post(url).content_type("application/json");
+    let request = request.config().http_status_as_error(false).build();
+    let mut response = request
+        .send(fs::read(directory.join("copy")).unwrap())
+        .unwrap();
+    let result = parse_json(&response.body_mut().read_to_string().unwrap());
+    assert_eq!(result["superseding_id"], ids[0], "{result}");
     devnet.run_failing_client(&prepare(0, &third), "is already used");
-    devnet.run_client("submit next");
+    let text = devnet.run_client("submit next");
+    assert!(
+        text.contains("amount  0.07 USD\n  fee     0.01 USD"),
+        "{text}"
+    );
+    let text = devnet.run_client(&format!("statement {recipient}"));
+    assert!(text.contains("closing balance 31.35 USD"), "{text}");
     assert_eq!(devnet.get_balance(&recipient), "3135");
     for (flags, expected) in [
         (

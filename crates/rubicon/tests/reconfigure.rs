@@ -98,6 +98,14 @@ fn fee_and_limits_change_on_a_running_chain() {
     }
     assert_eq!(credit_counts, [1; 6]);
 
+    // A raised limit admits payments as soon as the command has returned.
+    let keys = String::from_iter((1..=8).map(|index| format!(" --key {}", create_address(index))));
+    let large_payment = format!("set-keys --from chain/accounts/1.key --threshold 1{keys}");
+    devnet.run_client("reconfigure --deployment chain --limit max_external_bytes=229");
+    devnet.run_failing_client(&large_payment, "not well formed");
+    devnet.run_client("reconfigure --deployment chain --limit max_external_bytes=1000000");
+    devnet.run_client(&large_payment);
+
     let output = devnet.run_client("reconfigure --deployment chain --free-account-count 0");
     assert!(
         output.contains("free_account_count: 1500000 -> 0"),

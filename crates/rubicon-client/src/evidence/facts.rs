@@ -66,7 +66,10 @@ impl Facts {
         Some(match decide_payment(leaf, payment, block.chain_time_ms)? {
             Verdict::Executed => describe_execution(PaymentStatus::Debited, Reason::None),
             Verdict::Failed => describe_execution(PaymentStatus::Failed, Reason::InsufficientFunds),
-            Verdict::Superseded => create_result(PaymentStatus::Superseded, block),
+            Verdict::Superseded => PaymentResult {
+                superseding_id: leaf.id.0.to_vec().into(),
+                ..create_result(PaymentStatus::Superseded, block)
+            },
             Verdict::Expired => create_result(PaymentStatus::Expired, block),
         })
     }

@@ -31,6 +31,11 @@ pub struct ResultJson {
     /// The fee that an executed payment was charged. Absent under protocol version 1, which cannot prove it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fee: Option<Amount>,
+    /// With `superseded`: the payment that took or skipped the sequence number. It may be the same
+    /// transfer with other signers or another `max_fee`.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    #[schema(required = false)]
+    pub superseding_id: String,
     /// Why the payment is refused, failed or unknown.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
@@ -60,6 +65,7 @@ impl From<&PaymentResult> for ResultJson {
             bounced_transfers: result.bounced_transfers.clone(),
             is_credit_unproved: result.is_credit_unproved,
             fee: get_proved_fee(result),
+            superseding_id: hex::encode(&result.superseding_id),
             reason: (reason != Reason::None).then(|| reason.to_name()),
             message: describe_reason(reason)
                 .unwrap_or(describe_status(result))

@@ -4,12 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use rubicon_client::{
-    Client, SentPayment,
-    evidence::Evidence,
-    proto::{PaymentLocator, PaymentStatus, WaitLevel},
+    SentPayment,
+    proto::{PaymentStatus, WaitLevel},
 };
 use rubicon_ledger::{SignedPayment, verify_payments};
-use rubicon_types::{Hash, decode};
+use rubicon_types::Hash;
 
 use super::cosign::read_payment_file;
 use crate::{
@@ -65,16 +64,30 @@ pub fn run(arguments: Arguments) -> Result<()> {
     session.api.run_command(async |client| {
         let client = client.pin_chain(&chain_id)?;
         let currency = client.fetch_config().await?.money.currency;
-        let result = (client.submit_until_final(&payment, WaitLevel::Settled, session.get_timeout())).await;
-        let sent = SentPayment { payment, result };
+        let submission =
+            client.submit_until_final(&payment, WaitLevel::Settled, session.get_timeout());
+        let sent = SentPayment {
+            result: submission.await,
+            payment,
+        };
         let printed = print_result(&session.output, &chain_id, &sent, false, currency.as_ref());
-        if let status @ (PaymentStatus::Superseded | PaymentStatus::Expired) = sent.result.status() {
-            let advice = (find_superseding_id(&client, &sent.payment).await)
-                .map(|id| format!(". That number went to payment {id}: check it before paying again"));
-            bail!("this copy is {}, but one with other signers and the same sequence number {} may be paid{}", status.to_name(), sent.payment.sequence(), advice.unwrap_or_default());
-        }
-        check_settled(&sent, "Run the same command again; it pays at most once").and(printed)
+        check_copy_result(&sent).and(printed)
     })
+}
+
+/// Like [`check_settled`], for a payment of which other signers may have signed another copy.
+fn check_copy_result(sent: &SentPayment) -> Result<()> {
+    let sequence = sent.payment.sequence();
+    match sent.result.status() {
+        PaymentStatus::Superseded => bail!(
+            "this copy is superseded, but one with other signers may be paid. Sequence number {sequence} went to payment {}: check it before paying again",
+            hex::encode(&sent.result.superseding_id)
+        ),
+        PaymentStatus::Expired => bail!(
+            "this copy is expired, but one with other signers and the same sequence number {sequence} may be paid"
+        ),
+        _ => check_settled(sent, "Run the same command again; it pays at most once"),
+    }
 }
 
 /// Returns the chain id and the payments that each file at `paths` has, with all files' signatures.
@@ -100,20 +113,4 @@ fn combine_signatures(paths: &[PathBuf]) -> Result<(Hash, Vec<SignedPayment>)> {
     }
     let signed = payments.iter().map(|(json, _)| json.to_payment());
     Ok((payments[0].0.chain_id, signed.collect::<Result<_, _>>()?))
-}
-
-/// The id of the payment that provably used or skipped the sequence number of `payment`.
-async fn find_superseding_id(client: &Client, payment: &SignedPayment) -> Option<Hash> {
-    let result = client
-        .get_status_with_evidence(&PaymentLocator::from_payment(payment))
-        .await
-        .ok()?;
-    let evidence: Evidence = decode(&result.evidence).ok()?;
-    let mut leaves = evidence
-        .outcomes
-        .iter()
-        .flat_map(|outcomes| &outcomes.leaves);
-    let (_, leaf) =
-        leaves.find(|(_, leaf)| rubicon_ledger::decide_payment(leaf, payment, 0).is_some())?;
-    Some(leaf.id)
 }
