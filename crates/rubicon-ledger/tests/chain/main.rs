@@ -13,3 +13,4 @@ mod planner;
 mod promises;
 mod proofs;
 mod state;
+mod worked_example;
