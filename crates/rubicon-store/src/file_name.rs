@@ -5,6 +5,9 @@ use std::fmt;
 use crate::{Disk, Result, StoreError, error::IoContext, record::SegmentId};
 
 const FORMAT_VERSION: &str = "v1";
+/// Version 0.4.0 reads this name as an unknown format version, and so refuses the directory. It would
+/// otherwise ignore a logged epoch start of protocol version 3, and fork the chain in the previous epoch.
+const VERSION_MARKER_NAME: &str = "log.v3.newer-release.required";
 
 /// An empty file that states a fact about a segment by its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +50,8 @@ pub(crate) enum FileName {
     /// A snapshot that is being written. Recovery deletes it.
     PartialSnapshot,
     Marker(Marker),
+    /// An empty file that makes earlier releases refuse the directory.
+    VersionMarker,
 }
 
 impl FileName {
@@ -61,6 +66,9 @@ impl FileName {
 
     /// Returns `None` for a file that does not belong to the store.
     fn parse(name: &str) -> Result<Option<Self>> {
+        if name == VERSION_MARKER_NAME {
+            return Ok(Some(Self::VersionMarker));
+        }
         let parts: Vec<&str> = name.split('.').collect();
         if let ["log" | "snapshot", version, _, _] = parts[..]
             && version != FORMAT_VERSION
@@ -107,6 +115,7 @@ impl fmt::Display for FileName {
                 )
             }
             Self::PartialSnapshot => write!(formatter, "snapshot.partial"),
+            Self::VersionMarker => formatter.write_str(VERSION_MARKER_NAME),
             Self::Marker(Marker {
                 kind,
                 segment,

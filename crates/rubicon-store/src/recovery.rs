@@ -51,6 +51,7 @@ pub(crate) struct Recovery {
     pub records: Vec<(RecordKey, Location)>,
     pub snapshots: BTreeSet<(u8, u64)>,
     pub has_partial_snapshot: bool,
+    pub has_version_marker: bool,
     pub markers: BTreeSet<Marker>,
     pub damage: Vec<Damage>,
 }
@@ -82,6 +83,7 @@ pub(crate) fn recover_store(disk: &dyn Disk, chain_id: Hash) -> Result<Recovery>
                 recovery.snapshots.insert((shard, height));
             }
             FileName::PartialSnapshot => recovery.has_partial_snapshot = true,
+            FileName::VersionMarker => recovery.has_version_marker = true,
             FileName::Marker(marker) => drop(recovery.markers.insert(marker)),
         }
     }

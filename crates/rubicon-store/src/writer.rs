@@ -9,6 +9,7 @@ use crate::{
     Disk, DiskFile, Location, RecordKey, Result,
     completeness::mark_segment,
     error::IoContext,
+    file_name::FileName,
     queue::Batch,
     record::{INDEX_KIND, SYNC_MARKER_KIND, SegmentId, SegmentIndex},
     recovery::{Recovery, Segment},
@@ -64,6 +65,11 @@ impl SegmentWriter {
         chain_id: Hash,
         salt: u64,
     ) -> Result<Self> {
+        if !recovery.has_version_marker {
+            let name = FileName::VersionMarker.to_string();
+            disk.create_file(&name).with_context("create", &name)?;
+        }
+        // Both branches sync the directory, so the version marker is durable before any new record.
         let mut writer = match recovery.segments.last_key_value() {
             Some((_, &segment)) => Self::reopen(disk, segment, &recovery.records)?,
             None => Self::create(disk, SegmentId { number: 0, salt })?,

@@ -86,7 +86,9 @@ fn directory_without_markers_is_complete_only_if_allowed_and_gets_the_golden_mar
             let marker = "log.v2-origin.000000000007.aa269631f2ca76e1";
             let length_bytes = disk.open_file(segment).unwrap().get_length().unwrap();
             let length_file = format!("length.7.{length_bytes}");
-            assert_eq!(disk.list_files().unwrap(), [&length_file, segment, marker]);
+            let version_marker = "log.v3.newer-release.required";
+            let expected = [&length_file, segment, marker, version_marker];
+            assert_eq!(disk.list_files().unwrap(), expected);
         }
     });
 }

@@ -60,3 +60,23 @@ fn writer_produces_the_golden_first_segment_and_snapshot() {
         }
     });
 }
+
+#[test]
+fn only_opening_for_writing_creates_the_durable_version_marker() {
+    run_simulated(0, async |runtime| {
+        for has_log in [false, true] {
+            let disk = MemoryDisk::new(0);
+            // Release 0.4.0 refuses any name `log.VERSION.*.*` whose version it does not know.
+            let has_marker = || disk.open_file("log.v3.newer-release.required").is_ok();
+            if has_log {
+                disk.create_file("log.v1.000000000000.0123456789abcdef")
+                    .unwrap();
+                Store::open_read_only(Arc::new(disk.clone()), CHAIN_ID).unwrap();
+                assert!(!has_marker());
+            }
+            let _store = open_store(&runtime, &disk).unwrap();
+            disk.crash();
+            assert!(has_marker());
+        }
+    });
+}
