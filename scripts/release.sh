@@ -10,8 +10,9 @@ name=rubicon-$("$binary" --version | cut -d' ' -f2)-$(rustc -vV | sed -n 's/^hos
 output_directory=$target_directory/dist
 
 rm -rf "${output_directory:?}/$name"
-mkdir -p "$output_directory/$name"
-cp -R "$binary" README.md LICENSE-APACHE LICENSE-MIT docs journal ops workloads "$output_directory/$name"
+mkdir -p "$output_directory/$name/clients/python"
+cp -R "$binary" README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs journal ops workloads "$output_directory/$name"
+cp clients/python/{pyproject.toml,rubicon_pay.py} "$output_directory/$name/clients/python"
 cp -R crates/rubicon-api/proto "$output_directory/$name"
 cd "$output_directory"
 tar -czf "$name.tar.gz" "$name"
