@@ -14,3 +14,12 @@ none of the three approvers has logged the last final block as final.
 
 The fixture script first timed out on release 0.4.0, which waits for a confirmation when it starts from copied directories.
 For the same reason an approval opens the store for writing: only that detects a restored directory, whose log proves nothing.
+
+## A downgrade forked the chain
+
+A trial of the upgrade steps ended by starting 0.4.0 on the upgraded devnet for 15 s, as an operator who rolls back might. We expected
+`this program is too old`. That exit covers only a start learned from peers: 0.4.0 logged `logged epoch start refused`, resumed epoch 1 at master height 13,
+and went on voting there. Afterwards the new release recovered height 40 of 53, and waited for `rubicon recover`. All three ways to upgrade ended like this.
+
+0.4.0 cannot be changed, but it refuses a directory with a file of an unknown format version. The store now creates such a file when it is opened for
+writing. Creating it only with the epoch start would have allowed a rollback before the approval, but nothing tests that 0.4.0 can read what this release logs.
