@@ -1,89 +1,136 @@
 # Journal
 
-One entry per design decision: the problem, the options with their numbers, and what failed.
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code as it was
+then. The [manual](../README.md#documentation) describes it as it is.
 
-- [Account keys](account-keys.md)
-- [Rules against stranded money and free state](account-rules.md)
-- [Fair admission and funds](admission-fairness.md)
-- [Admission and answers](admission.md)
-- [Allocator settings](allocator.md)
-- [Bounding what one API request can cost](api-limits.md)
-- [Block size bounds come from the application](application-size-bounds.md)
-- [Other applications](applications.md)
-- [Reading the archive back](archive-checks.md)
-- [The archive](archive.md)
-- [A streaming audit that splits by shard](audit.md)
-- [Baseline](baseline.md)
-- [Batch payouts that pay nobody twice](batch-payouts.md)
-- [Building a block](block-build.md)
-- [What a version 2 header commits to](block-commitments.md)
-- [Building a block in pieces](building-in-pieces.md)
-- [Isolating catch-up from live blocks](catch-up-isolation.md)
-- [The chain clock](chain-clock.md)
-- [One table for every peer message](channel-table.md)
-- [What a client believes from a collator](client-trust.md)
-- [Rehearsal on ten machines](cluster-rehearsal.md)
-- [Compact encodings](compact-encodings.md)
-- [No conflicting vote after a lost disk](consensus-lost-disk.md)
-- [Where consensus votes become durable](consensus-vote-durability.md)
-- [Vote routing and leader timeouts](consensus-vote-routing.md)
-- [A backlog of 3 million messages](deep-backlog.md)
-- [How a process changes its epoch](epoch-changes.md)
-- [Sharing a process's cores among its shards](execution-capacity.md)
-- [An explorer that marks what it does not know](explorer.md)
-- [Showing that a new tip descends from the known one](fork-detection.md)
-- [Fuzzing the decoders](fuzzing.md)
-- [How the gateway forwards payments and reads](gateway-forwarding.md)
-- [A hot account that forwards](hot-forwarder.md)
-- [Building a block as its inputs arrive](incremental-builds.md)
-- [The independent check](independent-check.md)
-- [The indexer as a cache of the archive](indexer-cache.md)
-- [The indexer's storage](indexer.md)
-- [Keeping a hot shard's cost away from other payments](isolation.md)
-- [Issuance and fees](issuance.md)
-- [Cached square roots, and three searches removed](key-cache.md)
-- [Key changes have their own counter](key-sequence.md)
-- [The code against its libraries](library-review.md)
-- [Changing parameters without stopping](live-reconfiguration.md)
-- [The load generator's cost](load-generator.md)
-- [Ports, children and genesis size](local-clusters.md)
-- [How the log writes](log-writes.md)
-- [More hot accounts than `max_open_ranges`](many-ranges.md)
-- [A signed maximum fee, and a reserve for forwarding accounts](max-fee.md)
-- [Agreeing on where epoch 1 starts](migration-agreement.md)
-- [Multicast: relay tree or erasure code](multicast.md)
-- [Peer transport](network.md)
-- [One machine, versions 0.1.0 to 0.3.0](one-machine-earlier-releases.md)
-- [One window and one mempool](one-window.md)
-- [Keeping a sender's order across failover](ordered-resends.md)
-- [Overload control](overload.md)
-- [Ownership with faulty standbys and leaders, and slow verifiers](ownership-under-faults.md)
-- [Planner: ranges, the per-account cap, group shape and back-pressure](planner.md)
-- [Limits of the API ports](port-limits.md)
-- [A second reading of proofs, payouts, codecs and retention](proof-review.md)
-- [Activating protocol version 3](protocol-upgrade.md)
-- [Proved results](proved-results.md)
-- [The rated load with 150 validators](rated-load.md)
-- [Exports for reconciliation](reconciliation-exports.md)
-- [What a recovery accepts as evidence](recovery-evidence.md)
-- [Recovery replaces every store](recovery.md)
-- [How a shard's replicas exchange and keep data](replica-design.md)
-- [Restored validators, and the last double vote](restored-quorum.md)
-- [Scaling out to 2 million payments per second](scale-out.md)
-- [The SDK in the simulation](sdk-in-simulation.md)
-- [Concurrent payments of one account](sequence-allocator.md)
-- [Shard certificates: Ed25519 lists or BLS aggregates](shard-certificates.md)
-- [When a shard changes owner](shard-ownership.md)
-- [Size and timing of signature checks](signature-batches.md)
-- [One signature kernel for AVX2 and AVX-512](signature-kernel.md)
-- [Signatures without AVX-512](signatures-avx2.md)
-- [The cluster simulation](simulation.md)
-- [Old states, first use, and complete statements](stale-reads.md)
-- [The state tree](state-tree.md)
-- [Cursors across recoveries](statement-cursors.md)
-- [The cost of submissions and reads](submission-path.md)
-- [Thread priorities and wake-ups](thread-priorities.md)
-- [From a stored block to finality](tick-votes.md)
-- [450,000 payments/s on 150 validators](triple-load.md)
-- [Copying unarchived blocks to a new disk](unarchived-block-repair.md)
-- [Recognizing a stale quorum from chain evidence](witnesses.md)
+An entry's title is its subject as a short noun phrase. Its file name is that title in lower case, with hyphens.
+
+## Building blocks
+
+| Entry | Subject |
+|---|---|
+| [Planner](planner.md) | Open ranges, the per-account cap, group shape and back-pressure |
+| [Many ranges](many-ranges.md) | More hot accounts than `max_open_ranges` |
+| [Deep backlog](deep-backlog.md) | Time and memory with 3 million queued messages |
+| [Hot forwarder](hot-forwarder.md) | A hot account that forwards its credits |
+| [Block build](block-build.md) | The cost of one build, against its roofline |
+| [Building in pieces](building-in-pieces.md) | An order of messages that lets a block be built in pieces |
+| [Incremental builds](incremental-builds.md) | Executing a block as its inputs arrive |
+| [State tree](state-tree.md) | The layout of the accounts' Merkle tree |
+| [Block commitments](block-commitments.md) | What a header commits to |
+| [Compact encodings](compact-encodings.md) | Shorter batches and slices |
+| [Replica design](replica-design.md) | How a shard's replicas exchange and keep data |
+| [Applications](applications.md) | Running an executor other than payments |
+| [Application size bounds](application-size-bounds.md) | Deriving block size bounds from the application |
+
+## Admission, overload and isolation
+
+| Entry | Subject |
+|---|---|
+| [Admission](admission.md) | One answer per submission, and the same one for a resend |
+| [Admission fairness](admission-fairness.md) | Turns for clients, connections and senders; reserving funds |
+| [Ordered resends](ordered-resends.md) | Keeping a sender's order across a failover |
+| [One window](one-window.md) | One limit on a block's work, and one mempool |
+| [Overload](overload.md) | The first controllers; replaced by [One window](one-window.md) |
+| [Execution capacity](execution-capacity.md) | Sharing a process's cores among its shards; replaced by [One window](one-window.md) |
+| [Isolation](isolation.md) | Keeping a hot shard's cost away from other payments |
+| [Catch-up isolation](catch-up-isolation.md) | Keeping a returning validator's cost away from live blocks |
+| [Channel table](channel-table.md) | Limits for every peer message |
+| [Port limits](port-limits.md) | Memory and connections of the API ports |
+| [API limits](api-limits.md) | What one request can cost |
+
+## Consensus and ownership
+
+| Entry | Subject |
+|---|---|
+| [Tick votes](tick-votes.md) | The path from a stored block to finality |
+| [Shard certificates](shard-certificates.md) | Ed25519 lists or BLS aggregates |
+| [Consensus vote routing](consensus-vote-routing.md) | Votes to the leader, and leader timeouts |
+| [Consensus vote durability](consensus-vote-durability.md) | Which votes are synced, and where |
+| [Lost votes](lost-votes.md) | No conflicting vote after a lost disk |
+| [Shard ownership](shard-ownership.md) | When a shard changes its owner |
+| [Ownership under faults](ownership-under-faults.md) | Faulty standbys and leaders, and slow verifiers |
+| [Chain clock](chain-clock.md) | Chain time that ignores steps of the wall clock |
+
+## Forks, recovery and upgrades
+
+| Entry | Subject |
+|---|---|
+| [Restored quorum](restored-quorum.md) | Validators that return from backups |
+| [Witnesses](witnesses.md) | Recognizing a stale quorum from chain evidence |
+| [Fork detection](fork-detection.md) | Showing that a new tip descends from the known one |
+| [Recovery](recovery.md) | Why a recovery replaces every store |
+| [Recovery evidence](recovery-evidence.md) | What a recovery accepts as proof that nothing was lost |
+| [Epoch changes](epoch-changes.md) | How a process enters a new epoch |
+| [Migration agreement](migration-agreement.md) | Agreeing on where epoch 1 starts |
+| [Protocol upgrade](protocol-upgrade.md) | Activating version 3, and refusing a downgrade |
+| [Live reconfiguration](live-reconfiguration.md) | Changing parameters without a stop |
+
+## Storage and history
+
+| Entry | Subject |
+|---|---|
+| [Log writes](log-writes.md) | How the log writes and syncs |
+| [Archive](archive.md) | Where pruned history is kept |
+| [Archive checks](archive-checks.md) | Reading the archive back |
+| [Unarchived block repair](unarchived-block-repair.md) | Copying unarchived blocks to a new disk |
+| [Indexer cache](indexer-cache.md) | The indexer as a cache of the archive |
+| [Indexer storage](indexer-storage.md) | The first indexer's database; replaced by the indexer cache |
+| [Statement cursors](statement-cursors.md) | Cursors across recoveries |
+| [Reconciliation exports](reconciliation-exports.md) | Exports for analysis, from the archive |
+
+## Payments and clients
+
+| Entry | Subject |
+|---|---|
+| [Account rules](account-rules.md) | Rules against stranded money and free state |
+| [Issuance](issuance.md) | Minting, burning and collecting fees |
+| [Max fee](max-fee.md) | A signed maximum fee, and a reserve for forwarding accounts |
+| [Account keys](account-keys.md) | Replacing an account's keys; m of n |
+| [Key sequence](key-sequence.md) | A separate counter for key changes |
+| [Proved results](proved-results.md) | Evidence for every final answer |
+| [Client trust](client-trust.md) | What a client believed from a collator; replaced by proved results |
+| [Stale reads](stale-reads.md) | Old states, first use, and complete statements |
+| [Sequence allocator](sequence-allocator.md) | Concurrent payments of one account |
+| [Batch payouts](batch-payouts.md) | Paying a file without paying anyone twice |
+| [Explorer](explorer.md) | Pages that mark what they do not know |
+
+## CPU and network cost
+
+| Entry | Subject |
+|---|---|
+| [Signature kernel](signature-kernel.md) | One kernel for AVX2 and AVX-512 |
+| [AVX2 signatures](avx2-signatures.md) | The first kernel; replaced by the signature kernel |
+| [Signature batches](signature-batches.md) | The size and timing of signature checks |
+| [Key cache](key-cache.md) | Cached square roots, and three searches removed |
+| [Submission path](submission-path.md) | The cost of submissions and reads |
+| [Gateway forwarding](gateway-forwarding.md) | How the gateway forwards payments and reads |
+| [Thread priorities](thread-priorities.md) | Pools, priorities and wake-ups |
+| [Allocator](allocator.md) | The cost of fresh pages |
+| [Network](network.md) | The peer transport |
+| [Multicast](multicast.md) | A relay tree or an erasure code |
+
+## Testing and reviews
+
+| Entry | Subject |
+|---|---|
+| [Simulation](simulation.md) | A seeded run of a whole cluster |
+| [SDK in simulation](sdk-in-simulation.md) | Running the real client code under simulated faults |
+| [Audit](audit.md) | A streaming check of a run that splits by shard |
+| [Independent check](independent-check.md) | A checker written from the documents alone |
+| [Fuzzing](fuzzing.md) | Fuzzing the decoders |
+| [Library review](library-review.md) | The code against its libraries' documentation |
+| [Proof review](proof-review.md) | A second reading of proofs, payouts, codecs and retention |
+| [Load generator](load-generator.md) | The generator's own cost |
+| [Local clusters](local-clusters.md) | Ports, child processes and genesis size |
+
+## Measured runs
+
+| Entry | Subject |
+|---|---|
+| [Baseline](baseline.md) | The first working commit, against a later one |
+| [One machine, earlier releases](one-machine-earlier-releases.md) | The figures of releases 0.1.0 to 0.3.0 |
+| [Cluster rehearsal](cluster-rehearsal.md) | The first run on ten machines |
+| [Rated load](rated-load.md) | 150,000 payments/s on 150 validators |
+| [Triple load](triple-load.md) | 450,000 payments/s on 150 validators |
+| [Scale-out](scale-out.md) | 2 million payments/s with committees |

@@ -1,4 +1,4 @@
-# Rules against stranded money and free state
+# Account rules
 
 ## Sequence jumps
 

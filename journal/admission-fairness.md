@@ -1,4 +1,4 @@
-# Fair admission and funds
+# Admission fairness
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Admission and answers
+# Admission
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Allocator settings
+# Allocator
 
 ## Problem
 

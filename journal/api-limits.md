@@ -1,4 +1,4 @@
-# Bounding what one API request can cost
+# API limits
 
 ## Problem
 

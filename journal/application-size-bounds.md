@@ -1,4 +1,4 @@
-# Block size bounds come from the application
+# Application size bounds
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Other applications
+# Applications
 
 ## Problem
 

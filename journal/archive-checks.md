@@ -1,4 +1,4 @@
-# Reading the archive back
+# Archive checks
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# The archive
+# Archive
 
 ## Problem
 

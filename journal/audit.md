@@ -1,4 +1,4 @@
-# A streaming audit that splits by shard
+# Audit
 
 ## Problem
 

@@ -32,7 +32,7 @@ commits close to the baseline took 68-70 µs with a p99 of about 1,315 ms.
 | Baseline | 71,509 | Infinite | 1,490 | 390 | 2,544 |
 | Later | 152,056 | 1,337 | 96 | 116 | 1,069 |
 
-The [AVX2 verifier](signatures-avx2.md) alone had given a p99 of 2.2-2.3 s and 150-153 µs. Those runs
+The [AVX2 verifier](avx2-signatures.md) alone had given a p99 of 2.2-2.3 s and 150-153 µs. Those runs
 waited about 80 s for the host's CPUs, against under 1 s here, so the remaining gain cannot all be
 credited to the [batches](signature-batches.md), [allocator](allocator.md) and
 [priorities](thread-priorities.md).

@@ -1,4 +1,4 @@
-# Batch payouts that pay nobody twice
+# Batch payouts
 
 A payout can be killed at any moment and rerun days later, when the collators have forgotten its ids.
 

@@ -1,4 +1,4 @@
-# Building a block
+# Block build
 
 The roofline is about 1 µs per payment, debit and credit together, on one thread. Every replica pays it
 between the tick and its vote, so it is on the p99.

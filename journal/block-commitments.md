@@ -1,4 +1,4 @@
-# What a version 2 header commits to
+# Block commitments
 
 ## Problem
 

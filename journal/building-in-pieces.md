@@ -1,4 +1,4 @@
-# Building a block in pieces
+# Building in pieces
 
 ## Problem
 

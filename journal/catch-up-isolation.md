@@ -1,4 +1,4 @@
-# Isolating catch-up from live blocks
+# Catch-up isolation
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# The chain clock
+# Chain clock
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# One table for every peer message
+# Channel table
 
 ## Problem
 

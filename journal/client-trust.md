@@ -1,4 +1,4 @@
-# What a client believes from a collator
+# Client trust
 
 This describes releases up to 0.3.0. [Proved results](proved-results.md) replaced everything here but the routing.
 

@@ -1,4 +1,4 @@
-# Rehearsal on ten machines
+# Cluster rehearsal
 
 ## Set-up
 

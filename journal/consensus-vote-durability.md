@@ -1,4 +1,4 @@
-# Where consensus votes become durable
+# Consensus vote durability
 
 ## Problem
 

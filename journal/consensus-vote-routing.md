@@ -1,4 +1,4 @@
-# Vote routing and leader timeouts
+# Consensus vote routing
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# A backlog of 3 million messages
+# Deep backlog
 
 Build time, restart time and memory should be within 20% of those with 30,000 queued. Only the build
 time had been measured, in one process. The figures here come from

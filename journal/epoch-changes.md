@@ -1,4 +1,4 @@
-# How a process changes its epoch
+# Epoch changes
 
 **Problem.** The chain id hashed the whole configuration, and every signature bound the chain id. Migration, recovery and later
 reconfiguration each need a new configuration on the same chain, and old signatures must still verify.

@@ -1,4 +1,4 @@
-# Sharing a process's cores among its shards
+# Execution capacity
 
 [One window](one-window.md) has since replaced these controllers.
 

@@ -1,4 +1,4 @@
-# An explorer that marks what it does not know
+# Explorer
 
 The pages of 0.4.0 loaded once, so a green "ok" outlived its shard and an error outlived its cause. They showed amounts without a unit,
 passed the gateway's errors through, and cut a block off after 500 messages.

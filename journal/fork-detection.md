@@ -1,4 +1,4 @@
-# Showing that a new tip descends from the known one
+# Fork detection
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# How the gateway forwards payments and reads
+# Gateway forwarding
 
 Targets: one gateway core forwards 50,000 payments/s, and a read takes under 2 ms at p99 during `standard.toml`.
 The first is met. The second is not.

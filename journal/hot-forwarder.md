@@ -1,4 +1,4 @@
-# A hot account that forwards
+# Hot forwarder
 
 No workload could set a forwarding rule, so back-pressure through forwarders had run only in simulation.
 `[[forwarding]]` sets rules with signed payments before the load. Rules in the genesis would have needed

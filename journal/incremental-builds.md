@@ -1,4 +1,4 @@
-# Building a block as its inputs arrive
+# Incremental builds
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# The independent check
+# Independent check
 
 **Problem.** The audit and the simulator were written beside the product and use its types, so they can share its mistakes.
 `checks/` was written from the documents by someone who had written none of the product. One rule came from the source, because

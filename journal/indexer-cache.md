@@ -1,4 +1,4 @@
-# The indexer as a cache of the archive
+# Indexer cache
 
 In 0.3.0 the indexer held the only copy of old history, and reviews found five ways to lose it. One collator could force a
 permanent gap. 140 export clients locked it out. One flipped bit, or a power loss, made fjall's journal unreadable. A new

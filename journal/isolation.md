@@ -1,4 +1,4 @@
-# Keeping a hot shard's cost away from other payments
+# Isolation
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Cached square roots, and three searches removed
+# Key cache
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Key changes have their own counter
+# Key sequence
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# The code against its libraries
+# Library review
 
 Each use was read against the documentation and source of the version in `Cargo.lock`. This is a reading, not an audit:
 only the rows that name a test were also run. [client-trust.md](client-trust.md) has the faults found in the SDK.
@@ -51,7 +51,7 @@ A nullify or finalize vote in that view, or a vote in the next, is then known on
 
 | Finding | Action |
 |---|---|
-| fjall recovers from a lost journal without an error | [indexer.md](indexer.md#a-lost-journal) |
+| fjall recovers from a lost journal without an error | [indexer-storage.md](indexer-storage.md#a-lost-journal) |
 | `approximate_len` reads memtables and tables under two locks, so a flush between them is counted twice | The minimum of three reads |
 | hyper times out HTTP/1 headers and pings HTTP/2 peers, but waits forever for an HTTP/1 body. A client that lost power there kept a connection and a request permit | TCP keepalive on API ports. No test |
 | A collator answered `OUT_OF_RANGE` for a master block that it lacked while no validator was reachable. Five such answers start a permanent gap in the indexer | `UNAVAILABLE`, unless the master chain advanced during the fetch. No test |

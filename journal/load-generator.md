@@ -1,4 +1,4 @@
-# The load generator's cost
+# Load generator
 
 ## Problem
 

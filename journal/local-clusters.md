@@ -1,4 +1,4 @@
-# Ports, children and genesis size
+# Local clusters
 
 ## Ports of a local cluster
 

@@ -1,4 +1,4 @@
-# How the log writes
+# Log writes
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# More hot accounts than `max_open_ranges`
+# Many ranges
 
 `warm_accounts.toml` opened no range, and I expected the default limit of 4,096 to be out of reach.
 

@@ -1,4 +1,4 @@
-# A signed maximum fee, and a reserve for forwarding accounts
+# Max fee
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Agreeing on where epoch 1 starts
+# Migration agreement
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Multicast: relay tree or erasure code
+# Multicast
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Peer transport
+# Network
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# One machine, versions 0.1.0 to 0.3.0
+# One machine, earlier releases
 
 These were the manual's figures up to version 0.3.0. The soak, the roofline and the other operations have not been measured since.
 

@@ -1,4 +1,4 @@
-# One window and one mempool
+# One window
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Keeping a sender's order across failover
+# Ordered resends
 
 ## Problem
 

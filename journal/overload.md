@@ -1,4 +1,4 @@
-# Overload control
+# Overload
 
 [One window](one-window.md) has since replaced these controllers.
 

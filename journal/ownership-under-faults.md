@@ -1,4 +1,4 @@
-# Ownership with faulty standbys and leaders, and slow verifiers
+# Ownership under faults
 
 ## A standby that keeps the shard
 

@@ -1,4 +1,4 @@
-# Limits of the API ports
+# Port limits
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Activating protocol version 3
+# Protocol upgrade
 
 A chain in version 2 needs an approved epoch start to reach version 3, and that start must drop no final block.
 

@@ -1,4 +1,4 @@
-# The rated load with 150 validators
+# Rated load
 
 150 four-core validators, 64 one-core collators and four generators, all VMs on AMD EPYC (Zen 5). Their
 traffic passes through tunnels that take about half a core per validator. Each row is one run of `rated.toml`

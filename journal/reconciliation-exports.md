@@ -1,4 +1,4 @@
-# Exports for reconciliation
+# Reconciliation exports
 
 ## Parquet from the archive
 

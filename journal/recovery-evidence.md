@@ -1,4 +1,4 @@
-# What a recovery accepts as evidence
+# Recovery evidence
 
 A drill moved the archive directory away, and `recover resume` undid an archived payment while it reported no loss. A missing
 directory, an empty one, a damaged progress marker and a truncated object all read as "no blocks". Each is now an error.

@@ -1,4 +1,4 @@
-# Restored validators, and the last double vote
+# Restored quorum
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Scaling out to 2 million payments per second
+# Scale-out
 
 ## Roofline
 

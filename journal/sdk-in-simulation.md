@@ -1,4 +1,4 @@
-# The SDK in the simulation
+# SDK in simulation
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Concurrent payments of one account
+# Sequence allocator
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Shard certificates: Ed25519 lists or BLS aggregates
+# Shard certificates
 
 These certificates now serve only blocks that are late to become final. [Tick votes](tick-votes.md) certify the others.
 

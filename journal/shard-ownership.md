@@ -1,4 +1,4 @@
-# When a shard changes owner
+# Shard ownership
 
 ## Problem
 

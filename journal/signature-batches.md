@@ -1,4 +1,4 @@
-# Size and timing of signature checks
+# Signature batches
 
 ## Problem
 

@@ -1,9 +1,9 @@
-# One signature kernel for AVX2 and AVX-512
+# Signature kernel
 
 ## Problem
 
 Signatures were half of a validator's time. The library took about 4 µs with AVX-512, and
-[our first kernel](signatures-avx2.md) 12-19 µs with AVX2. That kernel's limb bounds were argued in comments.
+[our first kernel](avx2-signatures.md) 12-19 µs with AVX2. That kernel's limb bounds were argued in comments.
 
 ## Design
 

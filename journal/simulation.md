@@ -1,4 +1,4 @@
-# The cluster simulation
+# Simulation
 
 ## Problem
 
@@ -36,7 +36,7 @@ that rarity. Seeds replay only on their own commit.
 | With more live data than about half the budget, each round of copies triggered the next pruning, without end | 5 of the first 10 seeds did not finish | `5c9d3b7` |
 | If a snapshot download outlasted the peers' logs, the replica downloaded snapshots forever | The slow-link scenario | `d24fad5` |
 | A segment larger than half the inbound cache was loaded and evicted in a loop | A 1 KB cache | `edf6f51` |
-| A validator with a rolled-back disk nullified a view that it had voted to finalize (`consensus-lost-disk.md`) | Seed 30198 at 03a7df1 | `9a231cd` |
+| A validator with a rolled-back disk nullified a view that it had voted to finalize (`lost-votes.md`) | Seed 30198 at 03a7df1 | `9a231cd` |
 | Each fetch that no other provider could serve waited 3 s for the handshake of a paused one, which delayed a catch-up by 11 s | Seed 31023 at 9a231cd, the only failure of 30000-31399 | Requests wait less than 1 s for a redial |
 | With old master blocks pruned, a replica tried a snapshot only after 20 s | Reduced retention; 4 of 300 seeds | `345fdac` |
 

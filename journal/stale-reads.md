@@ -1,4 +1,4 @@
-# Old states, first use, and complete statements
+# Stale reads
 
 ## Problem
 

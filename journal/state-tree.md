@@ -1,4 +1,4 @@
-# The state tree
+# State tree
 
 A block changes about 4,800 of 78,000 accounts, and must have a new Merkle root within its budget of
 1 µs per payment, which is 500 ns per changed account for everything.

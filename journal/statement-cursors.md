@@ -1,4 +1,4 @@
-# Cursors across recoveries
+# Statement cursors
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# The cost of submissions and reads
+# Submission path
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Thread priorities and wake-ups
+# Thread priorities
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# From a stored block to finality
+# Tick votes
 
 ## Problem
 

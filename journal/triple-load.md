@@ -1,4 +1,4 @@
-# 450,000 payments/s on 150 validators
+# Triple load
 
 150 four-core validators, 64 one-core collators and four generators, all VMs on AMD EPYC with AVX-512. The tunnels that carry their traffic take about
 0.65 core per validator at this load. The runs are sequential and single, not alternated, because a minute costs 12 core-hours.

@@ -1,4 +1,4 @@
-# Copying unarchived blocks to a new disk
+# Unarchived block repair
 
 With the archiver stopped, replacing each validator's disk in turn lost history in 4 of 5 tries. A verifier synced from a snapshot and reported
 ready, and nothing ever filled the gap below that snapshot.

@@ -1,4 +1,4 @@
-# Recognizing a stale quorum from chain evidence
+# Witnesses
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# Signatures without AVX-512
+# AVX2 signatures
 
 [One kernel for AVX2 and AVX-512](signature-kernel.md) has since replaced this one.
 

@@ -1,4 +1,4 @@
-# The indexer's storage
+# Indexer storage
 
 This entry describes versions 0.1.0 to 0.3.0. [The indexer as a cache](indexer-cache.md) replaced its gaps, its journal and its schema.
 

@@ -1,4 +1,4 @@
-# No conflicting vote after a lost disk
+# Lost votes
 
 ## Problem
 
