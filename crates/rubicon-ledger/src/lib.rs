@@ -1,7 +1,7 @@
 //! The formats and rules of payments. The feature `executor` adds their execution by the engine.
 //!
 //! [`Outcome`] and [`TransferKind`] state the rules, and
-//! `docs/protocol.md` has the formats. This crate has no I/O, clock or async code.
+//! `docs/block-format.md` has the formats. This crate has no I/O, clock or async code.
 
 mod account;
 #[cfg(feature = "executor")]

@@ -5,7 +5,7 @@ use rubicon_types::{Hash, Limits, ShardId, state_tree::encode_leaf};
 
 use crate::harness::{Chain, EXECUTOR, create_transfers, get_address, write_snapshot};
 
-/// The root as `docs/protocol.md` defines it, without SIMD or incremental updates.
+/// The root as `docs/block-format.md` defines it, without SIMD or incremental updates.
 fn compute_root(state: &PaymentsState) -> Hash {
     let snapshot = state.capture_snapshot();
     let mut level: Vec<u8> = snapshot
