@@ -36,6 +36,23 @@ likely cause of a stall seen under overload; a mock reproduces it, and the run w
 The indexer already checked version 1 traces against headers. That check now covers later versions, and the SDK uses it. A test that flips a bit in each byte
 of real traces found a hole in the first attempt: an oversized `sequence_count` saturated to the same leaf.
 
-A header does not commit to the content of inbound messages. Proving it needs every source slice with its header and proof,
-which replicas do not keep with a block, or hashing 82 more bytes per credit on the critical path. Neither was built. The benchmark's audit
-matches every credit with its source anyway, so it uses the export without proofs.
+## Received credits
+
+A version 2 header does not commit to the content of inbound messages, so a Byzantine standby could alter a credit in an export.
+
+| Option | Outcome |
+|---|---|
+| Document it | The first choice, on the guess that more hashing was too costly for the critical path |
+| Send every source slice with its header and proof | Not built: replicas do not keep them with a block, and it takes up to 64 more proofs per block |
+| Hash each message's `emitted_lt` and payload into `groups_hash` (**chosen** for version 3) | 83 more bytes per credit |
+
+Build time in µs per payment, from `build_benchmark blocks` on one thread. The versions alternated on a Zen 5 machine at a load average of 70 to 100, so
+the spread is larger than the difference. The best runs differ by 0.02 to 0.08 µs, or about 2% of a verifier's 3.6 µs.
+
+| Shape | Keys only | With contents |
+|---|---|---|
+| typical | 0.78, 0.97, 0.93 | 0.80, 1.17, 0.82 |
+| typical, Zipf | 0.69, 0.73, 0.82 | 0.77, 1.04, 0.80 |
+| scale | 1.02, 0.72, 0.70 | 0.76, 0.78, 0.75 |
+
+The new encoding has its own tag. So a reader that does not know a block's version tries both, and cannot be made to accept the weaker one.
