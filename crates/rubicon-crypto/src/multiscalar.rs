@@ -9,13 +9,15 @@ use crate::{
     field::{Field, Words},
     point::{Addend, AffinePoints, Points},
     scalar::{Scalar, add_multiple},
-    simd::{Arithmetic, MAX_LANE_COUNT, Row, Vector},
+    simd::{Arithmetic, MAX_LANE_COUNT, Row, Vector, prefetch},
 };
 
 /// Each half of a scalar has its own groups, since half of the scalars have no upper half.
 const HALF_BITS: u32 = 128;
 /// The buckets of a group then fit the second-level cache.
 const MAX_DIGIT_BITS: u32 = 8;
+/// The terms whose buckets are selected before any is added, so that no addition waits for its digits.
+const CHUNK_LENGTH: usize = 64;
 
 /// The signed scalar of one point.
 #[derive(Clone, Copy)]
@@ -36,10 +38,37 @@ struct Group {
 #[repr(align(32))]
 struct Bucket([Row; 5]);
 
+/// The buckets to which one term is added, and the lanes in which its digit is negative.
+#[derive(Clone, Copy, Default)]
+struct Selection {
+    indices: [u16; MAX_LANE_COUNT],
+    negative_lanes: u8,
+}
+
 impl Group {
     /// A window holds its digit plus this, so digits range from `-bias` to `bias + 1`.
     fn get_bias(self) -> u64 {
         (1 << (self.digit_bits - 1)) - 1
+    }
+
+    /// Reads this group's digits of `multiplier`, which includes the biases.
+    #[inline(always)]
+    fn select_buckets(self, multiplier: &Multiplier, lane_count: usize) -> Selection {
+        let half_index = (self.offset_bits / HALF_BITS) as usize;
+        let [low, high] = multiplier.magnitude.0.as_chunks().0[half_index];
+        let half = u128::from(high) << 64 | u128::from(low);
+        let (windows, bias) = (
+            (half >> (self.offset_bits % HALF_BITS)) as u64,
+            self.get_bias(),
+        );
+        let mut selection = Selection::default();
+        for (lane, index) in selection.indices[..lane_count].iter_mut().enumerate() {
+            let window = windows >> (lane as u32 * self.digit_bits) & (2 * bias + 1);
+            let digit = window as i16 - bias as i16;
+            *index = digit.unsigned_abs() * lane_count as u16 + lane as u16;
+            selection.negative_lanes |= u8::from(digit < 0) << lane;
+        }
+        selection
     }
 }
 
@@ -139,27 +168,29 @@ fn fill_buckets<F: Field<Vector: Vector>>(
         split_lanes(&Points::<F>::create_identity())[0],
     );
     let buckets = &mut buckets[..];
-    for term in terms {
-        let Multiplier {
-            magnitude,
-            is_negative,
-        } = &multipliers[term];
-        let (source, source_lane) = (&points[term / lane_count], term % lane_count);
-        let is_negated = source.negated_lanes >> source_lane & 1 != u8::from(*is_negative);
-        let mut negative_lanes = u8::from(is_negated).wrapping_neg();
-        let [low, high] = magnitude.0.as_chunks().0[(group.offset_bits / HALF_BITS) as usize];
-        let mut windows =
-            ((u128::from(high) << 64 | u128::from(low)) >> (group.offset_bits % HALF_BITS)) as u64;
-        let mut indices = [0; MAX_LANE_COUNT];
-        for (lane, index) in indices[..lane_count].iter_mut().enumerate() {
-            let digit = (windows & (2 * bias + 1)) as isize - bias as isize;
-            *index = digit.unsigned_abs() * lane_count + lane;
-            negative_lanes ^= u8::from(digit < 0) << lane;
-            windows >>= group.digit_bits;
+    let mut selections = [Selection::default(); CHUNK_LENGTH + 1];
+    for start in terms.clone().step_by(CHUNK_LENGTH) {
+        let chunk = &multipliers[start..terms.end.min(start + CHUNK_LENGTH)];
+        for (selection, multiplier) in selections.iter_mut().zip(chunk) {
+            *selection = group.select_buckets(multiplier, lane_count);
         }
-        let addend = broadcast_point::<F>(source, source_lane, negative_lanes);
-        let sum = load_points::<F>(|lane| &buckets[indices[lane]]).add_affine(&addend);
-        store_points(&sum, buckets, &indices);
+        for (offset, multiplier) in chunk.iter().enumerate() {
+            let term = start + offset;
+            let (source, source_lane) = (&points[term / lane_count], term % lane_count);
+            let is_negated =
+                source.negated_lanes >> source_lane & 1 != u8::from(multiplier.is_negative);
+            let Selection {
+                indices,
+                negative_lanes,
+            } = &selections[offset];
+            let negative_lanes = negative_lanes ^ u8::from(is_negated).wrapping_neg();
+            let addend = broadcast_point::<F>(source, source_lane, negative_lanes);
+            let bucket_points = load_points::<F>(|lane| &buckets[usize::from(indices[lane])]);
+            for &index in &selections[offset + 1].indices[..lane_count] {
+                prefetch(buckets.as_ptr().wrapping_add(index.into()));
+            }
+            store_points(&bucket_points.add_affine(&addend), buckets, indices);
+        }
     }
 }
 
@@ -224,7 +255,7 @@ fn load_points<'a, F: Field<Vector: Vector>>(
 fn store_points<F: Field<Vector: Vector>>(
     points: &Points<F>,
     buckets: &mut [Bucket],
-    indices: &[usize; MAX_LANE_COUNT],
+    indices: &[u16; MAX_LANE_COUNT],
 ) {
     let (x, y, z, t) = (
         points.x.pack(),
@@ -234,7 +265,7 @@ fn store_points<F: Field<Vector: Vector>>(
     );
     unroll!(index in 0..5 {
         let words = [x[index], y[index], z[index], t[index]];
-        F::Vector::store_rows(words, #[inline(always)] |lane, row| buckets[indices[lane]].0[index] = row);
+        F::Vector::store_rows(words, #[inline(always)] |lane, row| buckets[usize::from(indices[lane])].0[index] = row);
     });
 }
 
