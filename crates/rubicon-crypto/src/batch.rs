@@ -130,12 +130,7 @@ impl<'a> Terms<'a> {
         first_key: usize,
         cache: &RootCache,
     ) -> Vec<Row> {
-        // In a loop this short, the cache misses overlap.
-        let mut roots = Vec::from_iter(
-            self.encodings[first_key..]
-                .iter()
-                .map(|key| cache.guess_root(key)),
-        );
+        let mut roots = cache.guess_roots(&self.encodings[first_key..]);
         let mut unknown_count = 0;
         for start in (0..roots.len()).step_by(F::Vector::LANE_COUNT) {
             let lanes = start..roots.len().min(start + F::Vector::LANE_COUNT);

@@ -8,10 +8,13 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use crate::{Kernel, simd::Row};
+use crate::{
+    Kernel,
+    simd::{Row, prefetch},
+};
 
-/// 256 MiB.
 const MAX_SLOT_COUNT: usize = 1 << 23;
+const WAY_COUNT: usize = 8;
 
 static SHARED: OnceLock<RootCache> = OnceLock::new();
 
@@ -19,11 +22,15 @@ static SHARED: OnceLock<RootCache> = OnceLock::new();
 #[repr(align(32))]
 struct Slot([AtomicU64; 4]);
 
-/// A direct-mapped table.
-pub(crate) struct RootCache(Box<[Slot]>);
+/// A set-associative table.
+pub(crate) struct RootCache {
+    /// For each set, one byte of each slot's key, or 0 for an empty slot.
+    tags: Box<[AtomicU64]>,
+    sets: Box<[[Slot; WAY_COUNT]]>,
+}
 
-/// Gives this process's batch verifications a cache for about `key_count` public keys, of 48 bytes
-/// each and 256 MiB at most. Only the first call has an effect.
+/// Gives this process's batch verifications a cache for about `key_count` public keys, of 50 bytes
+/// each and 264 MiB at most. Only the first call has an effect.
 pub fn reserve_key_cache(key_count: usize) {
     SHARED.get_or_init(|| RootCache::new((key_count + key_count / 2).clamp(1, MAX_SLOT_COUNT)));
 }
@@ -35,40 +42,105 @@ pub fn cache_keys(keys: &[[u8; 32]]) {
     }
 }
 
+/// The first byte of `tags` that equals `tag`.
+#[inline(always)]
+fn find_way(tags: u64, tag: u8) -> Option<usize> {
+    const LOW_BITS: u64 = u64::MAX / 0xff;
+    let difference = tags ^ (LOW_BITS * u64::from(tag));
+    let zero_bytes = difference.wrapping_sub(LOW_BITS) & !difference & (LOW_BITS << 7);
+    (zero_bytes != 0).then_some(zero_bytes.trailing_zeros() as usize / 8)
+}
+
 impl RootCache {
     pub fn new(slot_count: usize) -> Self {
-        Self((0..slot_count).map(|_| Slot::default()).collect())
+        let set_indexes = 0..slot_count.div_ceil(WAY_COUNT);
+        Self {
+            tags: set_indexes.clone().map(|_| AtomicU64::new(0)).collect(),
+            sets: set_indexes.map(|_| Default::default()).collect(),
+        }
     }
 
     pub fn get_shared() -> Option<&'static Self> {
         SHARED.get()
     }
 
+    /// The index of the set of `key`, and its tag.
     #[inline(always)]
-    fn get_slot(&self, key: &Row) -> &Slot {
+    fn locate_key(&self, key: &Row) -> (usize, u8) {
         // The first bytes of a key may select its shard.
         let hash = u32::from_le_bytes(key.as_chunks().0[5]);
-        &self.0[((u64::from(hash) * self.0.len() as u64) >> 32) as usize]
+        let set_index = (u64::from(hash) * self.sets.len() as u64) >> 32;
+        (set_index as usize, key[24].max(1))
     }
 
+    /// The stored root of each of `keys`, or zeros. Each pass prefetches for the next one.
     #[inline(always)]
-    pub fn guess_root(&self, key: &Row) -> Row {
-        let mut root = Row::default();
-        for (bytes, word) in root.as_chunks_mut().0.iter_mut().zip(&self.get_slot(key).0) {
-            *bytes = word.load(Relaxed).to_le_bytes();
+    pub fn guess_roots(&self, keys: &[&Row]) -> Vec<Row> {
+        const CHUNK_LENGTH: usize = 64;
+        let mut roots = vec![Row::default(); keys.len()];
+        for (keys, roots) in (keys.chunks(CHUNK_LENGTH)).zip(roots.chunks_mut(CHUNK_LENGTH)) {
+            for key in keys {
+                prefetch(&self.tags[self.locate_key(key).0]);
+            }
+            let mut slots = [None; CHUNK_LENGTH];
+            for (slot, key) in slots.iter_mut().zip(keys) {
+                let (set_index, tag) = self.locate_key(key);
+                *slot = find_way(self.tags[set_index].load(Relaxed), tag)
+                    .map(|way| &self.sets[set_index][way])
+                    .inspect(|&slot| prefetch(slot));
+            }
+            for (root, slot) in roots.iter_mut().zip(slots) {
+                let Some(Slot(words)) = slot else { continue };
+                for (bytes, word) in root.as_chunks_mut().0.iter_mut().zip(words) {
+                    *bytes = word.load(Relaxed).to_le_bytes();
+                }
+            }
         }
-        root
+        roots
     }
 
-    /// Stores the root with the 51-bit `digits`.
+    #[cfg(test)]
+    pub fn guess_root(&self, key: &Row) -> Row {
+        self.guess_roots(&[key])[0]
+    }
+
+    /// Stores the root with the 51-bit `digits`. In a full set, a byte of `key` selects the slot.
     #[inline(always)]
     pub fn store_root(&self, key: &Row, digits: [u64; 5]) {
-        for (index, word) in self.get_slot(key).0.iter().enumerate() {
+        let (set_index, tag) = self.locate_key(key);
+        let tags = self.tags[set_index].load(Relaxed);
+        let way =
+            (find_way(tags, tag).or(find_way(tags, 0))).unwrap_or(usize::from(key[25]) % WAY_COUNT);
+        let new_tags = tags & !(0xff << (8 * way)) | u64::from(tag) << (8 * way);
+        self.tags[set_index].store(new_tags, Relaxed);
+        for (index, word) in self.sets[set_index][way].0.iter().enumerate() {
             let used_bits = 13 * index;
             word.store(
                 digits[index] >> used_bits | digits[index + 1] << (51 - used_bits),
                 Relaxed,
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn cache_at_its_rated_size_keeps_nearly_every_root() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let keys: Vec<Row> = (0..10_000).map(|_| rng.random()).collect();
+        let cache = RootCache::new(15_000);
+        for (number, key) in (1..).zip(&keys) {
+            cache.store_root(key, [number, 0, 0, 0, 0]);
+        }
+        let roots = cache.guess_roots(&Vec::from_iter(&keys));
+        let hit_count = ((1u64..).zip(roots))
+            .filter(|(number, root)| root[..8] == number.to_le_bytes())
+            .count();
+        assert!(hit_count > 9_400, "hit_count is {hit_count}");
     }
 }
