@@ -24,8 +24,27 @@ pub fn write(output: &mut Vec<u8>, mut value: u64) {
 }
 
 /// Reads a value that [`write()`] wrote.
-#[inline]
+#[inline(always)]
 pub fn read(reader: &mut ByteReader<'_>) -> Result<u64, DecodeError> {
+    // Up to eight bytes are read without a branch on their number.
+    let word =
+        (reader.remaining().first_chunk()).map_or(u64::MAX, |&word| u64::from_le_bytes(word));
+    let end_bits = !word & 0x8080_8080_8080_8080;
+    if end_bits == 0 {
+        let mut copy = reader.clone();
+        let result = read_bytewise(&mut copy);
+        *reader = copy;
+        return result;
+    }
+    reader.read_bytes(end_bits.trailing_zeros() as usize / 8 + 1)?;
+    let mut value = word & (end_bits ^ (end_bits - 1));
+    value = (value & 0x007f_007f_007f_007f) | (value & 0x7f00_7f00_7f00_7f00) >> 1;
+    value = (value & 0x0000_3fff_0000_3fff) | (value & 0x3fff_0000_3fff_0000) >> 2;
+    Ok((value & 0x0fff_ffff) | (value >> 32) << 28)
+}
+
+#[inline(never)]
+fn read_bytewise(reader: &mut ByteReader<'_>) -> Result<u64, DecodeError> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = reader.read_u8()?;
@@ -45,7 +64,7 @@ pub fn write_delta(output: &mut Vec<u8>, old: u64, new: u64) {
 }
 
 /// Reads a difference that [`write_delta`] wrote, and returns the new value.
-#[inline]
+#[inline(always)]
 pub fn read_delta(reader: &mut ByteReader<'_>, old: u64) -> Result<u64, DecodeError> {
     let zigzag = read(reader)?;
     Ok(old.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()))
@@ -64,7 +83,11 @@ mod tests {
             write(&mut bytes, value);
             let bit_count = (u64::BITS - value.leading_zeros()).max(1);
             assert_eq!(bytes.len() as u32, bit_count.div_ceil(7));
-            assert_eq!(read(&mut ByteReader::new(&bytes)), Ok(value));
+            for rest in [&[][..], &[0; 8], &[0xff; 8]] {
+                let input = [&bytes, rest].concat();
+                let mut reader = ByteReader::new(&input);
+                assert_eq!((read(&mut reader), reader.remaining()), (Ok(value), rest));
+            }
         }
     }
 }
