@@ -159,9 +159,9 @@ impl OutcomeWindow {
                     fee_runs.push((index, leaf.fee));
                 }
                 let value = (index as u32) << 1 | u32::from(class == OutcomeClass::Failed);
-                ids.push((self.hasher.hash_one(summary.id), value));
+                ids.push((self.hasher.hash_one(summary.id.0), value));
                 let sequence = summary.sequence;
-                let sender = self.hasher.hash_one(summary.sender);
+                let sender = self.hasher.hash_one(summary.sender.0);
                 // A leaf of protocol version 1 has no sequence numbers.
                 let first = sequence + 1 - leaf.to_charge().sequence_count.max(1);
                 sequences.entry(sender).or_insert((first, sequence)).1 = sequence;
@@ -203,7 +203,7 @@ impl OutcomeWindow {
     }
 
     pub fn find_execution(&self, id: &Hash) -> Option<Execution> {
-        let (position, value) = self.ids.find_entries(self.hasher.hash_one(id)).next()?;
+        let (position, value) = self.ids.find_entries(self.hasher.hash_one(id.0)).next()?;
         let segment = self
             .segments
             .partition_point(|segment| segment.id_end <= position);
@@ -222,7 +222,7 @@ impl OutcomeWindow {
 
     /// The heights at which `sender` consumed sequence numbers, in no particular order.
     fn list_ranges(&self, sender: Address) -> impl Iterator<Item = (u64, SequenceRange)> {
-        let entries = self.senders.find_entries(self.hasher.hash_one(sender));
+        let entries = self.senders.find_entries(self.hasher.hash_one(sender.0));
         entries
             .map(|(position, range)| {
                 let segment = self

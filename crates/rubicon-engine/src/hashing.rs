@@ -5,16 +5,6 @@ use rubicon_types::{
     merkle::{Tree, hash_blocks, join_pair},
 };
 
-/// The hash table key of `address`. Unlike a byte slice, a pair of integers is hashed inline.
-#[inline]
-pub(crate) fn to_table_key(address: &[u8; 32]) -> (u128, u128) {
-    let halves = address.as_chunks().0;
-    (
-        u128::from_le_bytes(halves[0]),
-        u128::from_le_bytes(halves[1]),
-    )
-}
-
 /// Hashes many small writes. BLAKE3 uses all SIMD lanes only on aligned runs of 16 KiB or more.
 #[derive(Default)]
 pub(crate) struct StreamHasher {

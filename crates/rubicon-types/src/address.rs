@@ -12,7 +12,7 @@ const PREFIX: Hrp = Hrp::parse_unchecked("rub");
 
 /// An account's Ed25519 public key. The text form is Bech32m with the prefix `rub`.
 #[derive(
-    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 #[repr(transparent)]
 pub struct Address(pub [u8; 32]);
@@ -28,6 +28,13 @@ impl Address {
     pub fn shard(&self, shard_count: u8) -> ShardId {
         let prefix = u32::from_le_bytes(*self.0.first_chunk().expect("an address has 32 bytes"));
         ShardId((prefix % u32::from(shard_count)) as u8)
+    }
+}
+
+impl std::hash::Hash for Address {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        std::hash::Hash::hash(&crate::Hash(self.0), hasher);
     }
 }
 

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
     Eq,
     PartialOrd,
     Ord,
-    Hash,
     BorshSerialize,
     BorshDeserialize,
     Serialize,
@@ -60,6 +59,16 @@ impl Hash {
     /// Hashes the Borsh encoding of `(domain, value)`.
     pub fn of_value<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Self {
         Self::of(&crate::encode(&(domain, value)))
+    }
+}
+
+/// Unlike a byte slice, a pair of integers is hashed inline.
+impl std::hash::Hash for Hash {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        for &half in self.0.as_chunks().0 {
+            hasher.write_u128(u128::from_le_bytes(half));
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use hashbrown::{HashTable, hash_table::Entry};
 use rubicon_types::Address;
 
 use super::Source;
-use crate::{Cost, Executor, hashing::to_table_key};
+use crate::{Cost, Executor};
 
 /// The totals of one account's buffer.
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,16 +66,14 @@ impl Buffers {
             hasher,
             ..
         } = self;
-        table.reserve(count, |&buffer| {
-            hasher.hash_one(to_table_key(&addresses[buffer as usize].0))
-        });
+        table.reserve(count, |&buffer| hasher.hash_one(addresses[buffer as usize]));
         self.addresses.reserve(count);
         self.totals.reserve(count);
         self.internals.reserve(count);
     }
 
     /// Returns the index of the buffer of `address`, which is created if it is missing.
-    #[inline]
+    #[inline(always)]
     pub fn open(&mut self, address: &[u8; 32]) -> u32 {
         let Self {
             addresses,
@@ -85,9 +83,9 @@ impl Buffers {
             ..
         } = self;
         let entry = table.entry(
-            hasher.hash_one(to_table_key(address)),
+            hasher.hash_one(Address(*address)),
             |&buffer| addresses[buffer as usize].0 == *address,
-            |&buffer| hasher.hash_one(to_table_key(&addresses[buffer as usize].0)),
+            |&buffer| hasher.hash_one(addresses[buffer as usize]),
         );
         match entry {
             Entry::Occupied(entry) => *entry.get(),

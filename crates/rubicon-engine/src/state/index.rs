@@ -12,8 +12,6 @@ use std::hash::BuildHasher;
 use foldhash::quality::RandomState;
 use rubicon_types::Address;
 
-use crate::hashing::to_table_key;
-
 const PARTITION_COUNT: usize = 64;
 const EMPTY: u32 = u32::MAX;
 
@@ -48,7 +46,7 @@ impl Default for AddressIndex {
 impl AddressIndex {
     #[inline]
     pub fn hash_address(&self, address: &Address) -> u64 {
-        self.hasher.hash_one(to_table_key(&address.0))
+        self.hasher.hash_one(address)
     }
 
     /// Returns the hash of `address`, and starts loading the first entry that its lookup reads.
