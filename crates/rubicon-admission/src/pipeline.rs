@@ -65,7 +65,10 @@ impl<A: Application> AdmissionPipeline<A> {
                 mempool.free_space(&mut check.candidate);
                 refused_count += 1;
             }
-            batch.append(&mut checks);
+            match batch.is_empty() {
+                true => batch = checks,
+                false => batch.append(&mut checks),
+            }
             // Refused candidates need no signature check, so a flood of them must not occupy the threads.
             if batch.len() - refused_count >= candidate_count
                 || refused_count >= MAX_UNVERIFIED_BATCH_COUNT

@@ -3,7 +3,7 @@
 //! An empty payment has 2 encoded bytes and 32 decoded ones, so a limit on the encoded size alone would
 //! let one request allocate over 64 MB. Every other request is small; see `methods.rs`.
 
-use std::any::TypeId;
+use std::{any::TypeId, marker::PhantomData};
 
 use bytes::Buf;
 use prost::{
@@ -12,9 +12,9 @@ use prost::{
 };
 use tonic::{
     Status,
-    codec::{Codec, DecodeBuf, Decoder},
+    codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
-use tonic_prost::{ProstCodec, ProstDecoder, ProstEncoder};
+use tonic_prost::{ProstCodec, ProstDecoder};
 
 use crate::proto::SubmitRequest;
 
@@ -27,20 +27,34 @@ const MAX_OTHER_FIELD_BYTES: usize = 24 * MAX_PAYMENTS_PER_REQUEST;
 #[derive(Default)]
 pub(crate) struct ApiCodec<T, U>(ProstCodec<T, U>);
 
+/// Sizes the buffer first, so that a large message is copied once.
+pub(crate) struct ApiEncoder<T>(PhantomData<T>);
+
 pub(crate) struct ApiDecoder<U>(ProstDecoder<U>);
 
 impl<T: Message + 'static, U: Message + Default + 'static> Codec for ApiCodec<T, U> {
     type Encode = T;
     type Decode = U;
-    type Encoder = ProstEncoder<T>;
+    type Encoder = ApiEncoder<T>;
     type Decoder = ApiDecoder<U>;
 
     fn encoder(&mut self) -> Self::Encoder {
-        self.0.encoder()
+        ApiEncoder(PhantomData)
     }
 
     fn decoder(&mut self) -> Self::Decoder {
         ApiDecoder(self.0.decoder())
+    }
+}
+
+impl<T: Message> Encoder for ApiEncoder<T> {
+    type Item = T;
+    type Error = Status;
+
+    fn encode(&mut self, message: T, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        buffer.reserve(message.encoded_len());
+        message.encode_raw(buffer);
+        Ok(())
     }
 }
 

@@ -124,6 +124,16 @@ impl<'a> From<&SignatureCheck<'a>> for BatchItem<'a> {
     }
 }
 
+impl<'a> From<&BatchItem<'a>> for SignatureCheck<'a> {
+    fn from(item: &BatchItem<'a>) -> Self {
+        Self {
+            public_key: PublicKey(item.public_key),
+            message: item.message,
+            signature: Signature(item.signature),
+        }
+    }
+}
+
 /// Below this length, the fixed cost of a batch exceeds its gain.
 const MIN_BATCH_LENGTH: usize = 5;
 
@@ -136,10 +146,12 @@ pub fn verify_signatures<'a>(
     namespace: &[u8],
     checks: impl IntoIterator<Item = SignatureCheck<'a>>,
 ) -> bool {
-    let checks: Vec<_> = checks.into_iter().collect();
-    let kernel = Kernel::get_default().filter(|_| checks.len() >= MIN_BATCH_LENGTH);
-    kernel.is_some_and(|kernel| verify_batch_with_kernel(kernel, namespace, &checks))
-        || verify_signatures_with_library(namespace, checks)
+    let checks = checks.into_iter();
+    let mut items = Vec::with_capacity(checks.size_hint().0);
+    checks.for_each(|check| items.push(BatchItem::from(&check)));
+    let kernel = Kernel::get_default().filter(|_| items.len() >= MIN_BATCH_LENGTH);
+    kernel.is_some_and(|kernel| verify_batch_with_kernel(kernel, namespace, &items))
+        || verify_signatures_with_library(namespace, items.iter().map(SignatureCheck::from))
 }
 
 /// Gives the verdict of [`verify_signatures`] without the kernel, at two to three times the cost.
@@ -179,16 +191,8 @@ fn verify_batch_with_zebra(namespace: &[u8], checks: &[SignatureCheck<'_>]) -> b
     verifier.verify(rand::rng()).is_ok()
 }
 
-fn verify_batch_with_kernel(
-    kernel: &Kernel,
-    namespace: &[u8],
-    checks: &[SignatureCheck<'_>],
-) -> bool {
-    let prefix = frame_message(namespace, &[]);
-    kernel.verify_batch(
-        &prefix,
-        &checks.iter().map(BatchItem::from).collect::<Vec<_>>(),
-    )
+fn verify_batch_with_kernel(kernel: &Kernel, namespace: &[u8], items: &[BatchItem<'_>]) -> bool {
+    kernel.verify_batch(&frame_message(namespace, &[]), items)
 }
 
 fn verify_batch_with_commonware<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> bool {
@@ -245,7 +249,11 @@ mod tests {
                 assert_eq!(verify_batch_with_zebra(namespace, &checks), expected);
                 for kernel in Kernel::list_supported() {
                     assert_eq!(
-                        verify_batch_with_kernel(&kernel, namespace, &checks),
+                        verify_batch_with_kernel(
+                            &kernel,
+                            namespace,
+                            &checks.each_ref().map(Into::into)
+                        ),
                         expected
                     );
                 }
@@ -313,7 +321,7 @@ mod tests {
             ];
             assert_eq!(verdicts, [expected; 4], "{check:?}");
             for kernel in Kernel::list_supported() {
-                let verdict = verify_batch_with_kernel(&kernel, b"", &[check; 5]);
+                let verdict = verify_batch_with_kernel(&kernel, b"", &[(&check).into(); 5]);
                 assert_eq!(verdict, expected, "{} on {check:?}", kernel.name());
             }
         }

@@ -192,7 +192,8 @@ impl TraceWriter {
     /// Starts the trace of the block with `header`, which ends at `position`.
     pub fn new(header: &Header, position: &ProcessingPosition) -> Self {
         let mut bytes = header.encode_prefix(position);
-        bytes.reserve(header.external_count as usize * 340 + header.internal_count as usize * 152);
+        // Enough for payments with one transfer and any reference. Growing would copy the trace.
+        bytes.reserve(header.external_count as usize * 416 + header.internal_count as usize * 160);
         Self {
             bytes,
             has_charges: header.epoch != v1::EPOCH,

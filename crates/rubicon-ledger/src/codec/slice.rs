@@ -100,9 +100,10 @@ pub(crate) fn expand_slice(
     max_bytes: usize,
 ) -> Result<Bytes, DecodeError> {
     let reader = &mut ByteReader::new(bytes);
-    let mut output = Vec::with_capacity(max_bytes.min(bytes.len() * 2));
+    let mut output = Vec::with_capacity(max_bytes.min(bytes.len() * 3));
     let mut pending_ids = PendingIds::default();
     pending_ids.contents.reserve(output.capacity());
+    (pending_ids.entries).reserve(output.capacity() / (Message::FRAMING_BYTES + ID_TO_END_BYTES));
     let (mut fields, mut dictionary) = (FieldCodec::default(), Vec::new());
     let (mut destination, mut lt) = (Address::default(), 0);
     while !reader.remaining().is_empty() {
