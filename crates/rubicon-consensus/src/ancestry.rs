@@ -122,13 +122,13 @@ pub(crate) async fn fetch_ancestor(
         let block: ProvenBlock = node
             .request::<Option<_>>(validator, Channel::Provider, request, REQUEST_TIMEOUT)
             .await??;
-        let verifier = node.finality.clone();
+        let verifier = node.members.finality.clone();
         let verify =
             move || (block.summary.height == height && block.is_valid(&verifier)).then_some(block);
         node.runtime.compute(Priority::Consensus, verify).await
     };
     let mut ancestor = fetch(provider).await;
-    let others = (0..node.validator_nodes.len() as u16)
+    let others = (0..node.members.validator_nodes.len() as u16)
         .filter(move |&other| other != provider && node.is_reachable(other));
     let mut responses =
         stream::iter(Vec::from_iter(others.map(fetch))).buffer_unordered(MAX_CONCURRENT_REQUESTS);

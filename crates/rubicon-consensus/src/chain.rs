@@ -10,93 +10,23 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_master::{FinalMasterBlock, Finality, MasterState, ProvenBlock, StoredBlocks};
+use rubicon_master::{FinalMasterBlock, MasterState, ProvenBlock, StoredBlocks};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
-use rubicon_types::Epoch;
 use tokio::sync::{Notify, watch};
 
 use crate::{
     WaitReason, epochs,
     fork::{ForkGuard, read_fork_evidence, start_fork_handling},
+    head::Head,
     message::Checkpoint,
     node::Node,
     record::{RecordKind, encode_checkpoint, encode_record, read_checkpoint, read_record},
-    schedule::compute_next_term_start,
     waiting::WaitReasons,
 };
 
 const MAX_CACHED_BLOCKS: usize = 256;
 /// Bounds the number of blocks that recovery applies.
 const CHECKPOINT_INTERVAL: u64 = 128;
-/// The blocks below the head that survive pruning although no shard needs them: 1 to 3 minutes.
-const RECENT_BLOCK_COUNT: u64 = 300;
-/// In this many last views of a term, the next leader also gets the tick votes and headers.
-const HANDOVER_VIEW_COUNT: u64 = 2;
-
-/// The latest final block and the state after it.
-#[derive(Clone)]
-pub(crate) struct Head {
-    /// `None` at height 0.
-    pub block: Option<Arc<FinalMasterBlock>>,
-    pub state: Arc<MasterState>,
-    /// The view of the finalization in the block's proof; 0 before the epoch's first block.
-    pub view: u64,
-    /// The height of the block that was finalized in `view`: this block or a descendant.
-    finalized_height: u64,
-}
-
-impl Head {
-    /// A head at or below the parent of `epoch`.
-    fn before_epoch(
-        epoch: &Epoch,
-        block: Option<Arc<FinalMasterBlock>>,
-        state: Arc<MasterState>,
-    ) -> Self {
-        Self {
-            block,
-            state,
-            view: 0,
-            finalized_height: epoch.parent_height,
-        }
-    }
-
-    fn new(epoch: &Epoch, Checkpoint { block, state }: Checkpoint) -> Self {
-        if block.block.epoch != epoch.number() {
-            return Self::before_epoch(epoch, Some(block), state);
-        }
-        let (view, descendant_count) = Finality::decode(&block.proof).map_or((0, 0), |finality| {
-            (
-                finality.finalization.subject.view(),
-                finality.descendants.len() as u64,
-            )
-        });
-        Self {
-            view,
-            finalized_height: state.height + descendant_count,
-            block: Some(block),
-            state,
-        }
-    }
-
-    /// The highest possible height of a block proposed in `view`. Each view adds at most one.
-    pub fn compute_max_height(&self, view: u64) -> u64 {
-        self.finalized_height + view.saturating_sub(self.view)
-    }
-
-    pub fn create_checkpoint(&self) -> Option<Checkpoint> {
-        Some(Checkpoint {
-            block: self.block.clone()?,
-            state: Arc::clone(&self.state),
-        })
-    }
-
-    /// The lowest height whose block must be kept.
-    pub fn retain_from_height(&self) -> u64 {
-        let recent_height = self.state.height.saturating_sub(RECENT_BLOCK_COUNT);
-        let required_height = self.state.retain_from_master_height();
-        recent_height.min(required_height).max(1)
-    }
-}
 
 /// Holds only blocks whose finality has been verified.
 pub(crate) struct Chain {
@@ -133,19 +63,20 @@ impl Blocks {
         let mut checkpoints: Vec<_> = RecordKind::Checkpoint.select_records(records).collect();
         checkpoints.sort_unstable();
         while let Some((_, location)) = checkpoints.pop() {
-            if let Some(checkpoint) = read_checkpoint(store, location, &node.genesis).await {
+            if let Some(checkpoint) = read_checkpoint(store, location, &node.members.genesis).await
+            {
                 self.cache_block(Arc::clone(&checkpoint.block));
-                self.head = Head::new(&node.epoch, checkpoint);
+                self.head = Head::new(&node.members.epoch, checkpoint);
                 break;
             }
         }
         while let Some(&location) = self.locations.get(&(self.head.state.height + 1))
             && let Some(block) = read_record::<Arc<FinalMasterBlock>>(store, location).await
-            && let Ok(state) = node.apply_block(&self.head.state, &block.block)
+            && let Ok(state) = node.members.apply_block(&self.head.state, &block.block)
         {
             self.cache_block(Arc::clone(&block));
             let state = Arc::new(state);
-            self.head = Head::new(&node.epoch, Checkpoint { block, state });
+            self.head = Head::new(&node.members.epoch, Checkpoint { block, state });
         }
     }
 }
@@ -159,14 +90,14 @@ impl Chain {
     ) -> Arc<Self> {
         let mut blocks = Blocks {
             head: Head::before_epoch(
-                &node.epoch,
+                &node.members.epoch,
                 None,
-                Arc::new(MasterState::genesis(&node.genesis)),
+                Arc::new(MasterState::genesis(&node.members.genesis)),
             ),
             cache: BTreeMap::new(),
             locations: BTreeMap::new(),
         };
-        let fork_guard = ForkGuard::new(node.finality.clone());
+        let fork_guard = ForkGuard::new(node.members.finality.clone());
         if let Some(store) = &store {
             blocks.recover(&node, store, records).await;
             if let Some(checkpoint) = blocks.head.create_checkpoint() {
@@ -210,22 +141,13 @@ impl Chain {
     /// The leader of the view after the head's.
     pub fn get_leader(&self) -> u16 {
         let view = self.blocks.lock().head.view;
-        self.node.schedule.get_leader(view + 1)
+        self.node.members.schedule.get_leader(view + 1)
     }
 
-    /// The leader and, if it is unreachable or its term is about to end, its probable successor.
-    /// Sending to both opens the successor's connections and fills its mempool ahead of need.
+    /// See [`Members::list_leaders`](crate::members::Members::list_leaders).
     pub fn list_leaders(&self) -> Vec<u16> {
-        let (node, view) = (&self.node, self.blocks.lock().head.view + 1);
-        let mut leaders = vec![node.schedule.get_leader(view)];
-        if !node.is_reachable(leaders[0])
-            || compute_next_term_start(view) - view <= HANDOVER_VIEW_COUNT
-        {
-            let mut successors = node.schedule.list_next_leaders(view);
-            leaders.extend(successors.find(|&validator| node.is_reachable(validator)));
-            leaders.dedup();
-        }
-        leaders
+        let view = self.blocks.lock().head.view + 1;
+        (self.node.members).list_leaders(view, |leader| self.node.is_reachable(leader))
     }
 
     pub fn watch_state(&self) -> watch::Receiver<Arc<MasterState>> {
@@ -242,7 +164,7 @@ impl Chain {
 
     pub fn get_wait_reason(&self) -> Option<WaitReason> {
         (self.wait_reasons.lock().get_own_reason())
-            .or((self.node.epoch.number() == 0).then_some(WaitReason::Migration))
+            .or((self.node.members.epoch.number() == 0).then_some(WaitReason::Migration))
             .or((!self.is_clock_set()).then_some(WaitReason::Clock))
     }
 
@@ -273,7 +195,7 @@ impl Chain {
 
     /// Has no effect until the head belongs to the epoch, so that shards see only its configuration.
     pub fn mark_synced(&self) {
-        if self.get_head().state.config.epoch == self.node.epoch.number()
+        if self.get_head().state.config.epoch == self.node.members.epoch.number()
             && !self.is_synced.swap(true, Ordering::AcqRel)
         {
             tracing::info!(height = self.get_height(), "master chain synced");
@@ -321,7 +243,7 @@ impl Chain {
         }
         self.state_sender
             .send_replace(Arc::clone(&checkpoint.state));
-        blocks.head = Head::new(&self.node.epoch, checkpoint);
+        blocks.head = Head::new(&self.node.members.epoch, checkpoint);
         drop(blocks);
         self.notify_change();
         metrics::gauge!("rubicon_master_height").set(height as f64);

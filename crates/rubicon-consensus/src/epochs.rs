@@ -84,7 +84,7 @@ pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochS
             config.epoch, config.protocol_version
         )));
     }
-    if latest.id == node.epoch.id || *node.has_epoch_ended.borrow() {
+    if latest.id == node.members.epoch.id || *node.has_epoch_ended.borrow() {
         return;
     }
     if let Some(store) = &chain.store
@@ -122,7 +122,7 @@ async fn store_known_starts(chain: &Chain, store: &Store) -> bool {
     if starts.is_empty() {
         return true;
     }
-    append_epoch_starts(store, &starts, chain.node.epoch.number());
+    append_epoch_starts(store, &starts, chain.node.members.epoch.number());
     store.sync().await.is_ok()
 }
 

@@ -31,13 +31,13 @@ pub(crate) fn start_following(chain: &Arc<Chain>, topology: &Topology) {
         Role::Verifier { validator, .. } => validator,
         _ => {
             let [low, high, ..] = Hash::of_value("rubicon/master-provider", &local_id).0;
-            u16::from_le_bytes([low, high]) % node.validator_nodes.len() as u16
+            u16::from_le_bytes([low, high]) % node.members.validator_nodes.len() as u16
         }
     };
     let inbox = node.network.register(Channel::FinalBlock);
     let runtime = &node.runtime;
     runtime.spawn("master_receive", receive_blocks(Arc::clone(chain), inbox));
-    if node.collator_nodes.contains(&local_id) {
+    if node.members.collator_nodes.contains(&local_id) {
         let inbox = node.network.register(Channel::Leader);
         runtime.spawn(
             "master_leader_feed",
@@ -52,7 +52,7 @@ pub(crate) fn start_following(chain: &Arc<Chain>, topology: &Topology) {
 
 async fn receive_blocks(chain: Arc<Chain>, mut inbox: Inbox) {
     while let Some((origin, payload)) = inbox.recv().await {
-        let Some(provider) = chain.node.find_validator(origin) else {
+        let Some(provider) = chain.node.members.find_validator(origin) else {
             continue;
         };
         let Ok(block) = decode::<Arc<FinalMasterBlock>>(&payload) else {
@@ -159,7 +159,7 @@ async fn fetch_update(chain: Arc<Chain>, provider: u16, is_subscribing: bool) ->
     }
     if let Some(checkpoint) = update.checkpoint
         && checkpoint.state.is_result_of(&checkpoint.block.block)
-        && checkpoint.state.has_epoch_config(&node.finality)
+        && checkpoint.state.has_epoch_config(&node.members.finality)
         && accept_block(&chain, &checkpoint.block, Priority::Consensus).await
     {
         skip_ahead(&chain, provider, checkpoint, common_height == Some(height)).await;
@@ -204,7 +204,10 @@ pub(crate) async fn append_block(chain: &Chain, block: Arc<FinalMasterBlock>) ->
     if block.block.height <= parent.height {
         return true;
     }
-    let state = node.apply_block(&parent, &block.block).map(Arc::new);
+    let state = node
+        .members
+        .apply_block(&parent, &block.block)
+        .map(Arc::new);
     state
         .map(|state| chain.commit(Checkpoint { block, state }))
         .inspect_err(|error| tracing::warn!(%error, "final master block does not extend the head"))
@@ -218,7 +221,11 @@ pub(crate) async fn accept_block(
     priority: Priority,
 ) -> bool {
     let node = &chain.node;
-    let (verifier, height, block) = (node.finality.clone(), block.block.height, Arc::clone(block));
+    let (verifier, height, block) = (
+        node.members.finality.clone(),
+        block.block.height,
+        Arc::clone(block),
+    );
     let verify = move || {
         let block = ProvenBlock::from(&*block);
         (verifier.verify_proof(&block.summary, &block.finality)).map(|()| block)

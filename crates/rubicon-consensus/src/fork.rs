@@ -76,7 +76,7 @@ async fn receive_evidence(chain: Arc<Chain>, mut inbox: Inbox) {
         if chain.is_halted() {
             continue;
         }
-        let verifier = chain.node.finality.clone();
+        let verifier = chain.node.members.finality.clone();
         let verify = move || {
             ForkEvidence::decode(&payload)
                 .ok()
@@ -108,10 +108,14 @@ async fn publish_evidence(chain: Arc<Chain>, store: Option<Store>) {
     }
     let node = &chain.node;
     let payload = bytes::Bytes::from(evidence.encode());
-    (node.network).multicast(&node.validator_nodes, Channel::Fork, payload.clone());
+    (node.network).multicast(
+        &node.members.validator_nodes,
+        Channel::Fork,
+        payload.clone(),
+    );
     loop {
         node.runtime.sleep(ANNOUNCEMENT_INTERVAL).await;
-        let peer = node.get_node(node.select_peer());
+        let peer = node.members.get_node(node.select_peer());
         node.network.send(peer, Channel::Fork, payload.clone());
     }
 }

@@ -7,20 +7,51 @@ use rubicon_master::{
     Readiness, StateProof, VoteSigner,
 };
 use rubicon_network::Channel;
-use rubicon_types::{ConfigError, Epoch, SignedConfigChange};
+use rubicon_types::{ConfigError, Epoch, Header, NodeId, SignedConfigChange};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Certifier, Voter, chain::Chain, history, refresh::Refresher, submission::Submitter,
+    chain::Chain,
+    history,
+    machine::Event,
+    mailbox::{Input, Mailbox},
+    refresh::Refresher,
     validator::Validator,
 };
+
+const MAX_QUEUED_OWNER_EVENTS: usize = 1024;
+
+/// Takes the votes of one verifier process to the master chain. Cheap to clone.
+#[derive(Clone)]
+pub struct Voter(Arc<Chain>);
+
+impl Voter {
+    /// Votes for the block of `owner` with `header`. The caller must have re-executed the block,
+    /// checked its signatures and stored it durably. A repeated call repeats the acknowledgement.
+    pub fn report_stored_block(&self, header: &Header, owner: NodeId) {
+        (self.0.stored_blocks.lock()).insert_block(header.clone(), header.hash(), 0);
+        let event = Event::BlockStored(Box::new(header.clone()), owner);
+        self.0.node.mailbox.send_event(event);
+    }
+}
+
+/// Takes the blocks of a collator's shards to the master chain. Cheap to clone.
+#[derive(Clone)]
+pub struct Certifier(Mailbox);
+
+impl Certifier {
+    /// Submits a block whose record this process has stored durably, in place of its shard's last one.
+    /// From now on the block can become final, until another one is final at its height.
+    pub fn submit_header(&self, header: Header) {
+        self.0.send_event(Event::HeaderSubmitted(Box::new(header)));
+    }
+}
 
 /// A handle to the master chain. Cheap to clone.
 #[derive(Clone)]
 pub struct MasterChain {
     chain: Arc<Chain>,
     refresher: Arc<Refresher>,
-    submitter: Submitter,
     validator: Option<Arc<Validator>>,
 }
 
@@ -28,7 +59,6 @@ impl MasterChain {
     pub(crate) fn new(chain: Arc<Chain>, validator: Option<Arc<Validator>>) -> Self {
         Self {
             refresher: Arc::default(),
-            submitter: Submitter::start(&chain),
             chain,
             validator,
         }
@@ -36,7 +66,7 @@ impl MasterChain {
 
     /// The epoch in which this process runs.
     pub fn epoch(&self) -> &Epoch {
-        &self.chain.node.epoch
+        &self.chain.node.members.epoch
     }
 
     /// Returns once the log holds the start of a later epoch. The caller then starts the service
@@ -56,7 +86,7 @@ impl MasterChain {
 
     /// Knows every epoch up to [`epoch`](Self::epoch).
     pub fn finality(&self) -> &FinalityVerifier {
-        &self.chain.node.finality
+        &self.chain.node.members.finality
     }
 
     /// Watches the latest final state. It may skip heights, and also signals a change when
@@ -158,34 +188,34 @@ impl MasterChain {
     }
 
     /// Starts the votes of a verifier process. Call it once.
-    ///
-    /// # Panics
-    ///
-    /// Panics if the local process is not a verifier.
     pub fn start_voter(&self, signer: VoteSigner) -> Voter {
-        Voter::start(&self.chain, signer)
+        (self.chain.node.mailbox).send_event(Event::VoterStarted(Box::new(signer)));
+        Voter(Arc::clone(&self.chain))
     }
 
     /// Starts the certification of a collator's blocks. Call it once, and keep reading the events.
     pub fn start_certifier(&self) -> (Certifier, mpsc::Receiver<OwnerEvent>) {
-        Certifier::start(&self.chain, self.submitter.clone())
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_OWNER_EVENTS);
+        let mailbox = self.chain.node.mailbox.clone();
+        mailbox.send_input(Input::OwnerSubscribed(sender));
+        (Certifier(mailbox), receiver)
     }
 
     /// Sends `certified` to each leader, and to all validators if it is overdue, until its shard has a
     /// final block at its height.
     pub fn submit_certificate(&self, certified: CertifiedHeader) {
-        self.submitter.submit_certificate(certified);
+        (self.chain.node.mailbox).send_event(Event::CertificateSubmitted(Box::new(certified)));
     }
 
     /// Sends `readiness` to the leader once.
     pub fn submit_readiness(&self, readiness: Readiness) {
-        self.submitter.submit_readiness(readiness);
+        (self.chain.node.mailbox).send_event(Event::ReadinessSubmitted(readiness));
     }
 
     /// Sends `signed` to every validator once, if it is approved and follows the latest final state.
     pub fn submit_config_change(&self, signed: SignedConfigChange) -> Result<(), ConfigError> {
         signed.verify(
-            &self.chain.node.genesis,
+            &self.chain.node.members.genesis,
             self.epoch(),
             &self.get_state().revisions,
         )?;

@@ -15,7 +15,7 @@ const MAX_HELD_PROPOSALS: usize = 4;
 pub(crate) async fn receive_leader_messages(chain: Arc<Chain>, mut inbox: Inbox) {
     let mut proposals = VecDeque::new();
     while let Some((origin, payload)) = inbox.recv().await {
-        let sender = chain.node.find_validator(origin);
+        let sender = chain.node.members.find_validator(origin);
         if !sender.is_some_and(|sender| chain.list_leaders().contains(&sender)) {
             continue;
         }

@@ -5,17 +5,21 @@
 //! [`MasterChain`]. `docs/consensus.md` describes the protocol.
 
 mod ancestry;
-mod certifier;
 mod chain;
 mod clock;
+mod driver;
 mod epochs;
 mod follower;
 mod fork;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handle;
+mod head;
 mod history;
 mod leader_feed;
+mod machine;
+mod mailbox;
+mod members;
 mod message;
 mod node;
 mod offline;
@@ -23,12 +27,10 @@ mod provider;
 mod record;
 mod refresh;
 mod schedule;
-mod submission;
 #[doc(hidden)]
 pub mod test_messages;
 mod v1;
 mod validator;
-mod voter;
 mod waiting;
 mod witness;
 
@@ -40,19 +42,21 @@ use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Genesis, SecretKey, Topology};
 
-pub use certifier::Certifier;
 use chain::Chain;
+use driver::Driver;
 pub use epochs::{APPROVAL_MARKER_FILE, StoredEpochs, append_epoch_starts, read_epoch_starts};
 pub use fork::read_fork_evidence;
-pub use handle::MasterChain;
+pub use handle::{Certifier, MasterChain, Voter};
 pub use history::{StoredHeights, read_stored_blocks};
+pub use machine::ACKNOWLEDGEMENT_DELAY_MS;
+use mailbox::Mailbox;
+use members::Members;
 pub use message::{Acknowledgement, decode_tick_vote, decode_vote};
 use node::Node;
 pub use offline::{
     append_checkpoint, append_final_block, read_stored_checkpoints, read_stored_notarizations,
 };
 pub use schedule::TERM_LENGTH;
-pub use voter::{ACKNOWLEDGEMENT_DELAY_MS, Voter};
 use waiting::WaitReason;
 pub use witness::Witness;
 
@@ -73,10 +77,13 @@ pub async fn start_follower(
         Some(store) => read_epoch_starts(store, records, &genesis).await.finality,
         None => FinalityVerifier::new(&genesis),
     };
-    let node = Node::new(runtime, network, genesis, finality, &topology);
+    let members = Members::new(network.local_id(), genesis, finality, &topology);
+    let (mailbox, inputs) = Mailbox::new();
+    let node = Node::new(runtime, network, members, mailbox);
     let chain = Chain::start(node, store.clone(), records).await;
+    Driver::start(&chain, inputs);
     // Without a clock the chain never counts as synced, so no shard builds a block in epoch 0.
-    if chain.node.epoch.number() > 0 {
+    if chain.node.members.epoch.number() > 0 {
         clock::start_clock(&chain, store, records).await;
     }
     witness::start_reporting(&chain);
@@ -101,12 +108,15 @@ pub async fn start_validator(
     key: SecretKey,
 ) -> MasterChain {
     let finality = read_epoch_starts(&store, records, &genesis).await.finality;
-    let node = Node::new(runtime, network, genesis, finality, &topology);
+    let members = Members::new(network.local_id(), genesis, finality, &topology);
+    let (mailbox, inputs) = Mailbox::new();
+    let node = Node::new(runtime, network, members, mailbox);
     let vote_pruner = store.register_pruner("master_votes");
     let chain = Chain::start(node, Some(store.clone()), records).await;
+    Driver::start(&chain, inputs);
     provider::start_providing(&chain);
     witness::start_comparing(&chain);
-    if chain.node.epoch.number() == 0 {
+    if chain.node.members.epoch.number() == 0 {
         v1::start_migration(&chain, store, vote_pruner, records, key).await;
         return MasterChain::new(chain, None);
     }

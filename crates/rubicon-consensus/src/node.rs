@@ -3,15 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_master::{
-    ConsensusVerifier, FinalityVerifier, MasterBlock, MasterState, TransitionError,
-};
+use rubicon_master::{FinalityVerifier, MasterBlock};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
-use rubicon_types::{Epoch, Genesis, NodeId, Role, Topology, decode, encode};
+use rubicon_types::{decode, encode};
 use tokio::sync::{oneshot, watch};
 
-use crate::schedule::Schedule;
+use crate::{mailbox::Mailbox, members::Members};
 
 /// How long a response with blocks is still used. See [`Node::run_fetch`].
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -19,75 +17,32 @@ pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct Node {
     pub runtime: Runtime,
     pub network: Network,
-    pub genesis: Arc<Genesis>,
-    /// The epoch in which this process runs.
-    pub epoch: Epoch,
-    /// Verifies the votes of `epoch`.
-    pub verifier: ConsensusVerifier,
-    /// Verifies the final blocks of `epoch` and of those before it.
-    pub finality: FinalityVerifier,
-    /// Also holds the epochs after `epoch`, whose blocks this process does not accept.
+    pub members: Arc<Members>,
+    pub mailbox: Mailbox,
+    /// Also holds the epochs after that of `members`, whose blocks this process does not accept.
     pub known_epochs: FinalityVerifier,
     /// Set once the start of a later epoch is durable.
     pub has_epoch_ended: watch::Sender<bool>,
     /// Why this program cannot run the next epoch, once a quorum has approved such a one.
     pub upgrade_reason: watch::Sender<Option<String>>,
-    pub schedule: Schedule,
-    /// The consensus process of each validator, by validator index.
-    pub validator_nodes: Vec<NodeId>,
-    pub collator_nodes: Vec<NodeId>,
-    /// Indexed by [`NodeId`].
-    roles: Vec<Role>,
 }
 
 impl Node {
-    pub fn new(
-        runtime: Runtime,
-        network: Network,
-        genesis: Arc<Genesis>,
-        finality: FinalityVerifier,
-        topology: &Topology,
-    ) -> Self {
-        let find_node = |index| {
-            topology
-                .find_consensus_node(index)
-                .unwrap_or_else(|| panic!("validator {index} has no consensus process"))
-        };
-        let known_epochs = FinalityVerifier::new(&genesis);
+    pub fn new(runtime: Runtime, network: Network, members: Members, mailbox: Mailbox) -> Self {
+        let known_epochs = FinalityVerifier::new(&members.genesis);
         known_epochs
-            .add_epoch_starts(&finality.list_epoch_starts())
+            .add_epoch_starts(&members.finality.list_epoch_starts())
             .expect("finality has verified these starts");
-        let epoch = finality.latest_epoch().clone();
-        network.set_epoch(epoch.number());
-        let validator_count = epoch.config.validators.len();
+        network.set_epoch(members.epoch.number());
         Self {
             runtime,
             network,
-            verifier: ConsensusVerifier::new(&epoch),
-            schedule: Schedule::new(epoch.id, validator_count),
-            validator_nodes: (0..).take(validator_count).map(find_node).collect(),
-            collator_nodes: (topology.iter())
-                .filter(|(_, entry)| matches!(entry.role, Role::Collator { .. }))
-                .map(|(id, _)| id)
-                .collect(),
-            roles: topology.nodes.iter().map(|entry| entry.role).collect(),
-            genesis,
-            epoch,
-            finality,
+            members: Arc::new(members),
+            mailbox,
             known_epochs,
             has_epoch_ended: watch::Sender::new(false),
             upgrade_reason: watch::Sender::new(None),
         }
-    }
-
-    /// Returns the state after `block`, which may belong to an earlier epoch.
-    pub fn apply_block(
-        &self,
-        parent: &MasterState,
-        block: &MasterBlock,
-    ) -> Result<MasterState, TransitionError> {
-        let epoch = self.finality.get_epoch(block.epoch).unwrap_or(&self.epoch);
-        parent.apply(&epoch.config, block)
     }
 
     /// A monotonic clock for timeouts.
@@ -112,22 +67,8 @@ impl Node {
         }
     }
 
-    pub fn get_role(&self, node: NodeId) -> Option<Role> {
-        self.roles.get(node.index()).copied()
-    }
-
-    /// The validator index of `node`, if it is a consensus process.
-    pub fn find_validator(&self, node: NodeId) -> Option<u16> {
-        let index = self.validator_nodes.iter().position(|id| *id == node)?;
-        Some(index as u16)
-    }
-
-    pub fn get_node(&self, validator: u16) -> NodeId {
-        self.validator_nodes[usize::from(validator)]
-    }
-
     pub fn is_reachable(&self, validator: u16) -> bool {
-        self.network.is_reachable(self.get_node(validator))
+        self.network.is_reachable(self.members.get_node(validator))
     }
 
     /// Selects a random validator, preferring a reachable one other than the local process.
@@ -137,18 +78,17 @@ impl Node {
 
     /// Like [`Self::select_peer`], but also avoids `failed_peer`, which may still count as reachable.
     pub fn select_substitute(&self, failed_peer: Option<u16>) -> u16 {
-        let count = self.validator_nodes.len() as u64;
-        let start = self.runtime.random_u64() % count;
-        (start..start + count)
-            .map(|index| (index % count) as u16)
-            .filter(|&peer| Some(peer) != failed_peer)
-            .find(|&peer| self.get_node(peer) != self.network.local_id() && self.is_reachable(peer))
-            .unwrap_or(start as u16)
+        let is_usable = |peer| Some(peer) != failed_peer && self.is_reachable(peer);
+        self.members
+            .select_peer(self.runtime.random_u64(), is_usable)
     }
 
     pub fn send(&self, validator: u16, channel: Channel, message: &impl BorshSerialize) {
-        self.network
-            .send(self.get_node(validator), channel, encode(message).into());
+        self.network.send(
+            self.members.get_node(validator),
+            channel,
+            encode(message).into(),
+        );
     }
 
     pub fn send_to_each(
@@ -164,8 +104,11 @@ impl Node {
 
     /// Sends `message` to every validator, the local one included.
     pub fn broadcast(&self, channel: Channel, message: &impl BorshSerialize) {
-        self.network
-            .multicast(&self.validator_nodes, channel, encode(message).into());
+        self.network.multicast(
+            &self.members.validator_nodes,
+            channel,
+            encode(message).into(),
+        );
     }
 
     /// Returns `None` if the request fails or the response is malformed.
@@ -176,7 +119,7 @@ impl Node {
         request: impl BorshSerialize,
         timeout: Duration,
     ) -> Option<T> {
-        let (node, payload) = (self.get_node(validator), encode(&request).into());
+        let (node, payload) = (self.members.get_node(validator), encode(&request).into());
         let response = self.network.request(node, channel, payload, timeout).await;
         decode(&response.ok()?).ok()
     }

@@ -55,7 +55,7 @@ pub(crate) fn has_recent_head(chain: &Chain) -> bool {
 
 /// Whether so many validators confirm the head that every quorum includes one of them.
 async fn confirm_with_all(chain: &Arc<Chain>) -> bool {
-    let validator_count = chain.node.validator_nodes.len();
+    let validator_count = chain.node.members.validator_nodes.len();
     let required_count = validator_count - compute_quorum(validator_count) + 1;
     let requests: FuturesUnordered<_> = (0..validator_count as u16)
         .map(|validator| request_update(chain, validator, false, BROADCAST_TIMEOUT))

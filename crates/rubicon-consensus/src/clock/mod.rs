@@ -97,11 +97,13 @@ fn get_head_time_us(chain: &Chain) -> u64 {
 impl Clock {
     fn is_validator(&self) -> bool {
         let node = &self.chain.node;
-        node.find_validator(node.network.local_id()).is_some()
+        node.members
+            .find_validator(node.network.local_id())
+            .is_some()
     }
 
     fn count_validators(&self) -> usize {
-        self.chain.node.validator_nodes.len()
+        self.chain.node.members.validator_nodes.len()
     }
 
     fn read_local_times(&self) -> LocalTimes {
@@ -259,7 +261,7 @@ impl Clock {
     fn select_next_peer(&self, peer: u16) -> u16 {
         let (node, leader) = (&self.chain.node, self.chain.get_leader());
         let is_usable =
-            node.get_node(leader) != node.network.local_id() && node.is_reachable(leader);
+            node.members.get_node(leader) != node.network.local_id() && node.is_reachable(leader);
         if is_usable { leader } else { peer }
     }
 

@@ -9,7 +9,7 @@ use rubicon_types::Hash;
 
 use super::branch::{Branch, find_block_hash};
 use crate::{
-    chain::Head,
+    head::Head,
     record::{RecordKind, read_record},
 };
 

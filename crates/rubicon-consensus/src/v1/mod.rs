@@ -54,7 +54,8 @@ pub(crate) async fn start_migration(
     key: SecretKey,
 ) {
     let node = &chain.node;
-    let index = (node.find_validator(node.network.local_id())).expect("the process runs consensus");
+    let index =
+        (node.members.find_validator(node.network.local_id())).expect("the process runs consensus");
     let mut journal = Journal::read(&store, records, &chain.get_head()).await;
     let state = read_state(&store, records).await;
     journal.is_incomplete |= state.is_none();
@@ -69,7 +70,7 @@ pub(crate) async fn start_migration(
         store,
         _pruner: pruner,
         agreement: Agreement::new(
-            node.epoch.clone(),
+            node.members.epoch.clone(),
             index,
             key,
             journal.highest_view,
@@ -99,12 +100,13 @@ pub(crate) async fn commit_last_blocks(
 ) -> Option<()> {
     let state = read_state(store, records).await?;
     let candidate = (state.get_locked_candidate())
-        .filter(|candidate| candidate.tip.hash == chain.node.epoch.parent_hash)?;
+        .filter(|candidate| candidate.tip.hash == chain.node.members.epoch.parent_hash)?;
     let mut blocks =
         (candidate.branch.blocks.iter()).skip_while(|block| block.height <= chain.get_height());
     while let Some(block) = blocks.next() {
         let state = chain
             .node
+            .members
             .apply_block(&chain.get_head().state, block)
             .ok()?;
         let descendants = blocks.clone().map(|block| block.summarize()).collect();
@@ -131,7 +133,8 @@ async fn read_state(store: &Store, records: &[(RecordKey, Location)]) -> Option<
 /// Requests the status of `validator`, and then the final blocks that its branches build on.
 async fn poll_status(chain: &Arc<Chain>, validator: u16, request: StatusRequest) -> Option<Status> {
     let node = &chain.node;
-    let delay = POLL_INTERVAL + POLL_INTERVAL_PER_VALIDATOR * node.validator_nodes.len() as u32;
+    let delay =
+        POLL_INTERVAL + POLL_INTERVAL_PER_VALIDATOR * node.members.validator_nodes.len() as u32;
     node.runtime.sleep(delay).await;
     let (height, status): (u64, Status) =
         (node.request(validator, Channel::Migration, request, FETCH_TIMEOUT)).await?;
@@ -149,7 +152,7 @@ impl Migration {
         let poll = |validator, request| {
             poll_status(chain, validator, request).map(move |status| (validator, status))
         };
-        let mut polls: FuturesUnordered<_> = (0..chain.node.validator_nodes.len() as u16)
+        let mut polls: FuturesUnordered<_> = (0..chain.node.members.validator_nodes.len() as u16)
             .map(|validator| poll(validator, StatusRequest::default()))
             .collect();
         loop {
@@ -166,7 +169,7 @@ impl Migration {
                     polls.push(poll(validator, self.agreement.create_request()));
                 }
                 Some((origin, payload, responder)) = requests.recv() => {
-                    if let (Some(_), Ok(request)) = (chain.node.find_validator(origin), decode(&payload)) {
+                    if let (Some(_), Ok(request)) = (chain.node.members.find_validator(origin), decode(&payload)) {
                         let status = self.agreement.create_status(request);
                         responder.respond(encode(&(chain.get_height(), status)).into());
                     }

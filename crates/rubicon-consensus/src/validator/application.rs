@@ -31,8 +31,11 @@ impl Validator {
             self.wait_for_proposal_time(&parent).await;
         }
         let node = self.node();
-        let (block, state) =
-            (self.mempool.lock()).build_block(&node.epoch.config, &parent, node.runtime.now_ms());
+        let (block, state) = (self.mempool.lock()).build_block(
+            &node.members.epoch.config,
+            &parent,
+            node.runtime.now_ms(),
+        );
         let hash = state.block_hash;
         (self.proposals.lock()).insert(hash, Arc::new(block), Some(Arc::new(state)));
         hash
@@ -109,7 +112,7 @@ impl Validator {
     ) -> ShardSet {
         let (node, timeout_ms) = (self.node(), timeout_ms + self.get_slack_ms());
         let (leader, supplied_at_ms) = *self.supplied_leader.lock();
-        if leader != node.schedule.get_leader(view)
+        if leader != node.members.schedule.get_leader(view)
             || node.monotonic_ms() < supplied_at_ms + timeout_ms
         {
             return ShardSet::default();
@@ -164,12 +167,16 @@ impl Validator {
         if let Some(shard) = omitted_shards.iter().next() {
             return Err(format!("it omits an overdue certificate of shard {shard}"));
         }
-        let state =
-            (parent.apply(&node.epoch.config, &block)).map_err(|error| error.to_string())?;
+        let state = (parent.apply(&node.members.epoch.config, &block))
+            .map_err(|error| error.to_string())?;
         self.check_failovers(view, &parent, &block, &state).await?;
         if let Some(signed) = &block.config_change {
-            (signed.verify(&node.genesis, &node.epoch, &parent.revisions))
-                .map_err(|error| error.0)?;
+            (signed.verify(
+                &node.members.genesis,
+                &node.members.epoch,
+                &parent.revisions,
+            ))
+            .map_err(|error| error.0)?;
         }
         let result = self.verify_signatures(&block).await.map(|()| state);
         (node.runtime)

@@ -22,7 +22,11 @@ impl Validator {
             self.send_compact_proposals(vote, block);
         }
         let payload = encode(&LeaderMessage::Proposal(Arc::clone(block)));
-        (node.network).multicast(&node.collator_nodes, Channel::Leader, payload.into());
+        (node.network).multicast(
+            &node.members.collator_nodes,
+            Channel::Leader,
+            payload.into(),
+        );
         node.record_block_step("proposed", block);
     }
 
@@ -32,7 +36,7 @@ impl Validator {
         let node = self.node();
         if let VoteSubject::Finalize(_) = certificate.subject {
             let payload = Bytes::from(encode(&LeaderMessage::Finalization(certificate.clone())));
-            for &collator in &node.collator_nodes {
+            for &collator in &node.members.collator_nodes {
                 node.network
                     .send(collator, Channel::Leader, payload.clone());
             }
@@ -41,17 +45,17 @@ impl Validator {
     }
 
     fn can_send_directly(&self, payload: &[u8]) -> bool {
-        payload.len() * self.node().validator_nodes.len() <= MAX_DIRECT_BYTES
+        payload.len() * self.node().members.validator_nodes.len() <= MAX_DIRECT_BYTES
     }
 
     /// Returns whether `message` went directly, and not through relays.
     fn send_to_validators(&self, message: &ConsensusMessage) -> bool {
         let (node, payload) = (self.node(), Bytes::from(encode(message)));
         if !self.can_send_directly(&payload) {
-            (node.network).multicast(&node.validator_nodes, Channel::Consensus, payload);
+            (node.network).multicast(&node.members.validator_nodes, Channel::Consensus, payload);
             return false;
         }
-        for &recipient in &node.validator_nodes {
+        for &recipient in &node.members.validator_nodes {
             (node.network).send(recipient, Channel::Consensus, payload.clone());
         }
         true
@@ -61,8 +65,8 @@ impl Validator {
     /// if that is small enough. The relayed block follows a hop later.
     fn send_compact_proposals(&self, vote: Vote, block: &MasterBlock) {
         let (node, mut payloads) = (self.node(), BTreeMap::new());
-        for (validator, &recipient) in (0..).zip(&node.validator_nodes) {
-            let Some(Role::Verifier { shards, .. }) = node.get_role(recipient) else {
+        for (validator, &recipient) in (0..).zip(&node.members.validator_nodes) {
+            let Some(Role::Verifier { shards, .. }) = node.members.get_role(recipient) else {
                 continue;
             };
             let hashes = &block.tick_votes.default_hashes;

@@ -66,7 +66,7 @@ fn handle_submission(
     payload: &[u8],
 ) -> Result<(), &'static str> {
     let node = validator.node();
-    let collator = match node.get_role(origin) {
+    let collator = match node.members.get_role(origin) {
         Some(Role::Collator { index }) => Some(index),
         _ => None,
     };
@@ -75,7 +75,8 @@ fn handle_submission(
             if certificates.len() > Submission::MAX_CERTIFICATES {
                 return Err("too many certificates in one submission");
             }
-            let shards = collator.map(|index| node.epoch.config.list_collator_shards(index));
+            let shards =
+                collator.map(|index| node.members.epoch.config.list_collator_shards(index));
             for certified in certificates {
                 if !validator
                     .mempool
@@ -115,7 +116,8 @@ async fn receive_config_changes(validator: Arc<Validator>, mut inbox: Inbox) {
         let chain = Arc::clone(&validator.chain);
         let verify = move || {
             let (node, state) = (&chain.node, chain.get_head().state);
-            (signed.verify(&node.genesis, &node.epoch, &state.revisions)).map(|()| signed)
+            (signed.verify(&node.members.genesis, &node.members.epoch, &state.revisions))
+                .map(|()| signed)
         };
         match node.runtime.compute(Priority::Background, verify).await {
             Ok(signed) => validator.mempool.lock().insert_config_change(signed),

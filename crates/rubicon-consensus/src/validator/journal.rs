@@ -10,7 +10,7 @@ use rubicon_types::Hash;
 
 use super::{guard::VoteFloors, rejoin::VotingStatus};
 use crate::{
-    chain::Head,
+    head::Head,
     record::{RecordKind, encode_record, read_record},
     schedule::compute_next_term_start,
 };

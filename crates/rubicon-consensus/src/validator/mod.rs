@@ -119,7 +119,7 @@ impl Validator {
         request: PeerRequest,
         timeout: Duration,
     ) -> Option<T> {
-        let request = (self.node().epoch.number(), request);
+        let request = (self.node().members.epoch.number(), request);
         (self
             .node()
             .request(peer, Channel::ValidatorRequest, request, timeout))
@@ -192,10 +192,11 @@ pub(crate) async fn start_validator(
     let validator = Arc::new(Validator {
         chain: Arc::clone(chain),
         index: node
+            .members
             .find_validator(local_id)
             .unwrap_or_else(|| panic!("node {local_id} does not run consensus")),
-        committees: Committees::new(&node.epoch),
-        mempool: Mutex::new(Mempool::new(&node.genesis)),
+        committees: Committees::new(&node.members.epoch),
+        mempool: Mutex::new(Mempool::new(&node.members.genesis)),
         proposals: Mutex::default(),
         finalization: Mutex::default(),
         suspects: Mutex::default(),
@@ -205,8 +206,14 @@ pub(crate) async fn start_validator(
         store: store.clone(),
         events,
     });
-    let (journal, recovery) =
-        Journal::open(store, pruner, records, &chain.get_head(), node.epoch.id).await;
+    let (journal, recovery) = Journal::open(
+        store,
+        pruner,
+        records,
+        &chain.get_head(),
+        node.members.epoch.id,
+    )
+    .await;
     recovery_query::start_recovery_query(&validator, &recovery);
     intake::start_intake(&validator);
     tick_intake::start_tick_intake(&validator);

@@ -55,6 +55,7 @@ async fn probe_leaders(validator: &Validator) {
         Duration::from_millis(PROBE_TIMEOUT_MS + slack_ms),
     );
     let probes = (node
+        .members
         .schedule
         .list_next_leaders(validator.chain.get_head().view + 1))
     .filter(|&leader| leader != validator.index)

@@ -80,7 +80,11 @@ impl Validator {
 
     fn compute_state(&self, hash: Hash) -> Result<Arc<MasterState>, Hash> {
         let mut proposals = self.proposals.lock();
-        proposals.compute_state(&self.node().epoch.config, self.chain.get_head().state, hash)
+        proposals.compute_state(
+            &self.node().members.epoch.config,
+            self.chain.get_head().state,
+            hash,
+        )
     }
 
     /// Returns the state after the notarized or final block `hash`, fetching what is missing.

@@ -76,13 +76,13 @@ impl QueryTask {
     /// after a restart without that witness.
     async fn check_witnesses(&self, query: &RecoveryQuery) -> bool {
         let (chain, node) = (&self.validator.chain, self.validator.node());
-        let are_peers_voting = query.has_voting_peer(node.validator_nodes.len());
+        let are_peers_voting = query.has_voting_peer(node.members.validator_nodes.len());
         let mut adopted_height = 0;
         while !chain.is_halted() {
             if let Some(block) = self.gate.get_later_block()
                 && std::mem::replace(&mut adopted_height, block.summary.height) < adopted_height
                 && let Ok(Finality { finalization, .. }) = Finality::decode(&block.finality)
-                && node.verifier.verify_certificate(&finalization)
+                && node.members.verifier.verify_certificate(&finalization)
             {
                 (self.validator).send_event(Event::FinalizationWitnessed(finalization));
             }
@@ -102,7 +102,7 @@ impl QueryTask {
     /// certificates.
     async fn collect_responses(&self) -> (RecoveryQuery, Vec<QuorumCertificate>) {
         let node = self.validator.node();
-        let validator_count = node.validator_nodes.len();
+        let validator_count = node.members.validator_nodes.len();
         let mut requests: FuturesUnordered<_> = (0..validator_count as u16)
             .filter(|&peer| peer != self.validator.index)
             .map(|peer| self.request_response(peer, Duration::ZERO))
@@ -114,7 +114,7 @@ impl QueryTask {
             is_log_complete: false,
         };
         let mut candidates = Vec::new();
-        while query.reports.len() + 1 < node.verifier.quorum()
+        while query.reports.len() + 1 < node.members.verifier.quorum()
             && let Some((peer, response)) = requests.next().await
         {
             match response {
@@ -159,7 +159,10 @@ impl QueryTask {
         peer: u16,
         response: RecoveryQueryResponse,
     ) {
-        let (verifier, index) = (&self.validator.node().verifier, self.validator.index);
+        let (verifier, index) = (
+            &self.validator.node().members.verifier,
+            self.validator.index,
+        );
         query.reports.insert(peer, response.report);
         candidates.extend(response.certificates.into_iter().take(2));
         for vote in response.votes.iter().take(MAX_REMEMBERED_VOTES) {
@@ -176,7 +179,7 @@ impl QueryTask {
         &self,
         mut candidates: Vec<QuorumCertificate>,
     ) -> Vec<QuorumCertificate> {
-        let verifier = &self.validator.node().verifier;
+        let verifier = &self.validator.node().members.verifier;
         candidates.sort_by_key(|certificate| Reverse(compute_entered_view(&certificate.subject)));
         let is_valid = |certificate: &&QuorumCertificate| verifier.verify_certificate(certificate);
         let entry = candidates.iter().find(is_valid);

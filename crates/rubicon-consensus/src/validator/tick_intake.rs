@@ -30,14 +30,14 @@ async fn receive_messages(validator: Arc<Validator>, mut inbox: Inbox) {
             std::iter::once(first_message).chain(std::iter::from_fn(|| inbox.try_recv()));
         let mut votes = Vec::new();
         for (origin, payload) in messages.take(MAX_BATCH_SIZE) {
-            match (decode(&payload).ok(), node.get_role(origin)) {
+            match (decode(&payload).ok(), node.members.get_role(origin)) {
                 // Another process could replay an old vote, which would replace the current one.
                 (
                     Some(TickMessage::Vote { vote, voted_at_ms }),
                     Some(Role::Verifier { validator, .. }),
                 ) if validator == vote.validator => votes.push((origin, vote, voted_at_ms)),
                 (Some(TickMessage::Header(header)), Some(Role::Collator { index })) => {
-                    let (config, now_ms) = (&node.epoch.config, node.runtime.now_ms());
+                    let (config, now_ms) = (&node.members.epoch.config, node.runtime.now_ms());
                     (validator.mempool.lock()).insert_header(config, index, *header, now_ms);
                 }
                 _ => (node.network).mute(origin, Channel::Tick, "invalid tick message"),
@@ -54,7 +54,7 @@ async fn wait_for_batch(validator: &Validator, inbox: &mut Inbox) -> Option<(Nod
         return Some(message);
     }
     let (node, message) = (validator.node(), inbox.recv().await?);
-    if node.validator_nodes.len() > MAX_UNBATCHED_VALIDATORS {
+    if node.members.validator_nodes.len() > MAX_UNBATCHED_VALIDATORS {
         node.sleep_ms(BATCH_DELAY_MS).await;
     }
     Some(message)
@@ -76,6 +76,6 @@ fn insert_votes(validator: &Validator, mut votes: Vec<(NodeId, TickVote, u64)>) 
     }
     let (mut mempool, now_ms) = (validator.mempool.lock(), node.runtime.now_ms());
     for (_, vote, voted_at_ms) in votes {
-        mempool.insert_tick_vote(&node.epoch.config, vote, voted_at_ms, now_ms);
+        mempool.insert_tick_vote(&node.members.epoch.config, vote, voted_at_ms, now_ms);
     }
 }

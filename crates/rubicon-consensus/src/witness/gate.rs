@@ -38,7 +38,7 @@ impl StartGate {
         let node = &chain.node;
         let roles = (0..)
             .map(NodeId)
-            .map_while(|id| Some((id, node.get_role(id)?)));
+            .map_while(|id| Some((id, node.members.get_role(id)?)));
         let witnesses =
             roles.filter(|(_, role)| !matches!(role, Role::Verifier { .. } | Role::Gateway));
         let is_archiver = |role| matches!(role, Role::Archiver { .. });
@@ -78,7 +78,7 @@ impl StartGate {
             return Decision::Resume;
         }
         // The process is about to halt, or to restart in a later epoch.
-        if chain.is_halted() || node.known_epochs.latest_epoch().id != node.epoch.id {
+        if chain.is_halted() || node.known_epochs.latest_epoch().id != node.members.epoch.id {
             return Decision::Pending;
         }
         let head = chain.get_head().state;
@@ -120,14 +120,14 @@ impl StartGate {
 
     /// An archive may be empty before an epoch's first block. Protocol version 1 had none.
     fn expects_archived_block(&self) -> bool {
-        let epoch = &self.chain.node.epoch;
+        let epoch = &self.chain.node.members.epoch;
         epoch.number() != v1::EPOCH && self.chain.get_height() > epoch.parent_height
     }
 
     /// Records the valid content of one report, and returns its `lacks_chain`.
     async fn request_report(&self, witness: NodeId) -> Option<bool> {
         let node = &self.chain.node;
-        let payload = encode(&node.epoch.number()).into();
+        let payload = encode(&node.members.epoch.number()).into();
         let response =
             (node.network).request(witness, Channel::WitnessReport, payload, REQUEST_TIMEOUT);
         let report: WitnessReport = decode(&response.await.ok()?).ok()?;
@@ -136,7 +136,7 @@ impl StartGate {
             // A witness that has just started may know the start of that epoch at the next request.
             node.known_epochs.get_epoch(block.summary.epoch)?;
         }
-        let verifier = node.finality.clone();
+        let verifier = node.members.finality.clone();
         let verify = move || report.block.filter(|block| block.is_valid(&verifier));
         if let Some(block) = node.runtime.compute(Priority::Consensus, verify).await
             && self.chain.observe_block(block.clone())

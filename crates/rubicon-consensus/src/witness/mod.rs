@@ -75,7 +75,11 @@ pub(crate) fn start_reporting(chain: &Arc<Chain>) {
         })
     };
     let requests = node.network.serve(Channel::WitnessReport);
-    let task = serve_reports(requests, node.validator_nodes.clone(), create_report);
+    let task = serve_reports(
+        requests,
+        node.members.validator_nodes.clone(),
+        create_report,
+    );
     node.runtime.spawn("witness_reports", task);
 }
 
@@ -85,7 +89,8 @@ pub(crate) fn start_comparing(chain: &Arc<Chain>) {
     let (runtime, chain) = (&chain.node.runtime, Arc::clone(chain));
     runtime.spawn("witness_comparisons", async move {
         while let Some((origin, payload, responder)) = requests.recv().await {
-            if let Some(Role::Archiver { .. } | Role::Indexer { .. }) = chain.node.get_role(origin)
+            if let Some(Role::Archiver { .. } | Role::Indexer { .. }) =
+                chain.node.members.get_role(origin)
                 && let Ok(block) = decode(&payload)
             {
                 let comparison = Comparison {
@@ -107,7 +112,7 @@ async fn halt_on_conflict(chain: &Chain, known: ProvenBlock) -> Option<ProvenBlo
     known.conflicts_with(&conflicting).then_some(())?;
     let (evidence, verifier) = (
         ForkEvidence { known, conflicting },
-        chain.node.finality.clone(),
+        chain.node.members.finality.clone(),
     );
     let verify = move || evidence.verify(&verifier).then_some(evidence);
     let evidence = (chain.node.runtime.compute(Priority::Background, verify)).await?;

@@ -139,7 +139,7 @@ impl Driver {
     }
 
     fn get_leader(&self, view: u64) -> u16 {
-        self.validator.node().schedule.get_leader(view)
+        self.validator.node().members.schedule.get_leader(view)
     }
 
     fn get_conditions(&self) -> Conditions {
@@ -247,7 +247,7 @@ impl Driver {
     fn resign_if_slow(&mut self, view: u64, block_hash: Hash) {
         let node = self.validator.node();
         let block = (self.validator.proposals.lock().get_block(&block_hash))
-            .filter(|block| 2 * block.headers.len() > node.epoch.config.shards.len());
+            .filter(|block| 2 * block.headers.len() > node.members.epoch.config.shards.len());
         let ticks_ms = block
             .iter()
             .flat_map(|block| &block.headers)
@@ -324,7 +324,7 @@ impl Driver {
                 true
             }
         };
-        let signature = (self.validator.node().verifier).sign_vote(&self.key, &subject);
+        let signature = (self.validator.node().members.verifier).sign_vote(&self.key, &subject);
         let message = create_message(Vote { subject, signature });
         if self.outbox.enqueue(recipients, message, needs_sync) && needs_sync {
             self.synced_view = self.pacemaker.view();
@@ -350,7 +350,7 @@ impl Driver {
         if routing == Routing::Broadcast || self.get_leader(view) == validator.index {
             self.send_vote(subject, Recipients::All, ConsensusMessage::BroadcastVote);
         }
-        let collectors = (validator.node().schedule.list_next_leaders(view))
+        let collectors = (validator.node().members.schedule.list_next_leaders(view))
             .filter(|&leader| !validator.is_suspected(leader))
             .take(NULLIFY_COLLECTOR_COUNT);
         let recipients = Recipients::Validators(collectors.collect());
@@ -373,7 +373,7 @@ impl Driver {
     }
 
     fn handle_message(&mut self, origin: NodeId, payload: &[u8]) {
-        let Some(peer) = self.validator.node().find_validator(origin) else {
+        let Some(peer) = self.validator.node().members.find_validator(origin) else {
             return;
         };
         match decode(payload) {
@@ -469,10 +469,10 @@ impl Driver {
     }
 
     fn handle_request(&self, origin: NodeId, payload: &[u8], responder: Responder) {
-        let Some(peer) = self.validator.node().find_validator(origin) else {
+        let Some(peer) = self.validator.node().members.find_validator(origin) else {
             return;
         };
-        let epoch = self.validator.node().epoch.number();
+        let epoch = self.validator.node().members.epoch.number();
         let request = decode::<(u32, PeerRequest)>(payload).ok();
         let Some((_, request)) = request.filter(|(peer_epoch, _)| *peer_epoch == epoch) else {
             return;

@@ -21,7 +21,7 @@ impl Driver {
         for vote in &query.votes {
             self.journal.append(RecordKind::Vote, vote.view(), vote);
         }
-        let schedule = &self.validator.node().schedule;
+        let schedule = &self.validator.node().members.schedule;
         let outcome = query.update_guard(&mut self.guard, self.initial_status, schedule);
         for certificate in certificates {
             self.adopt_certificate(certificate);
@@ -32,7 +32,7 @@ impl Driver {
             tracing::info!(query.highest_view, is_voting, "validators queried");
         }
         // After a stall, the nullify vote is already due.
-        if !query.is_stalled(self.validator.node().validator_nodes.len()) {
+        if !query.is_stalled(self.validator.node().members.validator_nodes.len()) {
             self.pacemaker.restart_timeout(self.now_ms());
         }
         self.validator.set_query_outcome(outcome);

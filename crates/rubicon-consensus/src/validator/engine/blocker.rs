@@ -55,7 +55,7 @@ impl Blocker for MutingBlocker {
 
     fn block(&mut self, identity: Identity) -> Feedback {
         let (node, validator) = (&self.chain.node, decode_identity(&identity));
-        let (origin, mut state) = (node.get_node(validator), self.state.lock());
+        let (origin, mut state) = (node.members.get_node(validator), self.state.lock());
         if origin == node.network.local_id() || !state.validators.insert(validator) {
             return Feedback::Ok;
         }

@@ -47,13 +47,13 @@ impl Engine {
             Some(simplex_types::Certificate::Finalization(finalization)) => {
                 Floor::Finalized(finalization)
             }
-            _ => Floor::Genesis(Digest(validator.node().epoch.parent_hash.0)),
+            _ => Floor::Genesis(Digest(validator.node().members.epoch.parent_hash.0)),
         };
         let callbacks = Callbacks(Arc::clone(validator));
         let blocker = MutingBlocker::new(&validator.chain);
         let config = simplex::Config {
             scheme: Scheme::new(validator),
-            elector: validator.node().schedule.clone(),
+            elector: validator.node().members.schedule.clone(),
             blocker: blocker.clone(),
             automaton: callbacks.clone(),
             relay: callbacks.clone(),

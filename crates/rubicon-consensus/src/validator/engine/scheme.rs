@@ -46,7 +46,7 @@ pub(super) struct Scheme {
 
 impl Scheme {
     pub fn new(validator: &Arc<Validator>) -> Self {
-        let indexes = 0..validator.node().validator_nodes.len() as u16;
+        let indexes = 0..validator.node().members.validator_nodes.len() as u16;
         Self {
             validator: Arc::clone(validator),
             participants: Arc::new(Set::from_iter_dedup(indexes.map(encode_identity))),
@@ -60,7 +60,7 @@ impl Scheme {
     ) -> bool {
         self.validator.charge_signature_checks(attestations.len());
         let signatures: Option<Vec<_>> = attestations.iter().map(import_attestation).collect();
-        let verifier = &self.validator.node().verifier;
+        let verifier = &self.validator.node().members.verifier;
         (import_subject(subject).zip(signatures))
             .is_some_and(|(subject, signatures)| verifier.verify_votes(&subject, &signatures))
     }
@@ -86,7 +86,7 @@ impl certificate::Verifier for Scheme {
         certificate: &Bytes,
         _: &impl Strategy,
     ) -> bool {
-        let verifier = &self.validator.node().verifier;
+        let verifier = &self.validator.node().members.verifier;
         import_certificate(&subject, certificate).is_some_and(|certificate| {
             self.validator
                 .charge_signature_checks(certificate.signatures.len());
@@ -200,7 +200,10 @@ impl certificate::Scheme for Scheme {
             .collect();
         signatures.sort_by_key(|(signer, _)| *signer);
         signatures.dedup_by_key(|(signer, _)| *signer);
-        let (quorum, count) = (self.validator.node().verifier.quorum(), signatures.len());
+        let (quorum, count) = (
+            self.validator.node().members.verifier.quorum(),
+            signatures.len(),
+        );
         if count < quorum {
             return Err(AssemblyError::InsufficientAttestations(
                 quorum as u32,

@@ -100,7 +100,7 @@ impl ResolverSender {
         let chain = Arc::clone(&validator.chain);
         node.runtime.spawn("master_resolver", async move {
             while let Some((origin, payload)) = inbox.recv().await {
-                if let Some(peer) = chain.node.find_validator(origin) {
+                if let Some(peer) = chain.node.members.find_validator(origin) {
                     input.deliver(peer, payload);
                 }
             }
@@ -142,7 +142,11 @@ impl CheckedSender for ResolverSender {
         if let Some(recipient) = &self.recipient {
             let node = self.validator.node();
             let (recipient, payload) = (decode_identity(recipient), message.into().coalesce());
-            (node.network).send(node.get_node(recipient), Channel::Resolver, payload.into());
+            (node.network).send(
+                node.members.get_node(recipient),
+                Channel::Resolver,
+                payload.into(),
+            );
         }
         Unreliable::new(Feedback::Ok)
     }

@@ -1,0 +1,138 @@
+//! A verifier process's votes: one tick vote to the leader, and an acknowledgement to the owner of
+//! each block that is late to become final.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rubicon_master::{StoredBlocks, VoteSigner};
+use rubicon_network::Channel;
+use rubicon_runtime::Priority;
+use rubicon_types::{Header, NodeId, ShardId, encode};
+
+use super::{action::Action, context::Context, event::Event};
+use crate::message::{Acknowledgement, TickMessage};
+
+/// How long after its tick a block is acknowledged. Most are final by then and need no signature of
+/// their own, and the owner of any other still has a certificate before the next tick.
+pub const ACKNOWLEDGEMENT_DELAY_MS: u64 = 400;
+
+pub(super) struct Voter {
+    signer: VoteSigner,
+    validator: u16,
+    pub stored_blocks: StoredBlocks,
+    /// The leaders that have been sent the current vote.
+    supplied_leaders: Vec<u16>,
+    /// When that vote was first sent, on the chain clock.
+    voted_at_ms: u64,
+    /// Each shard's last block, until its acknowledgement is due.
+    reports: BTreeMap<ShardId, Report>,
+    is_signing: bool,
+}
+
+struct Report {
+    header: Header,
+    owner: NodeId,
+    stored_at_ms: u64,
+}
+
+impl Report {
+    fn get_due_time_ms(&self) -> u64 {
+        self.header.chain_time_ms.min(self.stored_at_ms) + ACKNOWLEDGEMENT_DELAY_MS
+    }
+
+    fn sign_acknowledgement(self, signer: &VoteSigner) -> (NodeId, Bytes) {
+        let message = Acknowledgement {
+            shard: self.header.shard,
+            block_hash: self.header.hash(),
+            stored_at_ms: self.stored_at_ms,
+            vote: signer.sign(&self.header),
+        };
+        (self.owner, encode(&message).into())
+    }
+}
+
+impl Voter {
+    pub fn new(validator: u16, signer: VoteSigner) -> Self {
+        Self {
+            signer,
+            validator,
+            stored_blocks: StoredBlocks::default(),
+            supplied_leaders: Vec::new(),
+            voted_at_ms: 0,
+            reports: BTreeMap::new(),
+            is_signing: false,
+        }
+    }
+
+    pub fn handle_stored_block(&mut self, context: &Context, header: Header, owner: NodeId) {
+        (self.stored_blocks).insert_block(header.clone(), header.hash(), context.now.monotonic_ms);
+        let report = Report {
+            header,
+            owner,
+            stored_at_ms: context.now.chain_ms,
+        };
+        self.reports.insert(report.header.shard, report);
+    }
+
+    pub fn handle_signed_batch(&mut self, context: &mut Context, batch: Vec<(NodeId, Bytes)>) {
+        self.is_signing = false;
+        for (owner, payload) in batch {
+            context.push_action(Action::Send(Channel::Acknowledgement, vec![owner], payload));
+        }
+    }
+
+    pub fn make_decisions(&mut self, context: &mut Context) {
+        self.send_tick_vote(context);
+        if !self.is_signing {
+            self.sign_acknowledgements(context);
+        }
+    }
+
+    /// Sends a due vote to the leaders, and the current vote to each new leader.
+    fn send_tick_vote(&mut self, context: &mut Context) {
+        let (leaders, vote_time_ms) = (
+            context.list_leaders(),
+            self.stored_blocks.get_vote_time_ms(),
+        );
+        if !vote_time_ms.is_some_and(|time_ms| context.poll_deadline(time_ms))
+            && (leaders.iter()).all(|leader| self.supplied_leaders.contains(leader))
+        {
+            return;
+        }
+        self.supplied_leaders = leaders;
+        if vote_time_ms.is_some() {
+            self.voted_at_ms = context.now.chain_ms;
+        }
+        let blocks = self.stored_blocks.take_vote(&context.head.state);
+        let headers = (blocks.keys()).filter_map(|&shard| self.stored_blocks.get_header(shard));
+        let Some(tick_ms) = headers.map(|header| header.chain_time_ms).max() else {
+            return;
+        };
+        let message = TickMessage::Vote {
+            vote: self.signer.sign_tick_vote(self.validator, blocks),
+            voted_at_ms: self.voted_at_ms,
+        };
+        context.send(&self.supplied_leaders, Channel::Tick, &message);
+        context.push_action(Action::RecordStep("vote_sent", vec![tick_ms]));
+    }
+
+    /// Signs in a job, because 64 BLS votes take 10 ms.
+    fn sign_acknowledgements(&mut self, context: &mut Context) {
+        let state = &context.head.state;
+        (self.reports)
+            .retain(|shard, report| !state.has_final_height(*shard, report.header.height));
+        let is_due =
+            |_: &ShardId, report: &mut Report| context.poll_chain_time(report.get_due_time_ms());
+        let batch = Vec::from_iter(self.reports.extract_if(.., is_due));
+        if batch.is_empty() {
+            return;
+        }
+        metrics::counter!("rubicon_master_fallback_votes_total").increment(batch.len() as u64);
+        self.is_signing = true;
+        let signer = self.signer.clone();
+        context.start_job(Priority::Critical, move || {
+            let sign = |(_, report): (_, Report)| report.sign_acknowledgement(&signer);
+            Event::AcknowledgementsSigned(batch.into_iter().map(sign).collect())
+        });
+    }
+}

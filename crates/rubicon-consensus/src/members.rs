@@ -1,0 +1,109 @@
+//! The processes of one epoch, and the verifiers of their signatures.
+
+use std::sync::Arc;
+
+use rubicon_master::{
+    ConsensusVerifier, FinalityVerifier, MasterBlock, MasterState, TransitionError,
+};
+use rubicon_types::{Epoch, Genesis, NodeId, Role, Topology};
+
+use crate::schedule::{Schedule, compute_next_term_start};
+
+/// In this many last views of a term, the next leader also gets the tick votes and headers.
+const HANDOVER_VIEW_COUNT: u64 = 2;
+
+/// Constant throughout an epoch.
+pub(crate) struct Members {
+    pub local_id: NodeId,
+    pub genesis: Arc<Genesis>,
+    pub epoch: Epoch,
+    /// Verifies the votes of `epoch`.
+    pub verifier: ConsensusVerifier,
+    /// Verifies the final blocks of `epoch` and of those before it.
+    pub finality: FinalityVerifier,
+    pub schedule: Schedule,
+    /// The consensus process of each validator, by validator index.
+    pub validator_nodes: Vec<NodeId>,
+    pub collator_nodes: Vec<NodeId>,
+    /// Indexed by [`NodeId`].
+    roles: Vec<Role>,
+}
+
+impl Members {
+    /// Describes the latest epoch of `finality`.
+    pub fn new(
+        local_id: NodeId,
+        genesis: Arc<Genesis>,
+        finality: FinalityVerifier,
+        topology: &Topology,
+    ) -> Self {
+        let find_node = |index| {
+            topology
+                .find_consensus_node(index)
+                .unwrap_or_else(|| panic!("validator {index} has no consensus process"))
+        };
+        let epoch = finality.latest_epoch().clone();
+        let validator_count = epoch.config.validators.len();
+        Self {
+            local_id,
+            verifier: ConsensusVerifier::new(&epoch),
+            schedule: Schedule::new(epoch.id, validator_count),
+            validator_nodes: (0..).take(validator_count).map(find_node).collect(),
+            collator_nodes: (topology.iter())
+                .filter(|(_, entry)| matches!(entry.role, Role::Collator { .. }))
+                .map(|(id, _)| id)
+                .collect(),
+            roles: topology.nodes.iter().map(|entry| entry.role).collect(),
+            genesis,
+            epoch,
+            finality,
+        }
+    }
+
+    /// Returns the state after `block`, which may belong to an earlier epoch.
+    pub fn apply_block(
+        &self,
+        parent: &MasterState,
+        block: &MasterBlock,
+    ) -> Result<MasterState, TransitionError> {
+        let epoch = self.finality.get_epoch(block.epoch).unwrap_or(&self.epoch);
+        parent.apply(&epoch.config, block)
+    }
+
+    pub fn get_role(&self, node: NodeId) -> Option<Role> {
+        self.roles.get(node.index()).copied()
+    }
+
+    /// The validator index of `node`, if it is a consensus process.
+    pub fn find_validator(&self, node: NodeId) -> Option<u16> {
+        let index = self.validator_nodes.iter().position(|id| *id == node)?;
+        Some(index as u16)
+    }
+
+    pub fn get_node(&self, validator: u16) -> NodeId {
+        self.validator_nodes[usize::from(validator)]
+    }
+
+    /// The leader of `view` and, if it is unreachable or its term is about to end, its probable
+    /// successor. Sending to both opens the successor's connections and fills its mempool ahead of need.
+    pub fn list_leaders(&self, view: u64, is_reachable: impl Fn(u16) -> bool) -> Vec<u16> {
+        let mut leaders = vec![self.schedule.get_leader(view)];
+        if !is_reachable(leaders[0]) || compute_next_term_start(view) - view <= HANDOVER_VIEW_COUNT
+        {
+            let mut successors = self.schedule.list_next_leaders(view);
+            leaders.extend(successors.find(|&validator| is_reachable(validator)));
+            leaders.dedup();
+        }
+        leaders
+    }
+
+    /// Selects a validator by `random_value`, preferring a usable one other than the local process.
+    pub fn select_peer(&self, random_value: u64, is_usable: impl Fn(u16) -> bool) -> u16 {
+        let count = self.validator_nodes.len() as u64;
+        let start = random_value % count;
+        (start..start + count)
+            .map(|index| (index % count) as u16)
+            .find(|&peer| self.get_node(peer) != self.local_id && is_usable(peer))
+            .unwrap_or(start as u16)
+    }
+}
