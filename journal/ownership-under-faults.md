@@ -33,4 +33,30 @@ A leader may date a block a second ahead, and so expire a deadline before the ne
 the deadline on their own clocks.
 
 The short duty is 100 ms plus eight round trips, and about 340 ms are available. So it fails on slow links, and against a false report of silence, whose deadline
-precedes any certificate. Refusing without that wait would let an owner depose honest leaders instead. The shard then returns by the failback.
+precedes any certificate. Refusing without that wait would let an owner depose honest leaders instead.
+
+## Failover votes
+
+Both gaps have one cause: the transition took a block that is not final as evidence against its owner, and the leader decides what
+becomes final. No rule for the voters alone closes it. A voter cannot tell an omitted certificate from one that the owner
+revealed late, so any refusal that protects an honest owner lets a faulty one depose an honest leader. The leader needs evidence
+that it can show, *before* it proposes.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Voters probe the owner when they see a failover | An owner that answers everyone but the leader deposes it |
+| The bundled tick votes as evidence | They omit stragglers, and do not exist for a chain of one shard |
+| Drop the fast failover | A power loss would cost two ticks again: a p99 of 2.3 s instead of 1.7 |
+| Verifiers vote if they have no proposal for the tick | An owner that dies between its proposal and its header would get no votes, and one that waits for a certificate on a slow link would get them |
+| Votes from a third of the committee | The faulty third and one verifier with a broken link would suffice |
+| **A quorum of verifiers probes the owner at the standby's request, and the standby attaches their votes** | The verifiers' probes overlap the standby's, so a dead owner still costs one tick. A healthy chain sends nothing new |
+
+With dead owners covered by votes, the deadline without them only concerns owners that answer but make no block, and can outlast
+the inclusion duty: 3.15 s. At first it was 3 s, a whole number of ticks. The block that replaced the owner then came just
+before a tick's own, and delayed all other shards' by a round.
+
+The claim against a stale owner was a third way in, since a leader that delays blocks also ages their `master_ref`. It needs the votes too.
+A verifier remembers which proposals were fresh on arrival, and votes unless the final block is among them. Judging by the newest
+proposal would let an owner show fresh blocks and finalize stale ones.
+
+The simulation's test has a leader that omits the shard and a standby that reports silence every 100 ms, with round trips of 2 to 180 ms.

@@ -77,4 +77,5 @@ Measured on one 32-core machine with 8 shards and 4,000 payments/s, pausing two 
 `peak.toml` on the same machine, with tick to final of up to 1.6 s, had no failover in three runs. In the simulation,
 50 ticks at a 180 ms round trip with 1% loss have none either.
 
-The cost: a Byzantine standby now needs a block that is 150 ms late to take a shard, where it needed 750 ms.
+The cost: a Byzantine standby now needs a block that is 150 ms late to take a shard, where it needed 750 ms. Protocol version 3
+removes that with [failover votes](ownership-under-faults.md#failover-votes).

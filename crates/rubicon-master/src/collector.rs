@@ -1,11 +1,11 @@
-//! Collects votes for one header until they form a certificate.
+//! Collects votes for one header or owner fault until they form a certificate.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rubicon_types::{Header, ShardId, Signature, VoteScheme, verify_signatures};
+use rubicon_types::{Hash, Header, ShardId, Signature, VoteScheme, verify_signatures};
 
 use crate::{
-    Certificate, Committees, SignerSet, Vote, bls, compute_quorum,
+    Certificate, Committees, OwnerFault, SignerSet, Vote, bls, compute_quorum,
     vote::{VOTE_NAMESPACE, VoteMessage},
 };
 
@@ -34,10 +34,19 @@ enum ParsedVote {
 impl VoteCollector {
     /// Starts collecting votes for `header`.
     pub fn new(committees: &Committees, header: &Header) -> Self {
+        Self::for_subject(committees, header.shard, &header.hash())
+    }
+
+    /// Starts collecting votes for `fault`.
+    pub fn for_owner_fault(committees: &Committees, fault: &OwnerFault) -> Self {
+        Self::for_subject(committees, fault.shard, &fault.hash())
+    }
+
+    fn for_subject(committees: &Committees, shard: ShardId, subject_hash: &Hash) -> Self {
         Self {
             committees: committees.clone(),
-            shard: header.shard,
-            message: committees.encode_message(header),
+            shard,
+            message: committees.encode_message(subject_hash),
             voters: BTreeSet::new(),
             verified: Votes::new(),
             unverified: Votes::new(),

@@ -3,12 +3,13 @@
 use std::sync::{Arc, OnceLock};
 
 use rubicon_types::{
-    ConfigError, Epoch, EpochConfig, Header, ShardId, Signature, SignatureCheck, VoteScheme,
+    ConfigError, Epoch, EpochConfig, Hash, ShardId, Signature, SignatureCheck, VoteScheme,
     compute_quorum, verify_signatures,
 };
 
 use crate::{
     Certificate, CertifiedHeader, Readiness, SignerSet, bls,
+    ownership::FAILOVER_VOTE_VERSION,
     vote::{VOTE_NAMESPACE, VoteMessage, encode_vote_message},
 };
 
@@ -55,6 +56,13 @@ struct Inner {
     committee_sums: Vec<OnceLock<bls::PublicKey>>,
 }
 
+struct CertifiedSubject<'a> {
+    shard: ShardId,
+    height: u64,
+    message: VoteMessage,
+    certificate: &'a Certificate,
+}
+
 impl Committees {
     /// Indexes the committees of `epoch`.
     pub fn new(epoch: &Epoch) -> Self {
@@ -95,25 +103,38 @@ impl Committees {
         &self,
         headers: impl IntoIterator<Item = &'a CertifiedHeader>,
     ) -> Result<(), CertificateError> {
-        let headers: Vec<_> = headers.into_iter().collect();
-        let messages: Vec<_> = headers
-            .iter()
-            .map(|certified| self.encode_message(&certified.header))
-            .collect();
+        let create_subject = |certified: &'a CertifiedHeader| {
+            let header = &certified.header;
+            if header.epoch != self.0.epoch.number() {
+                return Err(CertificateError::Malformed {
+                    shard: header.shard,
+                    height: header.height,
+                    reason: "the header belongs to another epoch",
+                });
+            }
+            Ok(CertifiedSubject {
+                shard: header.shard,
+                height: header.height,
+                message: self.encode_message(&header.hash()),
+                certificate: &certified.certificate,
+            })
+        };
+        let subjects: Result<Vec<_>, _> = headers.into_iter().map(create_subject).collect();
+        self.verify_subjects(&subjects?)
+    }
+
+    fn verify_subjects(&self, subjects: &[CertifiedSubject]) -> Result<(), CertificateError> {
         let (mut ed25519_checks, mut bls_checks) = (Vec::new(), Vec::new());
-        for (certified, message) in headers.iter().zip(&messages) {
-            let Header { shard, height, .. } = certified.header;
+        for subject in subjects {
+            let (shard, message) = (subject.shard, &subject.message);
             let malformed = |reason| CertificateError::Malformed {
                 shard,
-                height,
+                height: subject.height,
                 reason,
             };
-            if certified.header.epoch != self.0.epoch.number() {
-                return Err(malformed("the header belongs to another epoch"));
-            }
-            self.check_shape(shard, &certified.certificate)
+            self.check_shape(shard, subject.certificate)
                 .map_err(malformed)?;
-            match &certified.certificate {
+            match subject.certificate {
                 Certificate::Ed25519 {
                     signers,
                     signatures,
@@ -137,7 +158,7 @@ impl Committees {
             return Ok(());
         }
         Err(CertificateError::InvalidSignature {
-            certificate_count: headers.len(),
+            certificate_count: subjects.len(),
         })
     }
 
@@ -149,15 +170,35 @@ impl Committees {
         headers
     }
 
-    /// Checks that `readiness` was signed by the collator that it names.
+    /// Checks that `readiness` was signed by the collator that it names, and verifies its certificate.
     pub fn verify_readiness(&self, readiness: &Readiness) -> Result<(), CertificateError> {
         let Readiness {
-            shard, collator, ..
+            shard,
+            collator,
+            height,
+            ..
         } = *readiness;
-        match self.0.epoch.config.collators.get(usize::from(collator)) {
-            Some(key) if readiness.verify(&self.0.epoch.id, key) => Ok(()),
-            _ => Err(CertificateError::InvalidReadiness { shard, collator }),
+        let Epoch { id, config, .. } = &self.0.epoch;
+        let key = config.collators.get(usize::from(collator));
+        if !key.is_some_and(|key| readiness.verify(id, key)) {
+            return Err(CertificateError::InvalidReadiness { shard, collator });
         }
+        let Some(certificate) = &readiness.certificate else {
+            return Ok(());
+        };
+        if config.protocol_version < FAILOVER_VOTE_VERSION {
+            return Err(CertificateError::Malformed {
+                shard,
+                height,
+                reason: "the epoch's protocol_version has no failover votes",
+            });
+        }
+        self.verify_subjects(&[CertifiedSubject {
+            shard,
+            height,
+            message: self.encode_message(&readiness.get_owner_fault().hash()),
+            certificate,
+        }])
     }
 
     pub(crate) fn epoch(&self) -> &Epoch {
@@ -168,8 +209,8 @@ impl Committees {
         self.0.epoch.config.vote_scheme
     }
 
-    pub(crate) fn encode_message(&self, header: &Header) -> VoteMessage {
-        encode_vote_message(&self.0.epoch.id, &header.hash())
+    pub(crate) fn encode_message(&self, subject_hash: &Hash) -> VoteMessage {
+        encode_vote_message(&self.0.epoch.id, subject_hash)
     }
 
     pub(crate) fn create_ed25519_check<'a>(

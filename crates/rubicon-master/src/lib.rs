@@ -46,7 +46,7 @@ pub use mempool::{Mempool, PROPOSAL_DEADLINE_MS};
 pub use outages::{MAX_OUTAGES, Outages};
 pub use owner_event::OwnerEvent;
 pub use ownership::{Failover, OVERLOAD_TIMEOUT_MS, ReadinessEffect, STALE_MASTER_REF_MS};
-pub use readiness::Readiness;
+pub use readiness::{OwnerFault, Readiness};
 pub use rubicon_types::compute_quorum;
 pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};
 pub use state_proof::StateProof;

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rubicon_types::{
-    EpochConfig, Genesis, Hash, Header, ShardId, ShardSet, SignedConfigChange, TICK_MS,
-    compute_quorum,
+    EpochConfig, Genesis, Hash, Header, MAX_UNFINALIZED_BLOCKS, ShardId, ShardSet,
+    SignedConfigChange, TICK_MS, compute_quorum,
 };
 
 use crate::{
@@ -53,7 +53,7 @@ struct PendingShard {
     headers: BTreeMap<u16, (Hash, Header)>,
     /// The one of `headers` that the tick votes of a quorum list. Its signers are not filled in.
     supported: Option<(Hash, PendingCertificate)>,
-    /// Each collator's latest statement.
+    /// Each collator's latest statement. An obsolete one stays, so that its replay is not verified.
     readiness: BTreeMap<u16, Readiness>,
 }
 
@@ -164,14 +164,28 @@ impl Mempool {
         self.tick_votes.list_voted_shards(validator, blocks)
     }
 
+    /// Whether `readiness` is newer than its collator's held statement, and so is worth verifying.
+    /// No certificate counts as new twice.
+    pub fn needs_readiness(&self, readiness: &Readiness) -> bool {
+        let get_rank = |entry: &Readiness| match entry.certificate {
+            Some(_) => (entry.term, entry.height, true, 0),
+            None => (
+                entry.term,
+                entry.height,
+                false,
+                entry.complete_master_height,
+            ),
+        };
+        (self.shards.get(readiness.shard.index())).is_some_and(|shard| {
+            let held = shard.readiness.get(&readiness.collator);
+            held.is_none_or(|held| get_rank(held) < get_rank(readiness))
+        })
+    }
+
     /// Adds a verified statement, unless a newer one from its collator is held.
     pub fn insert_readiness(&mut self, readiness: Readiness) {
-        let Some(shard) = self.shards.get_mut(readiness.shard.index()) else {
-            return;
-        };
-        let get_rank = |entry: &Readiness| (entry.term, entry.complete_master_height, entry.height);
-        let held = shard.readiness.get(&readiness.collator);
-        if held.is_none_or(|held| get_rank(held) < get_rank(&readiness)) {
+        if self.needs_readiness(&readiness) {
+            let shard = &mut self.shards[readiness.shard.index()];
             shard.readiness.insert(readiness.collator, readiness);
         }
     }
@@ -194,9 +208,6 @@ impl Mempool {
                     entry.header_hash,
                 )
             });
-            shard
-                .readiness
-                .retain(|_, readiness| readiness.term >= entry.term);
         }
     }
 
@@ -254,12 +265,12 @@ impl Mempool {
         let (mut headers, mut readiness) = (Vec::new(), Vec::new());
         for (shard, entry) in self.shards.iter().zip(&parent.shards) {
             let chain = shard.select_chain(entry, parent.height);
+            // The block size guard allows this many certificates per shard, a statement's included.
+            if chain.len() < MAX_UNFINALIZED_BLOCKS {
+                let selection = shard.select_readiness(parent);
+                readiness.extend(selection.map(|(statement, _)| statement.clone()));
+            }
             headers.extend(chain.into_iter().map(|pending| pending.certified.clone()));
-            readiness.extend(
-                shard
-                    .select_readiness(parent)
-                    .map(|(statement, _)| statement.clone()),
-            );
         }
         let supported_blocks = (headers.iter())
             .filter(|certified| !certified.certificate.is_standalone())
@@ -323,7 +334,7 @@ impl Mempool {
                 Some((_, ReadinessEffect::SilentOwner)) => {
                     entry.failover.compute_shortened_deadline_ms()
                 }
-                _ => entry.failover.deadline_ms(),
+                _ => entry.compute_expiry_ms(&parent.get_ownership_context(entry.header.shard)),
             };
         let deadline_ms = self
             .shards
@@ -375,18 +386,9 @@ impl PendingShard {
     /// The statement that the child of `parent` includes, with its effect.
     fn select_readiness(&self, parent: &MasterState) -> Option<(&Readiness, ReadinessEffect)> {
         self.readiness.values().find_map(|statement| {
-            let Readiness {
-                collator,
-                shard,
-                term,
-                height,
-                complete_master_height,
-                ..
-            } = *statement;
-            let effect =
-                parent.evaluate_readiness(collator, shard, height, complete_master_height)?;
-            (term == parent.shards[shard.index()].term && complete_master_height <= parent.height)
-                .then_some((statement, effect))
+            let context = parent.get_ownership_context(statement.shard);
+            let effect = parent.shards[statement.shard.index()].find_effect(&context, statement)?;
+            (statement.complete_master_height <= parent.height).then_some((statement, effect))
         })
     }
 

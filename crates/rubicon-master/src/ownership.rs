@@ -9,6 +9,10 @@
 //! - **Silent owner.** The standby gets no answer from the owner. The deadline comes a tick sooner,
 //!   so an owner that is alive and on time keeps the shard.
 //!
+//! The leader decides which blocks become final, so a late block proves nothing about its owner. From
+//! protocol version 3, the last two effects therefore need a quorum's failover votes, and without
+//! either the owner has at least [`UNCERTIFIED_TIMEOUT_MS`].
+//!
 //! While over a third of the shards are late, the verifiers are the likely cause, and the deadline of
 //! an owner that is not silent waits for up to [`OVERLOAD_TIMEOUT_MS`].
 
@@ -34,6 +38,13 @@ pub const OVERLOAD_TIMEOUT_MS: u64 = MAX_AGE_MS;
 /// The first protocol version whose rules measure a shard's own delay only on the master chain's
 /// clock, and wait out an overload.
 const LIVE_AGE_VERSION: u32 = 3;
+
+/// The first protocol version with failover votes.
+pub(crate) const FAILOVER_VOTE_VERSION: u32 = 3;
+
+/// The least timeout of an owner against which the verifiers have not voted. It outlasts the
+/// inclusion duty, so a leader that omits the owner's blocks is replaced first.
+const UNCERTIFIED_TIMEOUT_MS: u64 = 5 * TICK_MS + FINALITY_JITTER_MS;
 
 /// The timeout before a shard's first block, while its processes load the genesis state.
 const FIRST_BLOCK_TIMEOUT_MS: u64 = 8 * TICK_MS;
@@ -101,7 +112,8 @@ impl Default for Failover {
 }
 
 impl Failover {
-    /// The live time at which the owner loses the shard unless it makes progress.
+    /// The live time at which the owner loses the shard unless it makes progress. From protocol
+    /// version 3, it may have longer unless the verifiers vote against it.
     pub fn deadline_ms(&self) -> u64 {
         self.deadline_ms
     }
@@ -126,6 +138,13 @@ pub enum ReadinessEffect {
     StaleOwner,
     /// The deadline comes a tick sooner.
     SilentOwner,
+}
+
+impl ReadinessEffect {
+    /// Whether a statement has this effect only with a [`certificate`](Readiness::certificate).
+    pub fn needs_certificate(self, protocol_version: u32) -> bool {
+        self != Self::Failback && protocol_version >= FAILOVER_VOTE_VERSION
+    }
 }
 
 /// What the ownership rules read besides the shard's entry.
@@ -193,14 +212,42 @@ impl ShardEntry {
         }
     }
 
-    /// If the owner's deadline expires by the live time `live_ms` without any standby's claim: the
-    /// earliest chain time at which that can happen if no leader misdates a block.
-    pub fn find_timeout_time_ms(&self, live_ms: u64) -> Option<u64> {
-        (self.failover.claim.is_none() && live_ms >= self.failover.deadline_ms)
-            .then_some(self.header.chain_time_ms.saturating_add(TIMEOUTS_MS[0]))
+    /// The live time at which the owner is replaced, unless a block or a statement comes first.
+    pub(crate) fn compute_expiry_ms(&self, context: &OwnershipContext) -> u64 {
+        let (failover, clock) = (&self.failover, context.clock);
+        if failover.claim.is_some() || context.protocol_version < FAILOVER_VOTE_VERSION {
+            return failover.deadline_ms;
+        }
+        let progress_ms = (clock.now_ms()).saturating_sub(clock.get_age_ms(self.finalized_at));
+        let start_ms = progress_ms.max(failover.term_started_ms);
+        failover.deadline_ms.max(start_ms + UNCERTIFIED_TIMEOUT_MS)
     }
 
-    /// What a statement with these values would do.
+    /// See [`MasterState::find_timeout_time_ms`](crate::MasterState::find_timeout_time_ms).
+    pub(crate) fn find_timeout_time_ms(&self, context: &OwnershipContext) -> Option<u64> {
+        let timeout_ms = match context.protocol_version {
+            FAILOVER_VOTE_VERSION.. => UNCERTIFIED_TIMEOUT_MS,
+            _ => TIMEOUTS_MS[0],
+        };
+        (self.failover.claim.is_none() && context.clock.now_ms() >= self.compute_expiry_ms(context))
+            .then_some(self.header.chain_time_ms.saturating_add(timeout_ms))
+    }
+
+    /// What `readiness` would do.
+    pub(crate) fn find_effect(
+        &self,
+        context: &OwnershipContext,
+        readiness: &Readiness,
+    ) -> Option<ReadinessEffect> {
+        let (height, complete_master_height) = (readiness.height, readiness.complete_master_height);
+        let effect =
+            self.evaluate_readiness(context, readiness.collator, height, complete_master_height)?;
+        let has_evidence =
+            readiness.certificate.is_some() || !effect.needs_certificate(context.protocol_version);
+        (readiness.term == self.term && has_evidence).then_some(effect)
+    }
+
+    /// What a statement with these values would do, in this term and with any certificate that it needs.
     pub(crate) fn evaluate_readiness(
         &self,
         context: &OwnershipContext,
@@ -250,10 +297,10 @@ impl ShardEntry {
         readiness: Option<&Readiness>,
     ) {
         let (collators, now_ms) = (context.collators, context.clock.now_ms());
-        if let Some(readiness) = readiness.filter(|readiness| readiness.term == self.term) {
+        if let Some(readiness) = readiness {
             self.apply_readiness(context, readiness);
         }
-        let is_expired = now_ms >= self.failover.deadline_ms;
+        let is_expired = now_ms >= self.compute_expiry_ms(context);
         let is_due = |claim: &mut Claim| match context.protocol_version {
             v1::VERSION => now_ms >= claim.due_ms,
             _ => is_expired,
@@ -282,7 +329,6 @@ impl ShardEntry {
     fn apply_readiness(&mut self, context: &OwnershipContext, readiness: &Readiness) {
         let Readiness {
             collator,
-            height,
             complete_master_height,
             ..
         } = *readiness;
@@ -296,7 +342,7 @@ impl ShardEntry {
             complete_master_height,
             due_ms,
         };
-        match self.evaluate_readiness(context, collator, height, complete_master_height) {
+        match self.find_effect(context, readiness) {
             Some(ReadinessEffect::Failback) => self.start_term(collator, now_ms),
             Some(ReadinessEffect::StaleOwner) => {
                 self.failover.claim = Some(create_claim(complete_master_height))

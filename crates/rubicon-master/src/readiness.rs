@@ -1,15 +1,42 @@
 //! A standby's signed offer to take over a shard.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Hash, PublicKey, SecretKey, ShardId, Signature, encode};
 
+use crate::Certificate;
+
 const READINESS_NAMESPACE: &[u8] = b"rubicon/readiness";
+
+/// Set in the encoded `collator` if a certificate follows the signature. A statement without one
+/// keeps the encoding of protocol versions 1 and 2.
+const CERTIFICATE_FLAG: u16 = 1 << 15;
+
+/// What a failover vote signs: the verifier has found the owner of `shard` in `term` silent or
+/// stale, while the shard's final block had `height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OwnerFault {
+    /// The shard.
+    pub shard: ShardId,
+    /// The owner's term.
+    pub term: u64,
+    /// The shard's final height.
+    pub height: u64,
+}
+
+impl OwnerFault {
+    /// A vote signs this in place of a header's hash.
+    pub fn hash(&self) -> Hash {
+        Hash::of_value("rubicon/owner-fault", self)
+    }
+}
 
 /// States that a collator has caught up with a shard that it does not own.
 ///
 /// A standby sends one per tick while [`MasterState::evaluate_readiness`](crate::MasterState::evaluate_readiness)
 /// finds that it has an effect.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Readiness {
     /// The signer's collator index.
     pub collator: u16,
@@ -21,8 +48,38 @@ pub struct Readiness {
     pub height: u64,
     /// The signer holds the shard's inbound slices up to this master height.
     pub complete_master_height: u64,
-    /// Covers the chain id and the other fields.
+    /// Covers the chain id and the fields above.
     pub signature: Signature,
+    /// A quorum's votes for [`get_owner_fault`](Self::get_owner_fault). Protocol version 3 needs
+    /// them for any effect but a failback, and earlier versions refuse them.
+    pub certificate: Option<Certificate>,
+}
+
+impl BorshSerialize for Readiness {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flag = self.certificate.as_ref().map_or(0, |_| CERTIFICATE_FLAG);
+        (self.collator | flag, self.get_owner_fault()).serialize(writer)?;
+        (self.complete_master_height, self.signature).serialize(writer)?;
+        (self.certificate.iter()).try_for_each(|certificate| certificate.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Readiness {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (flagged_collator, shard, term, height, complete_master_height, signature) =
+            <(u16, _, _, _, _, _)>::deserialize_reader(reader)?;
+        Ok(Self {
+            collator: flagged_collator & !CERTIFICATE_FLAG,
+            shard,
+            term,
+            height,
+            complete_master_height,
+            signature,
+            certificate: (flagged_collator & CERTIFICATE_FLAG != 0)
+                .then(|| Certificate::deserialize_reader(reader))
+                .transpose()?,
+        })
+    }
 }
 
 impl Readiness {
@@ -43,9 +100,19 @@ impl Readiness {
             height,
             complete_master_height,
             signature: Signature([0; 64]),
+            certificate: None,
         };
         readiness.signature = key.sign(READINESS_NAMESPACE, &readiness.encode_message(epoch_id));
         readiness
+    }
+
+    /// The subject of `certificate`.
+    pub fn get_owner_fault(&self) -> OwnerFault {
+        OwnerFault {
+            shard: self.shard,
+            term: self.term,
+            height: self.height,
+        }
     }
 
     pub(crate) fn verify(&self, epoch_id: &Hash, key: &PublicKey) -> bool {

@@ -229,7 +229,8 @@ impl MasterState {
         Ok((block, next))
     }
 
-    /// What a [`Readiness`] with these values, for the current term, would do.
+    /// What a [`Readiness`] with these values, for the current term, would do with any
+    /// certificate that it [needs](ReadinessEffect::needs_certificate).
     pub fn evaluate_readiness(
         &self,
         collator: u16,
@@ -237,18 +238,27 @@ impl MasterState {
         height: u64,
         complete_master_height: u64,
     ) -> Option<ReadinessEffect> {
-        let context = OwnershipContext {
-            collators: &self.config.shards.get(shard.index())?.collators,
-            clock: &self.clock,
-            time_ms: self.time_ms,
-            protocol_version: self.config.protocol_version,
-        };
         (self.shards.get(shard.index())?).evaluate_readiness(
-            &context,
+            &self.get_ownership_context(shard),
             collator,
             height,
             complete_master_height,
         )
+    }
+
+    /// If the owner of `shard` times out by `next_state` without any standby's claim: the earliest
+    /// chain time at which that can happen if no leader misdates a block.
+    pub fn find_timeout_time_ms(&self, shard: ShardId, next_state: &Self) -> Option<u64> {
+        self.shards[shard.index()].find_timeout_time_ms(&next_state.get_ownership_context(shard))
+    }
+
+    pub(crate) fn get_ownership_context(&self, shard: ShardId) -> OwnershipContext<'_> {
+        OwnershipContext {
+            collators: &self.config.shards[shard.index()].collators,
+            clock: &self.clock,
+            time_ms: self.time_ms,
+            protocol_version: self.config.protocol_version,
+        }
     }
 
     fn compute_transition(

@@ -1,10 +1,10 @@
-//! Shard votes and certificates. A vote signs `epoch id || header hash`.
+//! Shard votes and certificates. A vote signs `epoch id || hash`, of a header or an [`OwnerFault`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Epoch, Hash, Header, SecretKey, Signature, ValidatorKeys, VoteScheme, merkle};
 
 use crate::{
-    BlockHashes, TickVote, bls,
+    BlockHashes, OwnerFault, TickVote, bls,
     tick_vote::{TICK_VOTE_NAMESPACE, encode_tick_vote_message},
 };
 
@@ -12,8 +12,8 @@ pub(crate) const VOTE_NAMESPACE: &[u8] = b"rubicon/shard-vote";
 
 pub(crate) type VoteMessage = [u8; 64];
 
-pub(crate) fn encode_vote_message(epoch_id: &Hash, header_hash: &Hash) -> VoteMessage {
-    merkle::join_pair(epoch_id, header_hash)
+pub(crate) fn encode_vote_message(epoch_id: &Hash, subject_hash: &Hash) -> VoteMessage {
+    merkle::join_pair(epoch_id, subject_hash)
 }
 
 /// A validator's statement that it has re-executed and stored a shard block.
@@ -142,14 +142,23 @@ impl VoteSigner {
 
     /// Votes for `header`. The caller must have re-executed the block and stored it durably.
     pub fn sign(&self, header: &Header) -> Vote {
-        let message = encode_vote_message(&self.epoch_id, &header.hash());
+        self.sign_hash(&header.hash())
+    }
+
+    /// Votes to replace an owner. The caller must have observed `fault` itself.
+    pub fn sign_owner_fault(&self, fault: &OwnerFault) -> Vote {
+        self.sign_hash(&fault.hash())
+    }
+
+    fn sign_hash(&self, subject_hash: &Hash) -> Vote {
+        let message = encode_vote_message(&self.epoch_id, subject_hash);
         match &self.bls_key {
             None => Vote::Ed25519(self.key.sign(VOTE_NAMESPACE, &message)),
             Some(key) => Vote::Bls(bls::sign(key, &message).serialize()),
         }
     }
 
-    /// Votes for each of `blocks`, on the same conditions. `validator` is the signer's index.
+    /// Votes for each of `blocks`, on the conditions of [`sign`](Self::sign). `validator` is the signer's index.
     pub fn sign_tick_vote(&self, validator: u16, blocks: BlockHashes) -> TickVote {
         let message = encode_tick_vote_message(&self.epoch_id, &blocks);
         TickVote {

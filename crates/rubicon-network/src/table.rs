@@ -94,8 +94,10 @@ declare_channels! {
     Proposal: Collators, Control, Direct, AnyEpoch, 64 * KIB, 20, 4, 50;
     /// A verifier's grant of work, to its shards' collators.
     Grant: Verifiers, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
-    /// Liveness probes between a standby and the owner.
-    Probe: Collators, Control, Direct, AnyEpoch, KIB, 10, 2, 20;
+    /// Liveness probes to a shard's owner, and its replies.
+    Probe: Replicas, Control, Direct, AnyEpoch, KIB, 10, 2, 20;
+    /// A standby's requests for failover votes, and the verifiers' votes.
+    Failover: Replicas, Control, Direct, SameEpoch, KIB, 20, 2, 30;
     /// A verifier's report on its disk and its unarchived blocks, to the other replicas.
     Storage: Verifiers, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
     /// Requests for batches, final shard blocks, slices and snapshots.

@@ -10,7 +10,7 @@ use futures::{
 };
 use rubicon_consensus::{Certifier, Voter};
 use rubicon_engine::Application;
-use rubicon_master::{MasterState, OwnerEvent, Readiness};
+use rubicon_master::{MasterState, OwnerEvent, OwnerFault, Readiness, Vote};
 use rubicon_network::Channel;
 use rubicon_shard::{
     Action, BatchUse, Event, InboundView, MachineStatus, Proposal, ShardConfig, ShardMachine,
@@ -24,6 +24,7 @@ use crate::{
     batch::{Batch, MAX_BATCH_BYTES},
     chain::SharedChain,
     config::ReplicaRole,
+    failover::{self, FailoverVotes},
     fetch,
     mempool::SharedMempool,
     process::Process,
@@ -38,6 +39,9 @@ const MAILBOX_CAPACITY: usize = 128;
 /// An input from another task.
 pub(crate) enum Message {
     Probe(NodeId, Probe),
+    FailoverRequest(NodeId, OwnerFault),
+    /// The vote of a validator index.
+    FailoverVote(u16, OwnerFault, Vote),
     Proposal {
         origin: NodeId,
         proposal: Proposal,
@@ -70,6 +74,7 @@ pub(crate) struct Driver<A: Application> {
     /// The armed timer, with its monotonic deadline.
     timer: Option<(u64, BoxFuture<'static, ()>)>,
     vote_path: VotePath,
+    failover_votes: FailoverVotes,
 }
 
 impl<A: Application> Driver<A> {
@@ -96,6 +101,7 @@ impl<A: Application> Driver<A> {
             mempool: watch::Sender::default(),
             jobs: FuturesUnordered::new(),
             timer: None,
+            failover_votes: FailoverVotes::default(),
             vote_path,
             process,
             snapshots,
@@ -188,6 +194,14 @@ impl<A: Application> Driver<A> {
     fn handle_message(&mut self, message: Message) {
         match message {
             Message::Probe(origin, probe) => self.handle_event(Event::ProbeReceived(origin, probe)),
+            Message::FailoverRequest(origin, fault) => {
+                self.handle_event(Event::FailoverVoteRequested(origin, fault))
+            }
+            Message::FailoverVote(validator, fault, vote) => {
+                if let Some(certificate) = self.failover_votes.add_vote(validator, fault, vote) {
+                    self.handle_event(Event::FailoverCertified(fault, certificate));
+                }
+            }
             Message::Proposal {
                 origin,
                 proposal,
@@ -355,10 +369,16 @@ impl<A: Application> Driver<A> {
                     mempool.restore_batches(&batches, is_timeout)
                 }
             }
-            Action::SendProbe(collator, probe) => {
+            Action::SendProbe(recipient, probe) => {
                 process
                     .network
-                    .send(collator, Channel::Probe, encode(&probe).into())
+                    .send(recipient, Channel::Probe, encode(&probe).into())
+            }
+            Action::RequestFailoverVotes(fault) => {
+                self.failover_votes.request_votes(process, fault)
+            }
+            Action::SendFailoverVote(standby, fault) => {
+                failover::send_vote(process, standby, fault)
             }
             Action::MulticastBatch(proposal, batch) => {
                 (process.network).multicast_with_attachment(
@@ -391,6 +411,7 @@ impl<A: Application> Driver<A> {
                 term,
                 height,
                 complete_master_height,
+                certificate,
             } => {
                 if let ReplicaRole::Collator { index, key } = &process.role {
                     let readiness = Readiness::sign(
@@ -402,7 +423,10 @@ impl<A: Application> Driver<A> {
                         height,
                         complete_master_height,
                     );
-                    process.master.submit_readiness(readiness);
+                    process.master.submit_readiness(Readiness {
+                        certificate,
+                        ..readiness
+                    });
                 }
             }
         }

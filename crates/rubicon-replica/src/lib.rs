@@ -25,6 +25,7 @@ mod chain;
 mod config;
 mod context;
 mod driver;
+mod failover;
 mod faults;
 mod fetch;
 mod handle;

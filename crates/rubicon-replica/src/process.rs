@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, atomic::AtomicBool};
 
+use rubicon_master::Committees;
 use rubicon_shard::Now;
 use rubicon_types::{Hash, Role};
 use tokio::sync::{Semaphore, watch};
@@ -17,6 +18,7 @@ pub(crate) struct Process {
     pub config: ReplicaConfig,
     pub chain_id: Hash,
     pub peers: Peers,
+    pub committees: Committees,
     pub capacity: Arc<Capacity>,
     /// Whether this is a verifier of a chain with an archive.
     pub keeps_history: bool,
@@ -44,6 +46,7 @@ impl Process {
             capacity: Capacity::start(&config, &peers),
             chain_id: config.genesis.compute_chain_id(),
             peers,
+            committees: Committees::new(&config.epoch),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             slice_faults: SliceFaults::default(),
             ignores_back_pressure: AtomicBool::new(false),

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_engine::{Application, Block};
+use rubicon_master::{OwnerFault, Vote};
 pub use rubicon_shard::{MAX_BLOCK_BATCHES, Probe, Proposal, QueueAnnouncement};
 use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof};
 
@@ -160,4 +161,13 @@ impl CompactSlice {
         }
         Slice::decode(encoding?).ok()
     }
+}
+
+/// A message of [`Channel::Failover`](rubicon_network::Channel::Failover).
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FailoverMessage {
+    /// The subject.
+    pub fault: OwnerFault,
+    /// A verifier's vote. Without one, this is a standby's request.
+    pub vote: Option<Vote>,
 }

@@ -13,7 +13,7 @@ use crate::{
     driver::Message,
     peers::ShardPeers,
     process::Process,
-    protocol::{Probe, Proposal},
+    protocol::{FailoverMessage, Probe, Proposal},
 };
 
 struct Router {
@@ -34,6 +34,7 @@ pub(crate) fn start(
         mailboxes,
     });
     router.route_channel(Channel::Probe, Router::parse_probe);
+    router.route_channel(Channel::Failover, Router::parse_failover_message);
     router.route_channel(Channel::Batch, Router::parse_proposal);
     router.route_channel(Channel::Proposal, Router::parse_proposal);
     if let Some(mut events) = owner_events {
@@ -72,8 +73,20 @@ impl Router {
 
     fn parse_probe(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {
         let probe: Probe = decode(&bytes).ok()?;
-        (self.find_holders(probe.shard)?.is_collator(origin))
+        let holders = self.find_holders(probe.shard)?;
+        (holders.is_collator(origin) || holders.verifiers.contains_key(&origin))
             .then_some((probe.shard, Message::Probe(origin, probe)))
+    }
+
+    fn parse_failover_message(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {
+        let FailoverMessage { fault, vote } = decode(&bytes).ok()?;
+        let holders = self.find_holders(fault.shard)?;
+        let message = match vote {
+            Some(vote) => Message::FailoverVote(*holders.verifiers.get(&origin)?, fault, vote),
+            None if holders.is_collator(origin) => Message::FailoverRequest(origin, fault),
+            None => return None,
+        };
+        Some((fault.shard, message))
     }
 
     fn parse_proposal(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {

@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use rubicon_engine::{InboundQueue, MissingInput};
+use rubicon_master::{Certificate, OwnerFault};
 use rubicon_types::{Hash, Header, NodeId};
 
 use crate::{
@@ -73,8 +74,12 @@ pub enum Action<B> {
     /// Submit a block to the master chain. It is durable here. It can then become final until
     /// another block is final at its height.
     SubmitHeader(Arc<Header>),
-    /// Send a probe, or its reply, to this collator.
+    /// Send a probe, or its reply, to this replica.
     SendProbe(NodeId, Probe),
+    /// Ask the verifiers for failover votes, and collect them. A quorum causes `FailoverCertified`.
+    RequestFailoverVotes(OwnerFault),
+    /// Sign a failover vote, and send it to this collator.
+    SendFailoverVote(NodeId, OwnerFault),
     /// Offer the master chain to take over the shard.
     SubmitReadiness {
         /// The current owner's term.
@@ -83,6 +88,8 @@ pub enum Action<B> {
         height: u64,
         /// The inbound slices are here up to this master height.
         complete_master_height: u64,
+        /// The verifiers' votes against the owner.
+        certificate: Option<Certificate>,
     },
     /// Re-plan the last final block, and stop the process if its groups differ. Completed by `LastPlanChecked`.
     CheckLastPlan,

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use rubicon_master::{MasterState, ShardEntry};
+use rubicon_master::{MasterState, OwnerFault, ShardEntry};
 use rubicon_types::{Limits, NodeId, ShardId, TICK_MS};
 
 use crate::{action::Action, event::InboundView};
@@ -80,6 +80,15 @@ impl<B> Context<B> {
     pub fn get_limits(&self, parent_master_ref: u64) -> &Limits {
         let revision = self.master.revisions.find_revision(parent_master_ref);
         revision.map_or(&self.config.limits, |revision| &revision.limits)
+    }
+
+    /// The subject of a vote against the current owner, at the final `height`.
+    pub fn create_owner_fault(&self, height: u64) -> OwnerFault {
+        OwnerFault {
+            shard: self.config.shard,
+            term: self.get_entry().term,
+            height,
+        }
     }
 
     pub fn is_owner(&self, node: NodeId) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_engine::{BuildError, InboundQueue};
-use rubicon_master::{MasterState, OwnerEvent};
+use rubicon_master::{Certificate, MasterState, OwnerEvent, OwnerFault};
 use rubicon_types::{Hash, Header, NodeId, ShardId};
 use serde::Serialize;
 
@@ -29,8 +29,12 @@ pub enum Event<B> {
     InboundChanged(InboundView),
     /// A process has sent a proposal.
     ProposalReceived(NodeId, Proposal),
-    /// A collator has sent a probe, or a reply to one.
+    /// A replica has sent a probe, or a reply to one.
     ProbeReceived(NodeId, Probe),
+    /// A collator has asked for a failover vote.
+    FailoverVoteRequested(NodeId, OwnerFault),
+    /// A quorum has answered `RequestFailoverVotes`.
+    FailoverCertified(OwnerFault, Certificate),
     /// The batch that came with the last proposal has been decoded.
     BatchReceived(Arc<B>),
     /// A block that was submitted here has gained support.

@@ -10,6 +10,7 @@
 //! | `builder` | Which inputs execute next, and when early work is undone |
 //! | `verifier` | When a validator votes |
 //! | `standby` | When a collator asks for the shard |
+//! | `failover_voter` | When a validator votes to replace the owner |
 //! | `sync` | Where each final block comes from |
 //! | [`mempool`] | Which externals an owner admits, and in which order |
 //! | [`window`] | How much work a block may take |
@@ -19,6 +20,7 @@ mod builder;
 mod candidates;
 mod context;
 mod event;
+mod failover_voter;
 mod machine;
 pub mod mempool;
 mod owner;

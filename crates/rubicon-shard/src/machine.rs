@@ -15,6 +15,7 @@ use crate::{
     candidates::{Candidates, Stage},
     context::{Context, Now, ShardConfig},
     event::{BatchSummary, Event, FinalTip, Flush, InboundView},
+    failover_voter::FailoverVoter,
     owner::Owner,
     probe::Probe,
     proposal::{Proposal, ProposalId},
@@ -61,7 +62,7 @@ pub enum BatchUse {
 }
 
 enum Role<B> {
-    Verifier,
+    Verifier(FailoverVoter),
     /// A collator that has not caught up since it started.
     Starting,
     CheckingLastPlan,
@@ -89,7 +90,7 @@ impl<B: BatchSummary> ShardMachine<B> {
     pub fn new(config: ShardConfig, master: Arc<MasterState>) -> Self {
         let mut machine = Self {
             role: if config.is_verifier() {
-                Role::Verifier
+                Role::Verifier(FailoverVoter::default())
             } else {
                 Role::Starting
             },
@@ -128,6 +129,16 @@ impl<B: BatchSummary> ShardMachine<B> {
             }
             Event::ProposalReceived(origin, proposal) => self.handle_proposal(origin, proposal),
             Event::ProbeReceived(origin, probe) => self.handle_probe(origin, probe),
+            Event::FailoverVoteRequested(origin, fault) => {
+                if let Role::Verifier(voter) = &mut self.role {
+                    voter.handle_request(&self.context, origin, fault);
+                }
+            }
+            Event::FailoverCertified(fault, certificate) => {
+                if let Role::Standby(standby) = &mut self.role {
+                    standby.handle_certificate(fault, certificate);
+                }
+            }
             Event::BatchReceived(batch) => self.handle_batch(batch),
             Event::SupportChanged(event) => {
                 if let Role::Owner(owner) = &mut self.role {
@@ -216,7 +227,7 @@ impl<B: BatchSummary> ShardMachine<B> {
         };
         MachineStatus {
             is_synced: self.synchronizer.is_synced,
-            is_behind: matches!(self.role, Role::Verifier)
+            is_behind: matches!(self.role, Role::Verifier(_))
                 && self.synchronizer.is_behind(&self.context, &self.builder),
             owner_term,
             certified_tick_ms,
@@ -238,6 +249,9 @@ impl<B: BatchSummary> ShardMachine<B> {
             return;
         }
         if proposal.term == term && context.is_owner(origin) {
+            if let Role::Verifier(voter) = &mut self.role {
+                voter.handle_proposal(context, &proposal);
+            }
             self.candidates.insert_proposal(context, origin, proposal);
         } else if proposal.term > term
             && proposal.is_sealed
@@ -259,6 +273,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             (Role::Standby(standby), true) if self.context.is_owner(origin) => {
                 standby.handle_reply(self.context.now.monotonic_ms, probe)
             }
+            (Role::Verifier(voter), true) if self.context.is_owner(origin) => voter.handle_reply(),
             _ => {}
         }
     }
@@ -270,7 +285,7 @@ impl<B: BatchSummary> ShardMachine<B> {
         // The batch that completes a block is checked at once.
         let is_last = (self.candidates.iter_mut())
             .any(|entry| entry.is_complete() && entry.batches.contains_key(&batch.hash()));
-        if matches!(self.role, Role::Verifier)
+        if matches!(self.role, Role::Verifier(_))
             && !is_last
             && !self.is_catching_up
             && compute_lag(&self.context, &self.builder) <= MAX_CURRENT_LAG_BLOCKS
@@ -299,7 +314,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             (Role::Owner(owner), Some(id), result) => {
                 owner.handle_build_result(&mut self.context, id, result)
             }
-            (Role::Verifier, _, Ok(Some(header))) => {
+            (Role::Verifier(_), _, Ok(Some(header))) => {
                 self.context.record_phase("built", header.chain_time_ms)
             }
             _ => {}
@@ -341,11 +356,14 @@ impl<B: BatchSummary> ShardMachine<B> {
         } = self;
         // A standby executes nothing: it applies each block's commit record once that is final.
         let build_timeout_ms = match role {
-            Role::Verifier if is_verifying => Some(VERIFIER_BUILD_TIMEOUT_MS),
+            Role::Verifier(_) if is_verifying => Some(VERIFIER_BUILD_TIMEOUT_MS),
             Role::Owner(_) => Some(OWNER_BUILD_TIMEOUT_MS),
             _ => None,
         };
         synchronizer.request_next_step(context, builder, candidates, build_timeout_ms.unwrap_or(0));
+        if let Role::Verifier(voter) = role {
+            voter.advance(context);
+        }
         if !synchronizer.is_synced {
             return;
         }
@@ -356,7 +374,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             builder.request_build(context, candidates);
         }
         match role {
-            Role::Verifier if is_verifying => {
+            Role::Verifier(_) if is_verifying => {
                 for candidate in candidates.iter_mut() {
                     verifier::request_signature_check(context, builder, candidate);
                     if verifier::request_vote(context, candidate) {
@@ -366,7 +384,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             }
             Role::Owner(owner) => owner.advance(context, builder.final_height()),
             Role::Standby(standby) => standby.advance(context, builder.final_height()),
-            Role::Verifier | Role::Starting | Role::CheckingLastPlan => {}
+            Role::Verifier(_) | Role::Starting | Role::CheckingLastPlan => {}
         }
     }
 

@@ -1,15 +1,50 @@
-//! The message with which a standby learns whether the owner is alive.
+//! How a standby or a verifier learns whether the owner is alive.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::ShardId;
 
-/// A standby's probe, or the owner's reply.
+use crate::{action::Action, context::Context};
+
+/// The time between probes while the owner does not answer.
+pub(crate) const PROBE_RETRY_INTERVAL_MS: u64 = 50;
+/// An owner is silent once probes have gone unanswered for this long. That exceeds a TCP retransmission.
+pub(crate) const SILENCE_TIMEOUT_MS: u64 = 225;
+
+/// A probe, or the owner's reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Probe {
     /// The shard.
     pub shard: ShardId,
-    /// The standby's monotonic clock, which the reply repeats.
+    /// The prober's monotonic clock, which the reply repeats.
     pub sent_at_ms: u64,
     /// Whether the owner sends it.
     pub is_reply: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Prober {
+    /// When the next probe is due.
+    pub probe_at_ms: u64,
+    /// The planned intervals since the first unanswered probe. A pause of this process adds nothing.
+    pub silence_ms: u64,
+}
+
+impl Prober {
+    /// Probes the owner, and plans the next probe after `interval_ms`.
+    pub fn send_probe<B>(&mut self, context: &mut Context<B>, interval_ms: u64) {
+        let (shard, sent_at_ms) = (context.config.shard, context.now.monotonic_ms);
+        (self.probe_at_ms, self.silence_ms) =
+            (sent_at_ms + interval_ms, self.silence_ms + interval_ms);
+        context.poll_deadline(self.probe_at_ms);
+        if let Some(&(owner, _)) =
+            (context.config.collators.iter()).find(|(node, _)| context.is_owner(*node))
+        {
+            let probe = Probe {
+                shard,
+                sent_at_ms,
+                is_reply: false,
+            };
+            context.push_action(Action::SendProbe(owner, probe));
+        }
+    }
 }

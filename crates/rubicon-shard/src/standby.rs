@@ -1,28 +1,34 @@
 //! When a collator that does not own the shard asks for it.
 
-use rubicon_master::ReadinessEffect;
+use rubicon_master::{Certificate, OwnerFault, ReadinessEffect};
 use rubicon_types::TICK_MS;
 
-use crate::{action::Action, context::Context, probe::Probe};
+use crate::{
+    action::Action,
+    context::Context,
+    probe::{PROBE_RETRY_INTERVAL_MS, Probe, Prober, SILENCE_TIMEOUT_MS},
+};
 
 /// Just before a tick, the last master block's slices have arrived.
 const ATTESTATION_OFFSET_MS: u64 = TICK_MS - TICK_MS / 8;
-/// The time between probes while the owner answers, and while it does not.
+/// The time between probes while the owner answers.
 const PROBE_INTERVAL_MS: u64 = 100;
-const PROBE_RETRY_INTERVAL_MS: u64 = 50;
-/// An owner is silent once probes have gone unanswered for this long, plus a few round trips. That
-/// exceeds a TCP retransmission.
-const SILENCE_TIMEOUT_MS: u64 = 225;
+/// The round trips by which [`SILENCE_TIMEOUT_MS`] is extended.
 const SILENCE_ROUND_TRIPS: u64 = 3;
+/// After this many round trips of silence the verifiers are asked, so that their probes overlap these.
+const VOTE_REQUEST_ROUND_TRIPS: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Standby {
     attested_tick_ms: u64,
-    probe_at_ms: u64,
-    /// The planned intervals since the first unanswered probe. A pause of this process adds nothing.
-    silence_ms: u64,
+    prober: Prober,
     round_trip_ms: u64,
-    has_reported_silence: bool,
+    /// Whether the silence has outlasted its timeout.
+    is_owner_silent: bool,
+    /// When a report of silence may be sent again, since it goes to one leader only.
+    report_at_ms: u64,
+    certified_fault: Option<(OwnerFault, Certificate)>,
+    has_new_certificate: bool,
 }
 
 impl Standby {
@@ -30,74 +36,92 @@ impl Standby {
     pub fn advance<B>(&mut self, context: &mut Context<B>, height: u64) {
         let tick_ms = context.now.tick_ms();
         context.poll_chain_time(tick_ms + TICK_MS + ATTESTATION_OFFSET_MS);
-        if self.attested_tick_ms != tick_ms
-            && context.poll_chain_time(tick_ms + ATTESTATION_OFFSET_MS)
-        {
+        let is_attestation_due = self.attested_tick_ms != tick_ms
+            && context.poll_chain_time(tick_ms + ATTESTATION_OFFSET_MS);
+        if is_attestation_due {
             self.attested_tick_ms = tick_ms;
-            submit_readiness(context, height, false);
         }
-        // The owner is probed from just before a tick until that tick's block is final.
-        if !context
-            .poll_chain_time(context.get_entry().header.chain_time_ms + ATTESTATION_OFFSET_MS)
+        let is_reply_overdue = self.probe_owner(context);
+        let has_new_certificate = std::mem::take(&mut self.has_new_certificate);
+        let Some(effect) = find_effect(context, height) else {
+            return;
+        };
+        let (is_request_due, is_statement_due) = match effect {
+            ReadinessEffect::SilentOwner => (
+                is_reply_overdue,
+                self.is_owner_silent && context.now.monotonic_ms >= self.report_at_ms,
+            ),
+            _ => (
+                is_attestation_due,
+                is_attestation_due || has_new_certificate,
+            ),
+        };
+        let fault = context.create_owner_fault(height);
+        let certificate = (self.certified_fault.as_ref())
+            .and_then(|(subject, certificate)| (*subject == fault).then_some(certificate));
+        if certificate.is_none() && effect.needs_certificate(context.master.config.protocol_version)
         {
-            (self.silence_ms, self.has_reported_silence) = (0, false);
-        } else if context.poll_deadline(self.probe_at_ms) {
-            self.probe_owner(context, height);
+            if is_request_due {
+                context.push_action(Action::RequestFailoverVotes(fault));
+            }
+        } else if is_statement_due {
+            self.report_at_ms = context.now.monotonic_ms + TICK_MS;
+            let (shard, term) = (fault.shard.0, fault.term);
+            tracing::info!(shard, term, ?effect, "asked for the shard");
+            context.push_action(Action::SubmitReadiness {
+                term,
+                height,
+                complete_master_height: context.inbound.complete_master_height,
+                certificate: certificate.cloned(),
+            });
         }
     }
 
-    fn probe_owner<B>(&mut self, context: &mut Context<B>, height: u64) {
-        let timeout_ms = SILENCE_TIMEOUT_MS + SILENCE_ROUND_TRIPS * self.round_trip_ms;
-        if self.silence_ms >= timeout_ms && !self.has_reported_silence {
-            self.has_reported_silence = submit_readiness(context, height, true);
+    /// Probes the owner from just before a tick until that tick's block is final. Returns whether it
+    /// has just repeated a probe whose reply is overdue.
+    fn probe_owner<B>(&mut self, context: &mut Context<B>) -> bool {
+        let start_ms = context.get_entry().header.chain_time_ms + ATTESTATION_OFFSET_MS;
+        if !context.poll_chain_time(start_ms) {
+            self.end_silence();
+            return false;
         }
-        let interval_ms = if self.silence_ms == 0 {
-            PROBE_INTERVAL_MS
-        } else {
-            PROBE_RETRY_INTERVAL_MS
+        if !context.poll_deadline(self.prober.probe_at_ms) {
+            return false;
+        }
+        let silence_ms = self.prober.silence_ms;
+        self.is_owner_silent =
+            silence_ms >= SILENCE_TIMEOUT_MS + SILENCE_ROUND_TRIPS * self.round_trip_ms;
+        let interval_ms = match silence_ms {
+            0 => PROBE_INTERVAL_MS,
+            _ => PROBE_RETRY_INTERVAL_MS,
         };
-        let (shard, sent_at_ms) = (context.config.shard, context.now.monotonic_ms);
-        (self.probe_at_ms, self.silence_ms) =
-            (sent_at_ms + interval_ms, self.silence_ms + interval_ms);
-        context.poll_deadline(self.probe_at_ms);
-        if let Some(&(owner, _)) =
-            (context.config.collators.iter()).find(|(node, _)| context.is_owner(*node))
-        {
-            context.push_action(Action::SendProbe(
-                owner,
-                Probe {
-                    shard,
-                    sent_at_ms,
-                    is_reply: false,
-                },
-            ));
-        }
+        self.prober.send_probe(context, interval_ms);
+        silence_ms > VOTE_REQUEST_ROUND_TRIPS * self.round_trip_ms
     }
 
     pub fn handle_reply(&mut self, now_ms: u64, reply: Probe) {
-        (self.silence_ms, self.has_reported_silence) = (0, false);
+        self.end_silence();
         self.round_trip_ms = now_ms.saturating_sub(reply.sent_at_ms);
+    }
+
+    pub fn handle_certificate(&mut self, fault: OwnerFault, certificate: Certificate) {
+        (self.certified_fault, self.has_new_certificate) = (Some((fault, certificate)), true);
+    }
+
+    fn end_silence(&mut self) {
+        (self.prober.silence_ms, self.is_owner_silent) = (0, false);
+        self.report_at_ms = 0;
     }
 }
 
-/// Asks for the shard if that has an effect: this collator is the preferred owner, has inbound data
-/// that the owner lacks, or finds the owner silent. Returns whether it did.
-fn submit_readiness<B>(context: &mut Context<B>, height: u64, is_owner_silent: bool) -> bool {
-    let (config, complete_master_height) =
-        (&context.config, context.inbound.complete_master_height);
-    let effect = (config.find_collator_index(config.local_id))
-        .and_then(|index| {
-            (context.master).evaluate_readiness(index, config.shard, height, complete_master_height)
-        })
-        .filter(|effect| is_owner_silent || *effect != ReadinessEffect::SilentOwner);
-    if let Some(effect) = effect {
-        let term = context.get_entry().term;
-        tracing::info!(shard = config.shard.0, term, ?effect, "asked for the shard");
-        context.push_action(Action::SubmitReadiness {
-            term,
-            height,
-            complete_master_height,
-        });
-    }
-    effect.is_some()
+/// The effect that this collator's statement would have: it is the preferred owner, has inbound data
+/// that the owner lacks, or may report the owner silent.
+fn find_effect<B>(context: &Context<B>, height: u64) -> Option<ReadinessEffect> {
+    let config = &context.config;
+    context.master.evaluate_readiness(
+        config.find_collator_index(config.local_id)?,
+        config.shard,
+        height,
+        context.inbound.complete_master_height,
+    )
 }

@@ -133,7 +133,7 @@ impl Validator {
         for (shard, entry) in (0..).map(ShardId).zip(&parent.shards) {
             if entry.term != state.shards[shard.index()].term
                 && block.get_shard_headers(shard).is_empty()
-                && let Some(timeout_at_ms) = entry.find_timeout_time_ms(state.clock.now_ms())
+                && let Some(timeout_at_ms) = parent.find_timeout_time_ms(shard, state)
             {
                 self.node().runtime.sleep_until_ms(timeout_at_ms).await;
                 if self

@@ -95,6 +95,9 @@ fn handle_submission(
             }
         }
         Submission::Readiness(readiness) => {
+            if !validator.mempool.lock().needs_readiness(&readiness) {
+                return Ok(());
+            }
             if collator != Some(readiness.collator)
                 || validator.committees.verify_readiness(&readiness).is_err()
             {

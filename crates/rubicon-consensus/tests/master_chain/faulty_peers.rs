@@ -105,8 +105,8 @@ fn only_what_no_honest_peer_sends_gets_its_origin_muted() {
                     encode_shard_certificates(vec![valid.clone(); 8]),
                     false,
                 ),
-                ("valid readiness", sign_readiness(collator), false),
                 ("forged readiness", sign_readiness(0), true),
+                ("valid readiness", sign_readiness(collator), false),
             ] {
                 assert_eq!(
                     causes_mute(&cluster, collator, Channel::Submission, payload).await,

@@ -1,9 +1,9 @@
 use proptest::prelude::*;
 use rubicon_master::{
-    Certificate, CertificateError, CertifiedHeader, Committees, SignerSet, Vote, VoteCollector,
-    VoteSigner, compute_quorum,
+    Certificate, CertificateError, CertifiedHeader, Committees, Readiness, SignerSet, Vote,
+    VoteCollector, VoteSigner, compute_quorum,
 };
-use rubicon_types::{Genesis, Header, ShardId, VoteScheme};
+use rubicon_types::{Genesis, Header, ShardId, VoteScheme, decode, encode};
 
 use crate::fixture::{Chain, create_child, create_genesis, create_validator_key};
 
@@ -159,6 +159,40 @@ fn readiness_signature_covers_every_field() {
     statements[6].complete_master_height += 1;
     for (index, statement) in statements.iter().enumerate() {
         assert_eq!(committees.verify_readiness(statement).is_ok(), index == 0);
+    }
+}
+
+#[test]
+fn failover_votes_are_valid_only_for_their_statement_and_from_version_3() {
+    for (scheme, protocol_version) in SCHEMES
+        .into_iter()
+        .flat_map(|scheme| [(scheme, 2), (scheme, 3)])
+    {
+        let mut genesis = create_genesis(1, 4, scheme);
+        genesis.config.protocol_version = protocol_version;
+        let (epoch, mut chain) = (genesis.first_epoch(), Chain::from_genesis(genesis));
+        let (committees, mut readiness) = (Committees::new(&epoch), chain.sign_readiness(1));
+        let fault = readiness.get_owner_fault();
+        let mut collector = VoteCollector::for_owner_fault(&committees, &fault);
+        readiness.certificate = (0..3).find_map(|validator| {
+            let signer = VoteSigner::new(&epoch, &create_validator_key(validator));
+            collector.add(validator, signer.sign_owner_fault(&fault))
+        });
+        assert_eq!(
+            committees.verify_readiness(&readiness).is_ok(),
+            protocol_version == 3
+        );
+        assert_eq!(decode::<Readiness>(&encode(&readiness)).unwrap(), readiness);
+
+        chain.run_ticks(1, |_, _| true);
+        let replayed = Readiness {
+            certificate: readiness.certificate.clone(),
+            ..chain.sign_readiness(1)
+        };
+        assert!(committees.verify_readiness(&replayed).is_err());
+        chain.mempool.insert_readiness(readiness.clone());
+        readiness.complete_master_height += 1;
+        assert!(!chain.mempool.needs_readiness(&readiness));
     }
 }
 

@@ -59,15 +59,16 @@ pub fn create_child(parent: &Header, chain_time_ms: u64, master_ref: u64) -> Hea
     }
 }
 
-/// The transition and the mempool verify no signatures, so a placeholder certificate serves.
+/// The transition and the mempool verify no signatures, so this serves for any certificate.
+const PLACEHOLDER_CERTIFICATE: Certificate = Certificate::Ed25519 {
+    signers: SignerSet(Vec::new()),
+    signatures: Vec::new(),
+};
+
 pub fn attach_placeholder(header: Header) -> CertifiedHeader {
-    let certificate = Certificate::Ed25519 {
-        signers: SignerSet::default(),
-        signatures: Vec::new(),
-    };
     CertifiedHeader {
         header,
-        certificate,
+        certificate: PLACEHOLDER_CERTIFICATE,
         certified_at_ms: 0,
     }
 }
@@ -169,8 +170,12 @@ impl Chain {
         )
     }
 
+    /// Submits that statement, with the verifiers' votes if the protocol version has them.
     pub fn submit_readiness(&mut self, collator: u16) {
-        self.mempool.insert_readiness(self.sign_readiness(collator));
+        self.mempool.insert_readiness(Readiness {
+            certificate: (self.state.config.has_v3_rules()).then_some(PLACEHOLDER_CERTIFICATE),
+            ..self.sign_readiness(collator)
+        });
     }
 
     /// Shard 0's owner and term.

@@ -26,12 +26,49 @@ fn count_ticks_until_failback(chain: &mut Chain) -> u64 {
 }
 
 #[test]
-fn standby_builds_in_the_tick_after_two_missed_ones() {
+fn standby_builds_in_the_tick_after_two_missed_ones_in_version_2() {
     for shard_count in [1, 3] {
-        let mut chain = Chain::start(shard_count);
+        let mut chain = start_chain(shard_count, 2);
         assert_eq!(count_ticks_until_progress(&mut chain, &[1]), 3);
         assert_eq!(chain.get_ownership(), (1, 1));
         assert!(chain.state.shards[1..].iter().all(|entry| entry.term == 0));
+    }
+}
+
+#[test]
+fn owner_has_three_seconds_unless_the_verifiers_vote_against_it() {
+    for (has_votes, expected_tick_count) in [(false, 5), (true, 1)] {
+        let mut chain = start_chain(3, 3);
+        let tick_count = (1..20).find(|_| {
+            match has_votes {
+                true => chain.submit_readiness(1),
+                false => chain.mempool.insert_readiness(chain.sign_readiness(1)),
+            }
+            chain.run_ticks(1, |_, header| header.shard.0 != 0);
+            chain.get_ownership() == (1, 1)
+        });
+        assert_eq!(tick_count, Some(expected_tick_count));
+    }
+}
+
+#[test]
+fn leader_cannot_give_effect_to_a_claim_without_the_verifiers_votes() {
+    let mut chain = start_chain(1, 3);
+    let master_ref = chain.state.height;
+    for _ in 0..10 {
+        let build_state = |readiness| {
+            let (state, config) = (&chain.state, &chain.state.config);
+            let built = state.build_block(config, chain.now_ms, Vec::new(), readiness);
+            built.unwrap().1.shards
+        };
+        assert_eq!(
+            build_state(vec![chain.sign_readiness(1)]),
+            build_state(Vec::new())
+        );
+        chain.run_ticks(1, |_, header| {
+            header.master_ref = master_ref;
+            true
+        });
     }
 }
 
@@ -61,12 +98,14 @@ fn master_stall_does_not_count_against_the_owner() {
 
 #[test]
 fn timeout_expires_even_if_every_master_block_is_late() {
-    let mut chain = Chain::start(1);
-    for _ in 0..5 {
-        chain.now_ms += 2 * TICK_MS;
-        chain.run_ticks(1, |_, _| false);
+    for (protocol_version, block_count) in [(2, 5), (3, 11)] {
+        let mut chain = start_chain(1, protocol_version);
+        for _ in 0..block_count {
+            chain.now_ms += 2 * TICK_MS;
+            chain.run_ticks(1, |_, _| false);
+        }
+        assert_eq!(chain.get_ownership(), (1, 1));
     }
-    assert_eq!(chain.get_ownership(), (1, 1));
 }
 
 #[test]
@@ -311,6 +350,7 @@ fn two_standbys_cannot_keep_the_shard_by_claiming_it_in_turn() {
     ) = (3, vec![0, 1, 2]);
     let mut chain = Chain::from_genesis(genesis);
     chain.run_ticks(10, |_, _| true);
+    chain.submit_readiness(1);
     chain.run_ticks(2, |_, header| header.shard.0 != 0);
     let (master_ref, mut owners) = (chain.state.shards[0].header.master_ref, Vec::new());
     for _ in 0..20 {
@@ -333,7 +373,7 @@ fn two_standbys_cannot_keep_the_shard_by_claiming_it_in_turn() {
 #[test]
 fn failover_waits_while_over_a_third_of_the_other_shards_are_late() {
     for (protocol_version, late_count, expected_tick_count) in
-        [(2, 9, 2), (3, 4, 2), (3, 5, 6), (3, 9, 6)]
+        [(2, 9, 2), (3, 4, 5), (3, 5, 6), (3, 9, 6)]
     {
         let mut chain = start_chain(9, protocol_version);
         let tick_count = (1..20).find(|_| {

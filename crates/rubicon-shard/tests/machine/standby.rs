@@ -1,9 +1,35 @@
-//! A standby executes nothing, and asks for the shard only if the owner is silent.
+//! A standby executes nothing, and asks for the shard only if the verifiers too find the owner silent.
 
+use rubicon_master::{Certificate, OwnerFault, SignerSet};
 use rubicon_shard::{Event, Probe};
 use rubicon_types::ShardId;
 
-use crate::fixture::{OWNER, Replica, STANDBY, create_sealed};
+use crate::fixture::{OWNER, Replica, STANDBY, VERIFIER, create_sealed};
+
+const FAULT: OwnerFault = OwnerFault {
+    shard: ShardId(0),
+    term: 0,
+    height: 1,
+};
+
+/// Starts a standby that holds the verifiers' votes against the owner.
+fn start_certified_standby() -> Replica {
+    let mut replica = Replica::start(STANDBY);
+    assert_eq!(receive_certificate(&mut replica), "");
+    replica
+}
+
+fn receive_certificate(replica: &mut Replica) -> String {
+    let signers = SignerSet::default();
+    replica.handle_event(Event::FailoverCertified(
+        FAULT,
+        Certificate::TickVotes { signers },
+    ))
+}
+
+fn receive_vote_request(replica: &mut Replica, fault: OwnerFault) -> String {
+    replica.handle_event(Event::FailoverVoteRequested(STANDBY, fault))
+}
 
 fn receive_reply(replica: &mut Replica, sent_at_ms: u64) {
     replica.handle_event(Event::ProbeReceived(
@@ -27,16 +53,16 @@ fn standby_applies_the_record_with_the_streamed_batches() {
 
 #[test]
 fn silence_is_reported_once_after_the_missed_tick() {
-    let mut replica = Replica::start(STANDBY);
+    let mut replica = start_certified_standby();
     assert_eq!(replica.advance_to(500), "");
     assert!(!replica.advance_to(770).contains("SubmitReadiness"));
-    assert_eq!(replica.advance_to(780), "SubmitReadiness, SendProbe");
+    assert_eq!(replica.advance_to(780), "SendProbe, SubmitReadiness");
     assert!(!replica.advance_to(1_200).contains("SubmitReadiness"));
 }
 
 #[test]
 fn silence_timeout_grows_with_the_round_trip() {
-    let mut replica = Replica::start(STANDBY);
+    let mut replica = start_certified_standby();
     replica.advance_to(705);
     receive_reply(&mut replica, 525);
     assert!(!replica.advance_to(1_400).contains("SubmitReadiness"));
@@ -45,7 +71,61 @@ fn silence_timeout_grows_with_the_round_trip() {
 
 #[test]
 fn pause_of_the_standby_is_not_taken_for_silence() {
-    let mut replica = Replica::start(STANDBY);
+    let mut replica = start_certified_standby();
     assert_eq!(replica.advance_to(525), "SendProbe");
     assert_eq!(replica.resume_at(5_000), "SendProbe");
+}
+
+#[test]
+fn report_waits_for_the_verifiers_and_is_repeated_for_a_new_leader() {
+    let mut replica = Replica::start(STANDBY);
+    assert_eq!(
+        replica.advance_to(625),
+        "SendProbe, SendProbe, RequestFailoverVotes"
+    );
+    assert!(!replica.advance_to(1_000).contains("SubmitReadiness"));
+    assert_eq!(receive_certificate(&mut replica), "SubmitReadiness");
+    assert!(replica.advance_to(1_650).ends_with("SubmitReadiness"));
+}
+
+#[test]
+fn verifier_votes_only_after_its_own_probes_go_unanswered() {
+    let mut replica = Replica::start(VERIFIER);
+    for fault in [
+        OwnerFault { term: 1, ..FAULT },
+        OwnerFault { height: 2, ..FAULT },
+    ] {
+        assert_eq!(receive_vote_request(&mut replica, fault), "");
+    }
+    assert_eq!(receive_vote_request(&mut replica, FAULT), "SendProbe");
+    assert!(!replica.advance_to(240).contains("SendFailoverVote"));
+    receive_reply(&mut replica, 0);
+    assert_eq!(replica.advance_to(1_000), "");
+
+    receive_vote_request(&mut replica, FAULT);
+    assert!(!replica.advance_to(1_240).contains("SendFailoverVote"));
+    assert_eq!(replica.advance_to(1_250), "SendFailoverVote, SendProbe");
+    assert_eq!(receive_vote_request(&mut replica, FAULT), "");
+}
+
+#[test]
+fn verifier_blames_a_stale_master_ref_on_the_owner_only_if_its_proposal_was_stale() {
+    for is_proposal_fresh in [true, false] {
+        let mut replica = Replica::start(VERIFIER);
+        if is_proposal_fresh {
+            replica.receive_proposal(create_sealed(&[], 0));
+        }
+        for _ in 0..6 {
+            let (master, time_ms) = (&replica.master, replica.master.time_ms + 600);
+            let built = master.build_block(&master.config, time_ms, Vec::new(), Vec::new());
+            replica.master = built.unwrap().1;
+        }
+        replica.finalize_in_master(&[], 0);
+        replica.receive_proposal(create_sealed(&[], 0));
+        let header = &mut replica.master.shards[0].header;
+        (header.height, header.master_ref) = (2, 1);
+        replica.finalize_in_master(&[], 0);
+        let actions = receive_vote_request(&mut replica, OwnerFault { height: 2, ..FAULT });
+        assert_eq!(actions.contains("SendFailoverVote"), !is_proposal_fresh);
+    }
 }

@@ -23,6 +23,10 @@ pub enum Flood {
     ShardProposals,
     /// Probes, each of which an owner answers.
     Probes,
+    /// Requests for failover votes, after which a verifier probes the owner.
+    FailoverRequests,
+    /// Failover votes that nobody has requested.
+    FailoverVotes,
     /// Headers of the maximum size.
     Headers,
     /// Valid readiness statements.
@@ -88,7 +92,9 @@ impl Flood {
         let (senders, recipients, channel, is_request) = match self {
             Self::Batches => (Collators, Verifiers, Some(Channel::Batch), false),
             Self::ShardProposals => (Collators, Verifiers, Some(Channel::Proposal), false),
-            Self::Probes => (Collators, Collators, Some(Channel::Probe), false),
+            Self::Probes => (Replicas, Collators, Some(Channel::Probe), false),
+            Self::FailoverRequests => (Collators, Verifiers, Some(Channel::Failover), false),
+            Self::FailoverVotes => (Verifiers, Collators, Some(Channel::Failover), false),
             Self::Headers => (Collators, Validators, Some(Channel::Tick), false),
             Self::Readiness => (Collators, Validators, Some(Channel::Submission), false),
             Self::QuorumCertificates

@@ -6,12 +6,12 @@ use rubicon_consensus::{Acknowledgement, test_messages};
 use rubicon_ledger::{Action, PaymentContent, Recipient, encode_payments};
 use rubicon_master::{
     Certificate, CertifiedHeader, ConsensusVerifier, FinalMasterBlock, Finality, ForkEvidence,
-    MasterBlock, MasterState, Proposal as MasterProposal, ProvenBlock, Readiness, SignerSet, Vote,
-    VoteSigner, VoteSubject,
+    MasterBlock, MasterState, OwnerFault, Proposal as MasterProposal, ProvenBlock, Readiness,
+    SignerSet, Vote, VoteSigner, VoteSubject,
 };
 use rubicon_network::Channel;
 use rubicon_replica::protocol::{
-    MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Probe, Proposal, Request,
+    FailoverMessage, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Probe, Proposal, Request,
 };
 use rubicon_types::{
     Address, Hash, Header, OpenRange, QueueKey, Role, ShardId, TICK_MS, derive_account_key, encode,
@@ -88,6 +88,15 @@ impl TestPeer {
                     sent_at_ms: 0,
                     is_reply: false,
                 })
+            }),
+            Flood::FailoverRequests | Flood::FailoverVotes => encode_per_shard(&|header| {
+                let fault = OwnerFault {
+                    shard: header.shard,
+                    term: state.shards[header.shard.index()].term,
+                    height: header.height,
+                };
+                let vote = (flood == Flood::FailoverVotes).then(|| signer.sign_owner_fault(&fault));
+                encode(&FailoverMessage { fault, vote })
             }),
             Flood::Headers => encode_per_shard(&|header| {
                 let mut header = header.clone();

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use rubicon_client::proto::PaymentStatus;
-use rubicon_network::simulated::LinkConditions;
+use rubicon_master::{CertifiedHeader, Readiness};
+use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_replica::SliceFault;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
-use rubicon_types::{ShardId, ShardSet, TICK_MS};
+use rubicon_types::{NodeId, ShardId, ShardSet, TICK_MS, decode};
 
 use crate::{
     DESTINATION, SOURCE, assert_event, create_hot_traffic, create_tiny_parameters, get_header,
@@ -226,4 +227,76 @@ fn standby_that_cannot_reach_a_working_owner_does_not_replace_it() {
 
         assert_eq!(cluster.get_master_state().shards[SOURCE.index()].term, 0);
     });
+}
+
+/// Keeps the blocks of `SOURCE` from `leader`, and the owner's replies to probes from `standby`.
+fn censor_source(cluster: &Cluster, leader: NodeId, standby: NodeId) {
+    let owner = cluster.get_owner(SOURCE);
+    cluster.set_filter(move |delivery| {
+        let is_dropped = match delivery.channel {
+            Channel::Tick => (delivery.origin, delivery.recipient) == (owner, leader),
+            Channel::Probe => (delivery.origin, delivery.recipient) == (owner, standby),
+            Channel::Submission if delivery.recipient == leader => {
+                decode::<(u8, Vec<CertifiedHeader>)>(&delivery.payload).is_ok_and(|(_, entries)| {
+                    entries.iter().any(|entry| entry.header.shard == SOURCE)
+                })
+            }
+            _ => false,
+        };
+        (!is_dropped).then_some(delivery.payload)
+    });
+}
+
+/// Makes `standby` claim `SOURCE` without the verifiers' votes.
+fn submit_false_report(cluster: &Cluster, standby: NodeId) {
+    let master = cluster.get_node(standby).unwrap().master;
+    let state = master.get_state();
+    let entry = &state.shards[SOURCE.index()];
+    master.submit_readiness(Readiness::sign(
+        &master.epoch().id,
+        &cluster.chain.get_signing_key(standby),
+        state.config.shards[SOURCE.index()].collators[1],
+        SOURCE,
+        entry.term,
+        entry.header.height,
+        state.height,
+    ));
+}
+
+#[test]
+fn leader_and_standby_together_cannot_replace_a_healthy_owner() {
+    for (seed, latency_ms) in (0..).zip([1, 1, 20, 20, 50, 50, 90, 90]) {
+        run_scenario(seed, create_tiny_parameters(), async |cluster| {
+            cluster.fabric.set_conditions(LinkConditions {
+                latency: Duration::from_millis(latency_ms),
+                ..LinkConditions::default()
+            });
+            warm_up(cluster, Traffic::default()).await;
+            let (leader, height) = (cluster.find_leader().unwrap(), cluster.get_height(SOURCE));
+            let standby = cluster.chain.list_collators(SOURCE)[1];
+            censor_source(cluster, leader, standby);
+            for _ in 0..80 {
+                submit_false_report(cluster, standby);
+                cluster.sleep_ms(100).await;
+            }
+            cluster.clear_filter();
+            let term = cluster.get_master_state().shards[SOURCE.index()].term;
+            assert_eq!(term, 0, "latency_ms {latency_ms}");
+            assert_event(cluster, "master proposal refused");
+            assert!(cluster.get_height(SOURCE) >= height + 4);
+        });
+    }
+}
+
+#[test]
+fn owner_that_fails_with_the_leader_is_replaced_within_three_seconds() {
+    for seed in 0..4 {
+        run_scenario(seed, create_tiny_parameters(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            cluster.sleep_ms(cluster.draw_number(0..=TICK_MS)).await;
+            let nodes = [cluster.get_owner(SOURCE), cluster.find_leader().unwrap()];
+            cluster.start_fault(&nodes, Fault::PowerLoss, 5_000);
+            wait_for_new_blocks(cluster, &[SOURCE], 3_000).await;
+        });
+    }
 }

@@ -1,0 +1,91 @@
+//! When a verifier votes to replace the owner. It relies on its own link to the owner, because a
+//! faulty leader can delay any block, and a faulty standby can report anything.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use rubicon_master::{OwnerFault, STALE_MASTER_REF_MS};
+use rubicon_types::{MAX_UNFINALIZED_BLOCKS, NodeId, TICK_MS};
+
+use crate::{
+    action::Action,
+    context::Context,
+    probe::{PROBE_RETRY_INTERVAL_MS, Prober, SILENCE_TIMEOUT_MS},
+    proposal::Proposal,
+};
+
+/// A standby judges a block's `master_ref` about a tick after the proposal has arrived here.
+const MAX_FRESH_AGE_MS: u64 = STALE_MASTER_REF_MS - TICK_MS;
+/// Covers the unfinalized blocks, the final one, and abandoned attempts.
+const MAX_FRESH_BLOCKS: usize = 2 * MAX_UNFINALIZED_BLOCKS;
+
+#[derive(Default)]
+pub(crate) struct FailoverVoter {
+    /// The subject of `requesters` and of the prober's silence.
+    fault: Option<OwnerFault>,
+    /// The standbys that wait for a vote. The owner is probed only while there are any.
+    requesters: BTreeSet<NodeId>,
+    prober: Prober,
+    /// The (height, `master_ref`) of the last sealed proposals whose `master_ref` was recent on arrival.
+    fresh_blocks: VecDeque<(u64, u64)>,
+}
+
+impl FailoverVoter {
+    pub fn handle_request<B>(&mut self, context: &Context<B>, standby: NodeId, fault: OwnerFault) {
+        if fault != get_current_fault(context) {
+            return;
+        }
+        if self.fault.replace(fault) != Some(fault) {
+            self.handle_reply();
+        }
+        self.requesters.insert(standby);
+    }
+
+    /// The owner has answered a probe.
+    pub fn handle_reply(&mut self) {
+        self.prober.silence_ms = 0;
+        self.requesters.clear();
+    }
+
+    pub fn handle_proposal<B>(&mut self, context: &Context<B>, proposal: &Proposal) {
+        let Some(queue) = proposal.queue.filter(|_| proposal.is_sealed) else {
+            return;
+        };
+        let block = (proposal.height, queue.master_ref);
+        if !(context.master.clock).is_older_than(queue.master_ref, MAX_FRESH_AGE_MS)
+            && !self.fresh_blocks.contains(&block)
+        {
+            if self.fresh_blocks.len() == MAX_FRESH_BLOCKS {
+                self.fresh_blocks.pop_front();
+            }
+            self.fresh_blocks.push_back(block);
+        }
+    }
+
+    /// Takes every step that is due. It votes at most once per probe interval and standby.
+    pub fn advance<B>(&mut self, context: &mut Context<B>) {
+        let fault = get_current_fault(context);
+        if self.requesters.is_empty()
+            || self.fault != Some(fault)
+            || !context.poll_deadline(self.prober.probe_at_ms)
+        {
+            return;
+        }
+        if self.prober.silence_ms >= SILENCE_TIMEOUT_MS || self.is_owner_stale(context) {
+            for standby in std::mem::take(&mut self.requesters) {
+                context.push_action(Action::SendFailoverVote(standby, fault));
+            }
+        }
+        self.prober.send_probe(context, PROBE_RETRY_INTERVAL_MS);
+    }
+
+    /// Whether the final block has a stale `master_ref`, and not because it was slow to become final.
+    fn is_owner_stale<B>(&self, context: &Context<B>) -> bool {
+        let header = &context.get_entry().header;
+        (context.master.clock).is_older_than(header.master_ref, STALE_MASTER_REF_MS)
+            && !(self.fresh_blocks).contains(&(header.height, header.master_ref))
+    }
+}
+
+fn get_current_fault<B>(context: &Context<B>) -> OwnerFault {
+    context.create_owner_fault(context.get_entry().header.height)
+}
