@@ -214,6 +214,33 @@ fn restored_quorum_waits_for_the_indexed_block() {
 }
 
 #[test]
+fn links_and_chown_do_not_stop_a_start_but_a_restore_of_every_process_in_place_does() {
+    let temporary = TempDir::new().unwrap();
+    let directory = temporary.path();
+    run_devnet(directory, "100");
+    run_script(
+        directory,
+        "cp -a chain backup; cp -al chain links; rm -r links; chown -R $(id -u) chain",
+    );
+    let hosts = Hosts::open(directory);
+    let supervisor = hosts.supervisor();
+    supervisor.start_all().unwrap();
+    supervisor.wait_until_ready(common::TIMEOUT).unwrap();
+    supervisor.stop_all().unwrap();
+
+    // No witness keeps a later block, so only file metadata shows the restore.
+    run_script(
+        directory,
+        "rm -r chain/archive chain/nodes/indexer-0/data; cd backup; \
+         for path in archive nodes/*/data; do cp -a $path/. ../chain/$path; done",
+    );
+    supervisor.start_all().unwrap();
+    for node in (0..4).map(|index| hosts.get_validator(index)) {
+        hosts.wait_for_response(node, "/ready", "restored or damaged data directories");
+    }
+}
+
+#[test]
 fn second_process_with_a_validator_key_is_reported() {
     let temporary = TempDir::new().unwrap();
     let directory = temporary.path();
