@@ -17,8 +17,11 @@ use crate::{
 };
 
 /// Data is handed to the device in aligned steps of this size between syncs, so that a sync has
-/// at most one step left to write (`journal/log-writes.md`).
+/// little left to write (`journal/log-writes.md`).
 const WRITEBACK_STEP_BYTES: u64 = 128 << 10;
+/// Each request to the device has a fixed cost. So this soon after one, steps collect up to this size.
+const WRITEBACK_INTERVAL_US: u64 = 10_000;
+const MAX_COLLECTED_BYTES: u64 = 1 << 20;
 /// Smaller payloads are copied into one buffer, which saves system calls.
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -32,6 +35,8 @@ pub(crate) struct SegmentWriter {
     buffer: Vec<u8>,
     written_bytes: u64,
     writeback_bytes: u64,
+    /// The monotonic time until which steps collect.
+    collect_until_us: u64,
 }
 
 impl SegmentWriter {
@@ -44,6 +49,7 @@ impl SegmentWriter {
             buffer: Vec::new(),
             written_bytes: length_bytes,
             writeback_bytes: length_bytes,
+            collect_until_us: 0,
         }
     }
 
@@ -141,7 +147,7 @@ impl SegmentWriter {
             .write_at(self.written_bytes, payload)
             .with_context("write", &self.name)?;
         self.written_bytes += payload.len() as u64;
-        self.start_writeback()
+        Ok(())
     }
 
     fn flush_buffer(&mut self) -> Result<()> {
@@ -155,9 +161,14 @@ impl SegmentWriter {
         Ok(())
     }
 
-    fn start_writeback(&mut self) -> Result<()> {
+    fn start_writeback(&mut self, now_us: u64) -> Result<()> {
         let end = self.written_bytes / WRITEBACK_STEP_BYTES * WRITEBACK_STEP_BYTES;
-        if end > self.writeback_bytes {
+        let min_bytes = match now_us < self.collect_until_us {
+            true => MAX_COLLECTED_BYTES,
+            false => 1,
+        };
+        if end >= self.writeback_bytes + min_bytes {
+            self.collect_until_us = now_us + WRITEBACK_INTERVAL_US;
             self.file
                 .start_writeback(self.writeback_bytes..end)
                 .with_context("write", &self.name)?;
@@ -222,11 +233,12 @@ async fn write_batch(
         }
         assert_eq!(record.location.offset, segment.get_next_offset());
         segment.write_record(record.key, &record.payload)?;
+        segment.start_writeback(runtime.monotonic_us())?;
     }
     segment.flush_buffer()?;
     shared.queue.lock().complete_write(&batch);
     if !batch.needs_sync {
-        return segment.start_writeback();
+        return segment.start_writeback(runtime.monotonic_us());
     }
     let start_us = runtime.monotonic_us();
     shared.wait_for_simulated_sync().await;
