@@ -107,7 +107,11 @@ impl<A: AccountState> Accounts<A> {
 
     /// Looks up each of `addresses`, and calls `visit` with its index and account, if it exists.
     #[inline]
-    pub fn find_all(&self, addresses: &[Address], mut visit: impl FnMut(Option<(u32, &A)>)) {
+    pub fn find_all<'a>(
+        &'a self,
+        addresses: &[Address],
+        mut visit: impl FnMut(Option<(u32, &'a A)>),
+    ) {
         // Three passes over each chunk: index entries, then accounts, are requested before use.
         const CHUNK_LENGTH: usize = 4 * BATCH_LENGTH;
         let (mut hashes, mut candidates) = ([0; CHUNK_LENGTH], [None; CHUNK_LENGTH]);

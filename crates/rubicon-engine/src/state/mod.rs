@@ -152,10 +152,24 @@ impl<E: Executor> ShardState<E> {
 
     /// Like [`get_final_account`](Self::get_final_account) for each of `addresses`, but faster.
     pub fn get_final_accounts(&self, addresses: &[Address]) -> Vec<Option<&E::Account>> {
+        let account_count = self.final_header.account_count;
+        let mut indexes = Vec::with_capacity(addresses.len());
         let mut accounts = Vec::with_capacity(addresses.len());
         self.accounts.find_all(addresses, |found| {
-            accounts.push(found.and_then(|(index, _)| self.get_account_before(0, index)));
+            let (index, account) = found
+                .filter(|&(index, _)| u64::from(index) < account_count)
+                .unzip();
+            indexes.push(index.unwrap_or(u32::MAX));
+            accounts.push(account);
         });
+        // One log at a time keeps its filter in the cache. The oldest state is written last.
+        for undo in self.list_undo_logs(0).rev() {
+            for (account, &index) in accounts.iter_mut().zip(&indexes) {
+                if account.is_some() {
+                    *account = undo.get_account(index).or(*account);
+                }
+            }
+        }
         accounts
     }
 

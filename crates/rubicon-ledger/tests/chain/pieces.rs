@@ -15,7 +15,13 @@ use crate::harness::{
 fn assert_same_reads(state: &PaymentsState, expected: &PaymentsState, account_count: u32) {
     assert_eq!(write_snapshot(state), write_snapshot(expected));
     assert_eq!(state.tip_header(), expected.tip_header());
-    for address in (0..account_count + 8).map(get_address) {
+    let addresses = Vec::from_iter((0..account_count + 8).map(get_address));
+    let final_accounts = (addresses.iter()).map(|address| expected.get_final_account(address));
+    assert_eq!(
+        state.get_final_accounts(&addresses),
+        Vec::from_iter(final_accounts)
+    );
+    for address in addresses {
         let read_account = |state: &PaymentsState| {
             let accounts = [
                 state.get_account(&address),
