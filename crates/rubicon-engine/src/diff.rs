@@ -171,10 +171,14 @@ pub(crate) fn derive_diff<E: Executor>(
 /// Sorts `entries` by (destination, logical time), and copies their messages from `bytes`.
 fn build_slice(entries: &mut [SortEntry], bytes: &[u8], average_bytes: usize) -> Slice {
     const PREFETCH_DISTANCE: usize = 16;
+    const MAX_EARLY_PREFETCHES: usize = 2048;
     let prefetch_message = |entry: &SortEntry| {
         let rest = &bytes[entry.offset as usize..];
         prefetch(&rest[..rest.len().min(average_bytes)]);
     };
+    // These arrive during the sort. The comparison of destinations would wait for each.
+    (entries.iter().take(MAX_EARLY_PREFETCHES))
+        .for_each(|entry| prefetch(&bytes[entry.offset as usize]));
     entries
         .sort_unstable_by_key(|entry| (u128::from(entry.key[0]) << 64) | u128::from(entry.key[1]));
     let get_destination = |entry: &SortEntry| &bytes[entry.offset as usize..][..32];

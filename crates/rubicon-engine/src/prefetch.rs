@@ -12,7 +12,8 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     (0..length)
         .step_by(LINE_BYTES)
         .for_each(|offset| prefetch_line(start.wrapping_add(offset)));
-    if align_of_val(value) < LINE_BYTES {
+    // A value that is no longer than its alignment cannot cross a line.
+    if align_of_val(value) < LINE_BYTES.min(length) {
         prefetch_line(start.wrapping_add(length.saturating_sub(1)));
     }
 }

@@ -278,11 +278,11 @@ impl Extension {
 impl AccountState for Account {
     #[inline]
     fn write_to(&self, output: &mut Vec<u8>) {
-        let mut fixed = [self.get_flags(); 17];
-        fixed[1..9].copy_from_slice(&self.balance.to_le_bytes());
-        fixed[9..].copy_from_slice(&self.next_sequence.to_le_bytes());
-        output.extend_from_slice(&fixed);
-        self.write_extension(fixed[0], output);
+        let flags = self.get_flags();
+        output.push(flags);
+        let numbers = [self.balance, self.next_sequence].map(u64::to_le_bytes);
+        output.extend_from_slice(numbers.as_flattened());
+        self.write_extension(flags, output);
     }
 
     #[inline]

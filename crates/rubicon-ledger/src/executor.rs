@@ -10,7 +10,7 @@ use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, Hash, Issuer}
 
 use crate::{
     Account, Action, FULL_SHARE_BASIS_POINTS, ForwardingRule, MAX_FORWARD_HOPS, OpeningRule,
-    Outcome, SignedPayment, Transfer, TransferKind, account::KeyChanges, get_fee_pool,
+    Outcome, SignedPayment, Transfer, TransferKind, account::KeyChanges, fee_pool::is_fee_pool,
 };
 
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
@@ -434,7 +434,7 @@ impl Executor for Payments {
             return MALFORMED_PAYLOAD;
         };
         let address = slot.address();
-        let is_fee_pool = address == get_fee_pool(slot.shard()) && self.protocol_version >= 2;
+        let is_fee_pool = is_fee_pool(&address, slot.shard()) && self.protocol_version >= 2;
         if is_fee_pool && let Some(outcome) = self.run_fee_pool(slot, transfer, outbox) {
             return outcome.into();
         }

@@ -15,3 +15,9 @@ pub fn get_fee_pool(shard: ShardId) -> Address {
     bytes[4..][..LABEL.len()].copy_from_slice(LABEL);
     Address(bytes)
 }
+
+/// Whether `address` is the fee pool of `shard`. The label rules out other addresses cheaply.
+#[inline]
+pub(crate) fn is_fee_pool(address: &Address, shard: ShardId) -> bool {
+    address.0[4..].starts_with(LABEL) && *address == get_fee_pool(shard)
+}

@@ -95,6 +95,12 @@ impl Slice {
         &self.bytes
     }
 
+    /// Where each message starts in the encoding.
+    #[inline]
+    pub fn offsets(&self) -> &[u32] {
+        &self.offsets
+    }
+
     /// The number of messages.
     #[inline]
     pub fn len(&self) -> usize {

@@ -154,10 +154,10 @@ impl<E: Executor> Planner<'_, E> {
 /// Starts loading the first messages of `inbound`. The processor predicts the rest of a long slice.
 fn prefetch_slice(inbound: Option<&InboundSlice>) {
     const MAX_PREFETCHED_BYTES: usize = 8 << 10;
-    if let Some(bytes) = inbound
-        .and_then(InboundSlice::get_slice)
-        .map(Slice::as_bytes)
-    {
+    const MAX_PREFETCHED_OFFSETS: usize = 256;
+    if let Some(slice) = inbound.and_then(InboundSlice::get_slice) {
+        let (offsets, bytes) = (slice.offsets(), slice.as_bytes());
+        prefetch(&offsets[..offsets.len().min(MAX_PREFETCHED_OFFSETS)]);
         prefetch(&bytes[..bytes.len().min(MAX_PREFETCHED_BYTES)]);
     }
 }

@@ -16,6 +16,7 @@ const PARTITION_COUNT: usize = 64;
 const EMPTY: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug)]
+#[repr(align(8))]
 struct Entry {
     hash: u32,
     account: u32,
