@@ -34,6 +34,7 @@ whoever knows the id of a refused payment could otherwise submit it. The cost pe
 
 ## Wrong guesses
 
+- A screenshot of a steady load began with a dip to half the rate: a gateway's first sample lacks the blocks before its start. It is now left out.
 - Pausing every verifier was expected to leave an old balance. A collator then cannot confirm its state, so the balance is unavailable
   even with `allow_stale`. With half of them paused, it is shown as out of date.
 - Three payments that were submitted during a pause did not enter one block. The test of a large block now sends them from three accounts at once.

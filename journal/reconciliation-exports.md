@@ -13,6 +13,7 @@ used without Arrow, and with Snappy as its only codec, to keep builds short. A d
 The first CSV form hid references that start like a formula, but left `007`, `1E5` and `Mar-7`, which spreadsheets convert to numbers
 and dates. `="007"` displays well, but puts a formula in every row. An apostrophe on every reference breaks look-ups of ordinary
 invoice numbers. So only references that could be converted get one. Month names in other languages are not covered.
+The first rule also escaped `May salary`, the quick start's own example. A month that a word follows is no date, and now stays as it is.
 
 ## Rates in the HTML report
 

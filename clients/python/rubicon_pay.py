@@ -14,10 +14,10 @@ import urllib.parse
 import urllib.request
 import weakref
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from http.client import HTTPException
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from bech32m.codecs import Encoding, bech32_decode, bech32_encode, convertbits
 from blake3 import blake3
@@ -30,6 +30,7 @@ REQUEST_TIMEOUT_S = 30
 MIN_RESEND_DELAY_MS = 100
 SUBMIT_TIMEOUT_S = 60
 PREDECESSOR_TIMEOUT_S = 5
+PREPARED_LIFETIME_S = 3600
 DEFAULT_MAX_FEE_FACTOR = 2
 # Bech32m in Python costs more than the signature.
 ADDRESS_CACHE_SIZE = 1024
@@ -104,6 +105,11 @@ def get_address(key: Ed25519PrivateKey) -> str:
     return encode_address(key.public_key().public_bytes_raw())
 
 
+def get_fee_pool(shard: int) -> str:
+    """Return the address that forwards the fees of `shard` to the chain's fee account."""
+    return encode_address(struct.pack("<I28s", shard, b"rubicon/fee-pool"))
+
+
 def read_key_file(path: Path) -> Ed25519PrivateKey:
     """Read a file that `rubicon keygen` wrote."""
     seed = bytes.fromhex(json.loads(path.read_text())["seed"])
@@ -157,6 +163,19 @@ def _encode_action(action: Action) -> tuple[bytes, JsonObject]:
     return content, {"transfers": [{"to": to, "amount": str(amount)} for to, amount in action]}
 
 
+def _decode_action(body: JsonObject) -> Action:
+    match body:
+        case {"transfers": transfers}:
+            return [(transfer["to"], int(transfer["amount"])) for transfer in transfers]
+        case {"mint": {"to": to, "amount": amount}}:
+            return Mint(to, int(amount))
+        case {"burn": amount}:
+            return Burn(int(amount))
+        case {"set_keys": {"keys": keys, "threshold": threshold}}:
+            return SetKeys(keys, threshold)
+    raise ValueError("expected a body with transfers, mint, burn or set_keys")
+
+
 def _sign_id(payment_id: str, key: Ed25519PrivateKey) -> str:
     return key.sign(bytes([len(NAMESPACE)]) + NAMESPACE + bytes.fromhex(payment_id)).hex()
 
@@ -174,6 +193,27 @@ class Payment:
     """The highest total fee at which the payment may execute. It needs protocol version 3."""
     uses_key_sequence: bool = False
     """With SetKeys, from version 3: whether `sequence` is the account's `next_key_sequence`."""
+
+    @classmethod
+    def from_body(cls, body: JsonObject) -> Self:
+        """Read a body that was prepared elsewhere, so that a signer can check and `cosign` it.
+
+        Raise ValueError unless its `id` is the hash of the returned fields.
+        """
+        payment = cls(
+            _decode_action(body),
+            int(body["sequence"]),
+            int(body["expires_at_ms"]),
+            body.get("reference", ""),
+            body.get("allow_gaps", False),
+            int(body["max_fee"]) if "max_fee" in body else None,
+            body.get("uses_key_sequence", False),
+        )
+        signers = [entry["key"] for entry in body.get("signers", [])]
+        computed_id = payment._create_body(body["chain_id"], body["from"], signers)["id"]
+        if computed_id != body["id"]:
+            raise ValueError(f"id is {body['id']}, but the other fields give {computed_id}")
+        return payment
 
     def encode(self, sender: bytes, signers: Sequence[str] = ()) -> bytes:
         """Return the content that the payment id covers."""
@@ -291,9 +331,13 @@ class Client:
         # An account has an allocator only while it has payments in progress.
         self._allocators = weakref.WeakValueDictionary[str, _SequenceAllocator]()
         self._allocators_lock = threading.Lock()
-        self.chain_id: str = self._send_request("/v1/chain")["chain_id"]
+        self.chain_id: str = self.get_chain()["chain_id"]
         if chain_id not in (None, self.chain_id):
             raise ApiError(f"the gateway's chain_id is {self.chain_id}; expected {chain_id}")
+
+    def get_chain(self) -> JsonObject:
+        """Return `fee`, `shard_count`, and `money`: the issuer, fee account and currency."""
+        return self._send_request("/v1/chain")
 
     def get_account(self, address: str, *, allow_stale: bool = False) -> JsonObject:
         """Return the account's final `balance` (a decimal string) and `next_sequence`.
@@ -310,6 +354,10 @@ class Client:
         """Return what is known about a payment now."""
         return self._send_request(f"/v1/payments/{payment_id}")
 
+    def get_trace(self, payment_id: str) -> JsonObject:
+        """Return the `entries` of a payment's debit and of every credit, forward and bounce."""
+        return self._send_request(f"/v1/payments/{payment_id}/trace")
+
     def get_receipt(self, payment_id: str) -> JsonObject:
         """Return the proof of a payment's result, which `verify_receipt` checks offline."""
         return self._send_request(f"/v1/payments/{payment_id}/receipt")
@@ -317,6 +365,26 @@ class Client:
     def get_statement(self, address: str, **parameters: str | int) -> JsonObject:
         """Return one page. `parameters` are the endpoint's, such as `cursor` or `reference`."""
         return self._send_query(f"/v1/accounts/{address}/statement", **parameters)
+
+    def iterate_statement(
+        self, address: str, from_time_ms: int, to_time_ms: int, **parameters: str | int
+    ) -> Iterator[JsonObject]:
+        """Yield every page of a period that excludes `to_time_ms`. There is at least one.
+
+        Raise ApiError instead of yielding a page from which entries may be missing.
+        """
+        parameters |= {"from_time_ms": from_time_ms, "to_time_ms": to_time_ms}
+        while True:
+            page = self.get_statement(address, **parameters)
+            if not page["is_period_complete"]:
+                raise ApiError(
+                    f"the statement before {to_time_ms} is incomplete: the indexer's "
+                    f"chain_time_ms is {page['chain_time_ms']}, and its gaps are {page['gaps']}"
+                )
+            yield page
+            if not page["has_more"]:
+                return
+            parameters["cursor"] = page["next_cursor"]
 
     def watch_account(self, address: str, cursor: str = "") -> Iterator[JsonObject]:
         """Yield statement pages as they arise. After an ApiError, resume from `next_cursor`."""
@@ -388,9 +456,31 @@ class Client:
             if result["status"] != "superseded" or time.monotonic() > deadline:
                 return result
 
+    def collect_fees(self, account: str, keys: Sequence[Ed25519PrivateKey]) -> JsonObject:
+        """Move every shard's fees to the chain's fee account, by a payment from `account`."""
+        chain = self.get_chain()
+        if not chain["money"]["fee_account"]:
+            raise ValueError("the chain names no fee account")
+        transfers = [(get_fee_pool(shard), 1) for shard in range(chain["shard_count"])]
+        return self.send_action(account, keys, transfers)
+
+    def prepare_action(
+        self,
+        account: str,
+        signers: Sequence[str],
+        action: Action,
+        reference: str = "",
+        lifetime_s: int = PREPARED_LIFETIME_S,
+    ) -> JsonObject:
+        """Return a body with the next sequence number, which `signers` have yet to sign."""
+        state = self._fetch_sender_state(account)
+        payment, _ = _SequenceAllocator(lambda: state).allocate_payment(action, reference, None)
+        payment = replace(payment, expires_at_ms=state["time_ms"] + 1000 * lifetime_s)
+        return payment.prepare(self.chain_id, account, signers)
+
     def _fetch_sender_state(self, account: str) -> JsonObject:
         """Return the fields of the chain and of `account`, with the chain's `time_ms`."""
-        state = self._send_request("/v1/chain") | self.get_account(account, allow_stale=True)
+        state = self.get_chain() | self.get_account(account, allow_stale=True)
         return state | {"time_ms": self._send_request("/v1/status")["time_ms"]}
 
     def _sign_payment(

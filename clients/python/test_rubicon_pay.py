@@ -1,6 +1,7 @@
 """Checks the client against the signing vectors and a devnet. Run it through `check.sh`."""
 
 import csv
+import itertools
 import json
 import os
 import subprocess
@@ -17,6 +18,7 @@ from rubicon_pay import (
     ApiError,
     Burn,
     Client,
+    JsonObject,
     Mint,
     Payment,
     ProofError,
@@ -28,6 +30,11 @@ from rubicon_pay import (
 )
 
 VECTORS = json.loads((Path(__file__).parents[2] / "docs/signing-vectors.json").read_text())
+
+
+def run_command(*arguments: str) -> JsonObject:
+    output: JsonObject = json.loads(subprocess.check_output([os.environ["RUBICON"], *arguments]))
+    return output
 
 
 def test_signing_matches_the_transfer_vectors() -> None:
@@ -45,6 +52,16 @@ def test_signing_matches_the_transfer_vectors() -> None:
         )
         key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(vector["seed"]))
         assert payment.sign(expected["chain_id"], key) == expected
+
+
+def test_vectors_can_be_read_for_signing() -> None:
+    for vector in VECTORS:
+        body = vector["payment"]
+        if {"close", "forwarding"} & body.keys():
+            with pytest.raises(ValueError, match="expected a body with"):
+                Payment.from_body(body)
+        else:
+            assert Payment.from_body(body).sequence == body["sequence"]
 
 
 def test_address_typo_is_refused() -> None:
@@ -100,6 +117,65 @@ def test_issuer_mints_and_burns_with_two_of_its_new_keys(devnet: tuple[Client, P
     assert client.get_account(issuer)["next_key_sequence"] == 1
     supply = client.get_supply()
     assert int(supply["supply"]) - int(supply["genesis_supply"]) == 700
+
+
+def test_python_and_the_command_line_sign_each_others_payments(
+    devnet: tuple[Client, Path], tmp_path: Path
+) -> None:
+    client, accounts = devnet
+    owner, first, second = (read_key_file(accounts / f"{index}.key") for index in [10, 11, 12])
+    account, signers = get_address(owner), [get_address(first), get_address(second)]
+    arguments = [
+        "set-keys",
+        "--prepare",
+        f"--account={account}",
+        "--threshold=2",
+        "--key",
+        *signers,
+    ]
+    body = run_command(*arguments, f"--api={client.url}")
+    result = client.submit_payment(Payment.from_body(body).cosign(body, owner))
+    assert (result["status"], result["message"]) == ("settled", "the account's keys were replaced")
+
+    recipient, path = get_address(Ed25519PrivateKey.generate()), tmp_path / "payment.json"
+    path.write_text(json.dumps(client.prepare_action(account, signers, [(recipient, 70)], "inv-9")))
+    body = run_command("cosign", str(path), f"--from={accounts / '11.key'}")
+    payment = Payment.from_body(body)
+    assert (payment.transfers, payment.reference) == ([(recipient, 70)], "inv-9")
+    with pytest.raises(ValueError, match="the other fields give"):
+        Payment.from_body(body | {"reference": "inv-10"})
+    assert client.submit_payment(payment.cosign(body, second))["status"] == "settled"
+    assert client.get_account(recipient)["balance"] == "70"
+
+
+def test_collected_fees_reconcile_in_every_period(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    key, chain = read_key_file(accounts / "13.key"), client.get_chain()
+    fee_account, shard_count = chain["money"]["fee_account"], chain["shard_count"]
+    states = [client.get_account(fee_account)]
+    for _ in range(2):
+        payment_id = client.collect_fees(get_address(key), [key])["id"]
+        next(
+            page
+            for page in client.watch_account(fee_account)
+            if any(entry["payment_id"] == payment_id for entry in page["entries"])
+        )
+        trace = client.get_trace(payment_id)
+        assert [entry["account"] for entry in trace["entries"]].count(fee_account) == shard_count
+        states.append(client.get_account(fee_account))
+    # The second collection takes a unit per pool, and the fee of its own transfers.
+    assert int(states[2]["balance"]) - int(states[1]["balance"]) == 2 * shard_count
+    for start, end in itertools.combinations(states, 2):
+        period = start["chain_time_ms"] + 1, end["chain_time_ms"] + 1
+        pages = list(client.iterate_statement(fee_account, *period, limit=3))
+        change = sum(int(entry["change"]) for page in pages for entry in page["entries"])
+        assert int(pages[0]["opening_balance"]) + change == int(pages[-1]["closing_balance"])
+        assert [pages[0]["opening_balance"], pages[-1]["closing_balance"]] == [
+            start["balance"],
+            end["balance"],
+        ]
+    with pytest.raises(ApiError, match="incomplete"):
+        next(client.iterate_statement(fee_account, 0, states[-1]["chain_time_ms"] + 3_600_000))
 
 
 def test_concurrent_payments_of_one_account_all_settle(devnet: tuple[Client, Path]) -> None:

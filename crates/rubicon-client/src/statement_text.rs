@@ -130,13 +130,14 @@ pub fn encode_csv(page: &StatementJson, has_header: bool) -> Vec<u8> {
 
 /// Prefixes an apostrophe if a spreadsheet could parse `reference` as a formula, number, date or Boolean.
 pub fn escape_reference(reference: &str) -> String {
-    let prefix = String::from_iter(
-        reference
-            .chars()
-            .take_while(|character| character.is_alphabetic()),
-    )
-    .to_lowercase();
+    let suffix = reference.trim_start_matches(char::is_alphabetic);
+    let prefix = reference[..reference.len() - suffix.len()].to_lowercase();
+    // `May 5` is a date, but `May salary` is not.
+    let is_followed_by_word = (suffix.chars())
+        .find(|character| character.is_alphanumeric())
+        .is_some_and(char::is_alphabetic);
     let is_keyword = prefix.len() >= 3
+        && !is_followed_by_word
         && VALUE_KEYWORDS
             .iter()
             .any(|keyword| keyword.starts_with(&prefix));
@@ -190,11 +191,22 @@ mod tests {
     #[test]
     fn reference_is_escaped_if_a_spreadsheet_could_parse_it() {
         for reference in [
-            "=A1", " +1", "-1", "@A1", "007", "1E5", "3/4", "$5", "Mar-7", "TRUE", "'a",
+            "=A1",
+            " +1",
+            "-1",
+            "@A1",
+            "007",
+            "1E5",
+            "3/4",
+            "$5",
+            "Mar-7",
+            "May 5 3pm",
+            "TRUE",
+            "'a",
         ] {
             assert_eq!(escape_reference(reference), format!("'{reference}"));
         }
-        for reference in ["", "inv-7", "a1", "market 7"] {
+        for reference in ["", "inv-7", "a1", "market 7", "May salary", "true story"] {
             assert_eq!(escape_reference(reference), reference);
         }
     }

@@ -56,9 +56,10 @@ impl Activity {
         }
     }
 
-    /// The samples in time order, without the newest, which is incomplete.
+    /// The samples in time order, without the oldest and the newest, which may lack blocks.
     pub fn list_samples(&self) -> Vec<Sample> {
         let mut samples = self.samples.lock().clone();
+        samples.pop_front();
         samples.pop_back();
         samples.into()
     }

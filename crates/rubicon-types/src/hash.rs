@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// A BLAKE3 digest, written as 64 hexadecimal digits.
 #[derive(
@@ -20,7 +20,13 @@ use serde::{Deserialize, Serialize};
     Deserialize,
 )]
 #[repr(transparent)]
-pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
+pub struct Hash(
+    #[serde(
+        serialize_with = "hex::serialize",
+        deserialize_with = "deserialize_digits"
+    )]
+    pub [u8; 32],
+);
 
 impl Hash {
     /// The all-zero value: the parent of a genesis block and the root of an empty tree.
@@ -88,8 +94,17 @@ impl FromStr for Hash {
     type Err = crate::DecodeError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        hex::FromHex::from_hex(text)
-            .map(Self)
-            .map_err(|error| crate::DecodeError(format!("expected 64 hexadecimal digits: {error}")))
+        parse_digits(text).map(Self).map_err(crate::DecodeError)
     }
+}
+
+fn parse_digits(text: &str) -> Result<[u8; 32], String> {
+    hex::FromHex::from_hex(text).map_err(|error| match text.chars().count() {
+        64 => format!("expected 64 hexadecimal digits: {error}"),
+        count => format!("expected 64 hexadecimal digits, but the length is {count}"),
+    })
+}
+
+fn deserialize_digits<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+    parse_digits(&<String as Deserialize>::deserialize(deserializer)?).map_err(de::Error::custom)
 }

@@ -1,6 +1,6 @@
 //! Writes the archive's executed messages as a Parquet file. `docs/archive.md` describes the columns.
 
-use std::{ops::RangeInclusive, path::Path, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, path::Path, sync::Arc};
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
@@ -20,6 +20,8 @@ use rubicon_indexer::{ArchiveScanner, BlockMessages, MessageRow};
 use rubicon_ledger::PaymentsApplication;
 use rubicon_node::{NodeConfig, read_genesis};
 use rubicon_types::{Hash, Header, ShardId, ShardSet};
+
+use crate::output::format_time;
 
 /// A row group ends with the master block that brings it to this size.
 const MIN_GROUP_ROW_COUNT: usize = 100_000;
@@ -74,11 +76,13 @@ pub async fn export_archive(
     let mut scanner = open_scanner(config_path, expected_chain_id, shard, heights).await?;
     let describe_output = || format!("cannot write {}", output_path.display());
     let mut file = AtomicFile::create(output_path).with_context(describe_output)?;
-    let row_count = write_rows(&mut scanner, &mut file).await?;
+    let (row_count, end_time_ms) = write_rows(&mut scanner, &mut file).await?;
     file.commit().with_context(describe_output)?;
+    let end_time = end_time_ms.map(|time_ms| format!(", up to {}", format_time(time_ms)));
     println!(
-        "wrote {row_count} rows to {}; the archive ends at master height {}",
+        "wrote {row_count} rows to {}{}; the archive ends at master height {}",
         output_path.display(),
+        end_time.unwrap_or_default(),
         scanner.get_last_master_height()
     );
     let gaps = Vec::from_iter(scanner.list_gaps().map(|(shard, heights)| {
@@ -132,8 +136,11 @@ async fn open_scanner(
     Ok(scanner)
 }
 
-/// Returns the row count.
-async fn write_rows(scanner: &mut ArchiveScanner, file: &mut AtomicFile) -> Result<i64> {
+/// Returns the row count, and the chain time that every scanned shard has reached.
+async fn write_rows(
+    scanner: &mut ArchiveScanner,
+    file: &mut AtomicFile,
+) -> Result<(i64, Option<u64>)> {
     let fields = COLUMNS.map(|(name, column)| match column {
         Column::Integer(_) => format!("optional int64 {name} (INTEGER(64, false));"),
         Column::Timestamp(_) => format!("optional int64 {name} (TIMESTAMP(MILLIS, true));"),
@@ -142,16 +149,20 @@ async fn write_rows(scanner: &mut ArchiveScanner, file: &mut AtomicFile) -> Resu
     let schema = parse_message_type(&format!("message messages {{ {} }}", fields.concat()))?;
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
     let mut writer = SerializedFileWriter::new(file, schema.into(), properties.build().into())?;
+    let mut times_ms_by_shard = BTreeMap::new();
     loop {
         let (mut blocks, mut row_count) = (Vec::new(), 0);
         while row_count < MIN_GROUP_ROW_COUNT
             && let Some(next) = scanner.read_blocks().await?
         {
             row_count += next.iter().map(|block| block.rows.len()).sum::<usize>();
+            let headers = next.iter().map(|block| &block.header);
+            times_ms_by_shard.extend(headers.map(|header| (header.shard, header.chain_time_ms)));
             blocks.extend(next.into_iter().filter(|block| !block.rows.is_empty()));
         }
         if blocks.is_empty() {
-            return Ok(writer.close()?.file_metadata().num_rows());
+            let row_count = writer.close()?.file_metadata().num_rows();
+            return Ok((row_count, times_ms_by_shard.into_values().min()));
         }
         write_row_group(writer.next_row_group()?, &blocks)?;
     }

@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, time::Duration};
 use anstream::eprintln;
 use anyhow::{Context, Result, anyhow, bail};
 use rubicon_client::{
-    PayOptions, SentPayment,
-    json::{Amount, PaymentJson, ResultJson},
-    proto::{PaymentStatus, WaitLevel},
+    ClientError, Code, PayOptions, SentPayment,
+    json::{Amount, ForwardingJson, PaymentJson, ResultJson},
+    proto::{PaymentStatus, Reason, WaitLevel},
 };
 use rubicon_ledger::Action;
 use rubicon_types::{Address, Currency, Hash, format_amount};
@@ -38,9 +38,9 @@ pub struct SendArguments {
     #[arg(long, value_name = "AMOUNT")]
     max_fee: Option<String>,
     /// Print the payment unsigned, for `rubicon cosign` and `rubicon submit`, instead of sending it
-    #[arg(long, requires_all = ["account", "signer"], conflicts_with_all = ["from", "idempotency_key"])]
+    #[arg(long, requires = "account", conflicts_with_all = ["from", "idempotency_key"])]
     prepare: bool,
-    /// With --prepare: the address of a key that will sign. Repeat it for each
+    /// With --prepare: the address of a key that will sign. Repeat it for each [default: the account's own]
     #[arg(
         long,
         value_name = "ADDRESS",
@@ -118,7 +118,10 @@ impl SendArguments {
     }
 
     fn list_signers(&self) -> Vec<Address> {
-        Vec::from_iter(BTreeSet::from_iter(self.signer.iter().copied()))
+        match self.signer.is_empty() {
+            true => Vec::from_iter(self.key.account),
+            false => Vec::from_iter(BTreeSet::from_iter(self.signer.iter().copied())),
+        }
     }
 
     fn get_lifetime_ms(&self) -> u64 {
@@ -158,6 +161,10 @@ impl SendArguments {
                     Some(payment) => {
                         anyhow!("{error:#}. Payment {} was sent. {advice}", payment.id())
                     }
+                    None if self.key.account.is_none() && is_not_found(&error) => anyhow!(
+                        "{error:#}. If the key controls another account, name it with --account. \
+                         Nothing was sent"
+                    ),
                     None => anyhow!("{error:#}. Nothing was sent"),
                 }
             })?;
@@ -170,6 +177,12 @@ impl SendArguments {
                 is_resent,
                 currency.as_ref(),
             );
+            if sent.result.reason() == Reason::BadSignature
+                && let Ok(sender) = SenderState::fetch(&client, signer.address()).await
+                && let Err(error) = sender.check_signers(&sent.payment)
+            {
+                bail!("{error}. To retry safely with other keys, add --idempotency-key {idempotency_key}");
+            }
             check_settled(&sent, &advice)?;
             if self.idempotency_key.is_none() {
                 record.delete();
@@ -182,22 +195,34 @@ impl SendArguments {
         let sender = self.key.account.context("--prepare requires --account")?;
         let max_fee = self.parse_max_fee()?;
         self.session.api.run_command(async |client| {
-let mut content = client.create_content(sender, action).await?;
-content.sequence = self.sequence.unwrap_or(content.sequence);
-content.max_fee = max_fee.or(content.max_fee);
-content.expires_at_ms = client.estimate_time_ms().await + self.get_lifetime_ms();
-content.reference = reference.unwrap_or_default().into_bytes();
-let state = SenderState::fetch(&client, sender).await?;
-state.check_lifetime(self.get_lifetime_ms())?;
-state.check_payment(&seal_unsigned(client.chain_id(), &content, &self.list_signers())?)?;
-eprintln!("To prepare this payment again, with other signers, add --sequence {}. To prepare one that follows it, add --sequence {}", content.sequence, content.sequence + 1);
+            let mut content = client.create_content(sender, action).await?;
+            content.sequence = self.sequence.unwrap_or(content.sequence);
+            content.max_fee = max_fee.or(content.max_fee);
+            content.expires_at_ms = client.estimate_time_ms().await + self.get_lifetime_ms();
+            content.reference = reference.unwrap_or_default().into_bytes();
+            let (state, signers) = (
+                SenderState::fetch(&client, sender).await?,
+                self.list_signers(),
+            );
+            state.check_lifetime(self.get_lifetime_ms())?;
+            state.check_payment(&seal_unsigned(client.chain_id(), &content, &signers)?)?;
+            eprintln!(
+                "To prepare this payment again, with other signers, add --sequence {}. To prepare \
+                 one that follows it, add --sequence {}",
+                content.sequence,
+                content.sequence + 1
+            );
             print_json(&PaymentJson::prepare_content(
                 client.chain_id(),
                 &content,
-                self.signer.clone(),
+                signers,
             )?)
         })
     }
+}
+
+fn is_not_found(error: &anyhow::Error) -> bool {
+    (error.downcast_ref::<ClientError>()).is_some_and(|error| error.code == Code::NotFound)
 }
 
 /// Parses the value of `--max-fee`, which may be 0.
@@ -219,7 +244,7 @@ pub fn print_result(
     let report = Report {
         result: ResultJson {
             fee: None,
-            ..ResultJson::from(&sent.result)
+            ..ResultJson::new(&sent.result, &sent.payment.action())
         },
         from: sent.payment.sender(),
         fee: Amount(sent.result.fee),
@@ -243,27 +268,41 @@ pub fn format_action(payment: &PaymentJson, currency: Option<&Currency>) -> Stri
             let lines = String::from_iter(set.keys.iter().map(|key| format!("  key     {key}\n")));
             format!("{lines}  threshold {}\n", set.threshold)
         }
+        PaymentJson { close: true, .. } => "  action  close\n".to_owned(),
+        PaymentJson {
+            forwarding: Some(rule),
+            ..
+        } => format!("  forward {}\n", format_forwarding(rule)),
         _ => String::new(),
     }
+}
+
+/// Describes a forwarding rule, such as `2.5% to rub1...`.
+pub fn format_forwarding(rule: &ForwardingJson) -> String {
+    let percent = f64::from(rule.share_basis_points) / 100.0;
+    format!("{percent}% to {}", rule.to)
+}
+
+/// The lines for the sender, the credits and the action of `payment`.
+pub fn format_payment(payment: &PaymentJson, currency: Option<&Currency>) -> String {
+    let mut text = format!("  from    {}\n", payment.from);
+    for transfer in payment.list_credits() {
+        let amount = format_amount(transfer.amount.0, currency);
+        text += &format!("  to      {}\n  amount  {amount}\n", transfer.to);
+    }
+    text + &format_action(payment, currency)
 }
 
 fn format_report(report: &Report, currency: Option<&Currency>) -> String {
     let Report {
         result,
-        from,
         fee,
         payment,
         is_resent,
+        ..
     } = report;
-    let mut text = format!("{} {}\n  from    {from}\n", result.status, result.id);
-    for transfer in payment.list_credits() {
-        text += &format!(
-            "  to      {}\n  amount  {}\n",
-            transfer.to,
-            format_amount(transfer.amount.0, currency)
-        );
-    }
-    text += &format_action(payment, currency);
+    let mut text = format!("{} {}\n", result.status, result.id);
+    text += &format_payment(payment, currency);
     if result.is_debited.is_some() {
         let fee = format_amount(fee.0, currency);
         text += &format!(
@@ -279,7 +318,7 @@ fn format_report(report: &Report, currency: Option<&Currency>) -> String {
 
 /// Fails unless `sent` is settled. Without a final result, the error ends with `advice`.
 pub fn check_settled(sent: &SentPayment, advice: &str) -> Result<()> {
-    let result = ResultJson::from(&sent.result);
+    let result = ResultJson::new(&sent.result, &sent.payment.action());
     let (message, bounced) = (&result.message, &result.bounced_transfers);
     match (sent.result.status(), result.is_debited) {
         (PaymentStatus::Settled, _) => Ok(()),

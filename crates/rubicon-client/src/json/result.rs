@@ -1,5 +1,6 @@
 //! Payment results in JSON.
 
+use rubicon_ledger::Action;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -55,6 +56,17 @@ pub struct ResultJson {
     pub settled_master_height: Option<u64>,
 }
 
+impl ResultJson {
+    /// Describes the result of a payment with `action`, which makes `message` specific.
+    pub fn new(result: &PaymentResult, action: &Action) -> Self {
+        let mut json = Self::from(result);
+        if let Some(message) = describe_execution(result, action) {
+            json.message = message.to_owned();
+        }
+        json
+    }
+}
+
 impl From<&PaymentResult> for ResultJson {
     fn from(result: &PaymentResult) -> Self {
         let (status, reason) = (result.status(), result.reason());
@@ -90,6 +102,35 @@ fn get_proved_fee(result: &PaymentResult) -> Option<Amount> {
     (result.status().is_executed() && result.logical_time != 0).then_some(Amount(result.fee))
 }
 
+fn describe_execution(result: &PaymentResult, action: &Action) -> Option<&'static str> {
+    let fee_failure = "the balance is below the fee";
+    let (success, failure) = match action {
+        Action::Transfers(_) => (
+            "the debit is final, and every recipient took its amount",
+            "the balance is below the amounts plus the fee",
+        ),
+        Action::Mint(_) => (
+            "the money was created, and the recipient took it",
+            "the sender may not mint: it is not the issuer, or the supply would reach 2^64 smallest units",
+        ),
+        Action::Burn(_) => (
+            "the money was destroyed",
+            "the sender may not burn: it is not the issuer, or its balance is below the amount",
+        ),
+        Action::Close => (
+            "the account was closed, so later credits bounce",
+            fee_failure,
+        ),
+        Action::SetForwarding { .. } => ("the forwarding rule was changed", fee_failure),
+        Action::SetKeys(_) => ("the account's keys were replaced", fee_failure),
+    };
+    match (result.status(), result.reason()) {
+        (PaymentStatus::Settled, _) if !result.is_credit_unproved => Some(success),
+        (PaymentStatus::Failed, Reason::InsufficientFunds) => Some(failure),
+        _ => None,
+    }
+}
+
 fn describe_status(result: &PaymentResult) -> &'static str {
     match result.status() {
         PaymentStatus::Unknown => "no result is known; the payment may still execute",
@@ -100,7 +141,7 @@ fn describe_status(result: &PaymentResult) -> &'static str {
         PaymentStatus::Settled if result.is_credit_unproved => {
             "every credit was executed, but protocol version 1 cannot prove that none bounced"
         }
-        PaymentStatus::Settled => "the debit is final, and every recipient took its amount",
+        PaymentStatus::Settled => "the payment is final, and its transfers, if any, have arrived",
         PaymentStatus::Bounced => {
             "a recipient's account is closed, or the amount is too small to open it; that amount returns to the sender"
         }

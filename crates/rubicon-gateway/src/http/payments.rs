@@ -94,7 +94,7 @@ pub(super) async fn submit_payment(
     let result = gateway.submit_payment(&payment, wait_level).await?;
     let (status, mut body) = (
         select_status_code(&result, wait_level),
-        ResultJson::from(&result),
+        ResultJson::new(&result, &payment.action()),
     );
     if status == StatusCode::GATEWAY_TIMEOUT {
         body.retry_after_ms = Some(0);
@@ -175,7 +175,10 @@ pub(super) async fn get_status(
     let payment = submitted
         .or_else(|| decode_payment(decode::<Evidence>(&result.evidence).ok()?.payment.into()));
     Ok(Json(StatusJson {
-        result: (&result).into(),
+        result: match &payment {
+            Some(payment) => ResultJson::new(&result, &payment.action()),
+            None => ResultJson::from(&result),
+        },
         payment: payment.map(|payment| describe_unsigned(client.chain_id(), &payment)),
     }))
 }

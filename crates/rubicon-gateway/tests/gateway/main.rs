@@ -147,6 +147,9 @@ async fn invalid_requests_get_typed_json_errors() {
             "{target}"
         );
     }
+    let (_, body) = send_request(address, "GET /v1/payments/abc", "").await;
+    let expected = "expected 64 hexadecimal digits, but the length is 3";
+    assert!(body["message"].to_string().contains(expected), "{body}");
 }
 
 #[tokio::test]

@@ -223,7 +223,10 @@ impl Batch {
             let outcome = outcome.and(payer.write_results());
             let summary = Summary::new(rows, payer.journal.state(), results_path, earlier_runs);
             if let SignatureSource::Deferred { .. } = source {
-                eprintln!("{}", format_summary(&summary, currency));
+                match outcome.is_ok() && summary.unknown_count > 0 {
+                    true => eprintln!("{}", self.describe_preparation(&summary)),
+                    false => eprintln!("{}", format_summary(&summary, currency)),
+                }
                 return outcome;
             }
             let printed = (arguments.output)
@@ -231,6 +234,18 @@ impl Batch {
             outcome.map_err(|error| anyhow!("{error:#}. {RERUN_ADVICE}"))?;
             summary.check_settled().and(printed)
         })
+    }
+
+    fn describe_preparation(&self, summary: &Summary) -> String {
+        format!(
+            "{} of {} rows are prepared, and {} are settled. Sign the output with `rubicon cosign`, and \
+             run `rubicon submit FILE... --batch {}`. Until then, {} lists the prepared rows as unknown",
+            summary.unknown_count,
+            summary.row_count,
+            summary.settled_count,
+            self.path.display(),
+            summary.results_file.display()
+        )
     }
 
     fn get_journal_path(&self) -> PathBuf {
@@ -266,15 +281,18 @@ impl EarlierRuns {
         let time = self
             .started_at_ms
             .map(|time_ms| format!(" at {}", format_time(time_ms)));
+        let (time, count) = (time.unwrap_or_default(), self.settled_count);
+        let bound = match (count, self.unknown_count) {
+            (0, 1..) => {
+                return format!(
+                    "\nThis file was already run or prepared{time}; no row is paid twice"
+                );
+            }
+            (_, 1..) => "at least ",
+            (_, 0) => "",
+        };
         format!(
-            "\nThis file was already run{}: {}{} rows were paid earlier, and are not paid again",
-            time.unwrap_or_default(),
-            if self.unknown_count > 0 {
-                "at least "
-            } else {
-                ""
-            },
-            self.settled_count
+            "\nThis file was already run{time}: {bound}{count} rows were paid earlier, and are not paid again"
         )
     }
 }

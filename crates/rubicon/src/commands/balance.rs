@@ -5,6 +5,7 @@ use rubicon_types::{Address, Currency, format_amount};
 
 use crate::client_arguments::{AgeArguments, ApiArguments};
 use crate::output::{OutputArguments, format_time, print_json};
+use crate::send_arguments::format_forwarding;
 
 /// The arguments of `rubicon balance`.
 #[derive(clap::Args)]
@@ -46,11 +47,14 @@ fn format_account(account: &AccountJson, currency: Option<&Currency>) -> String 
         shard,
         ..
     } = account;
-    let note = match (account.exists, account.is_closed) {
-        (false, _) => "no such account; ",
-        (true, true) => "closed; ",
-        (true, false) => "",
-    };
+    let notes = [
+        (!account.exists).then(|| "no such account".to_owned()),
+        account.is_closed.then(|| "closed".to_owned()),
+        (account.key_set.as_ref())
+            .map(|set| format!("needs {} of {} keys", set.threshold, set.keys.len())),
+        (account.forwarding.as_ref()).map(|rule| format!("forwards {}", format_forwarding(rule))),
+    ];
+    let note = String::from_iter(notes.into_iter().flatten().map(|note| note + "; "));
     let balance = format_amount(balance.0, currency);
     let time = format_time(account.chain_time_ms);
     format!("{balance} ({note}block {height} of shard {shard}, at {time})")
@@ -58,9 +62,32 @@ fn format_account(account: &AccountJson, currency: Option<&Currency>) -> String 
 
 #[cfg(test)]
 mod tests {
-    use rubicon_client::proto::GetAccountResponse;
+    use rubicon_client::{
+        json::{ForwardingJson, KeySetJson},
+        proto::GetAccountResponse,
+    };
 
     use super::*;
+
+    #[test]
+    fn balance_names_the_keys_and_the_forwarding_rule() {
+        let address = Address([1; 32]);
+        let account = AccountJson {
+            exists: true,
+            key_set: Some(KeySetJson {
+                threshold: 2,
+                keys: vec![address; 3],
+            }),
+            forwarding: Some(ForwardingJson {
+                to: address,
+                share_basis_points: 250,
+            }),
+            ..AccountJson::new(address, &GetAccountResponse::default())
+        };
+        let text = format_account(&account, None);
+        let expected = format!("0 (needs 2 of 3 keys; forwards 2.5% to {address}; block 0");
+        assert!(text.starts_with(&expected), "{text}");
+    }
 
     #[test]
     fn balance_has_its_block_time() {

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use anstream::eprint;
 use anyhow::{Context, Result, ensure};
 use rubicon_client::json::PaymentJson;
 use rubicon_ledger::PAYMENT_NAMESPACE;
@@ -10,6 +11,7 @@ use rubicon_types::Hash;
 use crate::{
     client_arguments::{ChainArguments, read_keys},
     output::print_json,
+    send_arguments::format_payment,
 };
 
 /// The arguments of `rubicon cosign`.
@@ -30,6 +32,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let payments = read_payment_file(&arguments.payment_file)?;
     (payments.iter())
         .try_for_each(|(payment, _)| arguments.chain.check_chain(&payment.chain_id))?;
+    let summary = format_summary(&payments);
     for (mut payment, id) in payments {
         for key in &keys {
             let signer = (payment.signers.iter_mut())
@@ -41,7 +44,27 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         print_json(&payment)?;
     }
+    eprint!("{summary}");
     Ok(())
+}
+
+/// Amounts are in smallest units, because the file does not name the currency.
+fn format_summary(payments: &[(PaymentJson, Hash)]) -> String {
+    if let [(payment, id)] = payments {
+        let fields = format_payment(payment, None);
+        return format!("signed {id}, with amounts in smallest units\n{fields}");
+    }
+    let credits = payments
+        .iter()
+        .flat_map(|(payment, _)| payment.list_credits());
+    let total: u128 = credits.map(|transfer| u128::from(transfer.amount.0)).sum();
+    let other_count = (payments.iter())
+        .filter(|(payment, _)| payment.transfers.is_none())
+        .count();
+    format!(
+        "signed {} payments that credit {total} smallest units; {other_count} of them are not transfers\n",
+        payments.len()
+    )
 }
 
 /// Returns the one or more payments at `path`, each with the id that its fields give.

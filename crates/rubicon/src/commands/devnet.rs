@@ -13,7 +13,9 @@ use rubicon_deploy::{
     ChainSpec, Deployment, LocalCluster, LocalOptions, Supervisor, SupervisorEvent,
 };
 use rubicon_runtime::RuntimeConfig;
-use rubicon_types::{Currency, Genesis, PROTOCOL_VERSION, SecretKey, derive_account_key};
+use rubicon_types::{
+    Currency, Genesis, PROTOCOL_VERSION, SecretKey, derive_account_key, format_amount,
+};
 
 use super::host::register_stop_signals;
 
@@ -212,7 +214,7 @@ fn print_usage(
     println!(
         "ready\n\n\
          API:   {url}\n\
-         Keys:  {key_path} to {last_index}.key, each funded with {KEY_FILE_BALANCE} at genesis\n\
+         Keys:  {key_path} to {last_index}.key, each funded with {balance} at genesis\n\
          {issuer_line}\
          Logs:  {logs}\n\n\
          In another terminal:\n  \
@@ -221,6 +223,10 @@ fn print_usage(
          Press Ctrl-C to stop.",
         key_path = key_path.display(),
         last_index = KEY_FILE_COUNT - 1,
+        balance = format_amount(
+            KEY_FILE_BALANCE,
+            deployment.genesis.config.money.currency.as_ref()
+        ),
         logs = deployment.directory.join("nodes/*/log").display(),
     );
 }
@@ -238,6 +244,7 @@ fn start_demo(url: String, keys: Vec<SecretKey>) {
 /// Pays along the list of accounts, starting at the last, so that the first ones keep their balances.
 async fn make_demo_payments(url: &str, keys: &[SecretKey]) -> Result<()> {
     let client = Client::connect(url).await?;
+    let currency = client.fetch_config().await?.money.currency;
     println!("\nDemo payments:");
     for (pair, amount) in keys
         .windows(2)
@@ -255,7 +262,8 @@ async fn make_demo_payments(url: &str, keys: &[SecretKey]) -> Result<()> {
             sent.payment.id()
         );
         println!(
-            "  {amount} from shard {} to {recipient} on shard {}: settled in {} ms",
+            "  {} from shard {} to {recipient} on shard {}: settled in {} ms",
+            format_amount(amount, currency.as_ref()),
             sender.address().shard(client.shard_count()),
             recipient.shard(client.shard_count()),
             started_at.elapsed().as_millis()

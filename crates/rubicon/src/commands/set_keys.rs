@@ -1,5 +1,6 @@
 //! `rubicon set-keys`: replaces the keys that control an account.
 
+use anyhow::{Context, bail};
 use rubicon_ledger::{Action, KeySet};
 use rubicon_types::Address;
 
@@ -11,15 +12,22 @@ pub struct Arguments {
     /// The addresses of the 1 to 8 new keys, as `rubicon keygen` prints them
     #[arg(long, value_name = "ADDRESS", required = true, num_args = 1..)]
     key: Vec<Address>,
-    /// How many of the keys must sign a payment
+    /// How many of the keys must sign a payment. It is required for several keys
     #[arg(long, value_name = "N")]
-    threshold: u8,
+    threshold: Option<u8>,
     #[command(flatten)]
     send: SendArguments,
 }
 
 /// Replaces the keys and waits until that is final.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let action = Action::SetKeys(KeySet::new(arguments.threshold, arguments.key));
+    let keys = arguments.key;
+    let is_repeated = |(index, key): &(usize, &Address)| keys[..*index].contains(key);
+    if let Some((_, key)) = keys.iter().enumerate().find(is_repeated) {
+        bail!("--key has {key} twice");
+    }
+    let threshold = (arguments.threshold.or((keys.len() == 1).then_some(1)))
+        .with_context(|| format!("--key has {} keys; add --threshold", keys.len()))?;
+    let action = Action::SetKeys(KeySet::new(threshold, keys));
     arguments.send.send_action(action, None)
 }

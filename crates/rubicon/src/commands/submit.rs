@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use rubicon_client::{
     SentPayment,
     proto::{PaymentStatus, WaitLevel},
@@ -111,6 +111,8 @@ fn combine_signatures(paths: &[PathBuf]) -> Result<(Hash, Vec<SignedPayment>)> {
             }
         }
     }
-    let signed = payments.iter().map(|(json, _)| json.to_payment());
-    Ok((payments[0].0.chain_id, signed.collect::<Result<_, _>>()?))
+    let signed = payments
+        .iter()
+        .map(|(json, _)| json.to_payment().map_err(|error| anyhow!(error.0)));
+    Ok((payments[0].0.chain_id, signed.collect::<Result<_>>()?))
 }

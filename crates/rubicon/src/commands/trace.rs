@@ -41,7 +41,7 @@ fn format_trace(trace: &TraceJson, currency: Option<&Currency>) -> String {
     ];
     let rows = trace.entries.iter().map(|entry| {
         [
-            entry.kind.clone(),
+            entry.action.as_ref().unwrap_or(&entry.kind).clone(),
             entry.account.unwrap_or_default().to_string(),
             format_amount(entry.amount.0, currency),
             format_decimal_amount(&entry.change, currency),

@@ -58,6 +58,7 @@ pub fn parse_amount_with_default(
     let code =
         (text.strip_prefix(number).or(text.strip_suffix(number))).with_context(describe_range)?;
     let number = number.trim();
+    ensure!(!number.is_empty(), describe_range());
     let code = Some(code).filter(|code| !code.is_empty()).or(default_code);
     let currency = code
         .map(|code| fetch_named_currency(format_args!("amount {text:?}"), code, get_currency))

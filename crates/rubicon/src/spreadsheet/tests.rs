@@ -290,6 +290,8 @@ fn foreign_mixed_or_implied_unit_is_refused() {
             "row 3: the currency is empty",
         ),
         ("to,amount (USD)\n@,15", "\"amount (USD)\" is in USD"),
+        ("to,amount（USD）\n@,15", "is in USD;"),
+        ("to,amount\n@,NaN", "amount is \"NaN\"; expected"),
         ("to,amount (EUR thousands)\n@,15", "is in EUR thousands"),
         ("to,amount (EUR),amount (USD)\n@,1,2", "mean the same"),
         (

@@ -38,7 +38,7 @@ pub enum HeaderUnit {
 /// Splits a column name such as `Amount (EUR)` or `amount_in_cents` after `name`.
 pub fn split_header_unit<'a>(cell: &'a str, name: &str) -> Option<(&'a str, HeaderUnit)> {
     let (prefix, suffix) = cell.split_at_checked(name.len())?;
-    let is_separator = |character| " _-/:,()[]".contains(character);
+    let is_separator = |character| " _-/:,()[]（）".contains(character);
     if !prefix.eq_ignore_ascii_case(name) || !suffix.starts_with(is_separator) {
         return None;
     }

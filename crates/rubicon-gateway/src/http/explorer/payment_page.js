@@ -1,27 +1,27 @@
 // A payment's result, its fields and the messages that it caused.
 
 import {
-  createEntryTable, describeForwarding, describeKeySet, describeReference, formatPaymentAmount, getActionName, linkBlock, linkFullAccount, listTransfers,
+  createEntryTable, describeForwarding, describeKeySet, describeReference, formatPaymentAmount, getActionName, linkBlock, linkFullAccount,
+  linkPayment, listTransfers,
 } from "./components.js";
 import { createElement, createFieldList, createHeading, createLine } from "./elements.js";
 import { formatAmount, formatTime } from "./formats.js";
 import { fetchCurrency, fetchJson, ignoreError } from "./requests.js";
 
-/** By action name: what the payment requests, and what holds once it has settled. @type {Record<string, string[]>} */
-const ACTION_TEXTS = {
-  debit: ["Transfer", "the debit is final, and every recipient took its amount"],
-  mint: ["Mint", "the money was created, and the recipient took it"],
-  burn: ["Burn", "the money was destroyed"],
-  close: ["Close the account", "the account was closed, so later credits bounce"],
-  set_forwarding: ["Change the forwarding rule", "the forwarding rule was changed"],
-  set_keys: ["Replace the keys", "the account's keys were replaced"],
+/** @type {Record<string, string>} */
+const LABELS_BY_ACTION = {
+  debit: "Transfer",
+  mint: "Mint",
+  burn: "Burn",
+  close: "Close the account",
+  set_forwarding: "Change the forwarding rule",
+  set_keys: "Replace the keys",
 };
 /** @type {Record<string, string>} */
 const CLASS_NAMES_BY_STATUS = { settled: "success", bounced: "failure", failed: "failure", expired: "failure", superseded: "failure" };
 
 /** @param {PaymentStatus} result */
-function explainStatus({ status, message, reason, payment, is_credit_unproved }) {
-  if (status === "settled" && payment && !is_credit_unproved) return ACTION_TEXTS[getActionName(payment)]?.[1] ?? message;
+function explainStatus({ status, message, reason, payment }) {
   if (status === "expired") return "no block executed it before its expiry, and none can now";
   if (status === "unknown" && payment && !reason) return "it was submitted to this gateway, but no final block has executed it. It can still execute until it expires";
   return message;
@@ -37,7 +37,7 @@ function describeResult(result) {
     ];
   }
   const className = result.is_credit_unproved ? "warning" : (CLASS_NAMES_BY_STATUS[result.status] ?? "warning");
-  return [createLine(className, result.status, `: ${explainStatus(result)}.`, result.is_debited === false ? " No amount was moved." : "")];
+  return [createLine(className, result.status, `: ${explainStatus(result)}.`, result.is_debited === false ? " This payment moved no amount." : "")];
 }
 
 /** @param {PaymentStatus} result @param {Payment} payment @param {Currency | null} currency */
@@ -55,7 +55,7 @@ function describePayment(result, payment, currency) {
   const isExecuted = result.is_debited || result.status === "failed";
   const { forwarding, set_keys } = payment;
   return createFieldList({
-    Request: ACTION_TEXTS[getActionName(payment)]?.[0] ?? "",
+    Request: LABELS_BY_ACTION[getActionName(payment)] ?? "",
     Amount: formatPaymentAmount(payment, currency),
     From: linkFullAccount(payment.from),
     To: recipients.length > 0 ? createElement("div", "", ...recipients) : "",
@@ -64,6 +64,7 @@ function describePayment(result, payment, currency) {
     Reference: describeReference(payment),
     Fee: result.fee ? formatAmount(result.fee, currency) : "",
     Sequence: payment.sequence_decimal ?? String(payment.sequence),
+    "Superseded by": result.superseding_id ? linkPayment(result.superseding_id) : "",
     Expiry: isExecuted ? "" : formatTime(payment.expires_at_ms),
     "Executed in": isExecuted ? linkBlock(result, payment.id) : "",
   });

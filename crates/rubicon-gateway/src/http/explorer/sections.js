@@ -21,7 +21,7 @@ async function refreshSection({ subject, load }, notice, content, signal) {
   let [updateTimeMs, hasFailed] = [0, false];
   /** @param {string} label @param {string} cause */
   const showProblem = (label, cause) => {
-    const age = content.hasChildNodes() ? ` Shown as of ${formatTime(updateTimeMs)}.` : "";
+    const age = content.hasChildNodes() ? ` Last updated at ${formatTime(updateTimeMs)}.` : "";
     updateChildren(notice, [createLine("warning", label, `: ${cause}.${age}`)]);
     content.classList.add("stale");
   };

@@ -41,8 +41,13 @@ function showHeader(status) {
 }
 
 export async function pollStatus() {
+  let chainId;
   for (;;) {
-    showHeader(await latestStatus);
+    const status = await latestStatus;
+    chainId ??= status?.chain_id;
+    // A new devnet can take over the address, and cached blocks would then be another chain's.
+    if (status && status.chain_id !== chainId) location.reload();
+    showHeader(status);
     await sleep(STATUS_INTERVAL_MS);
     latestStatus = Promise.resolve(await fetchStatus());
   }
