@@ -6,8 +6,10 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from .admin import watch_process
@@ -18,8 +20,9 @@ from .exchange import serve_files
 from .faults import FaultInjector
 from .inputs import RunParameters, read_topology
 from .logs import check_logs
-from .record import EventWriter, get_time_ms, load_record
+from .record import EventWriter, Report, get_time_ms, load_record
 from .recorder import DRAIN_TIMEOUT_S, Recorder
+from .rehearsal import LOOPBACK_ADDRESS, run_rounds, start_hosts
 from .schedule import SERVER_HOSTS, load_schedule, prepare_run
 
 # The time for `rubicon bench` to connect and set its forwarding rules.
@@ -40,10 +43,9 @@ SHORT_RUN = RunParameters(
 def run_background_load(
     recorder: Recorder, directory: Path, parameters: RunParameters, stack: ExitStack
 ) -> None:
-    """Runs `rubicon bench`, whose load starts `SETUP_DELAY_MS` after the chain reaches epoch 1."""
+    """Runs `rubicon bench`, whose load starts `SETUP_DELAY_MS` after the chain has version 2."""
     writer = recorder.writer
-    if parameters.migrates:
-        recorder.wait_for_epoch(1)
+    recorder.wait_for_version(2)
     start_ms = get_time_ms() + SETUP_DELAY_MS
     for start_s, end_s in parameters.list_bursts():
         writer.write_event(
@@ -64,7 +66,7 @@ def record_run(
     directory: Path,
     parameters: RunParameters,
     writer: EventWriter,
-    injector: FaultInjector | None,
+    inject_faults: Callable[[], None] | None,
 ) -> None:
     """Records traffic to the chain's gateways, beside the background load of `rubicon bench`."""
     topology = read_topology(directory)
@@ -78,8 +80,8 @@ def record_run(
             executor.submit(watch_process, entry, writer, stop)
         tasks = [executor.submit(run_background_load, recorder, directory, parameters, stack)]
         time.sleep(SETUP_DELAY_MS / 1000)
-        if injector:
-            tasks.append(executor.submit(injector.run_rounds))
+        if inject_faults:
+            tasks.append(executor.submit(inject_faults))
         recorder.run_traffic(parameters)
         for task in tasks:
             if error := task.exception():
@@ -97,10 +99,23 @@ def record_local_run(arguments: argparse.Namespace) -> None:
     try:
         injector = FaultInjector(nodes, writer, parameters)
         injector.wait_until_ready()
-        record_run(arguments.binary, arguments.directory, parameters, writer, injector)
+        record_run(arguments.binary, arguments.directory, parameters, writer, injector.run_rounds)
     finally:
         for node in nodes:
             node.kill_process()
+
+
+def record_rehearsal(arguments: argparse.Namespace) -> None:
+    directory, binary = arguments.directory, arguments.binary
+    first_binary = arguments.first_binary or binary
+    addresses = [LOOPBACK_ADDRESS] * len(SERVER_HOSTS)
+    prepare_run(first_binary, directory, arguments.schedule, addresses, arguments.port)
+    schedule = load_schedule(arguments.schedule)
+    serve_files(LOOPBACK_ADDRESS)
+    writer = EventWriter(directory / "record")
+    with start_hosts(directory, first_binary, binary) as hosts:
+        inject_faults = partial(run_rounds, directory, hosts, writer)
+        record_run(binary, directory, schedule.parameters, writer, inject_faults)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -112,14 +127,15 @@ def parse_arguments() -> argparse.Namespace:
     local = commands.add_parser("local", help="start a chain, record it under faults, and check")
     short = commands.add_parser("short", help="like local, but small and without checks of delays")
     prepare = commands.add_parser("prepare", help="create a schedule's chain for several machines")
+    rehearse = commands.add_parser("rehearse", help="run a schedule on this machine, and check")
     record = commands.add_parser("record", help="record a prepared chain")
     check = commands.add_parser("check", help="check a record")
     alter = commands.add_parser("alter", help="require the check to fail on altered records")
     logs = commands.add_parser("logs", help="check the servers' logs of a run on several machines")
-    for command in (local, short, prepare, record, check, alter):
+    for command in (local, short, rehearse, prepare, record, check, alter):
         command.add_argument("directory", type=resolve_path, help="the run's directory")
     logs.add_argument("directory", type=resolve_path, help="has every host's log directory")
-    for command in (local, short, prepare, record):
+    for command in (local, short, rehearse, prepare, record):
         command.add_argument("--binary", type=resolve_path, required=True, help="of rubicon")
     local.add_argument("--seed", type=int, required=True)
     local.add_argument("--duration-s", type=int, default=120)
@@ -129,13 +145,15 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--cpu-limited", action="store_true", help="do not limit a burst by work")
     local.add_argument("--committee-size", type=int, default=4, help="of the 7 validators")
     local.set_defaults(extended_traffic=True, gateway_count=2)
-    for command in (local, short):
-        command.add_argument("--port", type=int, default=13700, help="the first of 70 on loopback")
-    prepare.add_argument("--schedule", type=Path, required=True, help="a file of checks/schedules")
+    for command in (local, short, rehearse):
+        command.add_argument("--port", type=int, default=13700, help="the first of 200 on loopback")
+    for command in (prepare, rehearse):
+        command.add_argument("--schedule", type=Path, required=True, help="in checks/schedules")
+    rehearse.add_argument("--first-binary", type=resolve_path, help="of the chain's first release")
     prepare.add_argument(
         "--addresses", nargs=len(SERVER_HOSTS), required=True, help=f"of {', '.join(SERVER_HOSTS)}"
     )
-    for command in (local, short, check):
+    for command in (local, short, rehearse, check):
         command.add_argument("--clock-skew-ms", type=int, default=0)
     return parser.parse_args()
 
@@ -149,17 +167,22 @@ def run_command(arguments: argparse.Namespace) -> bool:
             return True
         case "record":
             parameters = load_schedule(directory / "schedule.toml").parameters
-            serve_files()
+            serve_files("0.0.0.0")
             record_run(arguments.binary, directory, parameters, EventWriter(record_directory), None)
             return True
         case "alter":
             return check_alterations(record_directory)
         case "logs":
-            report = check_logs(directory)
+            report = Report()
+            check_logs(directory, report)
         case _:
             if arguments.command in ("local", "short"):
                 record_local_run(arguments)
+            elif arguments.command == "rehearse":
+                record_rehearsal(arguments)
             report = check_record(load_record(record_directory), arguments.clock_skew_ms)
+            if arguments.command == "rehearse":
+                check_logs(directory / "logs", report)
     report.print_summary()
     return not report.has_violations()
 

@@ -14,6 +14,7 @@ ALARMS = {
     "rubicon_master_conflicting_votes_total": "conflicting_votes",
     "rubicon_master_fork_detected": "fork",
     "rubicon_archiver_lost_blocks_total": "history_gap",
+    "rubicon_archiver_incomplete_heights": "history_gap",
     "rubicon_indexer_incomplete_blocks_total": "history_gap",
 }
 ALARM_PATTERN = re.compile(f"^({'|'.join(ALARMS)}) [1-9]".encode(), re.MULTILINE)

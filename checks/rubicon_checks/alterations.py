@@ -30,7 +30,8 @@ def find_result(record: Record, status: str) -> Json:
 
 def find_answer(record: Record, kind: str) -> Json:
     answers: Iterator[Json] = (event["answer"] for event in record.events[kind])
-    return next(a for a in answers if a.get("entries") or a.get("balance", "0") != "0")
+    fields = ("entries", "balance", "supply")
+    return next(a for a in answers if any(a.get(name) not in (None, [], "0") for name in fields))
 
 
 def change_final_answer(record: Record) -> None:
@@ -61,6 +62,14 @@ def read_stale_account(record: Record) -> None:
     event["answer"].update(
         height=0, next_sequence=0, balance=str(start["balances"][event["address"]])
     )
+
+
+def read_lower_height(record: Record) -> None:
+    """Repeats a shard's first read in the session of its last."""
+    reads = [event for event in record.events["account"] if event["code"] == 200]
+    last = reads[-1]
+    first = next(event for event in reads if event["answer"]["shard"] == last["answer"]["shard"])
+    record.events["account"].append({**first, "session": last["session"]})
 
 
 def stall_shard(record: Record) -> None:
@@ -129,6 +138,12 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("balance", lambda r: find_answer(r, "account").update(balance="1")),
     ("conservation", lambda r: find_answer(r, "balance").update(balance="0")),
     ("stale_read", read_stale_account),
+    ("stale_read", read_lower_height),
+    ("read_age", lambda r: r.events["account"][-1].update(sent_ms=2**62)),
+    ("read_age", lambda r: find_answer(r, "account").update(chain_time_ms=2**62)),
+    ("supply", lambda r: find_answer(r, "supply").update(minted="1")),
+    ("answer_false", lambda r: find_result(r, "settled")["answer"].update(fee="1")),
+    ("protocol_version", lambda r: r.events["start"][0]["genesis"].update(format_version=2)),
     ("statement", lambda r: find_answer(r, "statement")["entries"].pop()),
     ("trace", lambda r: find_answer(r, "trace")["entries"][0].update(amount="0")),
     ("proof", lambda r: r.events["proof"][0].update(is_altered_valid=True)),

@@ -5,7 +5,8 @@ from collections import defaultdict
 
 from .hashes import is_version_1
 from .ledger import Entry, Ledger
-from .payments import Json, get_invalid_reason, get_shard, list_transfers
+from .payments import Json, get_invalid_reason, get_shard, list_transfers, needs_version_3
+from .reads import check_reads
 from .record import DEBITED_STATUSES, FINAL_STATUSES, Record, Report
 from .statements import check_statement, list_entries
 from .timing import compute_max_slew_ms
@@ -14,11 +15,11 @@ GRPC_REQUESTS = ("stream", "grpc_status")
 HTTP_CODES = {"settled": 200, **dict.fromkeys(["bounced", "failed", "expired", "superseded"], 422)}
 REFUSAL_CODES = {
     **dict.fromkeys(["bad_signature", "sequence_too_high", "unsafe_address"], 400),
+    **dict.fromkeys(["fee_too_high", "unsupported_format", "malformed"], 400),
     **dict.fromkeys(["unknown_sender", "sequence_gap", "insufficient_funds", "expiring"], 409),
     **dict.fromkeys(["destination_congested", "overloaded"], 429),
     # The gateways of release 0.3.0 also give these.
     "sequence_pending": 409,
-    "fee_too_high": 400,
     "unavailable": 503,
 }
 
@@ -43,6 +44,7 @@ class AnswerChecker:
         for event in self.events["account"] + self.events["balance"]:
             if event["code"] == 200:
                 self.check_account(event)
+        check_reads(self.events, self.ledger, self.report)
         for event in self.events["proof"]:
             self.check_proof(event)
         for event in self.events["statement"] + self.events["subscription"]:
@@ -82,14 +84,18 @@ class AnswerChecker:
 
     def check_refusal(self, event: Json) -> None:
         """Only a forged or invalid payment may be refused without a retry hint."""
-        answer = event["answer"]
+        answer, signed = event["answer"], self.ledger.payments[event["id"]]
         is_valid = event["request"] in GRPC_REQUESTS
         is_valid = is_valid or event["code"] == REFUSAL_CODES.get(answer["reason"])
         if answer["reason"] == "bad_signature":
-            is_valid &= event["is_forged"] or not self.ledger.payments[event["id"]]["expected"]
+            is_valid &= event["is_forged"] or signed["expected"] in ([], ["optional"])
         elif answer["reason"] == "fee_too_high":
-            is_valid &= not self.ledger.payments[event["id"]]["expected"]
-        elif answer["reason"] != get_invalid_reason(self.ledger.payments[event["id"]]["payment"]):
+            is_valid &= not signed["expected"]
+        elif answer["reason"] in ("unsupported_format", "malformed"):
+            # Release 0.4.0 cannot decode the fields of version 3.
+            is_valid &= not signed["expected"] and needs_version_3(signed["payment"])
+            is_valid &= self.ledger.genesis["format_version"] < 3
+        elif answer["reason"] != get_invalid_reason(signed["payment"]):
             is_valid &= answer.get("retry_after_ms") is not None
         self.require(is_valid, "refusal", event)
 
@@ -126,6 +132,9 @@ class AnswerChecker:
         if not self.require(actual == expected, "answer_false", payment_id, answer, actual):
             return []
         reported = entries[:1]
+        if answer.get("fee") is not None and not is_version_1(entries[0].block):
+            self.require(int(answer["fee"]) == entries[0].fee, "answer_false", payment_id, answer)
+            self.report.statistics["fees"] += 1
         if status in ("settled", "bounced"):
             reported += [entry for entry in entries if entry.kind == "credit"]
             is_complete = len(reported) == 1 + len(list_transfers(payment))
@@ -158,6 +167,8 @@ class AnswerChecker:
         for payment_id, event in self.ledger.payments.items():
             first = self.final_answers.get(payment_id)
             statuses = [first["answer"]["status"].replace("debited", "settled")] if first else []
+            if event["expected"] == ["optional"]:
+                continue
             if event["expected"]:
                 expected, entries = event["expected"], self.ledger.by_payment.get(payment_id)
                 if entries and is_version_1(entries[0].block):
@@ -174,8 +185,9 @@ class AnswerChecker:
         fields = claim["balance"], claim["next_sequence"], claim["is_closed"]
         is_equal = (claim.get("exists", not claim.get("is_absent")), *fields) == expected
         self.require(is_equal, "balance", claim, "expected", account)
-        if "key_set" in claim:
-            self.require(claim["key_set"] == account.key_set, "balance", claim, "expected", account)
+        for name in claim.keys() & {"key_set", "next_key_sequence"}:
+            is_equal = claim[name] == getattr(account, name)
+            self.require(is_equal, "balance", claim, "expected", account)
         self.report.statistics["balances"] += 1
 
     def check_account(self, event: Json) -> None:

@@ -6,7 +6,7 @@ import subprocess
 import threading
 import time
 from http.client import HTTPConnection, HTTPException
-from itertools import cycle
+from itertools import count, cycle
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -39,6 +39,8 @@ class RecordingClient:
     def __init__(self, urls: list[str], binary: Path, writer: EventWriter) -> None:
         self.urls = urls
         self.first_urls = cycle(urls)
+        # A session is one TCP connection, so one process of a gateway answers all of it.
+        self.session_numbers = count()
         self.binary = binary
         self.writer = writer
         self.local = threading.local()
@@ -60,12 +62,16 @@ class RecordingClient:
         """Returns the HTTP status and the body; the status is 0 if the connection failed."""
         if not hasattr(self.local, "connection"):
             self.local.connection = self.open_connection(25)
+            self.local.session = next(self.session_numbers)
         connection: HTTPConnection = self.local.connection
         try:
             method, content = ("POST", json.dumps(body).encode()) if body else ("GET", None)
             connection.request(method, path, content, {"content-type": "application/json"})
             response = connection.getresponse()
-            return response.status, json.loads(response.read())
+            answer = json.loads(response.read())
+            if response.will_close:
+                del self.local.connection
+            return response.status, answer
         except (OSError, HTTPException, ValueError) as error:
             connection.close()
             del self.local.connection
@@ -75,6 +81,7 @@ class RecordingClient:
     def record_request(self, kind: str, path: str, body: Json | None = None, **fields: Any) -> Json:
         sent_ms, fields["gateway"] = get_time_ms(), self.get_url()
         code, answer = self.send_request(path, body)
+        fields["session"] = self.local.session
         self.writer.write_event(kind, sent_ms=sent_ms, code=code, answer=answer, **fields)
         return answer
 

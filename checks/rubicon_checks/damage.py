@@ -16,10 +16,22 @@ def set_archive_available(chain_directory: Path, is_available: bool) -> None:
     replacement.replace(link)
 
 
+def damage_archive(chain_directory: Path, generator: random.Random) -> None:
+    """Damages some of the newest objects of blocks, which the replicas still hold."""
+    epochs = (chain_directory / "archive.target").glob("*/epoch-*")
+    epoch = max(epochs, key=lambda path: int(path.name.removeprefix("epoch-")))
+    directories = [*epoch.glob("master"), *epoch.glob("shard-*/blocks")]
+    objects = [sorted(directory.glob("[0-9]*/" + "[0-9]" * 12)) for directory in directories]
+    damage_sample([paths[-1] for paths in objects if paths], generator)
+
+
 def damage_files(data_directory: Path, generator: random.Random) -> None:
-    """Overwrites, truncates or deletes up to four files."""
-    paths = sorted(path for path in data_directory.rglob("*") if path.is_file())
-    for path in generator.sample(paths, min(len(paths), generator.randint(1, 4))):
+    damage_sample([path for path in data_directory.rglob("*") if path.is_file()], generator)
+
+
+def damage_sample(paths: list[Path], generator: random.Random) -> None:
+    """Overwrites, truncates or deletes up to four of the files at `paths`."""
+    for path in generator.sample(sorted(paths), min(len(paths), generator.randint(1, 4))):
         offset = generator.randrange(path.stat().st_size + 1)
         damage = generator.choice(["byte", "block", "truncate", "delete"])
         with path.open("r+b") as file:

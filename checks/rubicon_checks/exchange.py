@@ -10,7 +10,7 @@ from pathlib import Path
 EXCHANGE_PORT = 7690
 
 
-def serve_files() -> None:
+def serve_files(listen_ip: str) -> None:
     """Stores uploads in memory, until the process exits."""
     files: dict[str, bytes] = {}
 
@@ -25,7 +25,7 @@ def serve_files() -> None:
             self.end_headers()
             self.wfile.write(files.get(self.path, b""))
 
-    server = ThreadingHTTPServer(("", EXCHANGE_PORT), Handler)
+    server = ThreadingHTTPServer((listen_ip, EXCHANGE_PORT), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
 
 

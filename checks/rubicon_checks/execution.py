@@ -109,7 +109,8 @@ def apply_payment(
     account.minted += minted
     account.burned += int(payment.get("burn", 0))
     account.is_closed |= bool(payment.get("close"))
-    account.forwarding = payment.get("forwarding") or account.forwarding
+    if rule := payment.get("forwarding"):
+        account.forwarding = rule if rule["share_basis_points"] else None
     account.key_set = payment.get("set_keys") or account.key_set
     credit = {"kind": "credit", "hops": 0, "payment_id": payment["id"], "sender": payment["from"]}
     emissions = [(t["to"], {**credit, "amount": t["amount"]}) for t in transfers]

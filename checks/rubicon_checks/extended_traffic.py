@@ -164,7 +164,54 @@ class ExtendedShapes(Shapes):
         action, fee = transfer_to((self.wallet.address, 1)), self.shared.fee
         self.client.submit_payment(self.sign_payment(action, "", max_fee=str(fee - 1)))
         self.wallet.next_sequence -= 1
-        self.settle_action({**action, "max_fee": str(fee)})
+        if self.shared.has_version(3):
+            self.settle_action({**action, "max_fee": str(fee)})
+        else:
+            self.settle_action(action)
+
+    def run_reads(self) -> None:
+        """Also reads while the chain is stopped, when the other clients only wait for results."""
+        time.sleep(0.1)
+        self.client.read_account(self.random.choice(self.shared.recipients))
+        if self.shared.issuer:
+            self.client.record_request("supply", "/v1/supply")
+
+    def run_forwarding_reserve(self) -> None:
+        """An empty account that forwards everything can change its rule after a top-up."""
+        if not self.shared.has_version(3):
+            return self.run_probe()
+        fee = self.shared.fee
+        (fresh,) = self.create_funded_wallets(1, fee)
+        for share, amounts in [(10_000, [1] * fee + [100]), (10_000, [fee + 1]), (0, [5])]:
+            rule = {"to": self.wallet.address, "share_basis_points": share}
+            self.settle_action({"forwarding": rule}, fresh)
+            self.settle_action(transfer_to(*((fresh.address, amount) for amount in amounts)))
+
+    def run_leaked_key(self) -> None:
+        """A key change settles although the old key keeps paying, and may empty the account."""
+        if not self.shared.has_version(3):
+            return self.run_probe()
+        cost = 5 + self.shared.fee
+        (fresh,) = self.create_funded_wallets(1, cost * self.random.choice([1, 6, 100]))
+        action, holder = transfer_to((self.wallet.address, 5)), self.create_wallet()
+        first = self.sign_payment(action, "settled", fresh)
+        self.wait_for_result(first, "debited")
+        payments = [self.sign_private_payment(action, "optional", fresh) for _ in range(20)]
+        result = self.shared.executor.submit(
+            self.grpc_client.submit_stream, self.shared.chain_id, [*payments], "debited", False, {}
+        )
+        time.sleep(self.random.uniform(0, 0.6))
+        key_set = {"threshold": 1, "keys": [holder.address]}
+        fields = {"set_keys": key_set, "uses_key_sequence": True, "sequence": 0}
+        self.settle_action(fields, copy(fresh))
+        result.result()
+        key_set = {"threshold": 1, "keys": [fresh.address]}
+        self.client.submit_payment(
+            self.sign_payment({**fields, "set_keys": key_set, "sequence": 1}, "", copy(fresh))
+        )
+        self.settle_action(transfer_to((fresh.address, cost)))
+        fresh.signers = [holder]
+        self.settle_action({**action, "allow_gaps": True}, fresh)
 
     def run_issuance(self) -> None:
         """Only the issuer can mint and burn, up to a supply of 2^64. Anyone can collect fees."""
@@ -184,7 +231,8 @@ class ExtendedShapes(Shapes):
         """Replaced keys and too few keys move nothing, even right behind the change."""
         (fresh,) = self.create_funded_wallets(1, 1000)
         action = transfer_to((self.wallet.address, 5))
-        for key_sequence in self.random.choice([(None, 0), (0, None), (0, 1)]):
+        key_sequences = self.random.choice([(None, 0), (0, None), (0, 1)])
+        for key_sequence in key_sequences if self.shared.has_version(3) else (None, None):
             holders = [self.create_wallet() for _ in range(3)]
             holders.sort(key=lambda wallet: decode_address(wallet.address))
             key_set = {"threshold": 2, "keys": [wallet.address for wallet in holders]}
@@ -217,6 +265,9 @@ EXTENDED_CLIENT_COUNTS: dict[Callable[[ExtendedShapes], None], int] = {
     ExtendedShapes.run_invalid: 1,
     ExtendedShapes.run_max_fee: 1,
     ExtendedShapes.run_key_change: 3,
+    ExtendedShapes.run_leaked_key: 2,
+    ExtendedShapes.run_forwarding_reserve: 1,
+    ExtendedShapes.run_reads: 2,
     # A second client would share the issuer's sequence numbers.
     ExtendedShapes.run_issuance: 1,
     ExtendedShapes.run_moving_hot_account: 2,

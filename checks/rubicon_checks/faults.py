@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Node
-from .damage import damage_files, set_archive_available
+from .damage import damage_archive, damage_files, set_archive_available
 from .inputs import RunParameters
 from .record import EventWriter, get_time_ms
 from .recorder import wait_until
@@ -89,7 +89,7 @@ class FaultInjector:
             if node.role == "collator":
                 actions += DISK_FAULTS * 2 + SLICE_FAULTS
             elif node.role == "archiver":
-                actions += ["archive_outage"] * 3
+                actions += ["archive_outage", "archive_damage"] * 3
             elif node.role == "indexer" or (node.role == "verifier" and remaining_disk_losses):
                 actions += DISK_FAULTS * 2
             plan[node] = self.random.choice(actions)
@@ -118,6 +118,8 @@ class FaultInjector:
                 node.restore_data()
             if action == "damage":
                 damage_files(node.data_directory, generator)
+            if action == "archive_damage":
+                damage_archive(self.chain_directory, generator)
             time.sleep(duration_s)
             node.start_process()
             if action == "kill_twice" or (action in DISK_FAULTS and generator.random() < 0.4):

@@ -16,6 +16,7 @@ from .payments import (
     get_sequence_owner,
 )
 
+LATEST_PROTOCOL_VERSION = 3
 ZERO_HASH = bytes(32)
 OUTCOME_CODES = {
     "executed": 0,
@@ -45,6 +46,13 @@ class Effect(NamedTuple):
 
 def is_version_1(block: Json) -> bool:
     return not block["header"]["epoch"]
+
+
+def get_protocol_version(genesis: Json, block: Json) -> int:
+    """A migration leads from version 1 to 2, and an upgrade or a recovery to the latest."""
+    first_version: int = genesis["format_version"]
+    epoch_changes: int = block["header"]["epoch"] - (first_version > 1)
+    return min(first_version + epoch_changes, LATEST_PROTOCOL_VERSION)
 
 
 def hash_leaf(block: Json, payment: Json, effect: Effect, lt: int) -> bytes:

@@ -7,6 +7,7 @@ import argparse
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import time
@@ -15,10 +16,12 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from .damage import damage_files, set_archive_available
-from .exchange import download_path, upload_path
+from .damage import damage_archive, damage_files, set_archive_available
+from .exchange import download_path, send_request, upload_path
 
 Step = dict[str, Any]
+VALIDATOR_HOSTS = [f"validator-{index}" for index in range(7)]
+STEP_FAILURE_PREFIX = "step failed:"
 
 
 def install_chain(source: Path, destination: Path, names: list[str], log_directory: Path) -> None:
@@ -57,6 +60,7 @@ class Host:
         self.recorder: str = arguments.recorder
         self.directory: Path = arguments.data_directory
         self.plan_directory = self.directory / "plan"
+        self.upgrade_directory = self.directory / "upgrade"
         self.filler_file = self.directory / "filler"
         source = arguments.directory / "chain"
         self.names = tomllib.loads((source / "hosts" / f"{self.name}.toml").read_text())["nodes"]
@@ -66,10 +70,25 @@ class Host:
     def list_data_directories(self) -> list[Path]:
         return sorted(self.directory.glob("nodes/*/data"))
 
-    def run_rubicon(self, *arguments: str) -> None:
+    def write_log(self, text: str) -> None:
         with (self.arguments.log_directory / "operator.log").open("a") as log:
-            command = [self.arguments.binary, *arguments]
-            subprocess.run(command, cwd=self.directory, stdout=log, stderr=log, check=True)
+            print(text.rstrip(), file=log)
+
+    def run_rubicon(self, *arguments: str) -> str:
+        command = [self.arguments.binary, *arguments]
+        process = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
+        self.write_log(process.stdout + process.stderr)
+        process.check_returncode()
+        return process.stdout
+
+    def apply_step(self, step: Step) -> None:
+        """Does nothing if `step` is for other hosts, or if its action is not a method."""
+        if self.name in step["hosts"] and hasattr(self, step["action"]):
+            try:
+                getattr(self, step["action"])(step)
+            except Exception as error:
+                self.write_log(f"{STEP_FAILURE_PREFIX} {step['action']} on {self.name}: {error!r}")
+                raise
 
     def start(self, step: Step) -> None:
         if step.get("disk"):
@@ -77,8 +96,9 @@ class Host:
                 change_disk(data_directory.parent, step["disk"])
         command = [self.arguments.binary, "host", self.directory, "--name", self.name]
         with (self.arguments.log_directory / f"host-{self.name}.log").open("a") as log:
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        print(process.pid)
+            self.process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
 
     def step_clock(self, step: Step) -> None:
         time.clock_settime(time.CLOCK_REALTIME, time.time() + step["offset_s"])
@@ -98,6 +118,50 @@ class Host:
 
     def enable_archive(self, _: Step) -> None:
         set_archive_available(self.directory, True)
+
+    def damage_archive(self, step: Step) -> None:
+        damage_archive(self.directory, random.Random(step["at_s"]))
+        os.sync()
+
+    def verify_archive(self, _: Step) -> None:
+        """The export verifies every block, and fails if the archive lacks one."""
+        config = "nodes/archiver-0/config.toml"
+        self.run_rubicon("export", "--parquet", "archive.parquet", "--config", config)
+
+    def confirm_start(self, _: Step) -> None:
+        self.run_rubicon("confirm-start", ".", "--name", self.name)
+
+    def propose_upgrade(self, _: Step) -> None:
+        output = self.run_rubicon("upgrade", "propose", "--plan", "proposal")
+        height = re.findall(r"after master block (\d+)", output)[0]
+        send_request(self.recorder, f"height-{self.name}", height.encode())
+        upload_path(self.recorder, f"proposal-{self.name}", self.directory / "proposal")
+
+    def download_upgrade(self) -> None:
+        """Takes the proposal that follows the highest block: that of the last validator to stop."""
+
+        def get_height(name: str) -> int:
+            return int(send_request(self.recorder, f"height-{name}", None))
+
+        proposer = max(VALIDATOR_HOSTS, key=get_height)
+        download_path(self.recorder, f"proposal-{proposer}", self.upgrade_directory)
+
+    def approve_upgrade(self, _: Step) -> None:
+        self.download_upgrade()
+        self.sign_plan("upgrade", self.upgrade_directory / "proposal")
+
+    def apply_upgrade(self, step: Step) -> None:
+        self.download_upgrade()
+        self.install_plan("upgrade", self.upgrade_directory / "proposal", step["sources"])
+
+    def sign_plan(self, command: str, plan_directory: Path, *options: str) -> None:
+        self.run_rubicon(command, "approve", "--plan", str(plan_directory), *options)
+        upload_path(self.recorder, f"{command}-{self.name}", plan_directory / "approvals")
+
+    def install_plan(self, command: str, plan_directory: Path, approvers: list[str]) -> None:
+        for name in approvers:
+            download_path(self.recorder, f"{command}-{name}", plan_directory)
+        self.run_rubicon(command, "apply", "--plan", str(plan_directory))
 
     def add_archiver(self, _: Step) -> None:
         self.run_rubicon("add-archiver", ".", "--name", self.name)
@@ -119,14 +183,11 @@ class Host:
 
     def approve_plan(self, _: Step) -> None:
         download_path(self.recorder, "plan", self.directory)
-        self.run_rubicon("recover", "approve", "--plan", "plan")
-        upload_path(self.recorder, f"approvals-{self.name}", self.plan_directory / "approvals")
+        self.sign_plan("recover", self.plan_directory, "--no-archive")
 
     def apply_plan(self, step: Step) -> None:
         download_path(self.recorder, "plan", self.directory)
-        for name in step["sources"]:
-            download_path(self.recorder, f"approvals-{name}", self.plan_directory)
-        self.run_rubicon("recover", "apply", "--plan", "plan")
+        self.install_plan("recover", self.plan_directory, step["sources"])
 
 
 def apply_steps() -> None:
@@ -144,9 +205,8 @@ def apply_steps() -> None:
         host.start({})
     for steps in json.loads((arguments.directory / "rounds.json").read_text()):
         for step in steps:
-            is_due = step["at_s"] == arguments.at_s and host.name in step["hosts"]
-            if is_due and hasattr(host, step["action"]):
-                getattr(host, step["action"])(step)
+            if step["at_s"] == arguments.at_s:
+                host.apply_step(step)
 
 
 if __name__ == "__main__":

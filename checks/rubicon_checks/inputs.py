@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from itertools import chain, pairwise
 from pathlib import Path
 
+from .hashes import LATEST_PROTOCOL_VERSION
 from .payments import FEE_ACCOUNT_INDEX, ISSUER_INDEX, OPENING_BALANCE, Json, derive_funded_wallets
 
 BACKGROUND_ACCOUNT_COUNT = 2000
@@ -28,8 +29,10 @@ class RunParameters:
     """Adds the shapes of `extended_traffic.py`, and `format_extended_classes`."""
     committee_size: int = 7
     gateway_count: int = 1
-    migrates: bool = False
-    """The chain starts under release 0.3.0, and is upgraded during the traffic."""
+    first_protocol_version: int = LATEST_PROTOCOL_VERSION
+    """With 1 the chain starts under release 0.3.0, and with 2 under 0.4.0."""
+    max_clock_lag_s: int = 0
+    """How far the wall clock of a gateway's host is ever set back."""
     is_short: bool = False
     """A small chain, one client per shape, and no check of any delay."""
 
@@ -147,7 +150,7 @@ def create_chain(
         "--limits limits.toml"
     )
     command = [str(binary), *arguments.split(), *options]
-    if not parameters.migrates:
+    if parameters.first_protocol_version > 1:
         wallets = derive_funded_wallets(parameters.seed)
         command += ["--issuer", wallets[ISSUER_INDEX].address]
         command += ["--fee-account", wallets[FEE_ACCOUNT_INDEX].address]

@@ -22,6 +22,7 @@ from .hashes import (
     compute_input_hashes,
     compute_list_root,
     encode_transfer,
+    get_protocol_version,
     hash_leaf,
     is_version_1,
     parse_key,
@@ -31,8 +32,10 @@ from .payments import (
     Json,
     compute_id,
     decode_address,
+    get_action,
     get_shard,
     has_valid_signature,
+    needs_version_3,
 )
 from .phases import check_phases
 from .record import Record, Report
@@ -178,7 +181,7 @@ class Ledger:
         self.report.require(actual == expected, "header_totals", expected, header)
         self.check_position(block)
         state_root = self.trees[shard].compute_root()
-        input_hashes = compute_input_hashes(block, 1 if is_version_1(block) else 3)
+        input_hashes = compute_input_hashes(block, get_protocol_version(self.genesis, block))
         self.check_hashes(block, state_root=state_root, **input_hashes)
         leaves = [leaf for _, leaf in sorted(self.leaves.items())]
         self.check_hashes(block, outcomes_root=compute_list_root(leaves))
@@ -216,17 +219,22 @@ class Ledger:
     def replay_message(self, block: Json, address: str, account: Account, message: Json) -> None:
         source, lt, previous_balance = message["source"], message["lt"], account.balance
         context = f"shard {block['shard']} height {block['height']} lt {lt}:"
+        version = get_protocol_version(self.genesis, block)
         is_later = lt > max(self.last_lts.get(address, 0), source.get("emitted_lt", 0))
         self.report.require(is_later, "logical_time", context, message)
         self.last_lts[address] = max([lt, *(emitted["lt"] for emitted in message["emitted"])])
         if source["type"] == "external":
             payment = source["payment"]
             payment_id, amount = payment["id"], get_amount(payment)
-            kind = next((action for action in ("mint", "burn") if action in payment), "debit")
+            action = get_action(payment)
+            kind = action if action in ("mint", "burn") else "debit"
             content = bytes.fromhex(payment_id)
             is_authentic = (payment["from"], payment["chain_id"]) == (address, self.chain_id)
             is_authentic &= compute_id(payment) == payment_id and has_valid_signature(payment)
             self.report.require(is_authentic, "signature", context, payment)
+            is_supported = version >= 3 or not needs_version_3(payment)
+            self.report.require(is_supported, "protocol_version", context, payment)
+            self.report.statistics[f"{action}_in_version_{version}"] += 1
             effect, emissions = apply_payment(self.genesis, block, account, payment)
             self.fees += effect.fee
             if is_version_1(block):
@@ -247,8 +255,7 @@ class Ledger:
                 )
                 amount = int(emissions[0][1]["amount"])
             else:
-                # A run's later epochs all have protocol version 3.
-                reserve = 0 if is_version_1(block) else self.genesis["fee"]
+                reserve = self.genesis["fee"] if version >= 3 else 0
                 outcome, emissions = apply_transfer(address, account, transfer, reserve)
         actual = [(emitted["destination"], emitted["transfer"]) for emitted in message["emitted"]]
         violation = "expiry" if outcome == "expired" else "execution"

@@ -45,6 +45,11 @@ def get_shard(address: str, shard_count: int) -> int:
     return int.from_bytes(decode_address(address)[:4], "little") % shard_count
 
 
+def get_action(payment: Json) -> str:
+    actions = ("close", "forwarding", "mint", "burn", "set_keys")
+    return next((action for action in actions if payment.get(action)), "transfers")
+
+
 def list_transfers(payment: Json) -> list[Json]:
     """Returns the credits that `payment` emits if it is executed."""
     return [payment["mint"]] if "mint" in payment else payment.get("transfers", [])
@@ -111,6 +116,10 @@ def has_valid_signature(payment: Json) -> bool:
     except BadSignatureError:
         return False
     return True
+
+
+def needs_version_3(payment: Json) -> bool:
+    return "max_fee" in payment or payment.get("uses_key_sequence", False)
 
 
 def get_invalid_reason(payment: Json) -> str | None:

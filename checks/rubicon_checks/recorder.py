@@ -19,7 +19,7 @@ import grpc
 from .client import RecordingClient, join_pages
 from .extended_traffic import EXTENDED_CLIENT_COUNTS, ExtendedShapes
 from .grpc_client import GrpcClient
-from .hashes import read_opening_accounts
+from .hashes import get_protocol_version, read_opening_accounts
 from .inputs import RunParameters
 from .payments import OPENING_BALANCE, Json, derive_funded_wallets, get_shard
 from .record import EventWriter
@@ -39,14 +39,14 @@ def wait_until(condition: Callable[[], object], timeout_s: float, description: s
 class BlockFollower(threading.Thread):
     """Writes a shard's blocks to the record as they become final."""
 
-    def __init__(self, client: RecordingClient, shard: int) -> None:
+    def __init__(self, shared: SharedState, shard: int) -> None:
         super().__init__(daemon=True)
-        self.client = client
+        self.shared = shared
+        self.client = client = shared.client
         self.shard = shard
         self.height = 0
         self.idle_block_count = 0
         self.accounts: set[str] = set()
-        self.epoch = 0
         self.is_stopped = False
         self.file = (client.writer.directory / f"shard-{shard}.jsonl").open("wb", buffering=0)
 
@@ -73,7 +73,8 @@ class BlockFollower(threading.Thread):
         accounts = [slot["account"] for group in block["groups"] for slot in group["slots"]]
         self.accounts.update(accounts)
         self.idle_block_count = 0 if accounts else self.idle_block_count + 1
-        self.epoch = block["header"]["epoch"]
+        version = get_protocol_version(self.shared.genesis, block)
+        self.shared.protocol_versions[self.shard] = version
         self.height = block["height"]
         return True
 
@@ -138,17 +139,15 @@ class Recorder:
             balances=balances,
             opening_accounts=opening_accounts,
         )
-        self.shared = SharedState(client, chain, seed, self.wallets)
-        self.followers = [BlockFollower(client, shard) for shard in range(chain["shard_count"])]
+        self.shared = SharedState(client, chain, genesis, seed, self.wallets)
+        self.followers = [BlockFollower(self.shared, n) for n in range(chain["shard_count"])]
         self.subscribers = [AccountSubscriber(client, a) for a in self.shared.hot_accounts[:2]]
         for thread in [*self.followers, *self.subscribers]:
             thread.start()
 
-    def wait_for_epoch(self, epoch: int) -> None:
-        def has_epoch() -> bool:
-            return all(follower.epoch >= epoch for follower in self.followers)
-
-        wait_until(has_epoch, DRAIN_TIMEOUT_S, f"waiting for blocks of epoch {epoch}")
+    def wait_for_version(self, version: int) -> None:
+        description = f"waiting for blocks of protocol version {version}"
+        wait_until(lambda: self.shared.has_version(version), DRAIN_TIMEOUT_S, description)
 
     def connect_grpc(self, url: str) -> GrpcClient:
         """Retries, because the first round of faults may already have stopped the gateway."""
@@ -174,8 +173,12 @@ class Recorder:
             except Exception as error:
                 self.writer.write_event("error", message=f"{shape.__name__}: {error!r}")
 
-        fields = {"duration_ms": parameters.duration_s * 1000, "is_short": parameters.is_short}
-        self.writer.write_event("traffic", **fields)
+        self.writer.write_event(
+            "traffic",
+            duration_ms=parameters.duration_s * 1000,
+            is_short=parameters.is_short,
+            max_clock_lag_ms=parameters.max_clock_lag_s * 1000,
+        )
         client_count = sum([len(probes), *CLIENT_COUNTS.values(), *EXTENDED_CLIENT_COUNTS.values()])
         with ThreadPoolExecutor(client_count) as executor:
             for wallet in probes.values():
@@ -185,7 +188,7 @@ class Recorder:
                     executor.submit(run_client, MethodType(shape, Shapes(self.shared, wallet)))
             if not parameters.extended_traffic:
                 return
-            self.wait_for_epoch(1)
+            self.wait_for_version(2)
             grpc_clients = cycle([self.connect_grpc(url) for url in self.client.urls])
             for extended_shape, count in EXTENDED_CLIENT_COUNTS.items():
                 for wallet in islice(others, 1 if parameters.is_short else count):
@@ -252,6 +255,7 @@ class Recorder:
     def export_again(self, url: str, follower: BlockFollower) -> None:
         """Records the hashes of the shard's blocks, as the gateway at `url` now exports them."""
         command = [str(self.client.binary), "export", "--api", url, "--headers-only"]
+        command += ["--chain-id", self.shared.chain_id]
         command += ["--shard", str(follower.shard), "--from", "1", "--to", str(follower.height)]
         try:
             process = subprocess.run(command, capture_output=True, text=True, timeout=60)

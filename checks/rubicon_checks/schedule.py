@@ -3,13 +3,16 @@
 import json
 import tomllib
 from dataclasses import asdict, dataclass, field, replace
+from itertools import accumulate, chain
 from pathlib import Path
 
+from .host import VALIDATOR_HOSTS
 from .inputs import RunParameters, create_chain
 
-VALIDATOR_HOSTS = [f"validator-{index}" for index in range(7)]
 COLLATOR_HOSTS = ["collators-0", "collators-1"]
 SERVER_HOSTS = [*VALIDATOR_HOSTS, *COLLATOR_HOSTS, "gateway"]
+GATEWAY_HOSTS = ["gateway", COLLATOR_HOSTS[-1]]
+PORTS_PER_HOST = 20
 HOST_GROUPS = {
     "validators": VALIDATOR_HOSTS,
     "quorum": VALIDATOR_HOSTS[:5],
@@ -42,6 +45,12 @@ INSTANT_ACTIONS = {
     "propose_plan",
     "approve_plan",
     "apply_plan",
+    "confirm_start",
+    "damage_archive",
+    "verify_archive",
+    "propose_upgrade",
+    "approve_upgrade",
+    "apply_upgrade",
 }
 
 
@@ -56,7 +65,7 @@ class Step:
     offset_s: int = 0
     """For `step_clock`: what is added to the wall clock."""
     sources: list[str] = field(default_factory=list)
-    """For `propose_plan` and `apply_plan`: the hosts whose disks or approvals are used."""
+    """For `propose_plan`, the hosts whose disks are used; for `apply_*`, those that approved."""
     one_way: bool = False
     """For `partition`, which cuts `hosts` off from the other servers: they can still send."""
     delay_ms: int = 0
@@ -83,10 +92,17 @@ def load_schedule(path: Path) -> Schedule:
                 for step in steps
             ]
         )
-    parameters = RunParameters(**content)
+    parameters = RunParameters(**content, max_clock_lag_s=compute_max_clock_lag_s(rounds))
     for steps in rounds:
         validate_round(steps, parameters.committee_size)
     return Schedule(parameters, rounds)
+
+
+def compute_max_clock_lag_s(rounds: list[list[Step]]) -> int:
+    return -min(
+        min(accumulate(step.offset_s * (host in step.hosts) for step in chain(*rounds)))
+        for host in GATEWAY_HOSTS
+    )
 
 
 def list_hosts(groups: list[str]) -> list[str]:
@@ -113,22 +129,36 @@ def validate_round(steps: list[Step], committee_size: int) -> None:
         raise ValueError(f"{context} loses the disks of {sorted(lost)}, beyond the fault model")
 
 
-def format_host_list(addresses: list[str], gateway_count: int) -> str:
+def format_host_list(addresses: list[str], gateway_count: int, first_port: int | None) -> str:
     placements = [f'nodes = ["verifier-{i}-0"]\ndisk_budget_mib = 16' for i in range(7)]
     placements += ['roles = ["collator"]\ndisk_budget_mib = 32'] * len(COLLATOR_HOSTS)
     placements[-1] += f"\nnodes = {[f'gateway-{index}' for index in range(1, gateway_count)]}"
     placements += ['nodes = ["gateway-0", "indexer-0"]']
+    for index in range(len(placements)):
+        if first_port:
+            placements[index] += f"\nfirst_port = {first_port + index * PORTS_PER_HOST}"
+        else:
+            placements[index] += '\nadmin_listen_ip = "0.0.0.0"'
     return "".join(
-        f'[[host]]\nname = "{name}"\naddress = "{address}"\ncores = 2\n'
-        f'admin_listen_ip = "0.0.0.0"\n{placement}\n\n'
+        f'[[host]]\nname = "{name}"\naddress = "{address}"\ncores = 2\n{placement}\n\n'
         for name, address, placement in zip(SERVER_HOSTS, addresses, placements, strict=True)
     )
 
 
-def prepare_run(binary: Path, directory: Path, schedule_file: Path, addresses: list[str]) -> None:
-    """Writes the chain, a copy of the schedule, and its expanded rounds as `rounds.json`."""
+def prepare_run(
+    binary: Path,
+    directory: Path,
+    schedule_file: Path,
+    addresses: list[str],
+    first_port: int | None = None,
+) -> None:
+    """Writes the chain, a copy of the schedule, and its expanded rounds as `rounds.json`.
+
+    With `first_port`, the hosts share one machine, and their processes have fault hooks.
+    """
     schedule = load_schedule(schedule_file)
-    host_list = format_host_list(addresses, schedule.parameters.gateway_count)
-    create_chain(binary, directory, schedule.parameters, host_list)
+    host_list = format_host_list(addresses, schedule.parameters.gateway_count, first_port)
+    options = ["--enable-fault-hooks"] if first_port else []
+    create_chain(binary, directory, schedule.parameters, host_list, *options)
     (directory / "schedule.toml").write_text(schedule_file.read_text())
     (directory / "rounds.json").write_text(json.dumps(asdict(schedule)["rounds"], indent=1))

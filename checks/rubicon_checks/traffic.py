@@ -17,8 +17,13 @@ RESULT_TIMEOUT_S = 60
 class SharedState:
     """What all simulated clients of a run share."""
 
-    def __init__(self, client: RecordingClient, chain: Json, seed: int, wallets: list[Wallet]):
+    def __init__(
+        self, client: RecordingClient, chain: Json, genesis: Json, seed: int, wallets: list[Wallet]
+    ) -> None:
         self.client = client
+        self.genesis = genesis
+        # By shard: the version of its last exported block.
+        self.protocol_versions = [0] * chain["shard_count"]
         self.chain_id: str = chain["chain_id"]
         self.fee = int(chain["fee"])
         self.seed = seed
@@ -31,6 +36,9 @@ class SharedState:
         ][:6]
         self.payments: list[Json] = []
         self.executor = ThreadPoolExecutor(96)
+
+    def has_version(self, version: int) -> bool:
+        return min(self.protocol_versions) >= version
 
 
 def transfer_to(*transfers: tuple[str, int]) -> Json:
@@ -58,7 +66,10 @@ class Shapes:
     def sign_private_payment(
         self, action: Json, expected: str, wallet: Wallet | None = None, **overrides: Any
     ) -> Json:
-        """Signs and records a payment. `expected` lists its permitted final statuses."""
+        """Signs and records a payment. `expected` lists its permitted final statuses.
+
+        If it is empty, the payment must have no effect. `optional` also permits no result.
+        """
         wallet = wallet or self.wallet
         fields = {
             "chain_id": self.shared.chain_id,

@@ -1,0 +1,110 @@
+"""Runs a schedule's hosts and faults on one machine.
+
+A kill replaces a power loss, and fault hooks replace partitions and clock steps. Full disks and
+degraded links are left out.
+"""
+
+import argparse
+import json
+import os
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from .admin import call_admin
+from .host import Host, Step
+from .inputs import read_topology
+from .record import EventWriter, get_time_ms
+from .recorder import wait_until
+from .schedule import INSTANT_ACTIONS, SERVER_HOSTS
+
+LOOPBACK_ADDRESS = "127.0.0.1"
+
+
+class LocalHost(Host):
+    def __init__(self, run_directory: Path, name: str, binary: Path) -> None:
+        arguments = argparse.Namespace(
+            directory=run_directory,
+            name=name,
+            binary=binary,
+            recorder=LOOPBACK_ADDRESS,
+            data_directory=run_directory / "hosts" / name,
+            log_directory=run_directory / "logs" / name,
+        )
+        super().__init__(arguments)
+        self.entries = [e for e in read_topology(run_directory) if e["name"] in self.names]
+        self.clock_offset_s = 0
+
+    def signal_processes(self, number: signal.Signals) -> list[int]:
+        """Signals `rubicon host` and its children. Returns the ids of the children."""
+        self.process.send_signal(signal.SIGSTOP)
+        if self.process.returncode is not None:
+            return []
+        files = Path(f"/proc/{self.process.pid}/task").glob("*/children")
+        children = [int(word) for file in files for word in file.read_text().split()]
+        for process_id in [*children, self.process.pid]:
+            with suppress(ProcessLookupError):
+                os.kill(process_id, number)
+        return children
+
+    def power_loss(self, _: Step) -> None:
+        children = self.signal_processes(signal.SIGKILL)
+        self.process.wait()
+        wait_until(lambda: not any(map(has_open_files, children)), 10, f"killing {self.name}")
+
+    def pause(self, _: Step) -> None:
+        self.signal_processes(signal.SIGSTOP)
+
+    def resume(self, _: Step) -> None:
+        self.signal_processes(signal.SIGCONT)
+
+    def partition(self, step: Step) -> None:
+        for entry in self.entries:
+            is_partitioned = step["action"] == "partition"
+            call_admin(entry["admin_address"], "/faults", {"partitioned": is_partitioned})
+
+    heal = partition
+
+    def step_clock(self, step: Step) -> None:
+        self.clock_offset_s += step["offset_s"]
+        for name in self.names:
+            offset_file = self.directory / "nodes" / name / "clock_offset_ms"
+            offset_file.write_text(str(self.clock_offset_s * 1000))
+
+    def fill_disk(self, _: Step) -> None:
+        """The hosts share this machine's disk."""
+
+
+def has_open_files(process_id: int) -> bool:
+    try:
+        return bool(os.listdir(f"/proc/{process_id}/fd"))
+    except OSError:
+        return False
+
+
+@contextmanager
+def start_hosts(directory: Path, first_binary: Path, binary: Path) -> Iterator[list[LocalHost]]:
+    """Every later start uses `binary`."""
+    with ExitStack() as stack:
+        hosts = [LocalHost(directory, name, first_binary) for name in SERVER_HOSTS]
+        for host in hosts:
+            host.start({})
+            stack.callback(host.power_loss, {})
+            host.arguments.binary = binary
+        yield hosts
+
+
+def run_rounds(directory: Path, hosts: list[LocalHost], writer: EventWriter) -> None:
+    start_s = time.monotonic()
+    with ThreadPoolExecutor(len(hosts)) as executor:
+        for steps in json.loads((directory / "rounds.json").read_text()):
+            times_ms = []
+            for step in steps:
+                time.sleep(max(start_s + step["at_s"] - time.monotonic(), 0))
+                times_ms.append(get_time_ms())
+                list(executor.map(LocalHost.apply_step, hosts, [step] * len(hosts)))
+            if any(step["action"] not in INSTANT_ACTIONS for step in steps):
+                writer.write_event("fault", start_ms=times_ms[0])
