@@ -108,6 +108,6 @@ declare_channels! {
     ArchiveProgress: Archivers, Control, Direct, AnyEpoch, MIB, 100, 4, 20;
     /// Requests for an archiver's state.
     ArchiverReport: Indexers, Control, Direct, AnyEpoch, KIB, 10, 1, 100;
-    /// Requests for archive objects, to an archiver.
-    ArchiveObject: Indexers, Bulk, Direct, AnyEpoch, 64 * KIB, 50, 1, 500;
+    /// Requests for archive objects, and the history of a 0.3.0 indexer, to an archiver.
+    ArchiveObject: Indexers, Bulk, Direct, AnyEpoch, 64 * MIB, 50, 1, 500;
 }

@@ -5,7 +5,7 @@ use std::{fs, time::Duration};
 use rubicon_archive::ArchiveError;
 use rubicon_network::{Channel, simulated::DeliveryKind};
 use rubicon_simulation::{ChainParameters, run_scenario};
-use rubicon_types::{Role, ShardSet};
+use rubicon_types::{Hash, Role, ShardSet};
 
 use super::{
     ArchiveDirectory, assert_blocks_match, assert_states_restore, create_archived_parameters,
@@ -218,5 +218,24 @@ fn blocks_count_as_lost_only_once_every_replica_has_denied_them() {
             "no replica has these blocks; the archive skips them",
         );
         assert_states_restore(&directory.create_reader(cluster)).await;
+    });
+}
+
+#[test]
+fn remote_indexer_imports_traces_of_the_largest_documented_size() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(1, create_archived_parameters(), async |cluster| {
+        let _archiver = directory.start_archiver(cluster, 0);
+        cluster.wait_for_blocks(1, 10_000).await;
+        // Hashes do not compress.
+        let hashes = (0u32..60 << 15).flat_map(|index| Hash::of(&index.to_le_bytes()).0);
+        let traces = [(1, hashes.collect())];
+        let history = start_remote_history(cluster);
+        let archive = history.reader().archive();
+        archive.import_traces(SOURCE, &traces).await.unwrap();
+        let mut header = cluster.chain.genesis.get_header(SOURCE);
+        header.height = 1;
+        let trace = history.reader().read_imported_trace(&header).await.unwrap();
+        assert!(trace.as_ref() == Some(&traces[0].1));
     });
 }
