@@ -1,7 +1,7 @@
 //! What every role does around its service: the admin port, signals, and waiting out a full disk.
 
 use std::{
-    env,
+    env, io,
     os::unix::process::CommandExt,
     process::Command,
     sync::{Arc, Mutex},
@@ -121,7 +121,7 @@ pub(crate) fn prepare_process() -> Result<()> {
 /// Runs `start` once the disk has space, and then its service until that ends or a signal stops it.
 ///
 /// After a failed write, only recovery from the disk gives a known state. So if the service fails
-/// while the disk is full, the process starts again, and waits here.
+/// because the disk is or was full, the process starts again, and waits here.
 pub(crate) async fn run_service(
     admin: Admin,
     start: impl Future<Output = Result<Service>>,
@@ -140,8 +140,12 @@ pub(crate) async fn run_service(
         tracing::info!("restarting in the new epoch");
         return Err(restart_process());
     }
-    if let (Err(error), Err(reason)) = (&result, admin.check_disk_space()) {
-        tracing::error!(error = format!("{error:#}"), reason, "restarting");
+    if let Err(error) = &result
+        && (is_storage_full(error) || admin.check_disk_space().is_err())
+    {
+        tracing::error!(error = format!("{error:#}"), "restarting after a full disk");
+        // A disk with free bytes can still be out of inodes, and fail every start.
+        admin.runtime.sleep(DISK_POLL_INTERVAL).await;
         return Err(restart_process());
     }
     if let Some(node) = result? {
@@ -149,6 +153,12 @@ pub(crate) async fn run_service(
     }
     tracing::info!("stopped");
     Ok(())
+}
+
+/// A background write may report its error only after the disk has space again.
+fn is_storage_full(error: &anyhow::Error) -> bool {
+    (error.chain().filter_map(|cause| cause.downcast_ref()))
+        .any(|error: &io::Error| error.kind() == io::ErrorKind::StorageFull)
 }
 
 /// Replaces this process with a new run of the same command. It returns only if that fails.
@@ -209,7 +219,16 @@ async fn wait_for_disk_space(admin: &Admin) {
 mod tests {
     use std::{fs, thread};
 
+    use rustix::io::Errno;
+
     use super::*;
+
+    #[test]
+    fn full_disk_is_recognized_from_the_cause_of_an_error() {
+        let wrap_error = |errno: Errno| anyhow::Error::new(io::Error::from(errno)).context("flush");
+        assert!(is_storage_full(&wrap_error(Errno::NOSPC)));
+        assert!(!is_storage_full(&wrap_error(Errno::IO)));
+    }
 
     /// The test runs itself as a child process, which counts its restarts in a file's length.
     #[test]
