@@ -129,6 +129,10 @@ impl Permit {
         stream.inspect(move |_| self.record_progress()).boxed()
     }
 
+    pub(crate) fn unit_count(&self) -> usize {
+        self.unit_count
+    }
+
     fn record_progress(&self) {
         if self.priority != Priority::Subscription {
             self.caller.connection.record_activity();

@@ -22,6 +22,8 @@ const MIN_BYTES_PER_S: usize = 256 << 10;
 const BUFFER_GROWTH_FACTOR: usize = 2;
 /// What an HTTP body's chunk occupies at least, since it keeps the buffer that it was read into.
 const MIN_CHUNK_BYTES: usize = 8 << 10;
+/// How much of an HTTP body's declared length is charged before it arrives. Handlers refuse more.
+const MAX_DECLARED_BYTES: u64 = 128 << 10;
 
 /// How a request's body is divided into messages.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,10 +69,15 @@ impl RequestBody {
         caller: Caller,
         outcome: Weak<BodyOutcome>,
     ) -> Result<Self, Status> {
+        // Charging each chunk would take the budget's lock, and evict a connection, for each.
+        let declared_bytes = match framing {
+            Framing::Http => inner.size_hint().lower().min(MAX_DECLARED_BYTES) as usize,
+            Framing::Grpc(_) => 0,
+        };
         let body = Self {
             inner,
             framing,
-            permit: caller.reserve_bytes(0)?,
+            permit: caller.reserve_bytes(BUFFER_GROWTH_FACTOR * declared_bytes)?,
             caller,
             outcome,
             parser: MessageParser::default(),
@@ -96,7 +103,10 @@ impl RequestBody {
         let mut window_bytes = 0;
         match self.framing {
             Framing::Http => {
-                self.buffer_bytes += BUFFER_GROWTH_FACTOR * data.len().max(MIN_CHUNK_BYTES)
+                self.buffer_bytes += BUFFER_GROWTH_FACTOR * data.len().max(MIN_CHUNK_BYTES);
+                return self
+                    .permit
+                    .resize(self.buffer_bytes.max(self.permit.unit_count()));
             }
             Framing::Grpc(method) => {
                 let has_completed = self.parser.parse_bytes(data);

@@ -15,8 +15,10 @@ use indexmap::IndexMap;
 
 use crate::caller::{ClientId, Connection};
 
-/// The connections that are compared for one eviction, which bounds its cost.
-const SAMPLE_COUNT: usize = 256;
+/// The connections that are compared for one eviction, which holds the limit's lock. The larger
+/// sample is taken only if the smaller has no idle victim (`journal/port-limits.md`).
+const MIN_SAMPLE_COUNT: usize = 16;
+const MAX_SAMPLE_COUNT: usize = 256;
 /// Holdings are compared in steps of the capacity divided by this, so that small ones are equal.
 const SIZE_CLASS_COUNT: usize = 256;
 /// How long a connection must be idle before an equal subscription may replace it. Otherwise
@@ -103,9 +105,13 @@ impl Shares {
             return false;
         }
         while let Some(client) = self.select_evicted_client(connection.client, unit_count) {
-            self.sample_start = self.sample_start.wrapping_add(SAMPLE_COUNT);
-            let victim = (self.select_victim(client, connection))
-                .filter(|victim| self.can_evict(victim, connection, unit_count, priority));
+            self.sample_start = self.sample_start.wrapping_add(MIN_SAMPLE_COUNT);
+            let can_evict =
+                |victim: &&Holding| self.can_evict(victim, connection, unit_count, priority);
+            let victim = (self.select_victim(client, connection, MIN_SAMPLE_COUNT))
+                .filter(|victim| !victim.connection.is_busy() && can_evict(victim))
+                .or_else(|| self.select_victim(client, connection, MAX_SAMPLE_COUNT))
+                .filter(can_evict);
             let Some(victim) = victim.map(|victim| victim.connection.clone()) else {
                 return false;
             };
@@ -177,9 +183,14 @@ impl Shares {
     }
 
     /// The weakest claim in a sample of the connections of `client`, other than `requester`.
-    fn select_victim(&self, client: ClientId, requester: &Connection) -> Option<&Holding> {
+    fn select_victim(
+        &self,
+        client: ClientId,
+        requester: &Connection,
+        sample_count: usize,
+    ) -> Option<&Holding> {
         let holdings = &self.clients.get(&client)?.holdings;
-        (0..holdings.len().min(SAMPLE_COUNT))
+        (0..holdings.len().min(sample_count))
             .map(|offset| &holdings[(self.sample_start % holdings.len() + offset) % holdings.len()])
             .filter(|holding| holding.connection.number != requester.number)
             .min_by_key(|holding| {
@@ -285,6 +296,18 @@ mod tests {
         assert!(!shares.acquire_units(&create_connection(1), 1, Priority::Subscription));
         tokio::time::advance(MIN_REPLACED_IDLE_DURATION).await;
         assert!(shares.acquire_units(&create_connection(1), 1, Priority::Subscription));
+        assert_eq!(list_closed(&holders), [0]);
+    }
+
+    #[test]
+    fn idle_connection_is_found_among_many_busy_ones() {
+        let mut shares = Shares::new(Capacity::from_total(MAX_SAMPLE_COUNT));
+        let holders = [1; MAX_SAMPLE_COUNT].map(create_connection);
+        for holder in &holders {
+            assert!(shares.acquire_units(holder, 1, Priority::Request));
+        }
+        let _work: Vec<_> = holders[1..].iter().map(begin_work).collect();
+        assert!(shares.acquire_units(&create_connection(1), 1, Priority::Required));
         assert_eq!(list_closed(&holders), [0]);
     }
 
