@@ -209,6 +209,9 @@ def test_unpaid_payments_show_their_result_and_recipient(devnet: Devnet, page: P
         expect(get_field(page, "To")).to_have_text(recipient)
         expect(details).not_to_contain_text("Loading")
         check_layout(page, expected_status)
+        if expected_status == "superseded":
+            get_field(page, "Superseded by").get_by_role("link").click()
+            expect(details.locator("strong").first).to_have_text("failed")
 
 
 def test_mistyped_queries_are_explained(devnet: Devnet, page: Page) -> None:
