@@ -39,3 +39,10 @@ and the indexer's lag still reading the wall clock, and so reporting a healthy c
 An owner that proposed late took everything in its pool, so a block held payments sent up to 507 ms after its time. Giving
 the block a later time would break the one-proposal-per-tick rule. Batches now carry the time at which admission released them,
 and a block takes none from after its tick.
+
+## A faulty clock that is behind
+
+With `f + 1` running validators, a starting process took the lowest clock, because only an error forwards is irreversible, and the last block bounds an error backwards.
+A random simulation showed the flaw: before the first block there is no such bound, and one Byzantine validator moved two restarting ones, and then the quorum, back by 18 years.
+After a long stop it could have done the same by the length of the stop. Running clocks that disagree now need a quorum of samples. Waiting for `2f + 1` running
+clocks instead would deadlock when the others are starting too. The faulty validator gains nothing forwards, since it could always claim not to be running.

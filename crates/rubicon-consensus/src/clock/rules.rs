@@ -72,7 +72,8 @@ impl LocalTimes {
 }
 
 /// The offset at which a starting process sets its clock, if `samples` suffice to choose one.
-/// Running clocks take precedence once they must include an honest one.
+/// Running clocks take precedence once they must include an honest one. If they are so few that a
+/// faulty one may be the lowest that counts, the proposals decide between them.
 pub(super) fn choose_start_us(
     samples: &[Sample],
     validator_count: usize,
@@ -80,11 +81,19 @@ pub(super) fn choose_start_us(
 ) -> Option<i64> {
     let quorum = compute_quorum(validator_count);
     let faulty_count = validator_count - quorum;
+    let overall_us = select_offset_us(samples.iter(), faulty_count, local_estimate_us)
+        .filter(|_| samples.len() >= quorum);
     let running = samples.iter().filter(|sample| sample.is_set);
-    select_offset_us(running, faulty_count, local_estimate_us).or_else(|| {
-        select_offset_us(samples.iter(), faulty_count, local_estimate_us)
-            .filter(|_| samples.len() >= quorum)
-    })
+    let Some(running_us) = select_offset_us(running.clone(), faulty_count, local_estimate_us)
+    else {
+        return overall_us;
+    };
+    // This one is not below every honest clock, and `running_us` is not above all of them.
+    let max_us = sort_offsets_us(running, local_estimate_us)[faulty_count];
+    match max_us <= running_us.saturating_add(TOLERANCE_US) {
+        true => Some(running_us),
+        false => Some(overall_us?.clamp(running_us, max_us)),
+    }
 }
 
 /// The step that returns a running clock to those of a quorum, or 0.
@@ -111,15 +120,20 @@ fn select_offset_us<'a>(
     faulty_count: usize,
     reference_us: i64,
 ) -> Option<i64> {
-    let estimates = samples.map(|sample| sample.estimate_offset_us(reference_us));
-    let mut offsets_us: Vec<_> = estimates.collect();
-    offsets_us.sort_unstable();
+    let offsets_us = sort_offsets_us(samples, reference_us);
     let max_index = offsets_us.len().checked_sub(faulty_count + 1)?;
     let offset_us = offsets_us[max_index.min((offsets_us.len() - 1) / 2)];
     match is_within_tolerance(offset_us, reference_us) {
         true => Some(reference_us),
         false => Some(offset_us),
     }
+}
+
+fn sort_offsets_us<'a>(samples: impl Iterator<Item = &'a Sample>, reference_us: i64) -> Vec<i64> {
+    let mut offsets_us =
+        Vec::from_iter(samples.map(|sample| sample.estimate_offset_us(reference_us)));
+    offsets_us.sort_unstable();
+    offsets_us
 }
 
 #[cfg(test)]
@@ -141,13 +155,18 @@ mod tests {
 
     #[test]
     fn start_needs_an_honest_running_clock_or_a_quorum() {
-        let cases: [(usize, &[i64], &[i64], _); 7] = [
+        let cases: [(usize, &[i64], &[i64], _); 12] = [
             (4, &[5], &[DAY_US], None),
             (4, &[5, 7], &[DAY_US, DAY_US], Some(5)),
-            (4, &[5, i64::MAX], &[], Some(5)),
+            (4, &[5, i64::MAX], &[], None),
+            (4, &[5, i64::MAX], &[3], Some(5)),
+            (4, &[i64::MIN, 5], &[], None),
+            (4, &[i64::MIN, 5], &[7], Some(5)),
+            (4, &[i64::MIN, 5], &[DAY_US, DAY_US], Some(5)),
             (4, &[i64::MIN, 5, 7], &[], Some(5)),
             (4, &[], &[5, 7, DAY_US], Some(7)),
-            (7, &[5, i64::MAX, i64::MAX], &[], Some(5)),
+            (7, &[5, i64::MAX, i64::MAX], &[3, 4], Some(5)),
+            (7, &[i64::MIN, i64::MIN, 5, 7], &[DAY_US], Some(5)),
             (4, &[DAY_US - 9, DAY_US + 9], &[], Some(DAY_US)),
         ];
         for (validator_count, running_us, proposed_us, expected) in cases {
