@@ -23,3 +23,12 @@ and went on voting there. Afterwards the new release recovered height 40 of 53, 
 
 0.4.0 cannot be changed, but it refuses a directory with a file of an unknown format version. The store now creates such a file when it is opened for
 writing. Creating it only with the epoch start would have allowed a rollback before the approval, but nothing tests that 0.4.0 can read what this release logs.
+
+## The notarization is durable before the finalize vote
+
+The upgrade is safe only if this holds. The engine's own journal is discarded, so it was checked against the voter actor of `commonware-consensus` 2026.10.0, which 0.4.0 also uses.
+A notarization enters a round only through a mailbox message, and is reported at the end of that loop iteration. `construct_finalize` needs the result of
+`certify`, which starts in the next iteration at the earliest. Both reach the driver through one queue, and it appends the notarization and the block before the sync that its vote waits for.
+
+That queue drops events beyond 4,096, so the driver now withholds a finalize vote whose certificate is not logged. A log of 0.4.0 has no such guard; that version logs
+`consensus event dropped` if it happens. `tests/master_chain/durability.rs` checks the synced part of the disk at each finalize vote.

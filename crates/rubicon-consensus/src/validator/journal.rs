@@ -159,6 +159,11 @@ impl Journal {
         is_new
     }
 
+    /// Whether the log holds a record of `kind` for this view or height, which is above the head.
+    pub fn has_record(&self, kind: RecordKind, height: u64) -> bool {
+        (self.live_records.iter()).any(|record| (record.0, record.1) == (kind, height))
+    }
+
     /// Appends a record unless the log already holds it. It is durable after the next sync.
     pub fn append(&mut self, kind: RecordKind, height: u64, value: &impl BorshSerialize) {
         let payload = encode_record(value);

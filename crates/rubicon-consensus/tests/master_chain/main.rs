@@ -2,6 +2,7 @@
 //! processes agree on each height, and that no validator casts conflicting votes.
 
 mod cluster;
+mod durability;
 mod faulty_peers;
 mod finality;
 mod following;

@@ -164,6 +164,10 @@ impl Driver {
             Event::VoteRequested(subject) => {
                 if let VoteSubject::Finalize(proposal) = subject {
                     self.store_certified_branch(proposal);
+                    // An upgrade relies on the notarization, whose event a full queue may have dropped.
+                    if !(self.journal).has_record(RecordKind::Certificate, proposal.view) {
+                        return;
+                    }
                 }
                 self.cast_vote(subject);
             }
