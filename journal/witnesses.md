@@ -19,7 +19,7 @@ Archivers, collators and indexers held finalizations that proved each restore, a
 |---|---|---|
 | When to ask | Only if the head is over a minute old; always | Always. The drill's chain had 69 blocks, so a backup can be under a minute old. A recent head only shortens the wait for silent witnesses, and waives the archive |
 | How to tell a power loss from a restore | Ask the validators who holds the block; adopt the finalization and see whether the head reaches it | Adopt it. The commit task already fetches missing blocks from peers, so there is no second protocol. The logged certificate also keeps the validator from building on its old head after a restart |
-| An emptied archive | Trust what it holds when asked; remember that it was empty | Remember. The archiver refills it from the stale validators, and would then vouch for them. A restart of the archiver forgets this |
+| An emptied archive | Trust what it holds when asked; remember that it was empty | Remember. The archiver refills it from the stale validators, and would then vouch for them. A restart forgot this, so the archiver now writes no block to an empty archive until a validator has resumed. A flag in the archive would have changed its format |
 | A witness that comes late | It polls the validators' state; it sends its own block | It sends its block. Only the validator can look up the block at that height, and both sides then hold the evidence |
 | `confirm-start` | Confirms only the data; still implies the clock | Implies the clock, so that runbooks of 0.4.0 work. Every message about time now names `confirm-clock` |
 

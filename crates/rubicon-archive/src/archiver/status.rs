@@ -31,6 +31,8 @@ pub(super) struct Status {
     pub due_snapshots: BTreeSet<ShardId>,
     /// The master heights of which a block is neither in the archive nor on a replica. Disjoint.
     lost_heights: Vec<Range<u64>>,
+    /// Whether the archive is empty, and no validator has been seen synced since.
+    pub awaits_validator: bool,
     pub should_stop: bool,
     pub has_stopped: bool,
 }
@@ -48,6 +50,9 @@ impl Status {
                 "the archive was lost or rolled back, and is refilled up to master block {} of {}",
                 progress.master_height, self.refill_target.1
             ));
+        }
+        if self.awaits_validator {
+            return Err("the archive stays empty until a validator has resumed".into());
         }
         match (self.damage.values().next(), self.get_lag()) {
             (Some(name), _) => Err(format!("the archive lacks {name}, and is being refilled")),

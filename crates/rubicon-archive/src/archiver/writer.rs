@@ -121,6 +121,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             Some((fetched, height))
         })
         .boxed();
+        let mut is_empty = start.master_height == 0;
         while !status.borrow().should_stop {
             let fetched = runtime.timeout(POLL_INTERVAL, fetches.next()).await;
             if history.verifier().latest_epoch().number() > start.epoch {
@@ -137,6 +138,11 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                 let master_block = fetched.master_block.clone();
                 self.buffer.push_blocks(fetched, runtime.monotonic_us())?;
                 self.archiver.witness_block(Some(&master_block));
+                if std::mem::take(&mut is_empty)
+                    && !self.archiver.wait_for_synced_validator(start.epoch).await?
+                {
+                    return Ok(());
+                }
                 self.advance_state(&master_block).await;
                 status.send_modify(|status| status.fetched_height = master_block.summary.height);
             }

@@ -24,7 +24,9 @@ pub struct Witness {
 struct Knowledge {
     block: Option<ProvenBlock>,
     /// Blocks that an empty process copies from waiting validators say nothing about later ones.
-    lacks_chain: bool,
+    started_empty: bool,
+    /// The number of comparisons that a synced validator has answered.
+    synced_answer_count: u64,
     evidence: Option<ForkEvidence>,
 }
 
@@ -59,7 +61,8 @@ impl Witness {
         let mut knowledge = self.knowledge.lock();
         let knowledge = knowledge.get_or_insert(Knowledge {
             block: None,
-            lacks_chain: block.is_none(),
+            started_empty: block.is_none(),
+            synced_answer_count: 0,
             evidence: None,
         });
         knowledge.block = (knowledge.block.take().into_iter().chain(block))
@@ -73,6 +76,11 @@ impl Witness {
         evidence.filter(|evidence| !evidence.is_resolved(&self.verifier))
     }
 
+    /// How often a validator has shown that it no longer waits at its start.
+    pub fn count_synced_answers(&self) -> u64 {
+        (self.knowledge.lock().as_ref()).map_or(0, |knowledge| knowledge.synced_answer_count)
+    }
+
     fn create_report(&self) -> Option<WitnessReport> {
         self.knowledge
             .lock()
@@ -80,7 +88,7 @@ impl Witness {
             .map(|knowledge| WitnessReport {
                 epoch_starts: self.verifier.list_epoch_starts(),
                 block: knowledge.block.clone(),
-                lacks_chain: knowledge.lacks_chain,
+                lacks_chain: knowledge.started_empty && knowledge.synced_answer_count == 0,
             })
     }
 
@@ -109,7 +117,7 @@ impl Witness {
             is_synced,
             conflicting,
         } = decode(&request.await.ok()?).ok()?;
-        self.knowledge.lock().as_mut()?.lacks_chain &= !is_synced;
+        self.knowledge.lock().as_mut()?.synced_answer_count += u64::from(is_synced);
         let (conflicting, verifier) = (conflicting?, self.verifier.clone());
         let evidence = ForkEvidence { known, conflicting };
         let verify = move || evidence.verify(&verifier).then_some(evidence);

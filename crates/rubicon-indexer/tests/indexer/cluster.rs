@@ -194,7 +194,14 @@ impl Cluster {
             Network::from_listener(&runtime, identity, &topology, listener).unwrap()
         });
         let (replica, mut tasks) = (Arc::<Mutex<Replica>>::default(), JoinSet::new());
-        let served = replica.clone();
+        let (served, mut comparisons) =
+            (replica.clone(), replica_network.serve(Channel::Comparison));
+        tasks.spawn(async move {
+            while let Some((_, _, responder)) = comparisons.recv().await {
+                // The validator is synced, and has no conflicting block.
+                responder.respond(rubicon_types::encode(&(true, None::<()>)).into());
+            }
+        });
         tasks.spawn(async move {
             let mut requests = replica_network.serve(Channel::History);
             while let Some((_, payload, responder)) = requests.recv().await {

@@ -13,6 +13,7 @@ use rubicon_archive::{
 use rubicon_ledger::PaymentsApplication;
 use rubicon_network::Channel;
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
+use rubicon_store::confirm_start;
 use rubicon_types::decode;
 
 use super::{
@@ -153,5 +154,45 @@ fn storage_that_stops_answering_fails_readiness_within_12_seconds() {
         cluster
             .wait_until("the archiver is ready", 5_000, is_ready)
             .await;
+    });
+}
+
+#[test]
+fn emptied_archive_does_not_vouch_for_waiting_validators_after_the_archiver_restarts() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(1, create_unpruned_parameters(), async |cluster| {
+        let nodes = cluster.chain.list_nodes();
+        directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        directory.wait_until_archived(cluster, 10_000).await;
+        cluster.stop_traffic();
+        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+        nodes.iter().for_each(|node| cluster.kill_node(*node));
+        directory.restore_backup(&[]);
+        cluster.sleep_ms(70_000).await;
+
+        let start_ms = cluster.runtime.now_ms();
+        nodes.iter().for_each(|node| cluster.start_node(*node));
+        for _ in 0..2 {
+            let archiver = directory.start_archiver(cluster, 0);
+            cluster.sleep_ms(15_000).await;
+            archiver.stop().await;
+            assert!(cluster.get_master_state().time_ms < start_ms);
+        }
+        let archiver = directory.start_archiver(cluster, 0);
+        cluster.sleep_ms(5_000).await;
+        let reason = archiver.check_readiness().unwrap_err();
+        assert!(reason.contains("until a validator has resumed"), "{reason}");
+        for node in cluster.chain.list_verifiers(crate::SOURCE) {
+            let reason = cluster
+                .get_node(node)
+                .unwrap()
+                .check_readiness()
+                .unwrap_err();
+            assert!(reason.starts_with("waiting for an archiver"), "{reason}");
+            confirm_start(&cluster.get_disk(node)).unwrap();
+        }
+        cluster.wait_for_blocks(3, 15_000).await;
+        directory.assert_complete(cluster).await;
     });
 }
