@@ -74,6 +74,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Archive](archive.md) | Where pruned history is kept |
 | [Archive checks](archive-checks.md) | Reading the archive back |
 | [Unarchived block repair](unarchived-block-repair.md) | Copying unarchived blocks to a new disk |
+| [Pruning space](pruning-space.md) | The disk space that pruning's copies need |
 | [Indexer cache](indexer-cache.md) | The indexer as a cache of the archive |
 | [Indexer storage](indexer-storage.md) | The first indexer's database; replaced by the indexer cache |
 | [Statement cursors](statement-cursors.md) | Cursors across recoveries |

@@ -10,3 +10,9 @@ that peer shorten the copy, which is worse.
 
 The same pass, with reads instead of index look-ups, finds damage that occurred after a block was stored. The height is logged with the oldest
 needed segment, so a restart no longer counts archived segments as unarchived.
+
+## After a retracted acknowledgement
+
+The reported height only ever rose. When the archive was lost and its archiver then stopped, new disks copied nothing below the old acknowledgement, and replacing
+the disks in turn destroyed blocks that every verifier still had. A verifier now walks down from that height until no peer has a block, and logs the result.
+The walk starts after 2 s and does not affect readiness, because the refill of one damaged object also retracts the acknowledgement.

@@ -27,6 +27,10 @@ use crate::{
 const MAX_CACHED_BLOCKS: usize = 256;
 /// Bounds the number of blocks that recovery applies.
 const CHECKPOINT_INTERVAL: u64 = 128;
+/// The blocks below the head that survive pruning although no shard needs them: 1 to 3 minutes.
+const RECENT_BLOCK_COUNT: u64 = 300;
+/// Fewer of them survive if they exceed this share of the log's budget, in percent.
+const RECENT_BLOCK_PERCENT: u64 = 10;
 
 /// Holds only blocks whose finality has been verified.
 pub(crate) struct Chain {
@@ -266,6 +270,20 @@ impl Chain {
         self.blocks.lock().locations.contains_key(&height)
     }
 
+    /// The lowest height whose block survives pruning.
+    pub fn find_retained_height(&self) -> u64 {
+        let budget_bytes = self.store.as_ref().map_or(0, Store::budget_bytes);
+        let blocks = self.blocks.lock();
+        let state = &blocks.head.state;
+        let (min_height, mut byte_count) = (state.height.saturating_sub(RECENT_BLOCK_COUNT), 0);
+        let excess = (blocks.locations.range(min_height..).rev()).find(|(_, location)| {
+            byte_count += u64::from(location.length_bytes);
+            byte_count > budget_bytes / 100 * RECENT_BLOCK_PERCENT
+        });
+        let recent_height = excess.map_or(min_height, |(height, _)| *height);
+        recent_height.min(state.retain_from_master_height()).max(1)
+    }
+
     /// The lowest height from `height` at which the log has a block.
     pub fn find_stored_height(&self, height: u64) -> Option<u64> {
         Some(*self.blocks.lock().locations.range(height..).next()?.0)
@@ -324,8 +342,11 @@ impl Chain {
         if let Some(checkpoint) = head.create_checkpoint() {
             self.store_checkpoint(&checkpoint);
         }
+        // A restart continues from that checkpoint, even if the head has moved since.
+        let first_height =
+            (self.find_retained_height()).min(head.state.retain_from_master_height());
         let heights: Vec<u64> = (self.blocks.lock().locations)
-            .range(head.retain_from_height()..)
+            .range(first_height..)
             .filter(|(_, location)| location.segment < segment)
             .map(|(height, _)| *height)
             .collect();

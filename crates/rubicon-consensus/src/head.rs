@@ -7,9 +7,6 @@ use rubicon_types::Epoch;
 
 use crate::message::Checkpoint;
 
-/// The blocks below the head that survive pruning although no shard needs them: 1 to 3 minutes.
-const RECENT_BLOCK_COUNT: u64 = 300;
-
 /// The latest final block and the state after it.
 #[derive(Clone)]
 pub(crate) struct Head {
@@ -65,12 +62,5 @@ impl Head {
             block: self.block.clone()?,
             state: Arc::clone(&self.state),
         })
-    }
-
-    /// The lowest height whose block must be kept.
-    pub fn retain_from_height(&self) -> u64 {
-        let recent_height = self.state.height.saturating_sub(RECENT_BLOCK_COUNT);
-        let required_height = self.state.retain_from_master_height();
-        recent_height.min(required_height).max(1)
     }
 }

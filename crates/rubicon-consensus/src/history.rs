@@ -120,12 +120,13 @@ pub(crate) fn start_backfill(chain: &Arc<Chain>) {
     runtime.spawn("master_backfill", async move {
         loop {
             chain.node.runtime.sleep(BACKFILL_INTERVAL).await;
-            let head = chain.get_head();
-            for height in (head.retain_from_height()..=head.state.height).rev() {
+            for height in (chain.find_retained_height()..=chain.get_height()).rev() {
+                // Each download can raise the retained height.
                 if !chain.is_stored(height)
-                    && download_block(&chain, height, Priority::Background)
-                        .await
-                        .is_none()
+                    && (height < chain.find_retained_height()
+                        || download_block(&chain, height, Priority::Background)
+                            .await
+                            .is_none())
                 {
                     break;
                 }

@@ -63,11 +63,11 @@ pub(super) struct Floor {
 impl Floor {
     pub fn from_records(records: &[(RecordKey, Location)]) -> Self {
         let floors = records.iter().filter(|(key, _)| key.kind == FLOOR_KIND);
-        let floors = floors.map(|(key, _)| Self {
+        let mut floors = floors.map(|(key, _)| Self {
             master_height: key.height,
             segment: u64::from_le_bytes(std::array::from_fn(|index| key.hash.0[index])),
         });
-        floors.max().unwrap_or_default()
+        floors.next_back().unwrap_or_default()
     }
 
     pub fn append_record(self, store: &Store) {

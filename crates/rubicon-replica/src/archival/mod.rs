@@ -9,6 +9,9 @@
 //! A verifier with a gap in its log also asks for reports. It copies whatever its peers keep for the
 //! archive, and is not ready until it has. While the archive is far behind, every verifier rereads
 //! its unarchived blocks, and replaces the damaged ones.
+//!
+//! If the archive loses blocks, the acknowledged height falls below a verifier's floor. The verifier
+//! then lowers its floor as far as its own log and those of its peers reach.
 
 mod coverage;
 mod policy;
@@ -51,14 +54,14 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_LIFETIME_US: u64 = 2_000_000;
 /// A complete verifier may lack this many of a chain's newest blocks.
 const MAX_LAG_BLOCKS: u64 = 8;
-/// The pause before each scrub.
+/// The pause before each scrub, and before each attempt to lower the floor.
 const SCRUB_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StorageReport {
     is_full: bool,
-    /// A sender that is catching up reports no floor, although it may have every block.
-    is_synced: bool,
+    /// False while the sender catches up or lowers its floor, when it may have more than it reports.
+    is_current: bool,
     /// The master height up to which the sender has every unarchived block; 0 if a shard lacks one.
     covered_height: u64,
     /// Whether the sender needs its peers' reports for a repair.
@@ -110,6 +113,8 @@ pub(crate) fn start<A: Application>(
             has_gap: false,
             has_damage: false,
             repair: None,
+            is_floor_outdated: false,
+            floor_job: None,
             needed_segment: 0,
         };
         process.runtime.spawn("archival", keeper.run());
@@ -147,6 +152,9 @@ struct HistoryKeeper<A: Application> {
     /// Whether the last scrub found damage that it could not repair.
     has_damage: bool,
     repair: Option<(Repair, RepairJob)>,
+    /// Whether the archive needs blocks below the floor, and no attempt to lower it has ended yet.
+    is_floor_outdated: bool,
+    floor_job: Option<BoxFuture<'static, Option<u64>>>,
 }
 
 impl<A: Application> HistoryKeeper<A> {
@@ -157,6 +165,7 @@ impl<A: Application> HistoryKeeper<A> {
         let mut timer = runtime.sleep(Duration::ZERO);
         loop {
             let repair = OptionFuture::from(self.repair.as_mut().map(|(_, job)| job));
+            let floor_job = OptionFuture::from(self.floor_job.as_mut());
             tokio::select! {
                 biased;
                 () = &mut timer => {
@@ -166,6 +175,7 @@ impl<A: Application> HistoryKeeper<A> {
                     timer = runtime.sleep(UPDATE_INTERVAL);
                 }
                 Some(floor_heights) = repair => self.finish_repair(floor_heights),
+                Some(floor_height) = floor_job => self.lower_floor(floor_height),
                 Some((origin, bytes)) = acknowledgements.recv() => self.handle_acknowledgement(origin, &bytes).await,
                 Some((origin, bytes)) = reports.recv() => self.handle_report(origin, &bytes),
             }
@@ -217,8 +227,8 @@ impl<A: Application> HistoryKeeper<A> {
         if self.process.is_verifier() {
             let report = StorageReport {
                 is_full: self.is_full,
-                is_synced: self.is_synced(),
-                covered_height: if self.has_damage {
+                is_current: self.is_synced() && !self.is_floor_outdated,
+                covered_height: if self.has_damage || self.is_floor_outdated {
                     0
                 } else {
                     self.covered_height
@@ -283,6 +293,7 @@ impl<A: Application> HistoryKeeper<A> {
         }
         self.is_full = self.policy.update_fullness(usage);
         self.update_repair(usage);
+        self.update_floor_job(observation.archived_height);
         metrics::gauge!("rubicon_unarchived_bytes").set(usage.unarchived_bytes as f64);
         metrics::gauge!("rubicon_unarchived_budget_ratio")
             .set(usage.unarchived_bytes as f64 / usage.budget_bytes as f64);
@@ -322,6 +333,57 @@ impl<A: Application> HistoryKeeper<A> {
         }
     }
 
+    /// Keeps trying to lower the floor while it is above the acknowledged `archived_height`.
+    fn update_floor_job(&mut self, archived_height: u64) {
+        let is_due = self.is_retracted(archived_height)
+            && self.process.is_verifier()
+            && self.is_synced()
+            && !(self.is_full || self.has_gap);
+        if !is_due {
+            (self.floor_job, self.is_floor_outdated) = (None, false);
+        } else if self.floor_job.is_none() {
+            self.is_floor_outdated = true;
+            self.start_floor_job(archived_height);
+        }
+    }
+
+    /// Whether each local shard has an acknowledgement, and they cover less than the floor.
+    fn is_retracted(&self, archived_height: u64) -> bool {
+        let is_acknowledged = |shard| {
+            (self.acknowledgements.values()).any(|progress| progress.shards.contains_key(shard))
+        };
+        archived_height < self.floor.master_height && self.shards.keys().all(is_acknowledged)
+    }
+
+    fn start_floor_job(&mut self, floor_height: u64) {
+        let repair = Repair {
+            floor_height,
+            is_scrub: false,
+        };
+        let (process, shards) = (self.process.clone(), self.shards.clone());
+        let job = repair.restore_older_blocks(process, shards, self.floor.master_height);
+        let delay = self.process.runtime.sleep(SCRUB_DELAY);
+        self.floor_job = Some(delay.then(|()| job).boxed());
+    }
+
+    fn lower_floor(&mut self, floor_height: Option<u64>) {
+        if let Some(master_height) =
+            floor_height.filter(|height| *height < self.floor.master_height)
+        {
+            tracing::info!(
+                master_height,
+                "keeping the blocks that the archive has lost"
+            );
+            self.floor = Floor {
+                master_height,
+                segment: 0,
+            };
+            self.log_coverage();
+        }
+        self.is_floor_outdated = false;
+        self.start_floor_job(self.policy.archived_height());
+    }
+
     /// The lowest floor of the other synced verifiers, once they and this process are a quorum of each shard.
     /// If none of them has a floor, there is nothing to copy.
     fn find_reported_floor_height(&self) -> Option<u64> {
@@ -329,7 +391,7 @@ impl<A: Application> HistoryKeeper<A> {
         for shard in self.shards.values() {
             let verifiers = &shard.get_holders().verifiers;
             let reports = (verifiers.keys().filter_map(|node| self.reports.get(node)))
-                .filter(|received| received.report.is_synced);
+                .filter(|received| received.report.is_current);
             if reports.clone().count() + 1 < compute_quorum(verifiers.len()) {
                 return None;
             }

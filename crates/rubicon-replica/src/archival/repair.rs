@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream};
 use rubicon_engine::Application;
-use rubicon_master::CertifiedHeader;
+use rubicon_master::{CertifiedHeader, FinalMasterBlock};
 use rubicon_runtime::Priority;
 use rubicon_types::ShardId;
 
@@ -40,20 +40,54 @@ impl Repair {
         let mut is_complete = true;
         for master_height in (self.floor_height.saturating_add(1)..=state.height).rev() {
             let master_block = (process.master.fetch_block(master_height, HISTORY_TIMEOUT)).await?;
-            let mut jobs = Vec::new();
             for certified in master_block.block.headers.iter().rev() {
-                if let Some(shard) = shards.get(&certified.header.shard) {
-                    floor_heights.insert(shard.id, certified.header.height - 1);
-                    jobs.push(self.restore_block(shard, master_height, certified).boxed());
+                if let Some(height) = floor_heights.get_mut(&certified.header.shard) {
+                    *height = certified.header.height - 1;
                 }
             }
-            let mut results = stream::iter(jobs).buffer_unordered(MAX_CONCURRENT_BLOCKS);
-            while let Some(result) = results.next().await {
-                is_complete &= result.is_some();
-            }
+            is_complete &= self.restore_listed_blocks(&shards, &master_block).await;
         }
         process.store.sync().await.ok()?;
         is_complete.then_some(floor_heights)
+    }
+
+    /// Copies blocks from master block `master_height` down to the floor, until no peer has one.
+    /// Returns the height above which every block is now durable here.
+    pub async fn restore_older_blocks<A: Application>(
+        self,
+        process: Arc<Process>,
+        shards: ShardMap<BlockStore<A>>,
+        mut master_height: u64,
+    ) -> Option<u64> {
+        while master_height > self.floor_height
+            && let Some(block) = (process.master.fetch_block(master_height, HISTORY_TIMEOUT)).await
+            && self.restore_listed_blocks(&shards, &block).await
+        {
+            master_height -= 1;
+        }
+        process.store.sync().await.ok()?;
+        Some(master_height)
+    }
+
+    /// Returns whether the log now has each block of `shards` that `master_block` lists.
+    async fn restore_listed_blocks<A: Application>(
+        self,
+        shards: &ShardMap<BlockStore<A>>,
+        master_block: &FinalMasterBlock,
+    ) -> bool {
+        let mut jobs = Vec::new();
+        for certified in master_block.block.headers.iter().rev() {
+            if let Some(shard) = shards.get(&certified.header.shard) {
+                let job = self.restore_block(shard, master_block.block.height, certified);
+                jobs.push(job.boxed());
+            }
+        }
+        let mut results = stream::iter(jobs).buffer_unordered(MAX_CONCURRENT_BLOCKS);
+        let mut is_complete = true;
+        while let Some(result) = results.next().await {
+            is_complete &= result.is_some();
+        }
+        is_complete
     }
 
     /// Returns `None` if neither the log nor a peer has the block.

@@ -1,11 +1,12 @@
 //! Replicas keep what is not archived, and stop admission before a quorum's disks fill.
 
 use bytes::Bytes;
+use rubicon_archive::protocol::HistoryRequest;
 use rubicon_client::proto::{PaymentStatus, Reason};
 use rubicon_network::Channel;
 use rubicon_replica::protocol::Request;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
-use rubicon_types::NodeId;
+use rubicon_types::{NodeId, decode};
 
 use super::{
     ArchiveDirectory, create_archived_parameters, get_first_segment, start_traffic,
@@ -81,6 +82,8 @@ fn replicas_exceed_their_budget_during_an_archive_outage_even_across_restarts() 
                     get_first_segment(cluster, node) > segment
                 })
                 .await;
+            let has_shrunk = || get_log_bytes(cluster, node) < 2 * BUDGET_BYTES;
+            (cluster.wait_until("the log shrinks", 20_000, has_shrunk)).await;
         }
     });
 }
@@ -220,6 +223,63 @@ fn replacing_every_disk_in_turn_while_the_archiver_is_stopped_loses_no_block() {
             directory.assert_complete(cluster).await;
         },
     );
+}
+
+#[test]
+fn replacing_every_disk_in_turn_after_a_retracted_acknowledgement_loses_no_block() {
+    // The first disk is replaced either before or after the archive is lost.
+    for early_count in [0, 1] {
+        let directory = ArchiveDirectory::new();
+        run_scenario(
+            2,
+            create_budget_parameters(8 * LARGE_BUDGET_BYTES),
+            async |cluster| {
+                let mut nodes = cluster.chain.list_nodes();
+                nodes.reverse();
+                directory.start_archiver(cluster, 0);
+                start_traffic(cluster).await;
+                // A new disk then syncs from a snapshot, and no replica has pruned yet.
+                cluster.wait_for_blocks(80, 60_000).await;
+                cluster.set_traffic(Traffic::default());
+                directory.wait_until_archived(cluster, 10_000).await;
+                replace_disks(cluster, &nodes[..early_count]).await;
+
+                // The archiver notices the loss, and stops before it has refilled a block.
+                cluster.set_filter(|delivery| {
+                    let is_block_request = delivery.channel == Channel::History
+                        && matches!(decode(&delivery.payload), Ok(HistoryRequest::Block { .. }));
+                    (!is_block_request).then_some(delivery.payload)
+                });
+                directory.restore_backup(&[]);
+                cluster.sleep_ms(10_000).await;
+                cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+                cluster.clear_filter();
+                match early_count {
+                    0 => {
+                        nodes.iter().for_each(|node| cluster.start_node(*node));
+                        cluster.wait_for_blocks(4, 10_000).await;
+                        replace_disks(cluster, &nodes).await;
+                    }
+                    _ => {
+                        // Only the early disk is left to copy from.
+                        let (early, others) = (nodes[0], &nodes[1..]);
+                        cluster.set_filter(move |delivery| match decode_request(&delivery) {
+                            Some(Request::Block { height, .. })
+                                if height < 20 && delivery.recipient != early =>
+                            {
+                                Some(Bytes::new())
+                            }
+                            _ => Some(delivery.payload),
+                        });
+                        replace_disks(cluster, others).await;
+                        cluster.clear_filter();
+                    }
+                }
+                directory.start_archiver(cluster, 0);
+                directory.assert_complete(cluster).await;
+            },
+        );
+    }
 }
 
 #[test]
