@@ -34,6 +34,11 @@ A round therefore resends twice as many as the last one got admitted, and at lea
 A gateway's single submissions share a stream, and an owner refuses a congested payment before it checks the signature. A forgery
 could thus have held the true sender's payments. The gateway checks the signature of a payment before it holds others behind it.
 
+**A livelock, found by a random schedule:** its shard made empty blocks for 70 s while clients kept submitting. The first guess was that the traffic had closed every account;
+the counts of refusals showed otherwise. Once a sender's queue is one lifetime long, its oldest payment is always `expiring` but not yet provably expired, and all
+its successors get `sequence_gap`. Taking such a payment out of the chain in the client does not help, because another one is expiring in the next round. So the owner
+passes an expiring payment's `min_next_sequence` on to its successor. The skipped payment still reads `expired`.
+
 ## Measured
 
 200 senders, 1,000 payments/s, half to one costly recipient, 4 shards, with one owner killed and then all. One run each on a loaded machine:

@@ -23,6 +23,7 @@ mod dispatcher;
 mod error;
 mod evidence;
 mod evidence_request;
+mod expiring_runs;
 mod fifo_multimap;
 mod follower;
 mod handle;

@@ -14,6 +14,7 @@ use rubicon_types::TICK_MS;
 use crate::{
     check::Check,
     context::AdmissionContext,
+    expiring_runs::ExpiringRuns,
     refusal::{OVERLOADED, Refusal},
 };
 
@@ -26,6 +27,7 @@ pub(crate) struct Screen<A: Application> {
     /// `None` while no destination is congested.
     congestion: Option<Congestion>,
     throttle: Throttle,
+    expiring_runs: ExpiringRuns,
     /// The master chain time at which [`RESUME_GRACE_MS`] ends.
     grace_end_ms: u64,
     /// Whether the committee's disks have no room for more blocks that are not archived.
@@ -38,12 +40,14 @@ impl<A: Application> Screen<A> {
             context,
             congestion: None,
             throttle: Throttle::default(),
+            expiring_runs: ExpiringRuns::default(),
             grace_end_ms: 0,
             is_storage_full: false,
         }
     }
 
     pub fn apply_master_state(&mut self, state: &MasterState) {
+        self.expiring_runs = ExpiringRuns::default();
         let mut congestion = Congestion::new(state);
         let last_block_ms = state.shards[self.context.shard.shard().index()]
             .header
@@ -63,13 +67,13 @@ impl<A: Application> Screen<A> {
     /// A connection's earlier candidates count against a congested destination's allowance for that
     /// connection only, so unverified ones cannot use up the allowance of others.
     pub fn screen_candidates(
-        &self,
+        &mut self,
         now: Now,
         mempool: &Mempool<ExternalOf<A>>,
         candidates: Vec<Candidate<ExternalOf<A>>>,
     ) -> Vec<Check<ExternalOf<A>>> {
         let mut throttles = BTreeMap::new();
-        let screen_candidate = |candidate: Candidate<ExternalOf<A>>| {
+        let screen_candidate = |mut candidate: Candidate<ExternalOf<A>>| {
             // A copy of an accepted external adds no load, and waits for that external's result.
             let is_copy = || mempool.contains_external(&candidate.summary.id);
             let verdict = match (self.check_candidate(now, &candidate), &self.congestion) {
@@ -85,6 +89,9 @@ impl<A: Application> Screen<A> {
                     )
                     .map_err(Refusal::from),
             };
+            let is_expiring = verdict.is_err_and(|refusal| refusal.reason == Reason::Expiring);
+            self.expiring_runs
+                .relink_candidate(&mut candidate, is_expiring);
             Check::new(candidate, verdict.err())
         };
         candidates.into_iter().map(screen_candidate).collect()

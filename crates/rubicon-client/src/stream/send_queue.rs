@@ -208,7 +208,10 @@ impl SendQueue {
         if result.status() == PaymentStatus::Refused && self.should_resend(&entry, result.reason())
         {
             let sender = self.hold_entry(entry);
-            sender.admitted_count = sender.admitted_count.map(|count| count.saturating_sub(1));
+            // The next round must reach past the payments that wait for the proof of their expiry.
+            if result.reason() != Reason::Expiring {
+                sender.admitted_count = sender.admitted_count.map(|count| count.saturating_sub(1));
+            }
             return None;
         }
         if entry.is_chained {

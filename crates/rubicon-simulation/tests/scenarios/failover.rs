@@ -300,3 +300,32 @@ fn owner_that_fails_with_the_leader_is_replaced_within_three_seconds() {
         });
     }
 }
+
+#[test]
+fn sender_that_keeps_submitting_resumes_after_an_outage_beyond_its_payments_lifetime() {
+    // The higher rate expires more payments per tick than a first round resends.
+    for payment_count in [1, 10] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            let recipient = cluster.chain.get_address(DESTINATION, 0);
+            let submit_for = async |duration_ms: u64| {
+                for _ in 0..duration_ms / 50 {
+                    for _ in 0..payment_count {
+                        cluster.submit_payment(SOURCE, &[recipient], 1);
+                    }
+                    cluster.sleep_ms(50).await;
+                }
+            };
+            cluster.wait_for_blocks(1, 10_000).await;
+            cluster.start_fault(&cluster.chain.list_collators(SOURCE), Fault::Kill, 25_000);
+            submit_for(25_000 + 10_000).await;
+            let payment = cluster.submit_payment(SOURCE, &[recipient], 1);
+            submit_for(3_000).await;
+            assert_eq!(
+                cluster.clients.get_answer(payment),
+                Some(PaymentStatus::Settled)
+            );
+            assert!(cluster.clients.count_answers(PaymentStatus::Expired) > 0);
+            assert_eq!(cluster.clients.count_answers(PaymentStatus::Superseded), 0);
+        });
+    }
+}
