@@ -1,7 +1,7 @@
 //! Answers peers' requests for batches, final blocks, slices and snapshots.
 //!
-//! What a current replica needs for its next block is answered at once. The rest takes a slot of
-//! the [service queue](crate::service).
+//! What a current replica needs for its next block is answered at once, within the peer's live
+//! allowance. The rest takes a slot of the [service queue](crate::service).
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,8 +26,10 @@ use crate::{
 /// A requester can learn of finality before this process does. Its request waits this long.
 pub(crate) const FINALITY_TIMEOUT_MS: u64 = 400;
 const MAX_REQUESTS_PER_PEER: usize = 256;
-/// Each read of batches holds up to `max_external_bytes` in memory. A peer's further ones wait.
-const MAX_BATCH_READS_PER_PEER: usize = 8;
+/// Each read of batches or of a record holds up to a block in memory. A peer's further ones wait.
+const MAX_BLOCK_READS_PER_PEER: usize = 8;
+/// What looking up one block, batch or slice is charged, besides its bytes.
+const LOOKUP_COST_BYTES: usize = 4 << 10;
 /// A slice response is closed once it is this large. The requester asks again for the rest.
 const SLICE_RESPONSE_BYTES: usize = 8 << 20;
 /// The slices that one peer's incomplete responses may hold. A response that would exceed it is closed.
@@ -38,7 +40,7 @@ const LIVE_BLOCK_COUNT: u64 = 2;
 /// What one peer may hold.
 struct PeerPermits {
     requests: Arc<Semaphore>,
-    batch_reads: Semaphore,
+    block_reads: Semaphore,
     slice_bytes: Semaphore,
 }
 
@@ -48,7 +50,7 @@ pub(crate) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl App
     let create_permits = |_| {
         Arc::new(PeerPermits {
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_PER_PEER)),
-            batch_reads: Semaphore::new(MAX_BATCH_READS_PER_PEER),
+            block_reads: Semaphore::new(MAX_BLOCK_READS_PER_PEER),
             slice_bytes: Semaphore::new(MAX_SLICE_BYTES_PER_PEER),
         })
     };
@@ -70,6 +72,7 @@ pub(crate) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl App
                     peer,
                     permits: &permits,
                     slot: None,
+                    service_lookup_count: 0,
                 };
                 handler.answer_request(request, responder).await;
                 drop(permit);
@@ -109,6 +112,8 @@ struct RequestHandler<'a, A: Application> {
     peer: NodeId,
     permits: &'a PeerPermits,
     slot: Option<ServiceSlot<'a>>,
+    /// The lookups since `slot` was taken.
+    service_lookup_count: usize,
 }
 
 impl<'a, A: Application> RequestHandler<'a, A> {
@@ -139,7 +144,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
             }
         };
         let Some(response) = response else { return };
-        let byte_count = response.len();
+        let byte_count = response.len() + self.service_lookup_count * LOOKUP_COST_BYTES;
         responder.respond(response.into());
         if let Some(slot) = self.slot {
             slot.charge_response(byte_count).await;
@@ -152,6 +157,23 @@ impl<'a, A: Application> RequestHandler<'a, A> {
             self.slot = Some(self.process.service.acquire_slot(self.peer).await?);
         }
         Ok(())
+    }
+
+    /// Charges one lookup, to a slot if the peer has used up its live allowance.
+    async fn admit_lookup(&mut self) -> Result<(), Busy> {
+        if !self.process.service.has_live_allowance(self.peer) {
+            self.acquire_slot().await?;
+        }
+        self.service_lookup_count += usize::from(self.slot.is_some());
+        self.charge_live_bytes(LOOKUP_COST_BYTES);
+        Ok(())
+    }
+
+    /// A request with a slot pays for its whole response instead.
+    fn charge_live_bytes(&self, byte_count: usize) {
+        if self.slot.is_none() {
+            (self.process.service).charge_live_bytes(self.peer, byte_count);
+        }
     }
 
     fn get_shard(&self, shard: ShardId) -> Result<&'a Arc<BlockStore<A>>, Failure> {
@@ -170,11 +192,13 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         if shard.archive.has_old_batch(hashes) {
             self.acquire_slot().await?;
         }
-        let _permit = self.permits.batch_reads.acquire().await;
+        let _permit = self.permits.block_reads.acquire().await;
         // They are not decoded: the requester checks them, and a catch-up asks for millions of payments.
         let (mut batches, mut remaining_bytes) = (Vec::new(), shard.get_max_external_bytes());
         for hash in hashes {
+            self.admit_lookup().await?;
             let bytes = (shard.archive.read_encoded_batch(hash).await).ok_or(Failure::Absent)?;
+            self.charge_live_bytes(bytes.len());
             remaining_bytes =
                 (remaining_bytes.checked_sub(bytes.len() as u64)).ok_or(Failure::Absent)?;
             batches.push(bytes.into());
@@ -195,11 +219,15 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         if height + LIVE_BLOCK_COUNT <= shard.final_height() {
             self.acquire_slot().await?;
         }
+        let _permit = self.permits.block_reads.acquire().await;
+        self.admit_lookup().await?;
         let (hash, finality) =
             (shard.archive.read_finality(height).await).ok_or(Failure::Absent)?;
+        let body = (shard.archive.read_body(height, hash).await).ok_or(Failure::Absent)?;
+        self.charge_live_bytes(body.record.len());
         Ok(BlockResponse {
             master_height: finality.master_height,
-            body: (shard.archive.read_body(height, hash).await).ok_or(Failure::Absent)?,
+            body,
         })
     }
 
@@ -214,14 +242,13 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         let (mut slices, mut permits, mut total_bytes) = (Vec::new(), Vec::new(), 0);
         for &(source, height) in sources.iter().take(MAX_REQUESTED_SLICES) {
             let timeout = Duration::from_millis(deadline_ms.saturating_sub(runtime.now_ms()));
-            let slice = match self.get_shard(source) {
-                Ok(source) if source.wait_if_next(height, timeout).await => {
-                    match self.read_slice(source, height, destination).await {
-                        Err(Busy) if !slices.is_empty() => break,
-                        result => result?,
-                    }
-                }
+            let source = match self.get_shard(source) {
+                Ok(source) if source.wait_if_next(height, timeout).await => Some(source),
                 _ => None,
+            };
+            let slice = match self.read_slice(source, height, destination).await {
+                Err(Busy) if !slices.is_empty() => break,
+                result => result?,
             };
             let byte_count = slice
                 .as_ref()
@@ -231,6 +258,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
                 Ok(permit) => permits.push(permit),
                 Err(_) => break,
             }
+            self.charge_live_bytes(byte_count);
             total_bytes += byte_count;
             slices.push(slice);
             if total_bytes >= SLICE_RESPONSE_BYTES {
@@ -242,10 +270,14 @@ impl<'a, A: Application> RequestHandler<'a, A> {
 
     async fn read_slice(
         &mut self,
-        source: &Arc<BlockStore<A>>,
+        source: Option<&Arc<BlockStore<A>>>,
         height: u64,
         destination: ShardId,
     ) -> Result<Option<CompactSlice>, Busy> {
+        self.admit_lookup().await?;
+        let Some(source) = source else {
+            return Ok(None);
+        };
         if let Some(recent) = source.get_recent_block(height) {
             return Ok(CompactSlice::from_block::<A>(&recent.block, destination));
         }

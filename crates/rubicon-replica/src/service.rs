@@ -3,6 +3,9 @@
 //! A request holds a slot from its first read until its response is paid for at the service rate.
 //! The slots bound the memory, and the rate bounds the time spent on reading, encrypting and sending.
 //! Each peer has only a few requests in the shared FIFO queue, so peers take turns.
+//!
+//! Recent data needs no slot while the peer stays within its *live allowance*. That bounds a peer
+//! that asks for the same recent data again and again.
 
 use std::time::Duration;
 
@@ -18,6 +21,10 @@ const SLOTS_PER_ARCHIVER: usize = 8;
 const BYTES_PER_S_PER_THREAD: u64 = 16 << 20;
 /// Unused rate accumulates for this long.
 const BURST_US: u64 = 100_000;
+/// Above what the busiest shard's standby reads.
+const LIVE_BYTES_PER_S_PER_PEER: u64 = 32 << 20;
+/// Unused live allowance accumulates for this long, which covers the largest slice.
+const LIVE_BURST_US: u64 = 2_000_000;
 /// Below a requester's hedge delay, so that it learns of a refusal before it asks a second peer.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a refused peer should wait.
@@ -35,6 +42,8 @@ pub(crate) struct ServiceQueue {
 struct PeerSlots {
     slots: Semaphore,
     is_archiver: bool,
+    /// The monotonic time at which the peer's live reads so far are paid for.
+    live_paid_at_us: Mutex<u64>,
 }
 
 /// No slot became free within [`QUEUE_TIMEOUT`].
@@ -56,6 +65,7 @@ impl ServiceQueue {
                 false => SLOTS_PER_PEER,
             }),
             is_archiver,
+            live_paid_at_us: Mutex::new(0),
         };
         Self {
             runtime,
@@ -63,6 +73,24 @@ impl ServiceQueue {
             shared_slots: Semaphore::new(SHARED_SLOTS),
             paid_at_us: Mutex::new(0),
         }
+    }
+
+    /// Whether `peer` may read recent data without a slot.
+    pub fn has_live_allowance(&self, peer: NodeId) -> bool {
+        let paid_at_us = *self.peers[peer.index()].live_paid_at_us.lock();
+        paid_at_us <= self.runtime.monotonic_us() + LIVE_BURST_US
+    }
+
+    pub fn charge_live_bytes(&self, peer: NodeId, byte_count: usize) {
+        let paid_at_us = &self.peers[peer.index()].live_paid_at_us;
+        self.add_debt(paid_at_us, byte_count, LIVE_BYTES_PER_S_PER_PEER);
+    }
+
+    /// Advances `paid_at_us` by `byte_count`, and returns how far it is then ahead of the clock.
+    fn add_debt(&self, paid_at_us: &Mutex<u64>, byte_count: usize, bytes_per_s: u64) -> u64 {
+        let (now_us, mut paid_at_us) = (self.runtime.monotonic_us(), paid_at_us.lock());
+        *paid_at_us = now_us.max(*paid_at_us) + byte_count as u64 * 1_000_000 / bytes_per_s;
+        *paid_at_us - now_us
     }
 
     pub async fn acquire_slot(&self, peer: NodeId) -> Result<ServiceSlot<'_>, Busy> {
@@ -97,11 +125,8 @@ impl ServiceSlot<'_> {
         }
         let runtime = &self.queue.runtime;
         let bytes_per_s = BYTES_PER_S_PER_THREAD * runtime.thread_count() as u64;
-        let delay_us = {
-            let (now_us, mut paid_at_us) = (runtime.monotonic_us(), self.queue.paid_at_us.lock());
-            *paid_at_us = now_us.max(*paid_at_us) + byte_count as u64 * 1_000_000 / bytes_per_s;
-            paid_at_us.saturating_sub(now_us + BURST_US)
-        };
+        let debt_us = (self.queue).add_debt(&self.queue.paid_at_us, byte_count, bytes_per_s);
+        let delay_us = debt_us.saturating_sub(BURST_US);
         if delay_us > 0 {
             runtime.sleep(Duration::from_micros(delay_us)).await;
         }

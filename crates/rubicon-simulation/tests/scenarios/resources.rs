@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use rubicon_network::{Channel, simulated::Delivery};
-use rubicon_replica::protocol::{CompactSlice, Request};
+use rubicon_replica::protocol::{BlockResponse, CompactSlice, Request, Response};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::{RecordKey, Store};
 use rubicon_types::{Header, NodeId, ShardId, decode, encode};
@@ -24,6 +24,46 @@ fn list_records(cluster: &Cluster, id: NodeId, kind: u8, shard: ShardId) -> Vec<
     let keys = records.into_iter().map(|(key, _)| key);
     keys.filter(|key| (key.kind, key.shard) == (kind, shard.0))
         .collect()
+}
+
+#[test]
+fn repeated_requests_for_recent_slices_become_service_work() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let (_, network) = cluster.start_process(verifiers[0]);
+        let height = cluster.get_height(SOURCE);
+        let lookups = Bytes::from(encode(&Request::Slices {
+            destination: DESTINATION,
+            sources: vec![(SOURCE, height); 1024],
+        }));
+        let send_request = |request| {
+            network.request(
+                verifiers[1],
+                Channel::ShardData,
+                request,
+                Duration::from_secs(10),
+            )
+        };
+        // The allowance's burst covers 16,384 lookups, and the service rate 4,096 per second.
+        let responses = join_all((0..100).map(|_| send_request(lookups.clone()))).await;
+        let count_lookups = |bytes: Bytes| match decode(&bytes).unwrap() {
+            Response::<Vec<Option<CompactSlice>>>::Found(slices) => slices.len(),
+            _ => 0,
+        };
+        let lookup_count: usize = responses.into_iter().flatten().map(count_lookups).sum();
+        assert!(
+            (16_384..24_000).contains(&lookup_count),
+            "lookup_count is {lookup_count}"
+        );
+
+        cluster.sleep_ms(1_000).await;
+        let (shard, height) = (SOURCE, cluster.get_height(SOURCE));
+        let response = send_request(encode(&Request::Block { shard, height }).into()).await;
+        let response = decode::<Response<BlockResponse>>(&response.unwrap());
+        assert!(matches!(response, Ok(Response::Found(_))));
+        cluster.start_node(verifiers[0]);
+    });
 }
 
 #[test]
