@@ -9,7 +9,10 @@ use rubicon_network::{Channel, simulated::Delivery};
 use rubicon_replica::protocol::Proposal;
 use rubicon_types::{NodeId, encode};
 
-use crate::{Cluster, Flood, TestPeer};
+use crate::{
+    Cluster, Flood, TestPeer,
+    message_faults::{DeliveryFilter, EarlierPayloads},
+};
 
 const FLOOD_BYTES_PER_S: u64 = 8_000_000;
 /// Limits a flood to 2,000 messages per second, which keeps a seed quick.
@@ -39,10 +42,7 @@ impl Cluster {
             self.history.allow_conflicting_votes(id);
             self.start_flood(id, flood, duration_ms);
         }
-        let (cluster, mut earlier_payloads) = (self.clone(), BTreeMap::new());
-        self.set_filter(move |delivery| {
-            misbehavior.filter_delivery(&cluster, delivery, &mut earlier_payloads)
-        });
+        misbehavior.install(self);
 
         let start_ms = self.get_elapsed_ms();
         let (mut progress, mut max_gap_ms) = (vec![(0, start_ms); shards.len() + 1], 0);
@@ -85,23 +85,15 @@ impl Cluster {
     }
 }
 
-impl Misbehavior {
+impl DeliveryFilter for Misbehavior {
     fn filter_delivery(
         &self,
         cluster: &Cluster,
         delivery: Delivery,
-        earlier_payloads: &mut BTreeMap<Channel, Bytes>,
+        earlier_payloads: &EarlierPayloads,
     ) -> Option<Bytes> {
-        let Delivery {
-            origin,
-            recipient,
-            channel,
-            ..
-        } = delivery;
-        if cluster.draw_percent(5) {
-            earlier_payloads.insert(channel, delivery.payload.clone());
-        }
-        if origin == recipient || !self.floods.contains_key(&origin) {
+        let (recipient, channel) = (delivery.recipient, delivery.channel);
+        if !self.floods.contains_key(&delivery.origin) {
             Some(delivery.payload)
         } else if self.withheld_routes.contains(&(recipient, channel)) {
             None

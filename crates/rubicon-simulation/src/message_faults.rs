@@ -17,36 +17,43 @@ pub(crate) struct MessageFaults {
     pub(crate) corruption_percent: u64,
 }
 
-impl MessageFaults {
-    pub(crate) fn install(self, cluster: &Cluster) {
-        let filter_cluster = cluster.clone();
-        let mut earlier_payloads = BTreeMap::new();
-        cluster.set_filter(move |delivery| {
-            self.filter_delivery(&filter_cluster, delivery, &mut earlier_payloads)
-        });
-    }
+/// For each channel, a payload that a faulty node can replay.
+pub(crate) type EarlierPayloads = BTreeMap<Channel, Bytes>;
 
+/// Alters or drops the payloads between different nodes.
+pub(crate) trait DeliveryFilter: Sized + Send + 'static {
     fn filter_delivery(
         &self,
         cluster: &Cluster,
         delivery: Delivery,
-        earlier_payloads: &mut BTreeMap<Channel, Bytes>,
+        earlier_payloads: &EarlierPayloads,
+    ) -> Option<Bytes>;
+
+    /// Replaces the cluster's filter.
+    fn install(self, cluster: &Cluster) {
+        let (filter_cluster, mut earlier_payloads) = (cluster.clone(), EarlierPayloads::new());
+        cluster.set_filter(move |delivery| {
+            if delivery.origin == delivery.recipient {
+                return Some(delivery.payload);
+            }
+            if filter_cluster.draw_percent(5) {
+                earlier_payloads.insert(delivery.channel, delivery.payload.clone());
+            }
+            self.filter_delivery(&filter_cluster, delivery, &earlier_payloads)
+        });
+    }
+}
+
+impl DeliveryFilter for MessageFaults {
+    fn filter_delivery(
+        &self,
+        cluster: &Cluster,
+        delivery: Delivery,
+        earlier_payloads: &EarlierPayloads,
     ) -> Option<Bytes> {
-        let Delivery {
-            origin,
-            recipient,
-            channel,
-            payload,
-            ..
-        } = delivery;
-        if origin == recipient {
-            return Some(payload);
-        }
+        let (origin, channel, payload) = (delivery.origin, delivery.channel, delivery.payload);
         if cluster.draw_percent(self.loss_percent) {
             return None;
-        }
-        if cluster.draw_percent(5) {
-            earlier_payloads.insert(channel, payload.clone());
         }
         if !self.byzantine_nodes.contains(&origin) || !cluster.draw_percent(self.corruption_percent)
         {

@@ -13,7 +13,7 @@ use rubicon_runtime::SimulatedCpu;
 use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, Role, VoteScheme};
 use tokio::sync::oneshot;
 
-use crate::message_faults::MessageFaults;
+use crate::message_faults::{DeliveryFilter, MessageFaults};
 use crate::random_archive::RandomArchive;
 use crate::{ChainParameters, Cluster, Fault, Flood, Misbehavior, Report, Traffic, run_scenario};
 
