@@ -2,27 +2,32 @@
 
 use std::sync::OnceLock;
 
+use bytes::Bytes;
 use rubicon_client::get_unix_time_ms;
 use rubicon_deploy::{ChainSpec, Deployment, RoleKind};
 use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment};
 use rubicon_types::{Address, Hash, SecretKey, ShardId, Topology, derive_account_key};
 
-use crate::{flood::Flood, reads::History};
+use crate::{Arguments, flood::Flood, load, reads::History};
 
 const SEED: u64 = 47;
-const SHARD_COUNT: u8 = 2;
 /// The first accounts are the flood's. Each ordinary payment has one of the next.
 pub const FLOOD_ACCOUNT_COUNT: usize = 4;
 /// The last accounts make the history. One sender alone cannot fill a block.
 pub const HISTORY_ACCOUNT_COUNT: usize = 64;
 
-pub fn create_spec(flood: Flood, payment_count: usize) -> (ChainSpec, Vec<SecretKey>) {
+pub fn create_spec(
+    flood: Flood,
+    arguments: &Arguments,
+    payment_count: usize,
+) -> (ChainSpec, Vec<SecretKey>) {
     let keys: Vec<_> = (0..)
         .map(|index| derive_account_key(SEED, index))
-        .filter(|key| key.address().shard(SHARD_COUNT) == ShardId(0))
+        .filter(|key| key.address().shard(arguments.shards) == ShardId(0))
         .take(FLOOD_ACCOUNT_COUNT + payment_count + HISTORY_ACCOUNT_COUNT)
         .collect();
-    let mut spec = ChainSpec::for_test_chain(SEED, SHARD_COUNT, 4);
+    let mut spec = ChainSpec::for_test_chain(load::SEED, arguments.shards, arguments.validators);
+    spec.test_account_count = load::ACCOUNT_COUNT;
     spec.opening_balances = keys.iter().map(|key| (key.address(), 1 << 40)).collect();
     match flood {
         Flood::Unfunded => {
@@ -42,6 +47,8 @@ pub struct Chain {
     pub id: Hash,
     /// Set by [`create_history`](crate::reads::create_history).
     pub history: OnceLock<History>,
+    /// One request of payments with invalid signatures, once a flood has needed it.
+    pub forged_payments: OnceLock<Vec<Bytes>>,
     topology: Topology,
     keys: Vec<SecretKey>,
 }
@@ -53,6 +60,7 @@ impl Chain {
             topology: deployment.topology.clone(),
             keys,
             history: OnceLock::new(),
+            forged_payments: OnceLock::new(),
         }
     }
 
@@ -83,10 +91,23 @@ impl Chain {
         sequence: u64,
         recipients: impl IntoIterator<Item = Address>,
     ) -> SignedPayment {
+        let content = self.create_content(account_index, sequence, recipients);
+        content
+            .sign(&self.id, &self.keys[account_index])
+            .expect("the content is valid")
+    }
+
+    /// A payment of 1 unit to each of `recipients`.
+    pub fn create_content(
+        &self,
+        account_index: usize,
+        sequence: u64,
+        recipients: impl IntoIterator<Item = Address>,
+    ) -> PaymentContent {
         let transfers = recipients
             .into_iter()
             .map(|address| Recipient { address, amount: 1 });
-        let content = PaymentContent {
+        PaymentContent {
             sender: self.get_address(account_index),
             sequence,
             allow_gaps: true,
@@ -95,9 +116,6 @@ impl Chain {
             expires_at_ms: get_unix_time_ms() + 30_000,
             reference: Vec::new(),
             action: Action::Transfers(transfers.collect()),
-        };
-        content
-            .sign(&self.id, &self.keys[account_index])
-            .expect("the content is valid")
+        }
     }
 }

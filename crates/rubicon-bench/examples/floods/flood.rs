@@ -13,6 +13,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
+use rubicon_api::{METHOD_LIMITS, MethodLimits};
 use rubicon_client::proto::{MAX_REQUEST_BYTES, SubmitRequest, rubicon_client::RubiconClient};
 use rubicon_deploy::RoleKind::{self, Collator, Gateway, Indexer};
 use rubicon_ledger::SignedPayment;
@@ -70,16 +71,27 @@ pub enum Flood {
     LongStatements,
     /// 64 callers at each API of every other gRPC method, with its costliest request.
     CostlyRequests,
+    /// 64 streams to the collator and to the gateway, each with 4 MiB of payments with invalid signatures.
+    ForgedPayments,
+    /// The five floods above at once. It fails unless it calls every method of the API.
+    EveryMethod,
 }
 
+const READ_FLOODS: [Flood; 4] = [
+    Flood::LargeExports,
+    Flood::LongProofs,
+    Flood::LongStatements,
+    Flood::CostlyRequests,
+];
+
 /// How often each answer was given.
-type Tally = Arc<Mutex<BTreeMap<String, usize>>>;
+pub type Tally = Arc<Mutex<BTreeMap<String, usize>>>;
 
 impl Flood {
     /// The flooded roles, and the number of workers for each.
     fn get_workers(self) -> (&'static [RoleKind], u32) {
         match self {
-            Self::None => (&[], 0),
+            Self::None | Self::EveryMethod => (&[], 0),
             Self::UnfinishedMessages => (&[Gateway, Collator, Indexer], 1),
             Self::UnfinishedBodies => (&[Gateway], 11_000),
             Self::IdleConnections => (&[Collator, Indexer], 2500),
@@ -88,7 +100,7 @@ impl Flood {
             Self::Exports => (&[Gateway], 300),
             Self::EmptyPayments => (&[Gateway, Collator], 16),
             Self::LargeExports | Self::CostlyRequests => (&[Gateway, Collator, Indexer], 64),
-            Self::LongProofs => (&[Gateway, Collator], 64),
+            Self::LongProofs | Self::ForgedPayments => (&[Gateway, Collator], 64),
             Self::LongStatements => (&[Gateway, Indexer], 64),
             Self::BlockWork => (&[Collator], 100),
             Self::BlockWorkViaGateway => (&[Gateway], 100),
@@ -96,32 +108,49 @@ impl Flood {
         }
     }
 
+    fn list_parts(self) -> Vec<Self> {
+        match self {
+            Self::EveryMethod => [&READ_FLOODS[..], &[Self::ForgedPayments]].concat(),
+            _ => vec![self],
+        }
+    }
+
     /// Whether the flood reads what [`create_history`](crate::reads::create_history) makes.
     pub fn reads_history(self) -> bool {
-        matches!(
-            self,
-            Self::LargeExports | Self::LongProofs | Self::LongStatements | Self::CostlyRequests
-        )
+        (self.list_parts().iter()).any(|part| READ_FLOODS.contains(part))
     }
 
     /// Starts the workers, which run until their runtime is dropped.
     pub fn start(self, chain: &Arc<Chain>, restart_delay: Duration) -> Tally {
-        let (roles, worker_count) = self.get_workers();
         let tally = Tally::default();
-        for &role in roles {
-            let worker = Worker {
-                flood: self,
-                restart_delay,
-                role,
-                chain: chain.clone(),
-                tally: tally.clone(),
-            };
-            for index in 0..worker_count {
-                tokio::spawn(worker.clone().run(restart_delay * index / worker_count));
+        for flood in self.list_parts() {
+            let (roles, worker_count) = flood.get_workers();
+            for &role in roles {
+                let worker = Worker {
+                    flood,
+                    restart_delay,
+                    role,
+                    chain: chain.clone(),
+                    tally: tally.clone(),
+                };
+                for index in 0..worker_count {
+                    tokio::spawn(worker.clone().run(restart_delay * index / worker_count));
+                }
             }
         }
         tally
     }
+}
+
+/// Fails if `tally` has no answer of some method. An answer names its method in snake case.
+pub fn check_method_coverage(tally: &Tally) -> Result<()> {
+    let answers = Vec::from_iter(tally.lock().keys().map(|answer| answer.replace('_', "")));
+    for MethodLimits { name, .. } in METHOD_LIMITS {
+        let word = name.to_lowercase();
+        let is_called = (answers.iter()).any(|answer| answer.split(' ').any(|part| part == word));
+        anyhow::ensure!(is_called, "no call of {name} was answered");
+    }
+    Ok(())
 }
 
 #[derive(Clone)]
@@ -160,6 +189,10 @@ impl Worker {
             Flood::EmptyPayments => {
                 self.submit_batches(stream::iter([vec![Bytes::new(); 2_000_000]]))
                     .await
+            }
+            Flood::ForgedPayments => {
+                let payments = (self.chain.forged_payments).get_or_init(|| self.forge_payments());
+                self.submit_batches(stream::repeat(payments.clone())).await
             }
             flood if flood.reads_history() => {
                 for answer in crate::reads::send_requests(flood, &self.chain, self.role).await? {
@@ -246,11 +279,30 @@ impl Worker {
             .await?
             .into_inner();
         while let Some(response) = responses.message().await? {
-            for result in response.results {
-                self.count_answer(format!("{:?} {:?}", result.status(), result.reason()));
+            let outcomes = Vec::from_iter(
+                (response.results.iter()).map(|result| (result.status(), result.reason())),
+            );
+            for run in outcomes.chunk_by(PartialEq::eq) {
+                let answer = format!("submit {:?}", run[0]);
+                *self.tally.lock().entry(answer).or_default() += run.len();
             }
         }
         Ok(())
+    }
+
+    /// Distinct payments of funded accounts that fill a request, each with another payment's signature.
+    fn forge_payments(&self) -> Vec<Bytes> {
+        let (chain, recipients) = (&self.chain, [self.chain.get_address(0)]);
+        let genuine = chain.sign_payment(0, 0, recipients);
+        let forge_payment = |sequence: usize| {
+            let account_index = sequence % FLOOD_ACCOUNT_COUNT;
+            let content = chain.create_content(account_index, sequence as u64, recipients);
+            let payment = content.seal(&chain.id, |_| genuine.signature());
+            payment.expect("the content is valid").as_bytes().clone()
+        };
+        // Each entry of the list has a tag and a length.
+        let payment_count = MAX_REQUEST_BYTES / (genuine.as_bytes().len() + 4);
+        (1..=payment_count).map(forge_payment).collect()
     }
 
     async fn post_payouts(&self) -> Result<()> {

@@ -5,6 +5,8 @@
 
 mod chain;
 mod flood;
+#[path = "../common/load.rs"]
+mod load;
 mod ordinary;
 mod reads;
 
@@ -13,14 +15,17 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use rubicon_deploy::{LocalCluster, LocalOptions, RoleKind, Supervisor};
+use rubicon_types::ShardSet;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{runtime::Builder, time::sleep};
 
-use crate::{chain::Chain, flood::Flood};
+use crate::{chain::Chain, flood::Flood, load::Load};
 
 const MAX_RESIDENT_MIB: u64 = 2048;
 /// The flood starts this long before the ordinary client, so that it holds every limit first.
 const FLOOD_LEAD: Duration = Duration::from_secs(3);
+/// A payment of the load that has not settled this long after the ordinary client's last counts as infinite.
+const LOAD_DRAIN_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Parser)]
 struct Arguments {
@@ -36,6 +41,15 @@ struct Arguments {
     /// as resent, and holds their successors for them.
     #[arg(long, default_value_t = 2000)]
     start_delay_ms: u64,
+    /// The chain's shard count.
+    #[arg(long, default_value_t = 2)]
+    shards: u8,
+    /// The chain's validator count.
+    #[arg(long, default_value_t = 4)]
+    validators: u16,
+    /// A further load on all shards, straight to the collators. Its p99 is reported too.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(100..=100_000))]
+    payments_per_s: Option<u64>,
     /// The servers' binary.
     #[arg(long, default_value = "target/release/rubicon")]
     executable: PathBuf,
@@ -67,7 +81,7 @@ async fn watch_processes(supervisor: &Supervisor) -> Result<String> {
 
 fn run_flood(flood: Flood, arguments: &Arguments) -> Result<()> {
     let payment_count = (arguments.duration_s * ordinary::PAYMENTS_PER_S) as usize;
-    let (spec, keys) = chain::create_spec(flood, payment_count);
+    let (spec, keys) = chain::create_spec(flood, arguments, payment_count);
     let mut options = LocalOptions::default();
     options.supervisor.executable = Some(arguments.executable.canonicalize()?);
     let directory = tempfile::tempdir()?;
@@ -84,16 +98,29 @@ fn run_flood(flood: Flood, arguments: &Arguments) -> Result<()> {
             .enable_all()
             .build()
     };
-    let (flood_runtime, client_runtime) = (create_runtime()?, create_runtime()?);
+    let (flood_runtime, client_runtime, load_runtime) =
+        (create_runtime()?, create_runtime()?, create_runtime()?);
     let chain = Arc::new(Chain::new(supervisor.deployment(), keys));
     if flood.reads_history() {
-        flood_runtime.block_on(reads::create_history(flood, &chain))?;
+        flood_runtime.block_on(reads::create_history(&chain))?;
     }
+    let shards = Vec::from_iter(ShardSet::all(arguments.shards).iter());
+    let start_load =
+        |rate| load_runtime.block_on(Load::start(supervisor.deployment(), &shards, rate));
+    let load = arguments.payments_per_s.map(start_load).transpose()?;
     let restart_delay = Duration::from_millis(arguments.restart_delay_ms);
     let tally = flood_runtime.block_on(async { flood.start(&chain, restart_delay) });
     let measure_latency = async {
         sleep(FLOOD_LEAD).await;
-        ordinary::measure_latency(&chain, payment_count).await
+        let first_index = load.as_ref().map_or(0, Load::get_sent_count);
+        let latency = ordinary::measure_latency(&chain, payment_count).await?;
+        let Some((load, rate)) = load.zip(arguments.payments_per_s) else {
+            return Ok(latency);
+        };
+        sleep(LOAD_DRAIN_DURATION).await;
+        let end_index = first_index + (rate * arguments.duration_s) as usize;
+        let p99_ms = load.compute_p99_ms(first_index..end_index.min(load.get_sent_count()))?;
+        Ok(format!("{latency}; the load's p99 is {p99_ms:.0} ms"))
     };
     let latency = client_runtime.block_on(async {
         tokio::select! {
@@ -105,7 +132,10 @@ fn run_flood(flood: Flood, arguments: &Arguments) -> Result<()> {
     println!("  ordinary client: {}", latency?);
     println!("  peak MiB: {:?}", measure_peak_memory(supervisor));
     println!("  flood: {:?}", tally.lock());
-    Ok(())
+    match flood {
+        Flood::EveryMethod => flood::check_method_coverage(&tally),
+        _ => Ok(()),
+    }
 }
 
 fn main() -> Result<()> {

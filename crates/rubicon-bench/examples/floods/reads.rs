@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::{FutureExt, future::join_all};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use rubicon_api::MethodLimits;
 use rubicon_client::{
     Client, StreamOptions, Submission,
@@ -18,6 +18,11 @@ use tokio::{
     net::TcpStream,
     time::sleep,
 };
+use tonic::transport::Endpoint;
+use tonic_reflection::pb::v1::{
+    ServerReflectionRequest, server_reflection_client::ServerReflectionClient,
+    server_reflection_request::MessageRequest,
+};
 
 use crate::{
     chain::{Chain, HISTORY_ACCOUNT_COUNT},
@@ -25,6 +30,8 @@ use crate::{
 };
 
 const PAYOUT_COUNT: u64 = 4000;
+/// The further payouts of one sender, which fill a statement page.
+const STATEMENT_PAYOUT_COUNT: u64 = 1000;
 const TRANSFERS_PER_PAYOUT: u64 = 255;
 const RECIPIENT_COUNT: u64 = 200_000;
 const SLOW_BYTES_PER_S: f64 = 1e6;
@@ -40,22 +47,24 @@ fn create_recipient(index: u64) -> Address {
 }
 
 /// Fills several blocks with payouts, which also fill one bucket and one statement.
-pub async fn create_history(flood: Flood, chain: &Chain) -> Result<()> {
-    let sender_count = match flood {
-        Flood::LongStatements => 1,
-        _ => HISTORY_ACCOUNT_COUNT,
-    };
+pub async fn create_history(chain: &Chain) -> Result<()> {
     let client = Client::connect_direct(&[chain.get_url(RoleKind::Gateway)]).await?;
     let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
     let sign_payout = |sequence| {
         let indexes = sequence * TRANSFERS_PER_PAYOUT..(sequence + 1) * TRANSFERS_PER_PAYOUT;
+        let sender_offset = match sequence < PAYOUT_COUNT {
+            true => sequence as usize % HISTORY_ACCOUNT_COUNT,
+            false => 0,
+        };
         chain.sign_payment(
-            chain.account_count() - 1 - sequence as usize % sender_count,
+            chain.account_count() - 1 - sender_offset,
             sequence,
             indexes.map(|index| create_recipient(index % RECIPIENT_COUNT)),
         )
     };
-    let payments: Vec<_> = (0..PAYOUT_COUNT).map(sign_payout).collect();
+    let payments: Vec<_> = (0..PAYOUT_COUNT + STATEMENT_PAYOUT_COUNT)
+        .map(sign_payout)
+        .collect();
     let submissions = (0..)
         .zip(&payments)
         .map(|(tag, payment)| Submission::new(tag, payment));
@@ -67,7 +76,9 @@ pub async fn create_history(flood: Flood, chain: &Chain) -> Result<()> {
             (results.into_iter()).map(|result| (payments[result.index as usize].clone(), result)),
         );
     }
-    history.retain(|(_, result)| result.status() == proto::PaymentStatus::Settled);
+    history.retain(|(_, result)| {
+        result.index < PAYOUT_COUNT && result.status() == proto::PaymentStatus::Settled
+    });
     ensure!(
         history.len() >= 1000,
         "only {} payouts settled",
@@ -81,11 +92,17 @@ pub async fn create_history(flood: Flood, chain: &Chain) -> Result<()> {
 pub async fn send_requests(flood: Flood, chain: &Chain, role: RoleKind) -> Result<Vec<String>> {
     let History(history) = chain.history.get().context("there is no history")?;
     let (payment, result) = &history[rand::random_range(..history.len())];
-    let stub = RubiconClient::connect(chain.get_url(role).to_owned()).await?;
-    let stub = stub.max_decoding_message_size(proto::MAX_RESPONSE_BYTES);
+    let channel = Endpoint::new(chain.get_url(role).to_owned())?
+        .connect()
+        .await?;
+    let stub =
+        RubiconClient::new(channel.clone()).max_decoding_message_size(proto::MAX_RESPONSE_BYTES);
     macro_rules! call {
-        ($method:ident, $request:expr) => {{
-            let (mut stub, request) = (stub.clone(), $request);
+        ($method:ident, $request:expr) => {
+            call!(stub.clone(), $method, $request)
+        };
+        ($stub:expr, $method:ident, $request:expr) => {{
+            let (mut stub, request) = ($stub, $request);
             async move {
                 let code = stub
                     .$method(request)
@@ -102,7 +119,10 @@ pub async fn send_requests(flood: Flood, chain: &Chain, role: RoleKind) -> Resul
         }};
     }
     let to_bytes = |address: Address| Bytes::copy_from_slice(&address.0);
-    let (sender, absent) = (payment.sender(), create_recipient(RECIPIENT_COUNT));
+    let (sender, absent) = (
+        chain.get_address(chain.account_count() - 1),
+        create_recipient(RECIPIENT_COUNT),
+    );
     let locator = Some(PaymentLocator::from_payment(payment));
     // An empty list entry has 2 bytes.
     let count_entries = |name| MethodLimits::find(name).map(|method| method.max_request_bytes / 2);
@@ -163,7 +183,18 @@ pub async fn send_requests(flood: Flood, chain: &Chain, role: RoleKind) -> Resul
                 end_lt: u64::MAX,
                 ..Default::default()
             };
+            let symbol = MessageRequest::FileContainingSymbol("rubicon.v1.Rubicon".into());
+            let reflection = ServerReflectionRequest {
+                message_request: Some(symbol),
+                ..Default::default()
+            };
             let calls = vec![
+                call!(
+                    ServerReflectionClient::new(channel),
+                    server_reflection_info,
+                    stream::repeat(reflection).take(1000)
+                ),
+                call!(get_stall_reasons, proto::GetStallReasonsRequest {}),
                 call!(
                     get_status,
                     proto::GetStatusRequest {

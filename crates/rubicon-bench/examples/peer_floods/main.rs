@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p rubicon-bench --example peer_floods`; see `docs/network.md`.
 
+#[path = "../common/load.rs"]
 mod load;
 mod peer;
 
@@ -18,12 +19,10 @@ use tokio::{
     time::sleep,
 };
 
-use crate::load::Load;
+use crate::load::{ACCOUNT_COUNT, Load, SEED};
 
-const SEED: u64 = 26;
 const SHARD_COUNT: u8 = 16;
 const VALIDATOR_COUNT: u16 = 7;
-const ACCOUNT_COUNT: u64 = 200_000;
 const MAX_P99_RATIO: f64 = 1.1;
 const MAX_BLOCK_INTERVAL_MS: u64 = 2 * TICK_MS;
 /// Bounds the rate of the smallest messages to what one thread can queue.
@@ -40,7 +39,7 @@ enum Key {
 
 #[derive(Parser)]
 struct Arguments {
-    /// The floods to run. The default is all.
+    /// The floods to run, in this order. The default is all.
     floods: Vec<Flood>,
     /// Whose key the test peer has. Each gets a new chain.
     #[arg(long, value_delimiter = ',', default_value = "validator,collator")]
@@ -54,6 +53,9 @@ struct Arguments {
     /// The ordinary load.
     #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(100..=100_000))]
     payments_per_s: u64,
+    /// Keep each chain's data and logs in a subdirectory of this.
+    #[arg(long)]
+    data_directory: Option<PathBuf>,
     /// The servers' binary.
     #[arg(long, default_value = "target/release/rubicon")]
     executable: PathBuf,
@@ -155,7 +157,10 @@ fn run_floods(key: Key, arguments: &Arguments) -> Result<usize> {
             .canonicalize()
             .with_context(|| format!("executable {}", arguments.executable.display()))?,
     );
-    let directory = tempfile::tempdir()?;
+    let directory = match &arguments.data_directory {
+        Some(path) => (tempfile::Builder::new().disable_cleanup(true)).tempdir_in(path)?,
+        None => tempfile::tempdir()?,
+    };
     let cluster = LocalCluster::create(&spec, directory.path(), options)?;
     let (supervisor, deployment) = (&cluster.supervisor, cluster.supervisor.deployment());
     let (peer_id, first_shard) = match key {
@@ -193,7 +198,10 @@ fn run_floods(key: Key, arguments: &Arguments) -> Result<usize> {
     std::thread::sleep(WARMUP);
 
     let mut floods = Flood::list_for_role(deployment.topology.nodes[peer_id.index()].role);
-    floods.retain(|flood| arguments.floods.is_empty() || arguments.floods.contains(flood));
+    if !arguments.floods.is_empty() {
+        let requested = arguments.floods.iter().copied();
+        floods = requested.filter(|flood| floods.contains(flood)).collect();
+    }
     let (mut baseline_ms, mut miss_count) = (None, 0);
     for flood in [None].into_iter().chain(floods.into_iter().map(Some)) {
         let Measurement {

@@ -12,8 +12,9 @@ use rubicon_ledger::{Action, PaymentContent, Recipient, TestAccounts};
 use rubicon_types::{Hash, ShardId};
 use tokio::time::{Instant, interval};
 
-use crate::{ACCOUNT_COUNT, SEED, SHARD_COUNT};
-
+/// The seed of the chain's test accounts, and how many it must have.
+pub const SEED: u64 = 26;
+pub const ACCOUNT_COUNT: u64 = 200_000;
 const BATCHES_PER_S: u64 = 100;
 
 #[derive(Clone)]
@@ -67,7 +68,8 @@ impl Load {
     ) -> Result<()> {
         let keys = TestAccounts::new(SEED);
         let mut accounts: Vec<_> = (0..).zip(keys.derive_addresses(0..ACCOUNT_COUNT)).collect();
-        accounts.retain(|(_, address)| shards.contains(&address.shard(SHARD_COUNT)));
+        let shard_count = self.client.genesis().shard_count();
+        accounts.retain(|(_, address)| shards.contains(&address.shard(shard_count)));
         let (mut signer, mut schedule) = (
             keys.create_signer(0),
             interval(Duration::from_millis(1000 / BATCHES_PER_S)),
