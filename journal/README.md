@@ -122,6 +122,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Fuzzing](fuzzing.md) | Fuzzing the decoders |
 | [Library review](library-review.md) | The code against its libraries' documentation |
 | [Proof review](proof-review.md) | A second reading of proofs, payouts, codecs and retention |
+| [CI time](ci-time.md) | What made a run from a fresh clone slow |
 | [Load generator](load-generator.md) | The generator's own cost |
 | [Local clusters](local-clusters.md) | Ports, child processes and genesis size |
 
