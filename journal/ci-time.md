@@ -15,4 +15,4 @@ other features. Adding `--examples` should unify them. We kept the cost: this is
 The Python checks still run one after the other. Each starts clusters, and two at once would compete on a 2-core machine.
 
 The one run with these changes took 101 minutes of CPU time up to the end of the Rust tests. Its wall time, 25 minutes, reflects the load.
-The first change alone saves about 340 s, which should bring an idle run to about 12 minutes. That has not been measured.
+The first change alone saves about 340 s, which should bring an idle run to about 12 minutes. The explorer's newer browser tests add up to 2 more where Chromium is installed. An idle run has not been measured.
