@@ -22,7 +22,7 @@ voter of `commonware-consensus` 2026.10.0 (`actors/voter/actor.rs`) showed how i
 3. **The engine does not sign** (chosen). `Scheme::sign` returns `None` and queues an event. A guard
    checks the vote, the process's log stores it, and it then reaches the local engine as an ordinary
    message. The engine's storage discards writes. At start, the logged certificates are fed to it as
-   messages. Safety rests on one pure module, `validator/guard.rs`.
+   messages. Safety rests on one pure module, `guard.rs`.
 
 On top of 3, notarize votes need no record: a restart refuses to notarize in any view that the log
 shows as entered, and the sync for `finalize(v)` already covers the entry into `v + 1`.

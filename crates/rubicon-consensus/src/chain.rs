@@ -1,27 +1,26 @@
-//! The final chain of one process: its head, a cache of recent blocks, and their log records.
+//! What the machine has committed, for other tasks to read: the head, a cache of recent blocks, their
+//! log records, and the process's status.
 
 use std::{
     collections::BTreeMap,
-    pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
 };
 
 use parking_lot::Mutex;
-use rubicon_master::{FinalMasterBlock, MasterState, ProvenBlock, StoredBlocks};
+use rubicon_master::{FinalMasterBlock, ForkEvidence, MasterState};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 use crate::{
-    WaitReason, epochs,
-    fork::{ForkGuard, read_fork_evidence, start_fork_handling},
     head::Head,
+    machine::Event,
     message::Checkpoint,
     node::Node,
     record::{RecordKind, encode_checkpoint, encode_record, read_checkpoint, read_record},
-    waiting::WaitReasons,
+    waiting::{WaitReason, WaitReasons},
 };
 
 const MAX_CACHED_BLOCKS: usize = 256;
@@ -34,17 +33,15 @@ const RECENT_BLOCK_PERCENT: u64 = 10;
 
 /// Holds only blocks whose finality has been verified.
 pub(crate) struct Chain {
-    pub node: Node,
-    pub fork_guard: ForkGuard,
+    pub node: Arc<Node>,
     pub store: Option<Store>,
-    /// The shard blocks that this process votes for.
-    pub stored_blocks: Mutex<StoredBlocks>,
     pub wait_reasons: Mutex<WaitReasons>,
     blocks: Mutex<Blocks>,
     state_sender: watch::Sender<Arc<MasterState>>,
     is_synced: AtomicBool,
     is_clock_set: AtomicBool,
-    change: Notify,
+    is_voting: AtomicBool,
+    fork_evidence: OnceLock<Arc<ForkEvidence>>,
 }
 
 struct Blocks {
@@ -86,8 +83,8 @@ impl Blocks {
 }
 
 impl Chain {
-    /// Recovers the chain and starts its pruning task.
-    pub async fn start(
+    /// Recovers the chain from `records`.
+    pub async fn recover(
         node: Node,
         store: Option<Store>,
         records: &[(RecordKey, Location)],
@@ -101,37 +98,30 @@ impl Chain {
             cache: BTreeMap::new(),
             locations: BTreeMap::new(),
         };
-        let fork_guard = ForkGuard::new(node.members.finality.clone());
         if let Some(store) = &store {
             blocks.recover(&node, store, records).await;
-            if let Some(checkpoint) = blocks.head.create_checkpoint() {
-                fork_guard.observe_block(checkpoint.to_proven_block());
-            }
-            if let Some(evidence) = read_fork_evidence(store, records).await {
-                fork_guard.observe_evidence(evidence);
-            }
             tracing::info!(height = blocks.head.state.height, "master chain recovered");
         }
-        let chain = Arc::new(Self {
-            node,
-            fork_guard,
-            store: store.clone(),
+        metrics::gauge!("rubicon_master_fork_detected").set(0);
+        Arc::new(Self {
+            node: Arc::new(node),
+            store,
             state_sender: watch::Sender::new(Arc::clone(&blocks.head.state)),
-            stored_blocks: Mutex::default(),
             wait_reasons: Mutex::default(),
             blocks: Mutex::new(blocks),
             is_synced: AtomicBool::new(false),
             is_clock_set: AtomicBool::new(false),
-            change: Notify::new(),
-        });
-        start_fork_handling(&chain, store.clone());
-        epochs::start_exchanging(&chain);
-        if let Some(store) = store {
+            is_voting: AtomicBool::new(false),
+            fork_evidence: OnceLock::new(),
+        })
+    }
+
+    pub fn start_pruning(self: &Arc<Self>) {
+        if let Some(store) = self.store.clone() {
             let pruner = store.register_pruner("master_chain");
-            let task = Arc::clone(&chain).run_pruning(store, pruner);
-            chain.node.runtime.spawn("master_pruning", task);
+            let task = Arc::clone(self).run_pruning(store, pruner);
+            self.node.runtime.spawn("master_pruning", task);
         }
-        chain
     }
 
     pub fn get_head(&self) -> Head {
@@ -146,12 +136,6 @@ impl Chain {
     pub fn get_leader(&self) -> u16 {
         let view = self.blocks.lock().head.view;
         self.node.members.schedule.get_leader(view + 1)
-    }
-
-    /// See [`Members::list_leaders`](crate::members::Members::list_leaders).
-    pub fn list_leaders(&self) -> Vec<u16> {
-        let view = self.blocks.lock().head.view + 1;
-        (self.node.members).list_leaders(view, |leader| self.node.is_reachable(leader))
     }
 
     pub fn watch_state(&self) -> watch::Receiver<Arc<MasterState>> {
@@ -172,87 +156,80 @@ impl Chain {
             .or((!self.is_clock_set()).then_some(WaitReason::Clock))
     }
 
-    pub fn mark_clock_set(&self) {
+    pub async fn mark_clock_set(&self) {
         self.is_clock_set.store(true, Ordering::Release);
         self.state_sender.send_modify(|_| {});
-        self.notify_change();
+        self.node.mailbox.deliver_event(Event::ClockSet).await;
     }
 
-    /// Whether the process holds the evidence of a fork.
-    pub fn is_halted(&self) -> bool {
-        self.fork_guard.get_evidence().is_some()
+    /// Whether this process is a validator that has started voting.
+    pub fn is_voting(&self) -> bool {
+        self.is_voting.load(Ordering::Acquire)
     }
 
-    /// Returns whether the verified `block` is on this chain. If it is not, the process halts.
-    pub fn observe_block(&self, block: ProvenBlock) -> bool {
-        let is_consistent = self.fork_guard.observe_block(block);
-        if !is_consistent {
-            self.notify_halt();
-        }
-        is_consistent
+    pub fn mark_voting(&self) {
+        self.is_voting.store(true, Ordering::Release);
     }
 
-    pub fn notify_halt(&self) {
-        self.state_sender.send_modify(|_| {});
-        self.notify_change();
-    }
-
-    /// Has no effect until the head belongs to the epoch, so that shards see only its configuration.
     pub fn mark_synced(&self) {
-        if self.get_head().state.config.epoch == self.node.members.epoch.number()
-            && !self.is_synced.swap(true, Ordering::AcqRel)
-        {
-            tracing::info!(height = self.get_height(), "master chain synced");
-            self.state_sender.send_modify(|_| {});
-        }
+        tracing::info!(height = self.get_height(), "master chain synced");
+        self.is_synced.store(true, Ordering::Release);
+        self.state_sender.send_modify(|_| {});
     }
 
-    /// Makes each [`wait_until`](Self::wait_until) evaluate its condition again.
-    pub fn notify_change(&self) {
-        self.change.notify_waiters();
+    /// The evidence with which the process has halted, if it has.
+    pub fn get_fork_evidence(&self) -> Option<Arc<ForkEvidence>> {
+        self.fork_evidence.get().cloned()
     }
 
-    /// Waits until `condition` returns a value. It is evaluated now and after each change.
-    pub async fn wait_until<T>(&self, mut condition: impl FnMut() -> Option<T>) -> T {
-        loop {
-            let change = pin!(self.change.notified());
-            if let Some(value) = condition() {
-                return value;
-            }
-            change.await;
+    pub fn is_halted(&self) -> bool {
+        self.fork_evidence.get().is_some()
+    }
+
+    pub fn store_evidence(&self, evidence: Arc<ForkEvidence>) {
+        tracing::error!(%evidence, "halted; keep every data directory, and run `rubicon recover`");
+        metrics::gauge!("rubicon_master_fork_detected").set(1);
+        let evidence = self.fork_evidence.get_or_init(|| evidence);
+        if let Some(store) = &self.store {
+            // Pruning ends with the halt, so the record needs no copies.
+            store.append(
+                RecordKind::ForkEvidence.create_key(0),
+                encode_record(evidence),
+            );
+            drop(store.sync());
         }
+        self.state_sender.send_modify(|_| {});
     }
 
     /// Waits until the head is at `height` or above.
     pub async fn wait_for_height(&self, height: u64) -> Head {
-        self.wait_until(|| Some(self.get_head()).filter(|head| head.state.height >= height))
-            .await
+        // The sender is a field of `self`, so the wait cannot fail.
+        drop(
+            self.watch_state()
+                .wait_for(|state| state.height >= height)
+                .await,
+        );
+        self.get_head()
     }
 
-    /// Makes a verified `checkpoint` the head, unless the head is already as high or conflicts.
-    pub fn commit(&self, checkpoint: Checkpoint) {
-        if !self.observe_block(checkpoint.to_proven_block()) {
-            return;
-        }
-        let height = checkpoint.state.height;
-        let mut blocks = self.blocks.lock();
-        let previous_height = blocks.head.state.height;
-        if height <= previous_height {
-            return;
-        }
-        let block = Arc::clone(&checkpoint.block);
-        self.add_block(&mut blocks, Arc::clone(&block));
-        if height > previous_height + 1 || height.is_multiple_of(CHECKPOINT_INTERVAL) {
+    /// Appends and publishes the machine's new `head`.
+    pub fn store_head(&self, head: &Head) {
+        let checkpoint = head
+            .create_checkpoint()
+            .expect("a committed head has a block");
+        let (height, mut blocks) = (head.state.height, self.blocks.lock());
+        self.add_block(&mut blocks, Arc::clone(&checkpoint.block));
+        if height > blocks.head.state.height + 1 || height.is_multiple_of(CHECKPOINT_INTERVAL) {
             self.store_checkpoint(&checkpoint);
         }
-        self.state_sender
-            .send_replace(Arc::clone(&checkpoint.state));
-        blocks.head = Head::new(&self.node.members.epoch, checkpoint);
+        blocks.head = head.clone();
         drop(blocks);
-        self.notify_change();
+        self.state_sender.send_replace(checkpoint.state);
         metrics::gauge!("rubicon_master_height").set(height as f64);
         if self.is_synced() {
-            self.node.record_block_step("final", &block.block);
+            for entry in &checkpoint.block.block.headers {
+                self.node.record_step("final", entry.header.chain_time_ms);
+            }
         }
     }
 

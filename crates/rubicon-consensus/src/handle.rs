@@ -7,7 +7,8 @@ use rubicon_master::{
     Readiness, StateProof, VoteSigner,
 };
 use rubicon_network::Channel;
-use rubicon_types::{ConfigError, Epoch, Header, NodeId, SignedConfigChange};
+use rubicon_store::Store;
+use rubicon_types::{ConfigError, Epoch, Header, NodeId, SignedConfigChange, encode};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -16,22 +17,20 @@ use crate::{
     machine::Event,
     mailbox::{Input, Mailbox},
     refresh::Refresher,
-    validator::Validator,
 };
 
 const MAX_QUEUED_OWNER_EVENTS: usize = 1024;
 
 /// Takes the votes of one verifier process to the master chain. Cheap to clone.
 #[derive(Clone)]
-pub struct Voter(Arc<Chain>);
+pub struct Voter(Mailbox);
 
 impl Voter {
     /// Votes for the block of `owner` with `header`. The caller must have re-executed the block,
     /// checked its signatures and stored it durably. A repeated call repeats the acknowledgement.
     pub fn report_stored_block(&self, header: &Header, owner: NodeId) {
-        (self.0.stored_blocks.lock()).insert_block(header.clone(), header.hash(), 0);
         let event = Event::BlockStored(Box::new(header.clone()), owner);
-        self.0.node.mailbox.send_event(event);
+        self.0.send_event(event);
     }
 }
 
@@ -52,15 +51,13 @@ impl Certifier {
 pub struct MasterChain {
     chain: Arc<Chain>,
     refresher: Arc<Refresher>,
-    validator: Option<Arc<Validator>>,
 }
 
 impl MasterChain {
-    pub(crate) fn new(chain: Arc<Chain>, validator: Option<Arc<Validator>>) -> Self {
+    pub(crate) fn new(chain: Arc<Chain>) -> Self {
         Self {
             refresher: Arc::default(),
             chain,
-            validator,
         }
     }
 
@@ -127,7 +124,7 @@ impl MasterChain {
 
     /// The evidence with which this process has halted, if it has.
     pub fn get_fork_evidence(&self) -> Option<Arc<ForkEvidence>> {
-        self.chain.fork_guard.get_evidence()
+        self.chain.get_fork_evidence()
     }
 
     /// Returns the reason if this process does not take its full part in the master chain.
@@ -158,7 +155,11 @@ impl MasterChain {
 
     /// Whether this process is a validator that does not yet vote with a complete log.
     pub fn is_abstaining(&self) -> bool {
-        (self.validator.as_ref()).is_some_and(|validator| !validator.has_rejoined())
+        let (chain, members) = (&self.chain, &self.chain.node.members);
+        // The validators of epoch 0 only migrate.
+        members.local_validator.is_some()
+            && members.epoch.number() > 0
+            && (!chain.is_voting() || chain.store.as_ref().is_some_and(Store::is_incomplete))
     }
 
     /// Returns a final block from memory. There is no block at height 0.
@@ -190,7 +191,7 @@ impl MasterChain {
     /// Starts the votes of a verifier process. Call it once.
     pub fn start_voter(&self, signer: VoteSigner) -> Voter {
         (self.chain.node.mailbox).send_event(Event::VoterStarted(Box::new(signer)));
-        Voter(Arc::clone(&self.chain))
+        Voter(self.chain.node.mailbox.clone())
     }
 
     /// Starts the certification of a collator's blocks. Call it once, and keep reading the events.
@@ -219,7 +220,12 @@ impl MasterChain {
             self.epoch(),
             &self.get_state().revisions,
         )?;
-        self.chain.node.broadcast(Channel::ConfigChange, &signed);
+        let (node, payload) = (&self.chain.node, encode(&signed).into());
+        (node.network).multicast(
+            &node.members.validator_nodes,
+            Channel::ConfigChange,
+            payload,
+        );
         Ok(())
     }
 

@@ -6,10 +6,11 @@ use rubicon_master::FinalMasterBlock;
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::{Location, RecordKey, Store};
+use tokio::sync::oneshot;
 
 use crate::{
     chain::Chain,
-    follower::accept_block,
+    machine::verify_block,
     message::ProviderRequest,
     node::FETCH_TIMEOUT,
     record::{RecordKind, read_record},
@@ -85,14 +86,20 @@ pub(crate) async fn fetch_block(
     runtime.timeout(timeout, fetch).await
 }
 
-/// Requests the block from one random validator, then verifies and stores it.
+/// Requests the block from one random validator, then verifies and stores it. A response after
+/// [`DOWNLOAD_RETRY_DELAY`] is still stored, while the caller tries another peer.
 async fn download_block(
     chain: &Arc<Chain>,
     height: u64,
     priority: Priority,
 ) -> Option<Arc<FinalMasterBlock>> {
     let fetch = request_block(Arc::clone(chain), height, priority);
-    chain.node.run_fetch(DOWNLOAD_RETRY_DELAY, fetch).await?
+    let (runtime, (sender, receiver)) = (&chain.node.runtime, oneshot::channel());
+    runtime.spawn("master_fetch", async { drop(sender.send(fetch.await)) });
+    runtime
+        .timeout(DOWNLOAD_RETRY_DELAY, receiver)
+        .await?
+        .ok()?
 }
 
 async fn request_block(
@@ -106,9 +113,14 @@ async fn request_block(
         .request(peer, Channel::Provider, request, FETCH_TIMEOUT)
         .await?;
     let block = block.filter(|block| block.block.height == height)?;
-    accept_block(&chain, &block, priority).await.then(|| {
-        chain.insert_old_block(Arc::clone(&block));
-        block
+    let verifier = node.members.finality.clone();
+    let verified = node
+        .runtime
+        .compute(priority, move || verify_block(&verifier, block))
+        .await?;
+    node.observe_block(verified.proven).await.then(|| {
+        chain.insert_old_block(Arc::clone(&verified.block));
+        verified.block
     })
 }
 

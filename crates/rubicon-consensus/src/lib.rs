@@ -3,20 +3,20 @@
 //! [`start_validator`] runs Simplex consensus and provides final blocks to followers.
 //! [`start_follower`] verifies and applies the blocks of one provider. Both return a
 //! [`MasterChain`]. `docs/consensus.md` describes the protocol.
+//!
+//! The decisions are in `machine`, which has no I/O. One task, the `driver`, runs it.
 
 mod ancestry;
 mod chain;
 mod clock;
 mod driver;
+mod engine;
 mod epochs;
-mod follower;
-mod fork;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handle;
 mod head;
 mod history;
-mod leader_feed;
 mod machine;
 mod mailbox;
 mod members;
@@ -30,7 +30,7 @@ mod schedule;
 #[doc(hidden)]
 pub mod test_messages;
 mod v1;
-mod validator;
+mod v1_checkpoint;
 mod waiting;
 mod witness;
 
@@ -45,19 +45,19 @@ use rubicon_types::{Genesis, SecretKey, Topology};
 use chain::Chain;
 use driver::Driver;
 pub use epochs::{APPROVAL_MARKER_FILE, StoredEpochs, append_epoch_starts, read_epoch_starts};
-pub use fork::read_fork_evidence;
 pub use handle::{Certifier, MasterChain, Voter};
 pub use history::{StoredHeights, read_stored_blocks};
 pub use machine::ACKNOWLEDGEMENT_DELAY_MS;
+use machine::Event;
 use mailbox::Mailbox;
 use members::Members;
 pub use message::{Acknowledgement, decode_tick_vote, decode_vote};
 use node::Node;
 pub use offline::{
-    append_checkpoint, append_final_block, read_stored_checkpoints, read_stored_notarizations,
+    append_checkpoint, append_final_block, read_fork_evidence, read_stored_checkpoints,
+    read_stored_notarizations,
 };
 pub use schedule::TERM_LENGTH;
-use waiting::WaitReason;
 pub use witness::Witness;
 
 /// Recovers the chain from `records`, as listed by [`Store::open`], and follows it.
@@ -73,22 +73,15 @@ pub async fn start_follower(
     genesis: Arc<Genesis>,
     topology: Arc<Topology>,
 ) -> MasterChain {
-    let finality = match &store {
-        Some(store) => read_epoch_starts(store, records, &genesis).await.finality,
-        None => FinalityVerifier::new(&genesis),
-    };
-    let members = Members::new(network.local_id(), genesis, finality, &topology);
-    let (mailbox, inputs) = Mailbox::new();
-    let node = Node::new(runtime, network, members, mailbox);
-    let chain = Chain::start(node, store.clone(), records).await;
-    Driver::start(&chain, inputs);
+    let (chain, driver) =
+        recover_chain(runtime, network, store.clone(), records, genesis, &topology).await;
     // Without a clock the chain never counts as synced, so no shard builds a block in epoch 0.
     if chain.node.members.epoch.number() > 0 {
         clock::start_clock(&chain, store, records).await;
     }
     witness::start_reporting(&chain);
-    follower::start_following(&chain, &topology);
-    MasterChain::new(chain, None)
+    driver.start();
+    MasterChain::new(chain)
 }
 
 /// Recovers the chain and this validator's votes from `records`, as listed by [`Store::open`],
@@ -107,23 +100,57 @@ pub async fn start_validator(
     topology: Arc<Topology>,
     key: SecretKey,
 ) -> MasterChain {
-    let finality = read_epoch_starts(&store, records, &genesis).await.finality;
-    let members = Members::new(network.local_id(), genesis, finality, &topology);
-    let (mailbox, inputs) = Mailbox::new();
-    let node = Node::new(runtime, network, members, mailbox);
     let vote_pruner = store.register_pruner("master_votes");
-    let chain = Chain::start(node, Some(store.clone()), records).await;
-    Driver::start(&chain, inputs);
+    let (chain, mut driver) = recover_chain(
+        runtime,
+        network,
+        Some(store.clone()),
+        records,
+        genesis,
+        &topology,
+    )
+    .await;
     provider::start_providing(&chain);
     witness::start_comparing(&chain);
     if chain.node.members.epoch.number() == 0 {
         v1::start_migration(&chain, store, vote_pruner, records, key).await;
-        return MasterChain::new(chain, None);
+    } else {
+        let commit = |checkpoint| driver.apply_event(Event::BlockAdopted(checkpoint));
+        v1::commit_last_blocks(&chain, &store, records, commit).await;
+        clock::start_clock(&chain, Some(store.clone()), records).await;
+        history::start_backfill(&chain);
+        ancestry::start_recording(&chain, store.clone());
+        (driver.join_consensus(store, vote_pruner, records, key)).await;
     }
-    v1::commit_last_blocks(&chain, &store, records).await;
-    clock::start_clock(&chain, Some(store.clone()), records).await;
-    history::start_backfill(&chain);
-    ancestry::start_recording(&chain, store.clone());
-    let validator = validator::start_validator(&chain, store, vote_pruner, records, key).await;
-    MasterChain::new(chain, Some(validator))
+    driver.start();
+    MasterChain::new(chain)
+}
+
+/// Builds the machine of the latest epoch in the log, and starts the tasks of every process.
+async fn recover_chain(
+    runtime: Runtime,
+    network: Network,
+    store: Option<Store>,
+    records: &[(RecordKey, Location)],
+    genesis: Arc<Genesis>,
+    topology: &Topology,
+) -> (Arc<Chain>, Driver) {
+    let (finality, evidence) = match &store {
+        Some(store) => (
+            read_epoch_starts(store, records, &genesis).await.finality,
+            read_fork_evidence(store, records).await,
+        ),
+        None => (FinalityVerifier::new(&genesis), None),
+    };
+    let members = Members::new(network.local_id(), genesis, finality, topology);
+    let (mailbox, inputs) = Mailbox::new();
+    let node = Node::new(runtime, network, members, mailbox);
+    let chain = Chain::recover(node, store, records).await;
+    let mut driver = Driver::new(&chain, inputs);
+    if let Some(evidence) = evidence {
+        driver.apply_event(Event::ForkProved(Box::new(evidence)));
+    }
+    chain.start_pruning();
+    epochs::start_exchanging(&chain);
+    (chain, driver)
 }

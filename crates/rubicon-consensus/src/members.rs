@@ -7,14 +7,13 @@ use rubicon_master::{
 };
 use rubicon_types::{Epoch, Genesis, NodeId, Role, Topology};
 
-use crate::schedule::{Schedule, compute_next_term_start};
-
-/// In this many last views of a term, the next leader also gets the tick votes and headers.
-const HANDOVER_VIEW_COUNT: u64 = 2;
+use crate::schedule::Schedule;
 
 /// Constant throughout an epoch.
 pub(crate) struct Members {
     pub local_id: NodeId,
+    /// The validator index of the local process, if it runs consensus.
+    pub local_validator: Option<u16>,
     pub genesis: Arc<Genesis>,
     pub epoch: Epoch,
     /// Verifies the votes of `epoch`.
@@ -44,11 +43,14 @@ impl Members {
         };
         let epoch = finality.latest_epoch().clone();
         let validator_count = epoch.config.validators.len();
+        let validator_nodes: Vec<_> = (0..).take(validator_count).map(find_node).collect();
         Self {
             local_id,
+            local_validator: (validator_nodes.iter().position(|id| *id == local_id))
+                .map(|index| index as u16),
             verifier: ConsensusVerifier::new(&epoch),
             schedule: Schedule::new(epoch.id, validator_count),
-            validator_nodes: (0..).take(validator_count).map(find_node).collect(),
+            validator_nodes,
             collator_nodes: (topology.iter())
                 .filter(|(_, entry)| matches!(entry.role, Role::Collator { .. }))
                 .map(|(id, _)| id)
@@ -70,6 +72,23 @@ impl Members {
         parent.apply(&epoch.config, block)
     }
 
+    /// # Panics
+    ///
+    /// Panics if the local process does not run consensus.
+    pub fn get_local_validator(&self) -> u16 {
+        (self.local_validator)
+            .unwrap_or_else(|| panic!("node {} does not run consensus", self.local_id))
+    }
+
+    pub fn is_local(&self, validator: u16) -> bool {
+        self.local_validator == Some(validator)
+    }
+
+    /// Whether the local process is the leader of `view`.
+    pub fn leads_view(&self, view: u64) -> bool {
+        self.is_local(self.schedule.get_leader(view))
+    }
+
     pub fn get_role(&self, node: NodeId) -> Option<Role> {
         self.roles.get(node.index()).copied()
     }
@@ -84,26 +103,13 @@ impl Members {
         self.validator_nodes[usize::from(validator)]
     }
 
-    /// The leader of `view` and, if it is unreachable or its term is about to end, its probable
-    /// successor. Sending to both opens the successor's connections and fills its mempool ahead of need.
-    pub fn list_leaders(&self, view: u64, is_reachable: impl Fn(u16) -> bool) -> Vec<u16> {
-        let mut leaders = vec![self.schedule.get_leader(view)];
-        if !is_reachable(leaders[0]) || compute_next_term_start(view) - view <= HANDOVER_VIEW_COUNT
-        {
-            let mut successors = self.schedule.list_next_leaders(view);
-            leaders.extend(successors.find(|&validator| is_reachable(validator)));
-            leaders.dedup();
-        }
-        leaders
-    }
-
     /// Selects a validator by `random_value`, preferring a usable one other than the local process.
     pub fn select_peer(&self, random_value: u64, is_usable: impl Fn(u16) -> bool) -> u16 {
         let count = self.validator_nodes.len() as u64;
         let start = random_value % count;
         (start..start + count)
             .map(|index| (index % count) as u16)
-            .find(|&peer| self.get_node(peer) != self.local_id && is_usable(peer))
+            .find(|&peer| !self.is_local(peer) && is_usable(peer))
             .unwrap_or(start as u16)
     }
 }

@@ -9,7 +9,10 @@ use rubicon_master::{
 };
 use rubicon_types::{Hash, Header, ShardId, Signature, decode};
 
-use crate::WaitReason;
+use crate::waiting::WaitReason;
+
+/// How long a subscription to a provider lasts without a renewal.
+pub(crate) const SUBSCRIPTION_DURATION_MS: u64 = 3_000;
 
 /// A vote. Its signer is the authenticated origin of the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -158,6 +161,11 @@ pub(crate) struct Update {
     /// If there are no `blocks` and the heads differ: the provider's block at the requester's
     /// height, or its head if that is lower. It shows whether the two are on one chain.
     pub common_block: Option<Arc<FinalMasterBlock>>,
+}
+
+impl Update {
+    /// A requester that is further behind gets a checkpoint.
+    pub const MAX_BLOCKS: u64 = 8;
 }
 
 /// A final block and the state after it.

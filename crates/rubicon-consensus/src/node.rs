@@ -3,15 +3,22 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_master::{FinalityVerifier, MasterBlock};
+use rubicon_master::{FinalityVerifier, ProvenBlock};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{decode, encode};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 
-use crate::{mailbox::Mailbox, members::Members};
+use crate::{
+    machine::{Event, Now},
+    mailbox::Mailbox,
+    members::Members,
+    message::PeerRequest,
+};
 
-/// How long a response with blocks is still used. See [`Node::run_fetch`].
+/// What the simulation charges for one Ed25519 signature in a batch.
+const SIGNATURE_COST_US: u64 = 22;
+/// How long a response with blocks is still used, although another peer may be asked earlier.
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Node {
@@ -50,6 +57,17 @@ impl Node {
         self.runtime.monotonic_us() / 1000
     }
 
+    pub fn read_clocks(&self) -> Now {
+        Now {
+            chain_ms: self.runtime.now_ms(),
+            monotonic_ms: self.monotonic_ms(),
+        }
+    }
+
+    pub fn charge_signature_checks(&self, signature_count: usize) {
+        (self.runtime).charge_cpu_time(signature_count as u64 * SIGNATURE_COST_US);
+    }
+
     pub async fn sleep_ms(&self, duration_ms: u64) {
         self.runtime.sleep(Duration::from_millis(duration_ms)).await;
     }
@@ -60,55 +78,13 @@ impl Node {
             .record(self.runtime.now_ms().saturating_sub(tick_ms) as f64 / 1e3);
     }
 
-    /// Records `step` once for each header of `block`, so that a block for stragglers weighs less.
-    pub fn record_block_step(&self, step: &'static str, block: &MasterBlock) {
-        for entry in &block.headers {
-            self.record_step(step, entry.header.chain_time_ms);
-        }
-    }
-
     pub fn is_reachable(&self, validator: u16) -> bool {
         self.network.is_reachable(self.members.get_node(validator))
     }
 
     /// Selects a random validator, preferring a reachable one other than the local process.
     pub fn select_peer(&self) -> u16 {
-        self.select_substitute(None)
-    }
-
-    /// Like [`Self::select_peer`], but also avoids `failed_peer`, which may still count as reachable.
-    pub fn select_substitute(&self, failed_peer: Option<u16>) -> u16 {
-        let is_usable = |peer| Some(peer) != failed_peer && self.is_reachable(peer);
-        self.members
-            .select_peer(self.runtime.random_u64(), is_usable)
-    }
-
-    pub fn send(&self, validator: u16, channel: Channel, message: &impl BorshSerialize) {
-        self.network.send(
-            self.members.get_node(validator),
-            channel,
-            encode(message).into(),
-        );
-    }
-
-    pub fn send_to_each(
-        &self,
-        validators: &[u16],
-        channel: Channel,
-        message: &impl BorshSerialize,
-    ) {
-        for &validator in validators {
-            self.send(validator, channel, message);
-        }
-    }
-
-    /// Sends `message` to every validator, the local one included.
-    pub fn broadcast(&self, channel: Channel, message: &impl BorshSerialize) {
-        self.network.multicast(
-            &self.members.validator_nodes,
-            channel,
-            encode(message).into(),
-        );
+        (self.members).select_peer(self.runtime.random_u64(), |peer| self.is_reachable(peer))
     }
 
     /// Returns `None` if the request fails or the response is malformed.
@@ -124,18 +100,31 @@ impl Node {
         decode(&response.ok()?).ok()
     }
 
-    /// Runs `fetch` as a task, and waits up to `retry_delay` for its result. The caller can then
-    /// try another peer, while a response that is large or on a slow link still takes effect.
-    pub async fn run_fetch<T: Send + 'static>(
+    /// Returns `None` if the request fails, or the validator `peer` runs another epoch.
+    pub async fn request_peer<T: BorshDeserialize>(
         &self,
-        retry_delay: Duration,
-        fetch: impl Future<Output = T> + Send + 'static,
+        peer: u16,
+        request: PeerRequest,
+        timeout: Duration,
     ) -> Option<T> {
-        let (sender, receiver) = oneshot::channel();
-        (self.runtime).spawn(
-            "master_fetch",
-            async move { drop(sender.send(fetch.await)) },
-        );
-        self.runtime.timeout(retry_delay, receiver).await?.ok()
+        let request = (self.members.epoch.number(), request);
+        self.request(peer, Channel::ValidatorRequest, request, timeout)
+            .await
+    }
+
+    /// Returns whether the verified `block` is on this chain. If it proves a fork, the process halts.
+    pub async fn observe_block(&self, block: ProvenBlock) -> bool {
+        (self
+            .mailbox
+            .request_verdict(|call| Event::BlockProved(call, Box::new(block))))
+        .await
+    }
+
+    /// Advances the head toward that of `provider`. Returns whether, within `timeout`, that provider
+    /// has shown that it is synced and not behind, and proved the height that it claimed.
+    pub async fn request_update(&self, provider: u16, timeout: Duration) -> bool {
+        let verdict =
+            (self.mailbox).request_verdict(move |call| Event::UpdateRequested(call, provider));
+        self.runtime.timeout(timeout, verdict).await == Some(true)
     }
 }

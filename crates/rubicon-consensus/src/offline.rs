@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rubicon_master::{FinalMasterBlock, MasterBlock, MasterState, QuorumCertificate};
+use rubicon_master::{FinalMasterBlock, ForkEvidence, MasterBlock, MasterState, QuorumCertificate};
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::Genesis;
 
@@ -23,6 +23,18 @@ pub async fn read_stored_checkpoints(
         checkpoints.extend(checkpoint.map(|Checkpoint { block, state }| (block, state)));
     }
     checkpoints
+}
+
+/// Reads the evidence with which the owner of a log has halted, without verifying it.
+pub async fn read_fork_evidence(
+    store: &Store,
+    records: &[(RecordKey, Location)],
+) -> Option<ForkEvidence> {
+    let mut evidence = None;
+    for (_, location) in RecordKind::ForkEvidence.select_records(records) {
+        evidence = read_record(store, location).await.or(evidence);
+    }
+    evidence
 }
 
 /// Reads the consensus certificates and the notarized blocks in a log, without verifying them.

@@ -11,13 +11,9 @@ use rubicon_types::{Hash, NodeId, decode, encode};
 use crate::{
     ancestry::read_ancestor,
     chain::Chain,
-    message::{ProviderRequest, Update},
+    message::{ProviderRequest, SUBSCRIPTION_DURATION_MS, Update},
 };
 
-/// How long a subscription lasts without a renewal.
-pub(crate) const SUBSCRIPTION_DURATION_MS: u64 = 3_000;
-/// A requester that is further behind gets a checkpoint.
-const MAX_UPDATE_BLOCKS: u64 = 8;
 /// An update ends before the block that would exceed this size, unless that is its first.
 const MAX_UPDATE_BYTES: usize = 2 << 20;
 const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -45,7 +41,7 @@ impl Provider {
         let mut pushed_height = chain.get_height();
         loop {
             let height = chain.wait_for_height(pushed_height + 1).await.state.height;
-            let first_height = pushed_height.max(height.saturating_sub(MAX_UPDATE_BLOCKS)) + 1;
+            let first_height = pushed_height.max(height.saturating_sub(Update::MAX_BLOCKS)) + 1;
             pushed_height = height;
             let now_ms = node.monotonic_ms();
             let mut expiries_ms = self.expiries_ms.lock();
@@ -81,7 +77,7 @@ impl Provider {
         request: Option<ProviderRequest>,
         responder: Responder,
     ) {
-        if let Some(evidence) = self.chain.fork_guard.get_evidence() {
+        if let Some(evidence) = self.chain.get_fork_evidence() {
             return (self.chain.node.network).send(origin, Channel::Fork, evidence.encode().into());
         }
         let response = match request {
@@ -113,7 +109,7 @@ impl Provider {
         let is_synced = self.chain.is_synced();
         let head = self.chain.get_head();
         let height = head.state.height;
-        let blocks: Option<Vec<_>> = if height.saturating_sub(requester_height) > MAX_UPDATE_BLOCKS
+        let blocks: Option<Vec<_>> = if height.saturating_sub(requester_height) > Update::MAX_BLOCKS
         {
             None
         } else {

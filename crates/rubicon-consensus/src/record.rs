@@ -5,7 +5,7 @@ use bytes::Bytes;
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{DecodeError, Genesis, Hash, decode, encode};
 
-use crate::{message::Checkpoint, v1};
+use crate::{message::Checkpoint, v1_checkpoint};
 
 const FORMAT_VERSION: u8 = 1;
 const CHECKPOINT_FORMAT_VERSION: u8 = 2;
@@ -85,7 +85,7 @@ pub(crate) async fn read_checkpoint(
     genesis: &Genesis,
 ) -> Option<Checkpoint> {
     read_versioned(store, location, |version, content| match version {
-        1 => Some(v1::decode_checkpoint(content, &genesis.config)),
+        1 => Some(v1_checkpoint::decode_checkpoint(content, &genesis.config)),
         CHECKPOINT_FORMAT_VERSION => Some(decode(content)),
         _ => None,
     })

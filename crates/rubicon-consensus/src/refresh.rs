@@ -12,7 +12,7 @@ use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use rubicon_types::{TICK_MS, compute_quorum};
 use tokio::sync::Mutex;
 
-use crate::{chain::Chain, follower::request_update};
+use crate::chain::Chain;
 
 /// How long to wait for one validator before asking all.
 const SINGLE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -45,7 +45,10 @@ impl Refresher {
 }
 
 async fn confirm_with_one(chain: &Arc<Chain>) -> bool {
-    request_update(chain, chain.node.select_peer(), false, SINGLE_TIMEOUT).await
+    chain
+        .node
+        .request_update(chain.node.select_peer(), SINGLE_TIMEOUT)
+        .await
         && has_recent_head(chain)
 }
 
@@ -58,7 +61,7 @@ async fn confirm_with_all(chain: &Arc<Chain>) -> bool {
     let validator_count = chain.node.members.validator_nodes.len();
     let required_count = validator_count - compute_quorum(validator_count) + 1;
     let requests: FuturesUnordered<_> = (0..validator_count as u16)
-        .map(|validator| request_update(chain, validator, false, BROADCAST_TIMEOUT))
+        .map(|validator| chain.node.request_update(validator, BROADCAST_TIMEOUT))
         .collect();
     let confirmations = requests.filter(|is_current| ready(*is_current));
     confirmations.take(required_count).count().await == required_count

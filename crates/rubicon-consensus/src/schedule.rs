@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rubicon_master::VoteSubject;
 use rubicon_types::Hash;
 
 /// The number of consecutive views under one leader: 6 to 20 s at three to one blocks per tick.
@@ -15,6 +16,14 @@ pub(crate) fn compute_term_start(view: u64) -> u64 {
 /// The first view of the term after the one that contains `view`.
 pub(crate) fn compute_next_term_start(view: u64) -> u64 {
     compute_term_start(view).saturating_add(TERM_LENGTH)
+}
+
+/// The view that a validator enters with a certificate for `subject`.
+pub(crate) fn compute_entered_view(subject: &VoteSubject) -> u64 {
+    match subject {
+        VoteSubject::Nullify(view) => compute_next_term_start(*view),
+        _ => subject.view().saturating_add(1),
+    }
 }
 
 /// A rotation through all validators, shuffled so that neighbouring indexes, which tend to share

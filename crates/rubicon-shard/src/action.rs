@@ -7,8 +7,7 @@ use rubicon_master::{Certificate, OwnerFault};
 use rubicon_types::{Hash, Header, NodeId};
 
 use crate::{
-    event::FinalBlockId,
-    probe::Probe,
+    event::{FinalBlockId, Probe},
     proposal::{Proposal, ProposalId, QueueAnnouncement},
 };
 

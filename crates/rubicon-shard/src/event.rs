@@ -8,10 +8,7 @@ use rubicon_master::{Certificate, MasterState, OwnerEvent, OwnerFault};
 use rubicon_types::{Hash, Header, NodeId, ShardId};
 use serde::Serialize;
 
-use crate::{
-    probe::Probe,
-    proposal::{Proposal, ProposalId},
-};
+use crate::proposal::{Proposal, ProposalId};
 
 /// An input from the network or the master chain, or the completion of an action.
 #[derive(Debug)]
@@ -143,4 +140,15 @@ pub struct FinalTip {
     pub master_height: u64,
     /// Whether the log has a block at the next height.
     pub has_stored_child: bool,
+}
+
+/// A probe, or the owner's reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Probe {
+    /// The shard.
+    pub shard: ShardId,
+    /// The prober's monotonic clock, which the reply repeats.
+    pub sent_at_ms: u64,
+    /// Whether the owner sends it.
+    pub is_reply: bool,
 }

@@ -34,9 +34,8 @@ pub mod window;
 pub use action::{Action, BlockSpace, BlockStart, BuildJob, BuildStep};
 pub use context::{Now, ShardConfig, record_block_phase};
 pub use event::{
-    BatchSummary, Event, FinalBlockId, FinalTip, Finality, Flush, InboundView, MissingSlice,
+    BatchSummary, Event, FinalBlockId, FinalTip, Finality, Flush, InboundView, MissingSlice, Probe,
 };
 pub use machine::{BatchUse, MachineStatus, ShardMachine};
-pub use probe::Probe;
 pub use proposal::{MAX_BLOCK_BATCHES, Proposal, ProposalId, QueueAnnouncement};
 pub use sync::MAX_CURRENT_LAG_BLOCKS;

@@ -1,25 +1,11 @@
 //! How a standby or a verifier learns whether the owner is alive.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::ShardId;
-
-use crate::{action::Action, context::Context};
+use crate::{action::Action, context::Context, event::Probe};
 
 /// The time between probes while the owner does not answer.
 pub(crate) const PROBE_RETRY_INTERVAL_MS: u64 = 50;
 /// An owner is silent once probes have gone unanswered for this long. That exceeds a TCP retransmission.
 pub(crate) const SILENCE_TIMEOUT_MS: u64 = 225;
-
-/// A probe, or the owner's reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Probe {
-    /// The shard.
-    pub shard: ShardId,
-    /// The prober's monotonic clock, which the reply repeats.
-    pub sent_at_ms: u64,
-    /// Whether the owner sends it.
-    pub is_reply: bool,
-}
 
 #[derive(Default)]
 pub(crate) struct Prober {

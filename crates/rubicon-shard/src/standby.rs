@@ -6,7 +6,8 @@ use rubicon_types::TICK_MS;
 use crate::{
     action::Action,
     context::Context,
-    probe::{PROBE_RETRY_INTERVAL_MS, Probe, Prober, SILENCE_TIMEOUT_MS},
+    event::Probe,
+    probe::{PROBE_RETRY_INTERVAL_MS, Prober, SILENCE_TIMEOUT_MS},
 };
 
 /// Just before a tick, the last master block's slices have arrived.

@@ -96,10 +96,7 @@ fn get_head_time_us(chain: &Chain) -> u64 {
 
 impl Clock {
     fn is_validator(&self) -> bool {
-        let node = &self.chain.node;
-        node.members
-            .find_validator(node.network.local_id())
-            .is_some()
+        self.chain.node.members.local_validator.is_some()
     }
 
     fn count_validators(&self) -> usize {
@@ -231,7 +228,7 @@ impl Clock {
             self.query_validators().await
         };
         self.runtime.adjust_clock(self.limit_step_us(offset_us));
-        self.chain.mark_clock_set();
+        self.chain.mark_clock_set().await;
         let wall_clock_offset_ms = self.read_local_times().wall_clock_us / 1000;
         tracing::info!(wall_clock_offset_ms, "chain clock set");
     }

@@ -86,8 +86,16 @@ impl Certifier {
 
     pub fn handle_header(&mut self, context: &mut Context, header: Header) {
         let (shard, tick_ms) = (header.shard, header.chain_time_ms);
+        let hash = header.hash();
+        // The result of a running job belongs to the block as it was first submitted.
+        if let Some(block) = self.blocks.get_mut(&shard)
+            && block.hash == hash
+            && block.collector.is_none()
+        {
+            return block.leaders.clear();
+        }
         let mut block = SubmittedBlock {
-            hash: header.hash(),
+            hash,
             leaders: Vec::new(),
             voters: BTreeSet::new(),
             pending_votes: Vec::new(),

@@ -6,27 +6,71 @@ use std::{
 };
 
 use borsh::BorshSerialize;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rubicon_master::MasterBlock;
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
-use rubicon_types::{TICK_MS, encode};
+use rubicon_types::{NodeId, TICK_MS, encode};
 
 use super::{
     action::Action,
     event::{Event, Now},
 };
-use crate::{head::Head, members::Members};
+use crate::{head::Head, members::Members, schedule::compute_next_term_start};
+
+/// In this many last views of a term, the next leader also gets the tick votes and headers.
+const HANDOVER_VIEW_COUNT: u64 = 2;
 
 pub(super) struct Context {
     pub members: Arc<Members>,
     pub now: Now,
+    /// Only [`FinalChain`](super::final_chain::FinalChain) changes it.
     pub head: Head,
+    pub is_clock_set: bool,
+    pub is_log_complete: bool,
     pub unreachable_validators: BTreeSet<u16>,
+    /// The number of jobs that can run in parallel.
+    pub thread_count: usize,
     pub actions: VecDeque<Action>,
     /// The earliest monotonic time that a pending decision waits for.
     pub deadline_ms: Option<u64>,
+    random: StdRng,
 }
 
 impl Context {
+    pub fn new(
+        members: Arc<Members>,
+        head: Head,
+        now: Now,
+        thread_count: usize,
+        seed: u64,
+    ) -> Self {
+        Self {
+            members,
+            now,
+            head,
+            is_clock_set: false,
+            is_log_complete: false,
+            unreachable_validators: BTreeSet::new(),
+            thread_count,
+            actions: VecDeque::new(),
+            deadline_ms: None,
+            random: StdRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.head.state.height
+    }
+
+    /// Selects a random validator, preferring a reachable one other than the local process and
+    /// `failed_peer`, which may still count as reachable.
+    pub fn select_peer(&mut self, failed_peer: Option<u16>) -> u16 {
+        let random_value = self.random.next_u64();
+        let is_usable = |peer| Some(peer) != failed_peer && self.is_reachable(peer);
+        self.members.select_peer(random_value, is_usable)
+    }
+
     pub fn is_reachable(&self, validator: u16) -> bool {
         !self.unreachable_validators.contains(&validator)
     }
@@ -36,9 +80,18 @@ impl Context {
         self.members.schedule.get_leader(self.head.view + 1)
     }
 
-    /// See [`Members::list_leaders`].
+    /// The leader and, if it is unreachable or its term is about to end, its probable successor.
+    /// Sending to both opens the successor's connections and fills its mempool ahead of need.
     pub fn list_leaders(&self) -> Vec<u16> {
-        (self.members).list_leaders(self.head.view + 1, |leader| self.is_reachable(leader))
+        let (mut leaders, view) = (vec![self.get_leader()], self.head.view + 1);
+        if !self.is_reachable(leaders[0])
+            || compute_next_term_start(view) - view <= HANDOVER_VIEW_COUNT
+        {
+            let mut successors = self.members.schedule.list_next_leaders(view);
+            leaders.extend(successors.find(|&validator| self.is_reachable(validator)));
+            leaders.dedup();
+        }
+        leaders
     }
 
     /// Returns whether the monotonic clock has reached `deadline_ms`. If not, requests a timeout then.
@@ -50,14 +103,31 @@ impl Context {
         !is_pending
     }
 
+    /// Requests a timeout after `delay_ms`, and returns its monotonic time.
+    pub fn schedule_timeout(&mut self, delay_ms: u64) -> u64 {
+        let deadline_ms = self.now.monotonic_ms + delay_ms;
+        self.poll_deadline(deadline_ms);
+        deadline_ms
+    }
+
     /// Like [`Self::poll_deadline`], for the chain clock. A step of that clock is noticed within a tick.
     pub fn poll_chain_time(&mut self, time_ms: u64) -> bool {
         let delay_ms = time_ms.saturating_sub(self.now.chain_ms).min(TICK_MS);
         self.poll_deadline(self.now.monotonic_ms + delay_ms)
     }
 
-    pub fn push_action(&mut self, action: Action) {
-        self.actions.push_back(action);
+    pub fn push_action(&mut self, action: impl Into<Action>) {
+        self.actions.push_back(action.into());
+    }
+
+    pub fn mute(&mut self, channel: Channel, origin: NodeId, reason: impl ToString) {
+        self.push_action(Action::Mute(channel, origin, reason.to_string()));
+    }
+
+    /// Records `step` once for each header of `block`, so that a block for stragglers weighs less.
+    pub fn record_block_step(&mut self, step: &'static str, block: &MasterBlock) {
+        let ticks_ms = block.headers.iter().map(|entry| entry.header.chain_time_ms);
+        self.push_action(Action::RecordStep(step, ticks_ms.collect()));
     }
 
     pub fn send(&mut self, validators: &[u16], channel: Channel, message: &impl BorshSerialize) {
@@ -72,7 +142,11 @@ impl Context {
         self.push_action(Action::Multicast(channel, recipients, payload.into()));
     }
 
-    pub fn start_job(&mut self, priority: Priority, job: impl FnOnce() -> Event + Send + 'static) {
-        self.push_action(Action::Compute(priority, Box::new(job)));
+    pub fn start_job<E: Into<Event>>(
+        &mut self,
+        priority: Priority,
+        job: impl FnOnce() -> E + Send + 'static,
+    ) {
+        self.push_action(Action::Compute(priority, Box::new(|| job().into())));
     }
 }

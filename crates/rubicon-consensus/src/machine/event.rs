@@ -1,13 +1,17 @@
 //! The inputs of the machine.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use rubicon_master::{CertifiedHeader, Readiness, VoteCollector, VoteSigner};
+use rubicon_master::{
+    CertifiedHeader, FinalMasterBlock, ForkEvidence, MasterBlock, Proposal, ProvenBlock,
+    QuorumCertificate, Readiness, VoteCollector, VoteSigner, VoteSubject,
+};
 use rubicon_network::Channel;
-use rubicon_types::{Hash, Header, NodeId, ShardId};
+use rubicon_types::{Hash, Header, NodeId, SecretKey, ShardId, SignedConfigChange};
 
-use crate::head::Head;
+use super::rejoin::{Recovery, RecoveryQuery};
+use crate::message::{Checkpoint, Update};
 
 /// A reading of the process's clocks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,7 +29,28 @@ pub(crate) enum Event {
     MessageReceived(Channel, NodeId, Bytes),
     /// The validators whose connections have recently failed.
     ReachabilityChanged(BTreeSet<u16>),
-    HeadChanged(Head),
+    /// Whether the log accounts for every vote that this process has ever cast.
+    LogCompletenessChanged(bool),
+    /// The chain clock agrees with the validators' from now on.
+    ClockSet,
+
+    /// The child of the head, which the start of this epoch has made final.
+    BlockAdopted(Checkpoint),
+    /// A caller needs to know whether this verified block is on the chain.
+    BlockProved(CallId, Box<ProvenBlock>),
+    /// Evidence from the log, or from the comparison with a witness.
+    ForkProved(Box<ForkEvidence>),
+    /// The evidence in a peer's message, if it is valid.
+    EvidenceChecked(Option<Box<ForkEvidence>>),
+    /// A block that the origin pushed on the channel, if its proof is valid.
+    PushedBlockChecked(Channel, NodeId, Option<Box<VerifiedBlock>>),
+    /// A caller needs to know whether the head is as new as that of this validator index.
+    UpdateRequested(CallId, u16),
+    /// `None` if the request has failed.
+    UpdateFetched(UpdateRequest, Option<Box<Update>>),
+    UpdateVerified(Box<VerifiedUpdate>),
+    /// A validator's verified block at the requested height, if any has one.
+    AncestorFetched(AncestorRequest, Option<Box<ProvenBlock>>),
 
     /// This verifier process votes for shard blocks from now on.
     VoterStarted(Box<VoteSigner>),
@@ -45,4 +70,126 @@ pub(crate) enum Event {
     },
     CertificateSubmitted(Box<CertifiedHeader>),
     ReadinessSubmitted(Readiness),
+
+    /// This process takes part in consensus from now on, with this key and these logged records.
+    ValidatorStarted(Box<(SecretKey, Recovery)>),
+    Consensus(ConsensusEvent),
+}
+
+/// An input that only a validator has.
+pub(crate) enum ConsensusEvent {
+    /// The engine needs the hash of a new block.
+    ProposalRequested {
+        call: CallId,
+        view: u64,
+        parent_hash: Hash,
+    },
+    /// The engine needs to know whether this validator accepts a proposal.
+    VerificationRequested {
+        call: CallId,
+        view: u64,
+        parent_hash: Hash,
+        block_hash: Hash,
+    },
+    /// The engine waits until this notarized block and its ancestors are available.
+    CertificationRequested(CallId, Hash),
+    /// The engine no longer needs the reply.
+    CallCancelled(CallId),
+    /// The engine would cast a notarize or finalize vote.
+    VoteRequested(VoteSubject),
+    /// The engine has assembled or verified a certificate.
+    CertificateVerified(QuorumCertificate),
+    /// The engine knows that the notarized proposal and its ancestors are available.
+    Certified(Proposal),
+
+    /// The certificates are the highest finalization and entry certificate, if they are news.
+    RecoveryQueryCompleted(RecoveryQuery, Vec<QuorumCertificate>),
+    /// A witness has shown this verified finalization.
+    FinalizationWitnessed(QuorumCertificate),
+    /// Everything that was appended before the sync with this number is durable.
+    LogSynced(u64),
+    LeadersProbed(Vec<ProbeResult>),
+    /// `response` is `None` if the request has failed, and `Some(None)` if `peer` lacks the block.
+    ProposalFetched {
+        peer: u16,
+        hash: Hash,
+        response: Option<Option<Arc<MasterBlock>>>,
+    },
+
+    /// One job's verdict on its part of a proposal's signatures.
+    SignaturesChecked(CallId, Result<(), String>),
+    /// The valid ones among one job's submitted certificates.
+    CertificatesChecked(Vec<CertifiedHeader>),
+    /// The statement that the origin submitted, if it is valid.
+    ReadinessChecked(NodeId, Option<Box<Readiness>>),
+    /// A submitted change, if it is approved.
+    ConfigChangeChecked(Option<Arc<SignedConfigChange>>),
+}
+
+impl From<ConsensusEvent> for Event {
+    fn from(event: ConsensusEvent) -> Self {
+        Self::Consensus(event)
+    }
+}
+
+/// Links an event to its [`Action::Reply`](super::Action::Reply).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CallId(pub u64);
+
+/// A request for the blocks after the head `height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct UpdateRequest {
+    pub purpose: UpdatePurpose,
+    pub provider: u16,
+    pub height: u64,
+    pub block_hash: Hash,
+}
+
+/// What waits for an update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum UpdatePurpose {
+    /// The follower's attempt with this number. The request also subscribes.
+    Subscription(u64),
+    /// A pushed block was above the child of the head.
+    Gap,
+    /// The provider lacks this proposal, perhaps because it is final.
+    MissingProposal(Hash),
+    /// Only the detection of a fork.
+    Comparison,
+    Call(CallId),
+}
+
+/// A block with a valid proof of finality.
+pub(crate) struct VerifiedBlock {
+    pub block: Arc<FinalMasterBlock>,
+    pub proven: ProvenBlock,
+}
+
+/// An [`Update`] without the blocks that the process already had.
+pub(crate) struct VerifiedUpdate {
+    pub request: UpdateRequest,
+    /// The provider's height, if it claims to be synced.
+    pub synced_height: Option<u64>,
+    /// The blocks up to the first invalid one, which is `None`.
+    pub blocks: Vec<Option<VerifiedBlock>>,
+    /// Only a valid one.
+    pub checkpoint: Option<(Checkpoint, ProvenBlock)>,
+    /// Whether the update had the provider's block at the height of `request`.
+    pub has_common_head: bool,
+}
+
+/// A request for the block at `height` of the chain that leads to `checkpoint`.
+pub(crate) struct AncestorRequest {
+    pub update_request: UpdateRequest,
+    pub synced_height: Option<u64>,
+    pub height: u64,
+    pub checkpoint: Checkpoint,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ProbeResult {
+    pub leader: u16,
+    /// `None` if the request has failed.
+    pub is_voting: Option<bool>,
+    pub round_trip_ms: u64,
 }

@@ -2,31 +2,57 @@
 //!
 //! | Module | Decides |
 //! |---|---|
+//! | `final_chain` | Which block is the head, and when the process halts |
+//! | `catch_up` | What a peer's update proves |
+//! | `fork` | When the evidence of a fork is sent |
+//! | `follower`, `subscription` | Which pushed blocks a follower takes, and from which provider |
 //! | `voter` | When a verifier sends tick votes and acknowledgements |
 //! | `certifier` | Where a collator sends its headers, and when it has a certificate |
 //! | `submitter` | When a certificate goes to the leader, and when to all validators |
+//! | `validator` | What a validator proposes, accepts, signs, logs and sends |
+//! | `guard`, `rejoin` | Which votes are safe, and when a starting validator may cast them |
 
 mod action;
+mod catch_up;
 mod certifier;
 mod context;
 mod event;
+mod final_chain;
+mod follower;
+mod fork;
+mod guard;
+#[cfg(test)]
+mod model;
+mod rejoin;
 mod submitter;
+mod subscription;
+#[cfg(test)]
+mod tests;
+mod validator;
 mod voter;
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::sync::Arc;
 
+use bytes::Bytes;
 use rubicon_network::Channel;
 use rubicon_types::{NodeId, Role};
 
 use crate::{head::Head, members::Members, message::Submission};
-pub(crate) use action::Action;
+pub(crate) use action::{Action, ConsensusAction, JournalRecord, Reply};
+use catch_up::UpdateOutcome;
 use certifier::Certifier;
 use context::Context;
-pub(crate) use event::{Event, Now};
+pub(crate) use event::{
+    CallId, ConsensusEvent, Event, Now, ProbeResult, UpdatePurpose, UpdateRequest,
+};
+use final_chain::FinalChain;
+pub(crate) use final_chain::verify_block;
+use follower::Follower;
+use fork::ForkExchange;
+pub(crate) use guard::VoteFloors;
+pub(crate) use rejoin::{MAX_REMEMBERED_VOTES, Recovery, RecoveryQuery, VotingStatus};
 use submitter::Submitter;
+use validator::Validator;
 pub use voter::ACKNOWLEDGEMENT_DELAY_MS;
 use voter::Voter;
 
@@ -34,67 +60,116 @@ use voter::Voter;
 ///
 /// A driver repeats these steps:
 ///
-/// 1. Call [`Self::handle_event`] for whatever has happened.
+/// 1. Call [`Self::handle_event`] for whatever has happened. A channel's messages stay in their
+///    queue unless [`Self::is_reading`].
 /// 2. Call [`Self::poll_action`] until it returns `None`, and start each action.
 /// 3. Wait for the next event, at most until [`Self::get_deadline_ms`].
 pub(crate) struct MasterMachine {
     context: Context,
-    voter: Option<Voter>,
-    certifier: Option<Certifier>,
-    submitter: Submitter,
+    chain: FinalChain,
+    fork_exchange: ForkExchange,
+    roles: Roles,
     has_new_events: bool,
 }
 
+/// The parts that end when the process halts. Each is `None` in a process without that role.
+#[derive(Default)]
+struct Roles {
+    follower: Option<Follower>,
+    validator: Option<Validator>,
+    voter: Option<Voter>,
+    certifier: Option<Certifier>,
+    submitter: Submitter,
+}
+
 impl MasterMachine {
-    pub fn new(members: Arc<Members>, head: Head) -> Self {
+    /// Starts from the `head` that the log has. `seed` decides the choice of random peers.
+    pub fn new(
+        members: Arc<Members>,
+        head: Head,
+        now: Now,
+        thread_count: usize,
+        seed: u64,
+    ) -> Self {
+        let mut context = Context::new(Arc::clone(&members), head, now, thread_count, seed);
         let is_collator = members.collator_nodes.contains(&members.local_id);
         Self {
-            voter: None,
-            certifier: is_collator.then(|| Certifier::new(&members.epoch)),
-            submitter: Submitter::default(),
-            has_new_events: false,
-            context: Context {
-                members,
-                now: Now::default(),
-                head,
-                unreachable_validators: BTreeSet::new(),
-                actions: VecDeque::new(),
-                deadline_ms: None,
+            chain: FinalChain::new(&mut context),
+            fork_exchange: ForkExchange::default(),
+            roles: Roles {
+                follower: (members.local_validator.is_none()).then(|| Follower::new(&context)),
+                certifier: is_collator.then(|| Certifier::new(&members.epoch)),
+                ..Roles::default()
             },
+            has_new_events: true,
+            context,
         }
     }
 
-    /// Records `event`. Decisions wait for [`Self::poll_action`], so that messages which arrive
+    /// Records `event`. Most decisions wait for [`Self::poll_action`], so that messages which arrive
     /// together are verified as one batch.
     pub fn handle_event(&mut self, now: Now, event: Event) {
         (self.context.now, self.has_new_events) = (now, true);
-        let context = &mut self.context;
+        let (context, chain, roles) = (&mut self.context, &mut self.chain, &mut self.roles);
         match event {
             Event::Timeout => {}
             Event::MessageReceived(channel, origin, payload) => {
-                self.handle_message(channel, origin, &payload);
+                self.handle_message(channel, origin, payload);
             }
             Event::ReachabilityChanged(validators) => context.unreachable_validators = validators,
-            Event::HeadChanged(head) => context.head = head,
+            Event::LogCompletenessChanged(is_complete) => context.is_log_complete = is_complete,
+            Event::ClockSet => context.is_clock_set = true,
+            Event::BlockAdopted(checkpoint) => chain.commit(context, checkpoint),
+            Event::BlockProved(call, block) => {
+                let reply = Reply::Verdict(chain.observe_block(context, *block));
+                context.push_action(Action::Reply(call, reply));
+            }
+            Event::ForkProved(evidence) => chain.observe_evidence(context, *evidence),
+            Event::EvidenceChecked(evidence) => {
+                self.fork_exchange.is_verifying = false;
+                if let Some(evidence) = evidence {
+                    chain.observe_evidence(context, *evidence);
+                }
+            }
+            Event::PushedBlockChecked(channel, origin, block) => {
+                if let Some(follower) = &mut roles.follower {
+                    follower.handle_checked_block(context, chain, (channel, origin), block);
+                }
+            }
+            Event::UpdateRequested(call, provider) => {
+                catch_up::request_update(context, provider, UpdatePurpose::Call(call));
+            }
+            Event::UpdateFetched(request, response) => {
+                let outcome = catch_up::verify_update(context, chain, request, response);
+                self.finish_update(outcome);
+            }
+            Event::UpdateVerified(update) => {
+                let outcome = catch_up::apply_update(context, chain, *update);
+                self.finish_update(outcome);
+            }
+            Event::AncestorFetched(request, ancestor) => {
+                let outcome = catch_up::apply_ancestor(context, chain, request, ancestor);
+                self.finish_update(Some(outcome));
+            }
             Event::VoterStarted(signer) => {
                 if let Some(Role::Verifier { validator, .. }) =
                     context.members.get_role(context.members.local_id)
                 {
-                    self.voter = Some(Voter::new(validator, *signer));
+                    roles.voter = Some(Voter::new(validator, *signer));
                 }
             }
             Event::BlockStored(header, owner) => {
-                if let Some(voter) = &mut self.voter {
+                if let Some(voter) = &mut roles.voter {
                     voter.handle_stored_block(context, *header, owner);
                 }
             }
             Event::AcknowledgementsSigned(batch) => {
-                if let Some(voter) = &mut self.voter {
+                if let Some(voter) = &mut roles.voter {
                     voter.handle_signed_batch(context, batch);
                 }
             }
             Event::HeaderSubmitted(header) => {
-                if let Some(certifier) = &mut self.certifier {
+                if let Some(certifier) = &mut roles.certifier {
                     certifier.handle_header(context, *header);
                 }
             }
@@ -104,25 +179,32 @@ impl MasterMachine {
                 collector,
                 certified,
             } => {
-                if let Some(certifier) = &mut self.certifier
-                    && let Some(certified) = certifier.handle_collected_votes(
-                        context,
-                        (shard, block_hash),
-                        collector,
-                        certified,
-                    )
+                let block = (shard, block_hash);
+                if let Some(certifier) = &mut roles.certifier
+                    && let Some(certified) =
+                        certifier.handle_collected_votes(context, block, collector, certified)
                 {
-                    self.submitter.insert_late_certificate(certified, now);
+                    roles.submitter.insert_late_certificate(certified, now);
                 }
             }
             Event::CertificateSubmitted(certified) => {
-                (self.submitter).insert_certificate(*certified, now.monotonic_ms);
+                (roles.submitter).insert_certificate(*certified, now.monotonic_ms);
             }
             Event::ReadinessSubmitted(readiness) => {
                 let submission = Submission::Readiness(readiness);
                 context.send(&[context.get_leader()], Channel::Submission, &submission);
             }
+            Event::ValidatorStarted(start) => {
+                let (key, recovery) = *start;
+                roles.validator = Some(Validator::new(context, key, recovery));
+            }
+            Event::Consensus(event) => {
+                if let Some(validator) = &mut roles.validator {
+                    validator.handle_event(context, event);
+                }
+            }
         }
+        self.stop_roles_if_halted();
     }
 
     /// Returns the next action, if there is one.
@@ -138,21 +220,103 @@ impl MasterMachine {
         self.context.deadline_ms
     }
 
-    fn handle_message(&mut self, channel: Channel, origin: NodeId, payload: &[u8]) {
-        if let (Channel::Acknowledgement, Some(certifier)) = (channel, &mut self.certifier) {
-            certifier.handle_acknowledgement(&mut self.context, origin, payload);
+    /// False while the earlier messages of `channel` are being verified. That bounds what peers can
+    /// make the machine hold, and leaves the order of the others to the network's fair queues.
+    pub fn is_reading(&self, channel: Channel) -> bool {
+        let roles = &self.roles;
+        (channel != Channel::Fork || !self.fork_exchange.is_verifying)
+            && (roles.follower.iter()).all(|follower| follower.is_reading(channel))
+            && (roles.validator.iter()).all(|validator| validator.is_reading(channel))
+    }
+
+    /// Returns the response to a request on [`Channel::ValidatorRequest`], unless it is refused.
+    pub fn answer_request(&self, now: Now, origin: NodeId, payload: &[u8]) -> Option<Vec<u8>> {
+        (self.roles.validator.as_ref()?).answer_request(&self.context, now, origin, payload)
+    }
+
+    fn handle_message(&mut self, channel: Channel, origin: NodeId, payload: Bytes) {
+        let (context, chain, roles) = (&mut self.context, &self.chain, &mut self.roles);
+        match (channel, &mut roles.follower) {
+            (Channel::Fork, _) if chain.is_halted() => {}
+            (Channel::Fork, _) => self.fork_exchange.verify_evidence(context, payload),
+            (Channel::FinalBlock, Some(follower)) => {
+                follower.handle_pushed_block(context, chain, origin, &payload);
+            }
+            (Channel::Leader, Some(follower)) => {
+                follower.handle_leader_message(context, origin, &payload);
+            }
+            (Channel::Acknowledgement, _) => {
+                if let Some(certifier) = &mut roles.certifier {
+                    certifier.handle_acknowledgement(context, origin, &payload);
+                }
+            }
+            _ => {
+                if let Some(validator) = &mut roles.validator {
+                    let stored_blocks = roles.voter.as_ref().map(|voter| &voter.stored_blocks);
+                    validator.handle_message(context, stored_blocks, channel, origin, &payload);
+                }
+            }
         }
     }
 
+    fn finish_update(&mut self, outcome: Option<UpdateOutcome>) {
+        let Some(UpdateOutcome {
+            purpose,
+            is_current,
+        }) = outcome
+        else {
+            return;
+        };
+        let (context, roles) = (&mut self.context, &mut self.roles);
+        match (purpose, &mut roles.follower, &mut roles.validator) {
+            (UpdatePurpose::Call(call), ..) => {
+                context.push_action(Action::Reply(call, Reply::Verdict(is_current)));
+            }
+            (UpdatePurpose::Subscription(number), Some(follower), _) => {
+                (follower.subscription).handle_response(
+                    context,
+                    &mut self.chain,
+                    number,
+                    is_current,
+                );
+            }
+            (UpdatePurpose::Gap, Some(follower), _) => follower.handle_gap_update(),
+            (UpdatePurpose::MissingProposal(hash), _, Some(validator)) => {
+                validator.handle_proposal_update(context, hash);
+            }
+            _ => {}
+        }
+    }
+
+    fn stop_roles_if_halted(&mut self) {
+        if self.chain.is_halted() {
+            self.roles = Roles::default();
+        }
+    }
+
+    /// Only the first step can halt the process, so no later one signs anything after that.
     fn make_decisions(&mut self) {
-        let context = &mut self.context;
-        context.deadline_ms = None;
-        if let Some(voter) = &mut self.voter {
+        self.context.deadline_ms = None;
+        if let Some(validator) = &mut self.roles.validator {
+            validator.commit_blocks(&mut self.context, &mut self.chain);
+        }
+        self.stop_roles_if_halted();
+        let (context, roles) = (&mut self.context, &mut self.roles);
+        if let Some(evidence) = self.chain.get_evidence() {
+            self.fork_exchange.announce_evidence(context, evidence);
+        }
+        if let Some(voter) = &mut roles.voter {
             voter.make_decisions(context);
         }
-        if let Some(certifier) = &mut self.certifier {
+        if let Some(validator) = &mut roles.validator {
+            validator.make_decisions(context);
+        }
+        if let Some(certifier) = &mut roles.certifier {
             certifier.make_decisions(context);
         }
-        self.submitter.make_decisions(context);
+        roles.submitter.make_decisions(context);
+        if let Some(follower) = &mut roles.follower {
+            follower.make_decisions(context, &mut self.chain);
+        }
     }
 }

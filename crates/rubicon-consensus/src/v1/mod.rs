@@ -5,7 +5,6 @@
 
 mod agreement;
 mod branch;
-mod checkpoint;
 mod journal;
 
 use std::{sync::Arc, time::Duration};
@@ -17,17 +16,15 @@ use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::{ApprovedEpochStart, SecretKey, decode, encode};
 
 use crate::{
-    WaitReason,
     chain::Chain,
     epochs::install_epoch_starts,
-    follower::request_update,
     message::Checkpoint,
     node::FETCH_TIMEOUT,
     record::{RecordKind, encode_record, read_record},
+    waiting::WaitReason,
     witness::{Decision, StartGate},
 };
 use agreement::{Agreement, DurableState, Status, StatusRequest};
-pub(crate) use checkpoint::decode_checkpoint;
 use journal::Journal;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,8 +51,7 @@ pub(crate) async fn start_migration(
     key: SecretKey,
 ) {
     let node = &chain.node;
-    let index =
-        (node.members.find_validator(node.network.local_id())).expect("the process runs consensus");
+    let index = node.members.get_local_validator();
     let mut journal = Journal::read(&store, records, &chain.get_head()).await;
     let state = read_state(&store, records).await;
     journal.is_incomplete |= state.is_none();
@@ -97,6 +93,7 @@ pub(crate) async fn commit_last_blocks(
     chain: &Chain,
     store: &Store,
     records: &[(RecordKey, Location)],
+    mut commit: impl FnMut(Checkpoint),
 ) -> Option<()> {
     let state = read_state(store, records).await?;
     let candidate = (state.get_locked_candidate())
@@ -114,7 +111,7 @@ pub(crate) async fn commit_last_blocks(
             block: Arc::unwrap_or_clone(Arc::clone(block)),
             proof: FinalityProof::from_epoch_start(descendants),
         };
-        chain.commit(Checkpoint {
+        commit(Checkpoint {
             block: Arc::new(block),
             state: Arc::new(state),
         });
@@ -139,7 +136,7 @@ async fn poll_status(chain: &Arc<Chain>, validator: u16, request: StatusRequest)
     let (height, status): (u64, Status) =
         (node.request(validator, Channel::Migration, request, FETCH_TIMEOUT)).await?;
     if height > chain.get_height() {
-        request_update(chain, validator, false, FETCH_TIMEOUT).await;
+        node.request_update(validator, FETCH_TIMEOUT).await;
     }
     Some(status)
 }

@@ -10,7 +10,7 @@ use rubicon_store::Store;
 use rubicon_types::{NodeId, Role, decode, encode, v1};
 
 use super::{
-    WitnessReport,
+    message::WitnessReport,
     rules::{Decision, Findings},
 };
 use crate::{chain::Chain, epochs::install_epoch_starts};
@@ -139,7 +139,7 @@ impl StartGate {
         let verifier = node.members.finality.clone();
         let verify = move || report.block.filter(|block| block.is_valid(&verifier));
         if let Some(block) = node.runtime.compute(Priority::Consensus, verify).await
-            && self.chain.observe_block(block.clone())
+            && node.observe_block(block.clone()).await
         {
             let (height, head_height) = (block.summary.height, self.chain.get_height());
             if height > head_height {

@@ -8,7 +8,10 @@ use rubicon_network::{Channel, Network};
 use rubicon_runtime::{Priority, Runtime};
 use rubicon_types::{NodeId, Topology, decode, encode};
 
-use super::{Comparison, WitnessReport, serve_reports};
+use super::{
+    message::{Comparison, WitnessReport},
+    service::serve_reports,
+};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 

@@ -1,6 +1,6 @@
 //! Decides, without I/O, whether the witnesses' reports let a starting validator vote.
 
-use crate::WaitReason;
+use crate::waiting::WaitReason;
 
 /// How long a validator waits for silent witnesses, and for the data of a later block.
 const WITNESS_TIMEOUT_MS: u64 = 2_000;

@@ -1,0 +1,199 @@
+//! Collects and verifies the peers' responses from which the machine decides when to vote.
+//! They reach it only once the witnesses allow the start.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use rubicon_master::{Finality, QuorumCertificate, VoteSubject};
+use rubicon_store::Store;
+
+use crate::{
+    chain::Chain,
+    machine::{ConsensusEvent, MAX_REMEMBERED_VOTES, Recovery, RecoveryQuery},
+    message::{PeerRequest, RecoveryQueryResponse},
+    schedule::compute_entered_view,
+    witness::{Decision, StartGate},
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a conclusive recovery query waits for the remaining peers.
+const GRACE_PERIOD: Duration = Duration::from_millis(150);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+struct QueryTask {
+    chain: Arc<Chain>,
+    store: Store,
+    gate: Arc<StartGate>,
+    /// The views that the log had entered and finalized at the start.
+    view: u64,
+    finalized_view: u64,
+}
+
+/// Starts querying the peers, until the validator votes.
+pub(super) fn start_recovery_query(chain: &Arc<Chain>, store: Store, recovery: &Recovery) {
+    let task = QueryTask {
+        chain: Arc::clone(chain),
+        store,
+        gate: StartGate::start(chain),
+        view: recovery.entered_view.max(1),
+        finalized_view: (recovery.find_finalization()).map_or(0, |entry| entry.subject.view()),
+    };
+    chain
+        .node
+        .runtime
+        .spawn("master_recovery_query", task.run());
+}
+
+impl QueryTask {
+    async fn run(self) {
+        while !self.chain.is_voting() {
+            let (mut query, candidates) = self.collect_responses().await;
+            let certificates = self.select_certificates(candidates);
+            let views = (certificates.iter()).map(|entry| compute_entered_view(&entry.subject));
+            query.highest_view = views.fold(self.view, u64::max);
+            // A view is durable before any vote in it, so this shows a rollback of the device.
+            if query.is_log_complete
+                && !self.chain.is_voting()
+                && query.votes.iter().any(|vote| vote.view() > self.view)
+            {
+                tracing::warn!(self.view, "a peer holds a vote that the log lacks");
+                if self.store.mark_incomplete().await.is_err() {
+                    return;
+                }
+                query.is_log_complete = !self.store.is_incomplete();
+            }
+            if self.check_witnesses(&query).await {
+                self.chain
+                    .node
+                    .mailbox
+                    .send_event(ConsensusEvent::RecoveryQueryCompleted(query, certificates));
+            }
+            self.chain.node.runtime.sleep(SURVEY_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether the driver may act on `query`.
+    ///
+    /// A witness's finalization is adopted like a peer's. The head then reaches it if this or any
+    /// reachable validator has the block. Otherwise the logged certificate excludes a fork, even
+    /// after a restart without that witness.
+    async fn check_witnesses(&self, query: &RecoveryQuery) -> bool {
+        let (chain, node) = (&self.chain, &self.chain.node);
+        let are_peers_voting = query.has_voting_peer(node.members.validator_nodes.len());
+        let mut adopted_height = 0;
+        while !chain.is_halted() {
+            if let Some(block) = self.gate.get_later_block()
+                && std::mem::replace(&mut adopted_height, block.summary.height) < adopted_height
+                && let Ok(Finality { finalization, .. }) = Finality::decode(&block.finality)
+                && node.members.verifier.verify_certificate(&finalization)
+            {
+                self.chain
+                    .node
+                    .mailbox
+                    .send_event(ConsensusEvent::FinalizationWitnessed(finalization));
+            }
+            match self.gate.decide_start(are_peers_voting, |_| false) {
+                Decision::Resume => return true,
+                Decision::Pending => node.runtime.sleep(WITNESS_POLL_INTERVAL).await,
+                Decision::Wait(reason) => {
+                    chain.wait_reasons.lock().set_own_reason(Some(reason));
+                    break;
+                }
+            }
+        }
+        false
+    }
+
+    /// Retries until the responders and this validator are a quorum. Also returns their unverified
+    /// certificates.
+    async fn collect_responses(&self) -> (RecoveryQuery, Vec<QuorumCertificate>) {
+        let node = &self.chain.node;
+        let validator_count = node.members.validator_nodes.len();
+        let mut requests: FuturesUnordered<_> = (0..validator_count as u16)
+            .filter(|&peer| peer != self.chain.node.members.get_local_validator())
+            .map(|peer| self.request_response(peer, Duration::ZERO))
+            .collect();
+        let mut query = RecoveryQuery {
+            highest_view: self.view,
+            votes: Vec::new(),
+            reports: BTreeMap::new(),
+            is_log_complete: false,
+        };
+        let mut candidates = Vec::new();
+        while query.reports.len() + 1 < node.members.verifier.quorum()
+            && let Some((peer, response)) = requests.next().await
+        {
+            match response {
+                Some(response) => self.add_response(&mut query, &mut candidates, peer, response),
+                None => requests.push(self.request_response(peer, RETRY_INTERVAL)),
+            }
+        }
+        query.is_log_complete = !self.store.is_incomplete();
+        let timeout = match query.is_conclusive(validator_count) {
+            true => GRACE_PERIOD,
+            false => REQUEST_TIMEOUT,
+        };
+        let collect_remaining = async {
+            while let Some((peer, response)) = requests.next().await {
+                if let Some(response) = response {
+                    self.add_response(&mut query, &mut candidates, peer, response);
+                }
+            }
+        };
+        node.runtime.timeout(timeout, collect_remaining).await;
+        (query, candidates)
+    }
+
+    async fn request_response(
+        &self,
+        peer: u16,
+        delay: Duration,
+    ) -> (u16, Option<RecoveryQueryResponse>) {
+        self.chain.node.runtime.sleep(delay).await;
+        let request = PeerRequest::RecoveryQuery {
+            view: self.view,
+            finalized_view: self.finalized_view,
+        };
+        let response = self.chain.node.request_peer(peer, request, REQUEST_TIMEOUT);
+        (peer, response.await)
+    }
+
+    fn add_response(
+        &self,
+        query: &mut RecoveryQuery,
+        candidates: &mut Vec<QuorumCertificate>,
+        peer: u16,
+        response: RecoveryQueryResponse,
+    ) {
+        let (verifier, index) = (
+            &self.chain.node.members.verifier,
+            self.chain.node.members.get_local_validator(),
+        );
+        query.reports.insert(peer, response.report);
+        candidates.extend(response.certificates.into_iter().take(2));
+        for vote in response.votes.iter().take(MAX_REMEMBERED_VOTES) {
+            if !query.votes.contains(&vote.subject)
+                && verifier.verify_votes(&vote.subject, &[(index, vote.signature)])
+            {
+                query.votes.push(vote.subject);
+            }
+        }
+    }
+
+    /// The highest valid finalization, and the valid certificate that enters the highest view.
+    fn select_certificates(
+        &self,
+        mut candidates: Vec<QuorumCertificate>,
+    ) -> Vec<QuorumCertificate> {
+        let verifier = &self.chain.node.members.verifier;
+        candidates.sort_by_key(|certificate| Reverse(compute_entered_view(&certificate.subject)));
+        let is_valid = |certificate: &&QuorumCertificate| verifier.verify_certificate(certificate);
+        let entry = candidates.iter().find(is_valid);
+        let finalization = (candidates.iter())
+            .filter(|certificate| matches!(certificate.subject, VoteSubject::Finalize(_)))
+            .find(is_valid);
+        finalization.into_iter().chain(entry).cloned().collect()
+    }
+}

@@ -1,0 +1,157 @@
+//! Which validator a follower subscribes to: its preferred provider, or a substitute while that one fails.
+
+use rubicon_types::{Hash, Role, TICK_MS};
+
+use super::{
+    catch_up::request_update, context::Context, event::UpdatePurpose, final_chain::FinalChain,
+};
+use crate::message::SUBSCRIPTION_DURATION_MS;
+
+const RENEWAL_INTERVAL_MS: u64 = SUBSCRIPTION_DURATION_MS / 3;
+/// Without a new block for this long, the follower also subscribes to another provider.
+const PROVIDER_TIMEOUT_MS: u64 = TICK_MS + 100;
+const CHECK_INTERVAL_MS: u64 = 100;
+/// How long a follower waits for an update. A later response still advances the head.
+pub(super) const UPDATE_TIMEOUT_MS: u64 = 300;
+/// Allows for a slow link or a loaded provider when the response may hold a checkpoint.
+const SYNC_TIMEOUT_MS: u64 = 1_000;
+
+/// All times are on the monotonic clock.
+pub(super) struct Subscription {
+    preferred_provider: u16,
+    provider: u16,
+    /// The next substitute is any other validator. After one has failed, that may be `provider`.
+    last_asked: u16,
+    /// The head's height at the last check, and the first check that found it.
+    height: u64,
+    progress_at_ms: u64,
+    renew_at_ms: u64,
+    /// A new provider is kept until then, even without a block.
+    switch_at_ms: u64,
+    /// When `attempt` fails, or without one, when the next check is due.
+    deadline_ms: u64,
+    attempt: Option<Attempt>,
+    attempt_count: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Attempt {
+    Renewal,
+    /// From a substitute to the preferred provider.
+    Return,
+    Substitution(u16),
+}
+
+impl Subscription {
+    pub fn new(context: &Context) -> Self {
+        let members = &context.members;
+        let provider = match members.get_role(members.local_id) {
+            Some(Role::Verifier { validator, .. }) => validator,
+            _ => {
+                let [low, high, ..] =
+                    Hash::of_value("rubicon/master-provider", &members.local_id).0;
+                u16::from_le_bytes([low, high]) % members.validator_nodes.len() as u16
+            }
+        };
+        Self {
+            preferred_provider: provider,
+            provider,
+            last_asked: provider,
+            height: 0,
+            progress_at_ms: context.now.monotonic_ms,
+            renew_at_ms: 0,
+            switch_at_ms: 0,
+            deadline_ms: 0,
+            attempt: None,
+            attempt_count: 0,
+        }
+    }
+
+    /// `is_current` says whether the validator has accepted the subscription and is up to date.
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        chain: &mut FinalChain,
+        attempt_number: u64,
+        is_current: bool,
+    ) {
+        let Some(attempt) = self
+            .attempt
+            .take_if(|_| attempt_number == self.attempt_count)
+        else {
+            return;
+        };
+        if is_current {
+            chain.mark_synced(context);
+        }
+        self.deadline_ms = context.schedule_timeout(CHECK_INTERVAL_MS);
+        match (attempt, is_current) {
+            (Attempt::Renewal, true) => {
+                if self.provider != self.preferred_provider
+                    && context.is_reachable(self.preferred_provider)
+                {
+                    self.start_attempt(context, chain, Attempt::Return);
+                }
+            }
+            (Attempt::Renewal, false) => self.ask_substitute(context, chain),
+            (Attempt::Return, true) => {
+                (self.provider, self.last_asked) =
+                    (self.preferred_provider, self.preferred_provider);
+            }
+            (Attempt::Return, false) => {}
+            (Attempt::Substitution(candidate), true) => {
+                tracing::debug!(self.provider, candidate, "master provider replaced");
+                self.provider = candidate;
+                self.switch_at_ms = context.now.monotonic_ms + PROVIDER_TIMEOUT_MS / 2;
+            }
+            (Attempt::Substitution(_), false) => self.renew_at_ms = 0,
+        }
+    }
+
+    pub fn make_decisions(&mut self, context: &mut Context, chain: &mut FinalChain) {
+        if !context.poll_deadline(self.deadline_ms) {
+            return;
+        }
+        if self.attempt.is_some() {
+            return self.handle_response(context, chain, self.attempt_count, false);
+        }
+        let now_ms = context.now.monotonic_ms;
+        if context.get_height() > self.height {
+            (self.height, self.progress_at_ms) = (context.get_height(), now_ms);
+        }
+        let is_silent =
+            now_ms >= (self.progress_at_ms + PROVIDER_TIMEOUT_MS).max(self.switch_at_ms);
+        if is_silent || !context.is_reachable(self.provider) {
+            self.ask_substitute(context, chain);
+        } else if now_ms >= self.renew_at_ms {
+            (self.renew_at_ms, self.last_asked) = (now_ms + RENEWAL_INTERVAL_MS, self.provider);
+            self.start_attempt(context, chain, Attempt::Renewal);
+        } else {
+            self.deadline_ms = context.schedule_timeout(CHECK_INTERVAL_MS);
+        }
+    }
+
+    fn ask_substitute(&mut self, context: &mut Context, chain: &FinalChain) {
+        self.last_asked = context.select_peer(Some(self.last_asked));
+        self.start_attempt(context, chain, Attempt::Substitution(self.last_asked));
+    }
+
+    fn start_attempt(&mut self, context: &mut Context, chain: &FinalChain, attempt: Attempt) {
+        let provider = match attempt {
+            Attempt::Renewal => self.provider,
+            Attempt::Return => self.preferred_provider,
+            Attempt::Substitution(candidate) => candidate,
+        };
+        let timeout_ms = match chain.is_synced() && context.is_clock_set {
+            true => UPDATE_TIMEOUT_MS,
+            false => SYNC_TIMEOUT_MS,
+        };
+        (self.attempt, self.deadline_ms) = (Some(attempt), context.schedule_timeout(timeout_ms));
+        self.attempt_count += 1;
+        request_update(
+            context,
+            provider,
+            UpdatePurpose::Subscription(self.attempt_count),
+        );
+    }
+}

@@ -1,0 +1,199 @@
+//! When a validator abandons a leader, and where its nullify votes go.
+
+use rubicon_master::{
+    MasterBlock,
+    VoteSubject::{Finalize, Nullify},
+};
+use rubicon_network::Channel;
+use rubicon_types::TICK_MS;
+
+use super::fixture::{Fixture, START_MS};
+use crate::{
+    machine::{Action, ConsensusAction},
+    message::ConsensusMessage,
+    schedule::TERM_LENGTH,
+};
+
+impl Fixture {
+    /// Returns the time until the next vote, which must nullify `view`.
+    fn measure_timeout_ms(&mut self, view: u64) -> u64 {
+        let start_ms = self.elapsed_ms;
+        let (elapsed_ms, votes) = self.wait_until(Self::take_votes);
+        assert_eq!(votes[0].1, Nullify(view));
+        elapsed_ms - start_ms
+    }
+
+    fn receive_nullify_vote(&mut self, peer: u16, view: u64) {
+        let message = ConsensusMessage::CollectedVote(self.sign_vote(peer, Nullify(view)));
+        self.receive_message(Channel::Consensus, peer, &message);
+    }
+
+    fn take_probes(&mut self) -> Vec<Vec<u16>> {
+        self.take_actions(|action| match action {
+            Action::Consensus(ConsensusAction::ProbeLeaders { leaders, .. }) => {
+                Some(leaders.clone())
+            }
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn proposal_is_awaited_for_1000_ms_after_a_finalization() {
+    let mut fixture = Fixture::start_voting(1);
+    fixture.advance_to(500);
+    fixture.commit_block(1, &[]);
+    assert_eq!(fixture.measure_timeout_ms(2), 1_000);
+}
+
+#[test]
+fn finalization_is_awaited_for_800_ms_after_a_proposal() {
+    let mut fixture = Fixture::start_voting(1);
+    fixture.advance_to(500);
+    fixture.receive_proposal(1, &fixture.create_block(1, &[]).block.block);
+    assert_eq!(fixture.measure_timeout_ms(1), 800);
+}
+
+#[test]
+fn first_proposal_is_awaited_for_400_ms_and_up_to_fourfold_while_terms_keep_failing() {
+    let mut fixture = Fixture::start_voting_among(10, 11);
+    let timeouts_ms = [0, 1, 2, 3, 4, 5, 6, 7].map(|term| {
+        fixture.report_certificate(Nullify(term * TERM_LENGTH + 1));
+        fixture.measure_timeout_ms((term + 1) * TERM_LENGTH + 1)
+    });
+    assert_eq!(
+        timeouts_ms,
+        [400, 800, 800, 1_200, 1_200, 1_600, 1_600, 1_600]
+    );
+}
+
+#[test]
+fn leader_whose_connection_or_probe_failed_is_awaited_for_30_ms() {
+    let mut fixture = Fixture::start_voting(3);
+    fixture.set_unreachable(&[fixture.get_term_leader(0)]);
+    fixture.answer_probes(&[(fixture.get_term_leader(1), None)]);
+    assert_eq!(fixture.measure_timeout_ms(1), 30);
+    fixture.report_certificate(Nullify(1));
+    assert_eq!(fixture.measure_timeout_ms(TERM_LENGTH + 1), 30);
+}
+
+#[test]
+fn vote_of_a_suspected_leader_ends_the_suspicion() {
+    let mut fixture = Fixture::start_voting(3);
+    let next_leader = fixture.get_term_leader(1);
+    fixture.answer_probes(&[(next_leader, None)]);
+    fixture.receive_nullify_vote(next_leader, 1);
+    fixture.report_certificate(Nullify(1));
+    assert_eq!(fixture.measure_timeout_ms(TERM_LENGTH + 1), 400);
+}
+
+#[test]
+fn invalid_proposal_or_the_leaders_own_nullify_vote_ends_the_wait() {
+    let mut fixture = Fixture::start_voting(1);
+    fixture.request_verification(
+        1,
+        &MasterBlock {
+            height: 1,
+            parent_hash: fixture.get_state().block_hash,
+            time_ms: START_MS,
+            ..MasterBlock::default()
+        },
+    );
+    assert_eq!(fixture.measure_timeout_ms(1), 0);
+    for (term, expected_ms) in [(0, 0), (2, 1_000)] {
+        let mut fixture = Fixture::start_voting(1);
+        fixture.receive_nullify_vote(fixture.get_term_leader(term), 1);
+        assert_eq!(fixture.measure_timeout_ms(1), expected_ms);
+    }
+}
+
+#[test]
+fn timeouts_are_extended_by_eight_median_round_trips_up_to_3_s() {
+    for (round_trips_ms, expected_ms) in [([10, 20, 390], 1_160), ([10, 380, 390], 4_000)] {
+        let mut fixture = Fixture::start_voting(1);
+        let results = fixture
+            .list_peers()
+            .into_iter()
+            .zip(round_trips_ms.map(Some));
+        fixture.answer_probes(&Vec::from_iter(results));
+        assert_eq!(fixture.measure_timeout_ms(1), expected_ms);
+    }
+}
+
+#[test]
+fn next_six_leaders_are_probed_twice_a_second() {
+    let mut fixture = Fixture::start_voting_among(3, 10);
+    let expected = [1, 2, 4, 5, 6, 7].map(|term| fixture.get_term_leader(term));
+    for expected_ms in [500, 1_000] {
+        fixture.answer_probes(&[]);
+        assert_eq!(
+            fixture.wait_until(Fixture::take_probes),
+            (expected_ms, vec![expected.into()])
+        );
+    }
+}
+
+#[test]
+fn nullify_votes_go_to_three_unsuspected_leaders_every_200_ms_and_to_all_after_800_ms_and_every_2_s()
+ {
+    let mut fixture = Fixture::start_voting_among(6, 7);
+    fixture.set_unreachable(&[fixture.get_term_leader(2)]);
+    let collectors = [1, 3, 4].map(|term| fixture.get_term_leader(term));
+    let mut broadcast_times_ms = Vec::new();
+    for attempt in 0..16 {
+        let (elapsed_ms, mut votes) = fixture.wait_until(Fixture::take_votes);
+        assert_eq!(elapsed_ms, 1_000 + attempt * 200);
+        assert_eq!(votes.pop(), Some((collectors.into(), Nullify(1))));
+        if let Some((recipients, _)) = votes.pop() {
+            assert_eq!(recipients, fixture.list_validators());
+            broadcast_times_ms.push(elapsed_ms);
+        }
+    }
+    assert_eq!(broadcast_times_ms, [1_800, 3_800]);
+}
+
+#[test]
+fn collector_sends_a_nullification_to_all_and_again_to_a_peer_that_repeats_its_vote() {
+    let mut fixture = Fixture::start_voting(1);
+    let peer = fixture.get_term_leader(2);
+    fixture.receive_nullify_vote(peer, 1);
+    fixture.report_certificate(Nullify(1));
+    fixture.receive_nullify_vote(peer, 1);
+    let select_certificate = |(recipients, message)| match message {
+        ConsensusMessage::Certificate(certificate) => Some((recipients, certificate.subject)),
+        _ => None,
+    };
+    let messages = fixture.take_messages(Channel::Consensus).into_iter();
+    let expected =
+        [fixture.list_validators(), vec![peer]].map(|recipients| (recipients, Nullify(1)));
+    assert_eq!(
+        Vec::from_iter(messages.filter_map(select_certificate)),
+        expected
+    );
+}
+
+#[test]
+fn only_the_leader_resigns_after_a_block_that_exceeds_the_median_by_100_ms() {
+    for (term, latency_ms, expected) in [(1, 151, true), (1, 150, false), (2, 151, false)] {
+        let mut fixture = Fixture::start_voting(term);
+        for view in 1..=TERM_LENGTH + 1 {
+            fixture.advance_to(view * TICK_MS + if view > TERM_LENGTH { latency_ms } else { 50 });
+            let block = fixture.create_block(view, &[0, 1, 2]).block;
+            let proposal = fixture.receive_proposal(view, &block.block);
+            fixture.report_certificate(Finalize(proposal));
+        }
+        let resignation = (fixture.list_validators(), Nullify(TERM_LENGTH + 2));
+        assert_eq!(
+            fixture.take_votes().first(),
+            expected.then_some(&resignation)
+        );
+    }
+}
+
+#[test]
+fn head_is_compared_with_a_peers_after_a_second_without_a_block() {
+    let mut fixture = Fixture::start_voting(1);
+    fixture.advance_to(500);
+    fixture.commit_block(1, &[]);
+    assert_eq!(fixture.wait_until(Fixture::take_update_requests).0, 2_000);
+}

@@ -1,0 +1,9 @@
+//! The rules of `docs/consensus.md`, one module per section. A test plays the peers, the engine and
+//! the disk. The leader's choice of a proposal's time and content is tested in `rubicon-master`.
+
+mod fixture;
+mod followers;
+mod late_blocks;
+mod leader_changes;
+mod one_block;
+mod restarts;

@@ -1,0 +1,279 @@
+//! A validator's part in master consensus.
+//!
+//! The Simplex engine runs outside the machine. It tracks views, assembles certificates and says
+//! what to vote for, but it neither signs nor stores anything. A validator's own vote reaches its
+//! engine as a message, like any other, so no certificate ever contains a vote that a crash could erase.
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | `intake`, `tick_intake` | What enters the mempool, and what the leader is sent |
+//! | `proposer` | When the leader builds a block |
+//! | `verification` | Which proposals a validator accepts |
+//! | `proposals` | Which unfinalized blocks are fetched, and which are committed |
+//! | `voting` | Which votes are signed, logged and routed |
+//! | `outbox` | When and how a vote or certificate is sent |
+//! | `pacemaker`, `resignation`, `prober` | When a leader is abandoned |
+
+mod intake;
+mod outbox;
+mod pacemaker;
+mod prober;
+mod proposals;
+mod proposer;
+mod resignation;
+mod shard_certificates;
+mod tick_intake;
+mod verification;
+mod voting;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rubicon_master::StoredBlocks;
+use rubicon_network::Channel;
+use rubicon_types::{Hash, NodeId, SecretKey, decode, encode};
+
+use super::{
+    action::{Action, Reply},
+    context::Context,
+    event::{CallId, ConsensusEvent, Now},
+    final_chain::FinalChain,
+    rejoin::Recovery,
+};
+use crate::message::{ConsensusMessage, PeerRequest};
+use intake::Intake;
+use proposer::Proposer;
+use tick_intake::TickIntake;
+use verification::Verification;
+use voting::Voting;
+
+pub(super) struct Validator {
+    intake: Intake,
+    tick_intake: TickIntake,
+    voting: Voting,
+    /// The engine's calls that have no reply yet.
+    calls: BTreeMap<CallId, Call>,
+}
+
+enum Call {
+    Proposal(Proposer),
+    Verification(Verification),
+    /// A quorum has verified this block, so it only needs to be available.
+    Certification(Hash),
+}
+
+impl Validator {
+    pub fn new(context: &mut Context, key: SecretKey, recovery: Recovery) -> Self {
+        Self {
+            intake: Intake::new(context),
+            tick_intake: TickIntake::default(),
+            voting: Voting::new(context, key, recovery),
+            calls: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_reading(&self, channel: Channel) -> bool {
+        match channel {
+            Channel::Tick => self.tick_intake.is_reading(),
+            _ => self.intake.is_reading(channel),
+        }
+    }
+
+    /// `stored_blocks` has the headers that a compact proposal omits.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        stored_blocks: Option<&StoredBlocks>,
+        channel: Channel,
+        origin: NodeId,
+        payload: &[u8],
+    ) {
+        match channel {
+            Channel::Consensus => {
+                self.handle_consensus_message(context, stored_blocks, origin, payload);
+            }
+            Channel::Tick => {
+                (self.tick_intake).handle_message(
+                    context,
+                    &mut self.intake.mempool,
+                    origin,
+                    payload,
+                );
+            }
+            Channel::Submission => self.intake.handle_submission(context, origin, payload),
+            Channel::ConfigChange => self.intake.handle_config_change(context, payload),
+            _ => {}
+        }
+    }
+
+    fn handle_consensus_message(
+        &mut self,
+        context: &mut Context,
+        stored_blocks: Option<&StoredBlocks>,
+        origin: NodeId,
+        payload: &[u8],
+    ) {
+        let Some(peer) = context.members.find_validator(origin) else {
+            return;
+        };
+        let voting = &mut self.voting;
+        match decode(payload) {
+            Ok(ConsensusMessage::Proposal(vote, block)) => {
+                voting.handle_proposal(context, peer, vote, block)
+            }
+            Ok(ConsensusMessage::CompactProposal(vote, block)) => {
+                if let Some(block) = stored_blocks.and_then(|stored| block.restore_block(stored)) {
+                    voting.handle_proposal(context, peer, vote, Arc::new(block));
+                }
+            }
+            Ok(ConsensusMessage::CollectedVote(vote)) => {
+                voting.handle_vote(context, peer, vote, true)
+            }
+            Ok(ConsensusMessage::BroadcastVote(vote)) => {
+                voting.handle_vote(context, peer, vote, false)
+            }
+            Ok(ConsensusMessage::Certificate(certificate)) => {
+                voting.handle_peer_certificate(context, peer, certificate)
+            }
+            Err(error) => context.mute(Channel::Consensus, origin, error),
+        }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: ConsensusEvent) {
+        let voting = &mut self.voting;
+        match event {
+            ConsensusEvent::ProposalRequested {
+                call,
+                view,
+                parent_hash,
+            } => {
+                (self.calls).insert(call, Call::Proposal(Proposer::new(view, parent_hash)));
+            }
+            ConsensusEvent::VerificationRequested {
+                call,
+                view,
+                parent_hash,
+                block_hash,
+            } => {
+                let verification = Verification::new(call, view, parent_hash, block_hash);
+                self.calls.insert(call, Call::Verification(verification));
+            }
+            ConsensusEvent::CertificationRequested(call, hash) => {
+                self.calls.insert(call, Call::Certification(hash));
+            }
+            ConsensusEvent::CallCancelled(call) => drop(self.calls.remove(&call)),
+            ConsensusEvent::VoteRequested(subject) => voting.handle_vote_request(context, subject),
+            ConsensusEvent::CertificateVerified(certificate) => {
+                voting.handle_certificate(context, certificate)
+            }
+            ConsensusEvent::Certified(proposal) => voting.store_certified_branch(context, proposal),
+            ConsensusEvent::RecoveryQueryCompleted(query, certificates) => {
+                voting.handle_recovery_query(context, &query, certificates)
+            }
+            ConsensusEvent::FinalizationWitnessed(finalization) => {
+                voting.adopt_certificate(context, finalization);
+                voting.outbox.start_sync(context);
+            }
+            ConsensusEvent::LogSynced(number) => voting.outbox.handle_sync(number),
+            ConsensusEvent::LeadersProbed(results) => {
+                voting.prober.handle_results(context, &results)
+            }
+            ConsensusEvent::ProposalFetched {
+                peer,
+                hash,
+                response,
+            } => voting
+                .proposals
+                .handle_response(context, peer, hash, response),
+            ConsensusEvent::SignaturesChecked(call, result) => {
+                if let Some(Call::Verification(verification)) = self.calls.get_mut(&call) {
+                    verification.handle_job_result(result);
+                }
+            }
+            ConsensusEvent::CertificatesChecked(valid) => {
+                self.intake.handle_valid_certificates(context, valid)
+            }
+            ConsensusEvent::ReadinessChecked(origin, readiness) => {
+                self.intake
+                    .handle_checked_readiness(context, origin, readiness);
+            }
+            ConsensusEvent::ConfigChangeChecked(signed) => {
+                self.intake.handle_checked_change(signed)
+            }
+        }
+        // A vote does not wait for the verification of a batch of tick votes.
+        (self.voting.outbox).send_durable_votes(context, &self.intake.mempool);
+    }
+
+    pub fn answer_request(
+        &self,
+        context: &Context,
+        now: Now,
+        origin: NodeId,
+        payload: &[u8],
+    ) -> Option<Vec<u8>> {
+        let peer = context.members.find_validator(origin)?;
+        let (epoch, request) = decode::<(u32, PeerRequest)>(payload).ok()?;
+        (epoch == context.members.epoch.number()).then(|| match request {
+            PeerRequest::Probe => encode(&self.voting.is_voting()),
+            PeerRequest::RecoveryQuery {
+                view,
+                finalized_view,
+            } => encode(&(self.voting).answer_recovery_query(
+                context,
+                now,
+                peer,
+                view,
+                finalized_view,
+            )),
+            PeerRequest::GetProposal(hash) => encode(&self.voting.proposals.get_block(&hash)),
+        })
+    }
+
+    /// The peer that lacked the proposal `hash` has been asked for its head.
+    pub fn handle_proposal_update(&mut self, context: &Context, hash: Hash) {
+        self.voting.proposals.schedule_retry(context, hash);
+    }
+
+    /// See [`Voting::commit_blocks`].
+    pub fn commit_blocks(&mut self, context: &mut Context, chain: &mut FinalChain) {
+        self.voting.commit_blocks(context, chain);
+    }
+
+    pub fn make_decisions(&mut self, context: &mut Context) {
+        self.intake.make_decisions(context);
+        self.tick_intake.verify_batch(context, &mut self.intake);
+        self.answer_calls(context);
+        self.voting.proposals.fetch_missing_blocks(context);
+        self.voting.make_decisions(context);
+        (self.voting.outbox).send_durable_votes(context, &self.intake.mempool);
+    }
+
+    fn answer_calls(&mut self, context: &mut Context) {
+        let (intake, voting) = (&mut self.intake, &mut self.voting);
+        self.calls.retain(|&id, call| {
+            let reply = match call {
+                Call::Proposal(_) if !voting.is_voting() => None,
+                Call::Proposal(proposer) => {
+                    (proposer.poll_block(context, &mut voting.proposals, &intake.mempool))
+                        .map(Reply::Proposal)
+                }
+                Call::Verification(verification) => {
+                    let slack_ms = voting.prober.get_slack_ms();
+                    let verdict =
+                        verification.poll_verdict(context, &mut voting.proposals, intake, slack_ms);
+                    if verdict == Some(false) {
+                        voting.abandon_view(verification.view);
+                    }
+                    verdict.map(Reply::Verdict)
+                }
+                Call::Certification(hash) => {
+                    (voting.proposals.poll_state(context, *hash)).map(|_| Reply::Verdict(true))
+                }
+            };
+            context
+                .actions
+                .extend(reply.map(|reply| Action::Reply(id, reply)));
+            reply.is_none()
+        });
+    }
+}

@@ -1,0 +1,161 @@
+//! Sends votes in order, each only once the records that it depends on are durable. The leader's
+//! proposals and certificates reach validators and collators in one hop.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use rubicon_master::{CompactBlock, MasterBlock, Mempool, QuorumCertificate, VoteSubject};
+use rubicon_network::Channel;
+use rubicon_types::{Role, ShardSet, encode};
+
+use crate::{
+    machine::{
+        action::{Action, ConsensusAction},
+        context::Context,
+    },
+    message::{ConsensusMessage, LeaderMessage, Vote},
+};
+
+/// Votes are dropped beyond this, which happens only while the disk is stalled.
+const MAX_QUEUED_VOTES: usize = 256;
+/// The most that the direct copies of one message to all validators add up to: 30 ms at 100 MB/s.
+/// A larger message is faster through relays (`journal/tick-votes.md`).
+const MAX_DIRECT_BYTES: usize = 3 << 20;
+
+/// Where a vote goes.
+pub(super) enum Route {
+    /// To everyone, with the block that it proposes.
+    Proposal(Arc<MasterBlock>),
+    /// To the validators that assemble its certificate.
+    Collectors(Vec<u16>),
+    Broadcast,
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// Each vote with the number of the sync that it waits for.
+    votes: VecDeque<(u64, Vote, Route)>,
+    /// The numbers, from 1, of the last sync that has started and of the last that has ended.
+    started_sync: u64,
+    ended_sync: u64,
+}
+
+impl Outbox {
+    /// Makes everything that has been appended so far durable.
+    pub fn start_sync(&mut self, context: &mut Context) {
+        self.started_sync += 1;
+        context.push_action(ConsensusAction::SyncLog(self.started_sync));
+    }
+
+    pub fn handle_sync(&mut self, number: u64) {
+        self.ended_sync = self.ended_sync.max(number);
+    }
+
+    /// Queues `vote` behind the earlier ones and, if `needs_sync`, behind a new sync. Returns
+    /// whether it was queued.
+    pub fn enqueue(
+        &mut self,
+        context: &mut Context,
+        vote: Vote,
+        route: Route,
+        needs_sync: bool,
+    ) -> bool {
+        if self.votes.len() == MAX_QUEUED_VOTES {
+            return false;
+        }
+        if needs_sync {
+            self.start_sync(context);
+        }
+        self.votes.push_back((self.started_sync, vote, route));
+        true
+    }
+
+    pub fn send_durable_votes(&mut self, context: &mut Context, mempool: &Mempool) {
+        while (self.votes.front()).is_some_and(|(sync, ..)| *sync <= self.ended_sync)
+            && let Some((_, vote, route)) = self.votes.pop_front()
+        {
+            match route {
+                Route::Proposal(block) => send_proposal(context, mempool, vote, &block),
+                Route::Collectors(collectors) => {
+                    let message = ConsensusMessage::CollectedVote(vote);
+                    context.send(&collectors, Channel::Consensus, &message);
+                }
+                Route::Broadcast => {
+                    context.broadcast(Channel::Consensus, &ConsensusMessage::BroadcastVote(vote));
+                }
+            }
+        }
+    }
+}
+
+/// Sends a certificate that this validator has assembled. Collators answer the clients, so they
+/// get a finalization first.
+pub(super) fn send_certificate(context: &mut Context, certificate: &QuorumCertificate) {
+    if let VoteSubject::Finalize(_) = certificate.subject {
+        let payload = encode(&LeaderMessage::Finalization(certificate.clone())).into();
+        let collators = context.members.collator_nodes.clone();
+        context.push_action(Action::Send(Channel::Leader, collators, payload));
+    }
+    send_to_validators(context, &ConsensusMessage::Certificate(certificate.clone()));
+}
+
+/// Sends `block` to the validators, and to the collators ahead of its finalization.
+fn send_proposal(context: &mut Context, mempool: &Mempool, vote: Vote, block: &Arc<MasterBlock>) {
+    if !send_to_validators(
+        context,
+        &ConsensusMessage::Proposal(vote, Arc::clone(block)),
+    ) {
+        send_compact_proposals(context, mempool, vote, block);
+    }
+    let payload = encode(&LeaderMessage::Proposal(Arc::clone(block))).into();
+    let collators = context.members.collator_nodes.clone();
+    context.push_action(Action::Multicast(Channel::Leader, collators, payload));
+    context.record_block_step("proposed", block);
+}
+
+fn can_send_directly(context: &Context, payload: &[u8]) -> bool {
+    payload.len() * context.members.validator_nodes.len() <= MAX_DIRECT_BYTES
+}
+
+/// Returns whether `message` went directly, and not through relays.
+fn send_to_validators(context: &mut Context, message: &ConsensusMessage) -> bool {
+    let (recipients, payload) = (context.members.validator_nodes.clone(), encode(message));
+    let is_direct = can_send_directly(context, &payload);
+    context.push_action(match is_direct {
+        true => Action::Send(Channel::Consensus, recipients, payload.into()),
+        false => Action::Multicast(Channel::Consensus, recipients, payload.into()),
+    });
+    is_direct
+}
+
+/// Sends each validator the block without the headers that its consensus process has voted for,
+/// if that is small enough. The relayed block follows a hop later.
+fn send_compact_proposals(
+    context: &mut Context,
+    mempool: &Mempool,
+    vote: Vote,
+    block: &MasterBlock,
+) {
+    let mut recipients_by_shards: BTreeMap<u64, Vec<_>> = BTreeMap::new();
+    for (validator, &recipient) in (0..).zip(&context.members.validator_nodes) {
+        let Some(Role::Verifier { shards, .. }) = context.members.get_role(recipient) else {
+            continue;
+        };
+        let voted_shards = mempool.list_voted_shards(validator, &block.tick_votes.default_hashes);
+        let known_shards = ShardSet(voted_shards.0 & shards.0);
+        // Omitting under half of the headers gains too little to encode the block again.
+        if known_shards.len() * 2 > block.headers.len() {
+            (recipients_by_shards.entry(known_shards.0).or_default()).push(recipient);
+        }
+    }
+    for (known_shards, recipients) in recipients_by_shards {
+        let block = Box::new(CompactBlock::new(block, ShardSet(known_shards)));
+        let payload = Bytes::from(encode(&ConsensusMessage::CompactProposal(vote, block)));
+        if can_send_directly(context, &payload) {
+            context.push_action(Action::Send(Channel::Consensus, recipients, payload));
+        }
+    }
+}

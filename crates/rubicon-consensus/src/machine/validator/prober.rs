@@ -1,0 +1,98 @@
+//! Probes of the next leaders. They identify the failed ones before their terms begin, open the
+//! connections to the others, and measure the delay that network and CPU load add to a round trip.
+
+use std::collections::BTreeSet;
+
+use crate::machine::{
+    action::ConsensusAction,
+    catch_up::request_update,
+    context::Context,
+    event::{ProbeResult, UpdatePurpose},
+};
+
+const PROBED_LEADER_COUNT: usize = 6;
+const PROBE_INTERVAL_MS: u64 = 500;
+const COMPARISON_INTERVAL_MS: u64 = 1_000;
+const PROBE_TIMEOUT_MS: u64 = 400;
+/// A view takes four round trips through the relay tree, and its work is delayed by the same load.
+const ROUND_TRIPS_PER_SLACK: u64 = 8;
+const MAX_SLACK_MS: u64 = 3_000;
+
+/// All times are on the monotonic clock.
+#[derive(Default)]
+pub(super) struct Prober {
+    /// The upcoming leaders that failed their last probe.
+    suspects: BTreeSet<u16>,
+    slack_ms: u64,
+    is_probing: bool,
+    probe_at_ms: u64,
+    /// The head's height at the start of the current comparison interval, and the interval's end.
+    compared_height: Option<u64>,
+    compare_at_ms: u64,
+}
+
+impl Prober {
+    /// The allowance for measured network and CPU delay that extends every timeout.
+    pub fn get_slack_ms(&self) -> u64 {
+        self.slack_ms
+    }
+
+    /// Whether `validator` is probably unable to lead or to collect votes.
+    pub fn is_suspected(&self, context: &Context, validator: u16) -> bool {
+        !context.members.is_local(validator)
+            && (!context.is_reachable(validator) || self.suspects.contains(&validator))
+    }
+
+    pub fn clear_suspicion(&mut self, validator: u16) {
+        self.suspects.remove(&validator);
+    }
+
+    pub fn handle_results(&mut self, context: &Context, results: &[ProbeResult]) {
+        self.is_probing = false;
+        // Only its own messages change the suspicion of the current leader.
+        let current_leader = context.get_leader();
+        let failed_leaders = (results.iter())
+            .filter(|result| result.is_voting != Some(true) && result.leader != current_leader)
+            .map(|result| result.leader);
+        self.suspects = (failed_leaders.chain(self.suspects.take(&current_leader))).collect();
+
+        let round_trips_ms = (results.iter())
+            .filter_map(|result| result.is_voting.map(|_| result.round_trip_ms))
+            .collect();
+        self.slack_ms = compute_slack_ms(self.slack_ms, round_trips_ms);
+        metrics::gauge!("rubicon_master_timeout_slack_seconds").set(self.slack_ms as f64 / 1e3);
+    }
+
+    pub fn make_decisions(&mut self, context: &mut Context) {
+        if !self.is_probing && context.poll_deadline(self.probe_at_ms) {
+            self.is_probing = true;
+            self.probe_at_ms = context.now.monotonic_ms + PROBE_INTERVAL_MS;
+            let members = &context.members;
+            let leaders = (members.schedule.list_next_leaders(context.head.view + 1))
+                .filter(|&leader| !members.is_local(leader))
+                .take(PROBED_LEADER_COUNT)
+                .collect();
+            context.push_action(ConsensusAction::ProbeLeaders {
+                leaders,
+                timeout_ms: PROBE_TIMEOUT_MS + self.slack_ms,
+            });
+        }
+        // While the head stands still, it is compared with a peer's. The others may be on a fork
+        // whose views are so low that this validator ignores their messages.
+        if context.poll_deadline(self.compare_at_ms) {
+            self.compare_at_ms = context.schedule_timeout(COMPARISON_INTERVAL_MS);
+            if self.compared_height.replace(context.get_height()) == self.compared_height {
+                let peer = context.select_peer(None);
+                request_update(context, peer, UpdatePurpose::Comparison);
+            }
+        }
+    }
+}
+
+/// Rises at once with the lower median, which a slow minority cannot move, and decays slowly.
+fn compute_slack_ms(previous_ms: u64, mut round_trips_ms: Vec<u64>) -> u64 {
+    round_trips_ms.sort_unstable();
+    let median_ms = round_trips_ms.get(round_trips_ms.len().saturating_sub(1) / 2);
+    let measured_ms = median_ms.map_or(0, |median_ms| median_ms * ROUND_TRIPS_PER_SLACK);
+    measured_ms.max(previous_ms * 3 / 4).min(MAX_SLACK_MS)
+}

@@ -1,0 +1,486 @@
+//! Signs, logs and routes a validator's votes, and tracks the view that it is in.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use rubicon_master::{Finality, MasterBlock, Proposal, QuorumCertificate, VoteSubject};
+use rubicon_network::Channel;
+use rubicon_types::{Hash, SecretKey};
+
+use super::{
+    outbox::{Outbox, Route, send_certificate},
+    pacemaker::{Conditions, Pacemaker, Routing},
+    prober::Prober,
+    proposals::Proposals,
+    resignation::Resignation,
+};
+use crate::{
+    machine::{
+        action::{ConsensusAction, JournalRecord},
+        context::Context,
+        event::Now,
+        final_chain::FinalChain,
+        guard::{Verdict, VoteGuard},
+        rejoin::{
+            MAX_REMEMBERED_VOTES, Recovery, RecoveryQuery, RecoveryQueryOutcome, VotingStatus,
+        },
+    },
+    message::{ConsensusMessage, PeerReport, RecoveryQueryResponse, Vote},
+    schedule::{TERM_LENGTH, compute_entered_view, compute_next_term_start},
+    waiting::WaitReason,
+};
+
+/// The number of upcoming leaders that collect nullify votes.
+const NULLIFY_COLLECTOR_COUNT: usize = 3;
+
+pub(super) struct Voting {
+    key: SecretKey,
+    guard: VoteGuard,
+    pub proposals: Proposals,
+    pub outbox: Outbox,
+    pub prober: Prober,
+    pacemaker: Pacemaker,
+    resignation: Resignation,
+    /// The highest finalization.
+    finalization: Option<Arc<QuorumCertificate>>,
+    /// The certificate with which the current view was entered.
+    entry_certificate: Option<QuorumCertificate>,
+    /// The unfinalized notarizations whose blocks are not yet in the journal, by view.
+    notarizations: BTreeMap<u64, QuorumCertificate>,
+    /// The unfinalized views whose notarizations are in the journal.
+    notarized_views: BTreeSet<u64>,
+    /// The highest view whose entry certificate precedes a sync in the outbox.
+    synced_view: u64,
+    deferred_votes: BTreeSet<VoteSubject>,
+    /// The (view, is nullify) pairs for which voters expect this validator to multicast certificates.
+    collected_views: BTreeSet<(u64, bool)>,
+    /// Each peer's latest votes, for its next recovery query.
+    peer_votes: BTreeMap<u16, VecDeque<Vote>>,
+    /// The finalized view that the head must reach for the chain to be synced.
+    sync_target_view: Option<u64>,
+    initial_status: VotingStatus,
+    has_started_voting: bool,
+    is_completion_requested: bool,
+}
+
+fn append_record(context: &mut Context, record: JournalRecord) {
+    context.push_action(ConsensusAction::AppendRecord(record));
+}
+
+/// Hands the engine a certificate that this process has verified before.
+fn deliver_certificate(context: &mut Context, certificate: &QuorumCertificate) {
+    let index = context.members.get_local_validator();
+    context.push_action(ConsensusAction::DeliverCertificate(
+        index,
+        certificate.clone(),
+    ));
+}
+
+impl Voting {
+    pub fn new(context: &mut Context, key: SecretKey, recovery: Recovery) -> Self {
+        let mut voting = Self {
+            key,
+            guard: VoteGuard::new(recovery.status.floors),
+            proposals: Proposals::default(),
+            outbox: Outbox::default(),
+            prober: Prober::default(),
+            pacemaker: Pacemaker::new(context.now.monotonic_ms),
+            resignation: Resignation::default(),
+            finalization: None,
+            entry_certificate: None,
+            notarizations: BTreeMap::new(),
+            notarized_views: BTreeSet::new(),
+            synced_view: 0,
+            deferred_votes: BTreeSet::new(),
+            collected_views: BTreeSet::new(),
+            peer_votes: BTreeMap::new(),
+            sync_target_view: None,
+            initial_status: recovery.status,
+            has_started_voting: false,
+            is_completion_requested: false,
+        };
+        for block in recovery.blocks {
+            voting.proposals.insert(block.hash(), block, None);
+        }
+        for vote in recovery.votes {
+            voting.guard.restore_vote(vote);
+        }
+        for certificate in recovery.certificates {
+            deliver_certificate(context, &certificate);
+            voting.advance_view(context, certificate);
+        }
+        voting
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.guard.is_voting()
+    }
+
+    /// Makes the nullify vote due, if `view` is the current one.
+    pub fn abandon_view(&mut self, view: u64) {
+        self.pacemaker.abandon_view(view);
+    }
+
+    pub fn handle_vote_request(&mut self, context: &mut Context, subject: VoteSubject) {
+        if let VoteSubject::Finalize(proposal) = subject {
+            self.store_certified_branch(context, proposal);
+            // An upgrade relies on the notarization, whose event a full queue may have dropped.
+            if !self.notarized_views.contains(&proposal.view) {
+                return;
+            }
+        }
+        self.cast_vote(context, subject);
+    }
+
+    /// Acts on a certificate that was verified outside the engine.
+    pub fn adopt_certificate(&mut self, context: &mut Context, certificate: QuorumCertificate) {
+        deliver_certificate(context, &certificate);
+        self.handle_certificate(context, certificate);
+    }
+
+    /// Acts on a verified certificate.
+    pub fn handle_certificate(&mut self, context: &mut Context, certificate: QuorumCertificate) {
+        let (subject, view) = (certificate.subject, certificate.subject.view());
+        if view <= self.guard.finalized_view() {
+            return;
+        }
+        let is_nullify = matches!(subject, VoteSubject::Nullify(_));
+        if self.collected_views.contains(&(view, is_nullify)) {
+            send_certificate(context, &certificate);
+        }
+        if let VoteSubject::Notarize(_) = subject {
+            self.notarizations.insert(view, certificate);
+        } else {
+            append_record(context, JournalRecord::Certificate(certificate.clone()));
+            self.advance_view(context, certificate);
+        }
+    }
+
+    /// Logs the block, its unfinalized ancestors and its notarization, and enters the next view.
+    pub fn store_certified_branch(&mut self, context: &mut Context, proposal: Proposal) {
+        let ancestry = self.proposals.list_ancestry(proposal.block_hash);
+        for entry in ancestry.iter().rev() {
+            append_record(context, JournalRecord::Block(Arc::clone(&entry.block)));
+        }
+        if let Some(notarization) = self.notarizations.remove(&proposal.view) {
+            if let Some(entry) = ancestry.first() {
+                context.record_block_step("notarized", &entry.block);
+            }
+            append_record(context, JournalRecord::Certificate(notarization.clone()));
+            self.advance_view(context, notarization);
+        }
+    }
+
+    /// Advances the head to the highest finalization, and the view to a head that came from a peer.
+    pub fn commit_blocks(&mut self, context: &mut Context, chain: &mut FinalChain) {
+        if context.head.view > self.guard.finalized_view()
+            && let Some(block) = &context.head.block
+            && let Ok(Finality { finalization, .. }) = Finality::decode(&block.proof)
+        {
+            deliver_certificate(context, &finalization);
+            self.advance_view(context, finalization);
+        }
+        (self.proposals).commit_blocks(context, chain, self.finalization.as_ref());
+        if (self.sync_target_view).is_some_and(|view| context.head.view >= view) {
+            chain.mark_synced(context);
+        }
+    }
+
+    /// Acts on a verified certificate that is in the log.
+    fn advance_view(&mut self, context: &mut Context, certificate: QuorumCertificate) {
+        let (subject, now_ms) = (certificate.subject, context.now.monotonic_ms);
+        if let VoteSubject::Notarize(proposal) = subject {
+            self.notarized_views.insert(proposal.view);
+        }
+        let entered_view = compute_entered_view(&subject);
+        if entered_view > self.pacemaker.view() {
+            if let VoteSubject::Nullify(view) = subject {
+                let [leader, next_leader] =
+                    [view, entered_view].map(|view| context.members.schedule.get_leader(view));
+                tracing::info!(view, leader, next_leader, "master term nullified");
+                metrics::counter!("rubicon_master_nullified_terms_total").increment(1);
+                self.resignation.handle_nullification(now_ms);
+                let was_leader_suspected = self.prober.is_suspected(context, leader);
+                (self.pacemaker).handle_nullification(was_leader_suspected, now_ms);
+            }
+            self.pacemaker.enter_view(entered_view);
+            self.entry_certificate = Some(certificate.clone());
+        }
+        if let VoteSubject::Finalize(Proposal {
+            view, block_hash, ..
+        }) = subject
+            && view > self.guard.finalized_view()
+        {
+            self.resign_if_slow(context, view, block_hash);
+            self.finalization = Some(Arc::new(certificate));
+            self.guard.handle_finalization(view);
+            self.pacemaker.handle_finalization(view, now_ms);
+            self.notarizations = self.notarizations.split_off(&(view + 1));
+            self.notarized_views = self.notarized_views.split_off(&(view + 1));
+            self.collected_views = self.collected_views.split_off(&(view + 1, false));
+            self.retry_deferred_votes(context);
+        }
+    }
+
+    /// Times the final block of `view` if it has most shards, and ends the own term if it was slow.
+    fn resign_if_slow(&mut self, context: &Context, view: u64, block_hash: Hash) {
+        let (members, current_view) = (&context.members, self.pacemaker.view());
+        let block = (self.proposals.get_block(&block_hash))
+            .filter(|block| 2 * block.headers.len() > members.epoch.config.shards.len());
+        let ticks_ms = block
+            .iter()
+            .flat_map(|block| &block.headers)
+            .map(|entry| entry.header.chain_time_ms);
+        let Some(tick_ms) = ticks_ms.max() else {
+            return;
+        };
+        let latency_ms = context.now.chain_ms.saturating_sub(tick_ms);
+        if (self.resignation).record_latency(latency_ms, context.now.monotonic_ms)
+            && members.leads_view(view)
+            && members.leads_view(current_view)
+        {
+            tracing::info!(view, latency_ms, "resigning as a slow leader");
+            self.pacemaker.abandon_view(current_view);
+        }
+    }
+
+    fn retry_deferred_votes(&mut self, context: &mut Context) {
+        if self.guard.is_voting() && !std::mem::replace(&mut self.has_started_voting, true) {
+            tracing::info!(view = self.pacemaker.view(), "master voting started");
+            context.push_action(ConsensusAction::SetWaitReason(None));
+            context.push_action(ConsensusAction::StartVoting(self.guard.floors()));
+        }
+        for subject in std::mem::take(&mut self.deferred_votes) {
+            self.cast_vote(context, subject);
+        }
+    }
+
+    /// Casts a notarize or finalize vote, if and when the guard allows it.
+    fn cast_vote(&mut self, context: &mut Context, subject: VoteSubject) {
+        let view = subject.view();
+        let is_notarize = matches!(subject, VoteSubject::Notarize(_));
+        if is_notarize && view != self.pacemaker.view() {
+            return;
+        }
+        let is_proposal = is_notarize && context.members.leads_view(view);
+        match (self.guard.check_vote(subject), subject) {
+            (Verdict::Allowed, VoteSubject::Notarize(proposal)) if is_proposal => {
+                if let Some(block) = self.proposals.get_block(&proposal.block_hash) {
+                    self.send_vote(context, subject, Route::Proposal(block));
+                }
+            }
+            (Verdict::Allowed, _) => {
+                let leader = context.members.schedule.get_leader(view);
+                self.send_vote(context, subject, Route::Collectors(vec![leader]));
+            }
+            (Verdict::Deferred, _) => drop(self.deferred_votes.insert(subject)),
+            (Verdict::Refused, _) if is_proposal => self.pacemaker.abandon_view(view),
+            (Verdict::Refused, _) => {}
+        }
+    }
+
+    /// Signs and sends a vote that the guard has allowed.
+    fn send_vote(&mut self, context: &mut Context, subject: VoteSubject, route: Route) {
+        // A notarize vote needs no record, because a restart never notarizes in a view that the
+        // log shows as entered. The previous finalize vote's sync usually covers that entry.
+        let needs_sync = match subject {
+            VoteSubject::Notarize(_) => subject.view() > self.synced_view,
+            _ => {
+                append_record(context, JournalRecord::Vote(subject));
+                true
+            }
+        };
+        let signature = context.members.verifier.sign_vote(&self.key, &subject);
+        let vote = Vote { subject, signature };
+        if self.outbox.enqueue(context, vote, route, needs_sync) && needs_sync {
+            self.synced_view = self.pacemaker.view();
+        }
+    }
+
+    pub fn make_decisions(&mut self, context: &mut Context) {
+        self.prober.make_decisions(context);
+        if self.guard.is_voting() {
+            self.nullify_if_due(context);
+        }
+        if !context.is_log_complete
+            && self.guard.covers_forgotten_votes(self.pacemaker.view())
+            && !std::mem::replace(&mut self.is_completion_requested, true)
+        {
+            context.push_action(ConsensusAction::MarkLogComplete);
+        }
+    }
+
+    fn nullify_if_due(&mut self, context: &mut Context) {
+        let view = self.pacemaker.view();
+        let leader = context.members.schedule.get_leader(view);
+        let conditions = Conditions {
+            is_leader_suspected: self.prober.is_suspected(context, leader),
+            slack_ms: self.prober.get_slack_ms(),
+        };
+        let routing = (self.pacemaker).poll_nullify(conditions, context.now.monotonic_ms);
+        context.poll_deadline(self.pacemaker.get_deadline_ms(conditions));
+        let subject = VoteSubject::Nullify(view);
+        if routing.is_none() || self.guard.check_vote(subject) != Verdict::Allowed {
+            return;
+        }
+        tracing::debug!(view, ?routing, "master view timed out");
+        // The leader's own nullify vote ends everyone's wait.
+        if routing == Some(Routing::Broadcast) || context.members.is_local(leader) {
+            self.send_vote(context, subject, Route::Broadcast);
+        }
+        let collectors = (context.members.schedule.list_next_leaders(view))
+            .filter(|&leader| !self.prober.is_suspected(context, leader))
+            .take(NULLIFY_COLLECTOR_COUNT)
+            .collect();
+        self.send_vote(context, subject, Route::Collectors(collectors));
+    }
+
+    /// Whether state is kept for `view`. This bounds what a faulty peer can make a validator hold.
+    fn is_in_window(&self, view: u64) -> bool {
+        let end_view = compute_next_term_start(self.pacemaker.view()) + TERM_LENGTH;
+        (self.guard.finalized_view() + 1..end_view).contains(&view)
+    }
+
+    pub fn handle_proposal(
+        &mut self,
+        context: &mut Context,
+        peer: u16,
+        vote: Vote,
+        block: Arc<MasterBlock>,
+    ) {
+        let VoteSubject::Notarize(Proposal {
+            view, block_hash, ..
+        }) = vote.subject
+        else {
+            return;
+        };
+        // A block is held until the head reaches its height, so a faulty leader must not choose that freely.
+        if peer == context.members.schedule.get_leader(view)
+            && self.is_in_window(view)
+            && block.height <= context.head.compute_max_height(view)
+            && block.hash() == block_hash
+            && (self.pacemaker).handle_proposal(view, context.now.monotonic_ms)
+        {
+            context.record_block_step("proposal_received", &block);
+            self.proposals.insert(block_hash, block, None);
+            self.handle_vote(context, peer, vote, context.members.is_local(peer));
+        }
+    }
+
+    pub fn handle_vote(
+        &mut self,
+        context: &mut Context,
+        peer: u16,
+        vote: Vote,
+        is_collected: bool,
+    ) {
+        self.prober.clear_suspicion(peer);
+        let votes = self.peer_votes.entry(peer).or_default();
+        let is_repeated = votes.contains(&vote);
+        if !is_repeated {
+            votes.push_front(vote);
+            votes.truncate(MAX_REMEMBERED_VOTES);
+        }
+        let view = vote.subject.view();
+        let is_nullify = matches!(vote.subject, VoteSubject::Nullify(_));
+        if is_nullify && is_repeated && view < self.pacemaker.view() {
+            for certificate in self.list_certificates_above(view, view.saturating_sub(1)) {
+                let message = ConsensusMessage::Certificate(certificate);
+                context.send(&[peer], Channel::Consensus, &message);
+            }
+        }
+        if !self.is_in_window(view) {
+            return;
+        }
+        if is_nullify && peer == context.members.schedule.get_leader(view) {
+            self.pacemaker.abandon_view(view);
+        }
+        if is_collected && (is_nullify || context.members.leads_view(view)) {
+            self.collected_views.insert((view, is_nullify));
+        }
+        context.push_action(ConsensusAction::DeliverVote(peer, vote));
+    }
+
+    pub fn handle_peer_certificate(
+        &self,
+        context: &mut Context,
+        peer: u16,
+        certificate: QuorumCertificate,
+    ) {
+        if certificate.subject.view() > self.guard.finalized_view() {
+            context.push_action(ConsensusAction::DeliverCertificate(peer, certificate));
+        }
+    }
+
+    /// The certificates that advance a peer which is in `view` and has finalized `finalized_view`.
+    fn list_certificates_above(&self, view: u64, finalized_view: u64) -> Vec<QuorumCertificate> {
+        let finalization =
+            (self.finalization.as_deref()).filter(|entry| entry.subject.view() > finalized_view);
+        let entry = (self.entry_certificate.as_ref()).filter(|_| self.pacemaker.view() > view);
+        let mut certificates = Vec::from_iter(finalization.into_iter().chain(entry).cloned());
+        certificates.dedup_by_key(|certificate| certificate.subject);
+        certificates
+    }
+
+    /// Applies this validator's own recovery query.
+    pub fn handle_recovery_query(
+        &mut self,
+        context: &mut Context,
+        query: &RecoveryQuery,
+        certificates: Vec<QuorumCertificate>,
+    ) {
+        if self.guard.is_voting() {
+            return;
+        }
+        for &vote in &query.votes {
+            append_record(context, JournalRecord::Vote(vote));
+        }
+        let schedule = &context.members.schedule;
+        let outcome = query.update_guard(&mut self.guard, self.initial_status, schedule);
+        for certificate in certificates {
+            self.adopt_certificate(context, certificate);
+        }
+        if outcome != RecoveryQueryOutcome::Inconclusive && self.sync_target_view.is_none() {
+            self.sync_target_view = Some(self.guard.finalized_view());
+            let is_voting = self.guard.is_voting();
+            tracing::info!(query.highest_view, is_voting, "validators queried");
+        }
+        // After a stall, the nullify vote is already due.
+        if !query.is_stalled(context.members.validator_nodes.len()) {
+            self.pacemaker.restart_timeout(context.now.monotonic_ms);
+        }
+        context.push_action(ConsensusAction::SetWaitReason(match outcome {
+            RecoveryQueryOutcome::Inconclusive => Some(WaitReason::IncompleteQuorum),
+            RecoveryQueryOutcome::Blocked => Some(WaitReason::LostVote),
+            RecoveryQueryOutcome::Rejoining => None,
+        }));
+        self.retry_deferred_votes(context);
+    }
+
+    /// Answers `peer`, which is in `view` and has finalized `finalized_view`.
+    pub fn answer_recovery_query(
+        &self,
+        context: &Context,
+        now: Now,
+        peer: u16,
+        view: u64,
+        finalized_view: u64,
+    ) -> RecoveryQueryResponse {
+        let voted_view =
+            (self.guard).find_last_notarized_view(|view| context.members.leads_view(view));
+        let certified_views = self.notarizations.keys().copied();
+        RecoveryQueryResponse {
+            certificates: self.list_certificates_above(view, finalized_view),
+            votes: Vec::from_iter(self.peer_votes.get(&peer).into_iter().flatten().copied()),
+            report: PeerReport {
+                is_log_complete: context.is_log_complete,
+                is_voting: self.guard.is_voting(),
+                notarized_view: certified_views
+                    .fold(voted_view.max(self.pacemaker.view() - 1), u64::max),
+                stalled_ms: self.pacemaker.get_stalled_ms(now.monotonic_ms),
+            },
+        }
+    }
+}
