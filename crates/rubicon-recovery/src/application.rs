@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use rubicon_deploy::NodeConfig;
+use rubicon_engine::Application;
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store};
 use rubicon_types::ApprovedEpochStart;
@@ -16,14 +17,18 @@ use crate::{
 impl Plan {
     /// Applies the plan to the collators and verifiers on this machine, and returns their names.
     /// It skips those that have already entered the new epoch, so it can be run again.
-    pub async fn apply(&self, runtime: &Runtime) -> Result<Vec<String>> {
+    pub async fn apply<A: Application>(
+        &self,
+        application: &A,
+        runtime: &Runtime,
+    ) -> Result<Vec<String>> {
         let starts = self.list_approved_starts()?;
         check_stopped(&self.deployment)?;
-        let sources = self.open_data().await?;
+        let sources = self.open_data(application).await?;
         let (branch, state) = self.verify_data(&sources).await?;
         let mut names = Vec::new();
         for (node, config) in list_local_replicas(&self.deployment)? {
-            if !self.has_entered_epoch(&config, &starts).await? {
+            if !self.has_entered_epoch::<A>(&config, &starts).await? {
                 let shards = self
                     .deployment
                     .topology
@@ -41,7 +46,7 @@ impl Plan {
     }
 
     /// Whether the process may have voted in the new epoch. That takes the epoch's parent block.
-    async fn has_entered_epoch(
+    async fn has_entered_epoch<A: Application>(
         &self,
         config: &NodeConfig,
         starts: &[ApprovedEpochStart],
@@ -51,7 +56,7 @@ impl Plan {
         }
         let genesis = &self.deployment.genesis;
         let DataDirectory { store, records, .. } =
-            DataDirectory::open(&config.data_directory, genesis)?;
+            DataDirectory::<A>::open(&config.data_directory, genesis)?;
         let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
         let is_in_epoch = !epochs.is_log_obsolete
             && epochs.finality.latest_epoch().number() >= self.start.config.epoch;

@@ -8,11 +8,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rubicon_consensus::APPROVAL_MARKER_FILE;
 use rubicon_deploy::{Deployment, RoleKind, files};
+use rubicon_engine::Application;
 use rubicon_master::MasterState;
 use rubicon_types::{Approval, ApprovedEpochStart, Hash, SecretKey, compute_quorum};
 
 use crate::{
-    Loss, Plan, SourceOptions, Sources,
+    Loss, Plan, Recoverable, SourceOptions, Sources,
     assembly::Assembly,
     branch::Branch,
     loss::DroppedHistory,
@@ -53,13 +54,17 @@ impl Plan {
     /// of lines in its list of dropped payments that they do not confirm.
     pub async fn approve(
         &self,
+        application: &impl Recoverable,
         keys: &[SecretKey],
         options: &SourceOptions,
         drops_final_blocks: bool,
     ) -> Result<(Loss, usize)> {
         check_stopped(&self.deployment)?;
-        self.verify_data(&self.open_data().await?).await?;
-        let review = self.review_loss(options, drops_final_blocks).await?;
+        self.verify_data(&self.open_data(application).await?)
+            .await?;
+        let review = self
+            .review_loss(application, options, drops_final_blocks)
+            .await?;
         keys.iter().try_for_each(|key| self.write_approval(key))?;
         Ok(review)
     }
@@ -82,8 +87,9 @@ impl Plan {
         compute_quorum(self.previous.config.validators.len())
     }
 
-    pub(crate) async fn open_data(&self) -> Result<Sources> {
+    pub(crate) async fn open_data<A: Application>(&self, application: &A) -> Result<Sources<A>> {
         Sources::read(
+            application,
             &self.deployment.genesis,
             &[self.get_store_directory()],
             None,
@@ -92,10 +98,10 @@ impl Plan {
     }
 
     /// Checks that the chain can continue from `sources`. Returns the parent's branch and state.
-    pub(crate) async fn verify_data<'a>(
+    pub(crate) async fn verify_data<'a, A: Application>(
         &self,
-        sources: &'a Sources,
-    ) -> Result<(Branch<'a>, Arc<MasterState>)> {
+        sources: &'a Sources<A>,
+    ) -> Result<(Branch<'a, A>, Arc<MasterState>)> {
         let verify = async {
             let branch = self.trace_parent(sources).await?;
             let state = sources.blocks[&self.start.parent_hash].proven.state.clone();
@@ -110,12 +116,13 @@ impl Plan {
 
     async fn review_loss(
         &self,
+        application: &impl Recoverable,
         options: &SourceOptions,
         drops_final_blocks: bool,
     ) -> Result<(Loss, usize)> {
         let mut options = options.clone();
         options.data_directories.push(self.get_store_directory());
-        let sources = Sources::open(&self.deployment, &options).await?;
+        let sources = Sources::open(application, &self.deployment, &options).await?;
         self.check_epoch(&sources)?;
         let (branches, chosen) = (
             list_branches(&sources).await?,
@@ -129,7 +136,7 @@ impl Plan {
         Ok((loss, unconfirmed_count))
     }
 
-    pub(crate) fn check_epoch(&self, sources: &Sources) -> Result<()> {
+    pub(crate) fn check_epoch(&self, sources: &Sources<impl Application>) -> Result<()> {
         let latest = sources.finality.latest_epoch();
         ensure!(
             latest.id == self.previous.id,
@@ -157,7 +164,10 @@ impl Plan {
         Ok(starts)
     }
 
-    async fn trace_parent<'a>(&self, sources: &'a Sources) -> Result<Branch<'a>> {
+    async fn trace_parent<'a, A: Application>(
+        &self,
+        sources: &'a Sources<A>,
+    ) -> Result<Branch<'a, A>> {
         let (height, hash) = (self.start.parent_height, self.start.parent_hash);
         let parent = (sources.blocks.get(&hash).map(|known| &known.proven.summary))
             .filter(|summary| summary.height == height)

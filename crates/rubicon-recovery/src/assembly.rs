@@ -4,8 +4,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use anyhow::Result;
-use rubicon_ledger::PaymentsApplication;
-use rubicon_ledger::PaymentsState;
+use rubicon_engine::{Application, ShardState};
 use rubicon_master::{CertifiedHeader, MasterState, ShardEntry};
 use rubicon_replica::{BatchCodec, ShardStore};
 use rubicon_store::Store;
@@ -45,27 +44,27 @@ impl MissingData {
 }
 
 /// Where a snapshot is.
-#[derive(Clone, Copy)]
-enum SnapshotSource<'a> {
-    Directory(&'a ShardStore<PaymentsApplication>),
+#[derive(Clone)]
+enum SnapshotSource<'a, A: Application> {
+    Directory(&'a ShardStore<A>),
     Archive,
     OpeningState,
 }
 
 /// Verifies all of the data, and writes it if there is an output store.
-pub(crate) struct Assembly<'a> {
-    branch: &'a Branch<'a>,
+pub(crate) struct Assembly<'a, A: Application> {
+    branch: &'a Branch<'a, A>,
     state: &'a Arc<MasterState>,
     output: Option<&'a Store>,
     /// The shards to assemble.
     shards: ShardSet,
     /// Indexed by shard. Empty without an output store.
-    shard_outputs: Vec<ShardStore<PaymentsApplication>>,
+    shard_outputs: Vec<ShardStore<A>>,
 }
 
-impl<'a> Assembly<'a> {
+impl<'a, A: Application> Assembly<'a, A> {
     /// Fails with [`MissingData`] if `branch` cannot continue from `state`.
-    pub async fn verify(branch: &'a Branch<'a>, state: &'a Arc<MasterState>) -> Result<()> {
+    pub async fn verify(branch: &'a Branch<'a, A>, state: &'a Arc<MasterState>) -> Result<()> {
         let shards = ShardSet::all(state.config.shard_count());
         let assembly = Self {
             branch,
@@ -79,7 +78,7 @@ impl<'a> Assembly<'a> {
 
     /// Writes the master chain and `shards` to `store`.
     pub async fn write(
-        branch: &'a Branch<'a>,
+        branch: &'a Branch<'a, A>,
         state: &'a Arc<MasterState>,
         store: &'a Store,
         shards: ShardSet,
@@ -180,7 +179,11 @@ impl<'a> Assembly<'a> {
     }
 
     /// Applies the blocks up to `entry` to the newest snapshot that they descend from. `codec` learns the accounts.
-    async fn restore_shard(&self, codec: &BatchCodec, entry: &ShardEntry) -> Result<PaymentsState> {
+    async fn restore_shard(
+        &self,
+        codec: &BatchCodec,
+        entry: &ShardEntry,
+    ) -> Result<ShardState<A::Executor>> {
         let shard = entry.header.shard;
         // The shard's headers in the master blocks above `master_height`, newest first.
         let (mut headers, mut master_height) = (Vec::new(), entry.finalized_at);
@@ -216,9 +219,9 @@ impl<'a> Assembly<'a> {
     async fn apply_blocks(
         &self,
         codec: &BatchCodec,
-        mut state: PaymentsState,
+        mut state: ShardState<A::Executor>,
         headers: &[(u64, Header)],
-    ) -> Result<PaymentsState> {
+    ) -> Result<ShardState<A::Executor>> {
         let sources = self.branch.sources;
         let engine = sources.create_engine(state.final_header().shard);
         codec.add_accounts(&state);
@@ -234,12 +237,12 @@ impl<'a> Assembly<'a> {
     }
 
     /// The snapshots of the shard up to the height of `tip`, newest first.
-    async fn list_snapshots(&self, tip: &Header) -> Result<Vec<(u64, SnapshotSource<'a>)>> {
+    async fn list_snapshots(&self, tip: &Header) -> Result<Vec<(u64, SnapshotSource<'a, A>)>> {
         let (sources, mut snapshots) = (self.branch.sources, Vec::new());
         for directory in &sources.directories {
             let source = SnapshotSource::Directory(&directory.shards[tip.shard.index()]);
             let heights = directory.store.list_snapshots(tip.shard.0);
-            snapshots.extend(heights.into_iter().map(|height| (height, source)));
+            snapshots.extend(heights.into_iter().map(|height| (height, source.clone())));
         }
         let heights = sources
             .read_archive(async |archive| archive.list_snapshots(tip.shard).await)
@@ -259,8 +262,8 @@ impl<'a> Assembly<'a> {
         &self,
         shard: ShardId,
         height: u64,
-        source: SnapshotSource<'_>,
-    ) -> Result<Option<PaymentsState>> {
+        source: SnapshotSource<'_, A>,
+    ) -> Result<Option<ShardState<A::Executor>>> {
         let sources = self.branch.sources;
         match source {
             SnapshotSource::Directory(store) => Ok(store.read_snapshot(height).await),
@@ -271,7 +274,7 @@ impl<'a> Assembly<'a> {
             }
             SnapshotSource::OpeningState => {
                 let bytes = sources.read_genesis_state(shard);
-                Ok(bytes.and_then(|bytes| PaymentsState::from_snapshot(&bytes).ok()))
+                Ok(bytes.and_then(|bytes| ShardState::from_snapshot(&bytes).ok()))
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
+use rubicon_engine::Application;
 use rubicon_master::{BlockSummary, FinalMasterBlock, MasterState};
 use rubicon_types::{Hash, Header};
 
@@ -10,8 +11,8 @@ use crate::Sources;
 
 /// Every block that it returns is linked to the tip by parent hashes.
 #[derive(Clone)]
-pub(crate) struct Branch<'a> {
-    pub sources: &'a Sources,
+pub(crate) struct Branch<'a, A: Application> {
+    pub sources: &'a Sources<A>,
     pub tip: BlockSummary,
     /// The part above `archive_height`, by height.
     hashes: BTreeMap<u64, Hash>,
@@ -19,9 +20,9 @@ pub(crate) struct Branch<'a> {
     archive_height: u64,
 }
 
-impl<'a> Branch<'a> {
+impl<'a, A: Application> Branch<'a, A> {
     /// Follows the parents of `tip` until they join the archive's chain or are missing.
-    pub async fn trace(sources: &'a Sources, tip: BlockSummary) -> Result<Self> {
+    pub async fn trace(sources: &'a Sources<A>, tip: BlockSummary) -> Result<Self> {
         let (mut hashes, mut archive_height, mut hash) = (BTreeMap::new(), 0, tip.hash());
 
         for height in (1..=tip.height).rev() {
@@ -121,7 +122,10 @@ impl<'a> Branch<'a> {
     }
 }
 
-async fn read_archived_hash(sources: &Sources, height: u64) -> Result<Option<Hash>> {
+async fn read_archived_hash(
+    sources: &Sources<impl Application>,
+    height: u64,
+) -> Result<Option<Hash>> {
     Ok(sources
         .read_archived_block(height)
         .await?

@@ -7,20 +7,25 @@
 //! 4. [`Plan::apply`] gives each stopped process a new store with the plan's data.
 //!
 //! [`Plan::create_upgrade`] begins the same steps for a change of the protocol version.
+//! [`RecoverCommand`] and [`UpgradeCommand`] run them for any [`Recoverable`] application.
 
 mod application;
 mod approval;
 mod assembly;
 mod branch;
+mod commands;
 mod loss;
 mod plan;
+mod recoverable;
 mod sources;
 mod survey;
 mod upgrade;
 
 pub use approval::read_validator_keys;
+pub use commands::{RecoverCommand, UpgradeCommand};
 pub use loss::Loss;
 pub use plan::Plan;
+pub use recoverable::Recoverable;
 pub use sources::{SourceOptions, Sources};
 pub use survey::{BlockReport, BranchReport, Choice, Report, SourceReport, Survey};
 pub use upgrade::upgrade_local_chain;

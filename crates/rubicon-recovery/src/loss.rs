@@ -8,12 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rubicon_ledger::Outcome;
+use rubicon_engine::Application;
 use rubicon_types::{EpochStart, Hash, Header, MAX_DROPPED_BLOCKS};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use crate::{Sources, branch::Branch};
+use crate::{Recoverable, Sources, branch::Branch, recoverable::create_line};
 
 const PAYMENTS_FILE: &str = "dropped_payments.jsonl";
 const MISSING_SOURCE_HINT: &str = "send this machine's data directories to the proposer";
@@ -89,9 +89,9 @@ pub(crate) struct DroppedHistory {
 impl DroppedHistory {
     /// Finds the blocks of `branches` that are neither block `parent_height` of `chosen` nor its
     /// ancestors. Below the surviving part of `chosen`, that cannot be told.
-    pub async fn find(
-        branches: &[Branch<'_>],
-        chosen: &Branch<'_>,
+    pub async fn find<A: Application>(
+        branches: &[Branch<'_, A>],
+        chosen: &Branch<'_, A>,
         parent_height: u64,
     ) -> Result<Self> {
         let mut dropped = BTreeMap::new();
@@ -170,7 +170,11 @@ impl DroppedHistory {
     }
 
     /// Writes the list of dropped payments to `plan_directory`.
-    pub async fn write_payments(&self, sources: &Sources, plan_directory: &Path) -> Result<()> {
+    pub async fn write_payments<A: Recoverable>(
+        &self,
+        sources: &Sources<A>,
+        plan_directory: &Path,
+    ) -> Result<()> {
         let path = plan_directory.join(PAYMENTS_FILE);
         let file =
             fs::File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
@@ -185,7 +189,11 @@ impl DroppedHistory {
 
     /// Fails unless the list in `plan_directory` has every dropped payment that `sources` show.
     /// Returns the number of its lines that they do not confirm.
-    pub async fn check_payments(&self, sources: &Sources, plan_directory: &Path) -> Result<usize> {
+    pub async fn check_payments<A: Recoverable>(
+        &self,
+        sources: &Sources<A>,
+        plan_directory: &Path,
+    ) -> Result<usize> {
         let path = plan_directory.join(PAYMENTS_FILE);
         let mut list =
             PaymentList::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -244,7 +252,10 @@ fn hash_line(line: &Value) -> Hash {
 }
 
 /// One line for each payment of `dropped`, and one for each block whose payments are lost.
-async fn list_lines(sources: &Sources, dropped: &DroppedBlock) -> Result<Vec<Value>> {
+async fn list_lines<A: Recoverable>(
+    sources: &Sources<A>,
+    dropped: &DroppedBlock,
+) -> Result<Vec<Value>> {
     let mut lines = Vec::new();
     if dropped.headers.is_none() {
         lines.push(json!({"block": {"master_height": dropped.height}, "lost_payment_count": null}));
@@ -256,18 +267,7 @@ async fn list_lines(sources: &Sources, dropped: &DroppedBlock) -> Result<Vec<Val
             continue;
         };
         for (payment, &outcome) in block.externals.iter().zip(&block.outcomes) {
-            let transfers: Vec<_> = (payment.recipients())
-                .map(|recipient| json!({"to": recipient.address, "amount": recipient.amount.to_string()}))
-                .collect();
-            lines.push(json!({
-                "block": location,
-                "id": payment.id(),
-                "from": payment.sender(),
-                "sequence": payment.sequence().to_string(),
-                "expires_at_ms": payment.expires_at_ms().to_string(),
-                "transfers": transfers,
-                "outcome": Outcome::try_from(outcome)?,
-            }));
+            lines.push(create_line::<A>(&location, payment, outcome)?);
         }
     }
     Ok(lines)

@@ -13,7 +13,9 @@ use rubicon_store::{FileDisk, Store, StoreConfig};
 use rubicon_types::{ApprovedEpochStart, Epoch, EpochStart, Genesis, ShardSet, StartReason};
 use serde::{Deserialize, Serialize};
 
-use crate::{Choice, Survey, assembly::Assembly, sources::check_stopped, survey::Candidate};
+use crate::{
+    Choice, Recoverable, Survey, assembly::Assembly, sources::check_stopped, survey::Candidate,
+};
 
 const FORMAT_VERSION: u32 = 1;
 pub(crate) const PLAN_FILE: &str = "plan.json";
@@ -44,7 +46,7 @@ impl Plan {
     pub async fn create(
         runtime: &Runtime,
         deployment: &Deployment,
-        survey: &Survey<'_>,
+        survey: &Survey<'_, impl Recoverable>,
         choice: Choice,
         directory: &Path,
     ) -> Result<Self> {
@@ -160,7 +162,10 @@ pub(crate) fn create_store(
     .0)
 }
 
-fn create_start(previous: &Epoch, Candidate { state, dropped, .. }: &Candidate) -> EpochStart {
+fn create_start(
+    previous: &Epoch,
+    Candidate { state, dropped, .. }: &Candidate<impl Recoverable>,
+) -> EpochStart {
     EpochStart {
         previous_id: previous.id,
         reason: StartReason::Recovery,

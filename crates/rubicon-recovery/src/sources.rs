@@ -10,8 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveError, ArchiveReader, ArchivedMasterBlock};
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
-use rubicon_engine::Block;
-use rubicon_ledger::{Payments, PaymentsApplication, PaymentsEngine};
+use rubicon_engine::{Application, Block, Engine, EngineOf};
 use rubicon_master::{BlockSummary, FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
 use rubicon_replica::{BatchCodec, ShardStore, protocol::ProvenSlice};
 use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
@@ -31,18 +30,18 @@ pub struct SourceOptions {
 }
 
 /// One opened data directory.
-pub(crate) struct DataDirectory {
+pub(crate) struct DataDirectory<A: Application> {
     pub path: PathBuf,
     pub store: Store,
     pub records: Vec<(RecordKey, Location)>,
     /// Indexed by shard.
-    pub shards: Vec<ShardStore<PaymentsApplication>>,
+    pub shards: Vec<ShardStore<A>>,
     /// The hash of the highest verified master block.
     pub tip: Option<Hash>,
     pub has_fork_evidence: bool,
 }
 
-impl DataDirectory {
+impl<A: Application> DataDirectory<A> {
     pub fn open(path: &Path, genesis: &Genesis) -> Result<Self> {
         let disk = Arc::new(FileDisk::open_read_only(path)?);
         let (store, records) = Store::open_read_only(disk, genesis.compute_chain_id())
@@ -70,12 +69,13 @@ pub(crate) struct KnownBlock {
 }
 
 /// Verified access to everything that has survived.
-pub struct Sources {
+pub struct Sources<A: Application> {
+    application: A,
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) chain_id: Hash,
     pub(crate) finality: FinalityVerifier,
-    pub(crate) directories: Vec<DataDirectory>,
-    pub(crate) archive: Option<ArchiveReader<PaymentsApplication>>,
+    pub(crate) directories: Vec<DataDirectory<A>>,
+    pub(crate) archive: Option<ArchiveReader<A>>,
     skips_damaged_objects: bool,
     /// For each shard, the master height up to which it is archived.
     pub(crate) archive_progress: Vec<u64>,
@@ -86,9 +86,13 @@ pub struct Sources {
     pub(crate) blocks: BTreeMap<Hash, KnownBlock>,
 }
 
-impl Sources {
+impl<A: Application> Sources<A> {
     /// Reads the deployment's data directories, their retired stores and its archive.
-    pub async fn open(deployment: &Deployment, options: &SourceOptions) -> Result<Self> {
+    pub async fn open(
+        application: &A,
+        deployment: &Deployment,
+        options: &SourceOptions,
+    ) -> Result<Self> {
         let mut paths = options.data_directories.clone();
         let local_paths = list_local_replicas(deployment)?
             .into_iter()
@@ -117,9 +121,10 @@ impl Sources {
             );
         }
         let mut sources = Self {
+            application: application.clone(),
             configs,
             skips_damaged_objects: options.skips_damaged_objects,
-            ..Self::read(&deployment.genesis, &paths, archive).await?
+            ..Self::read(application, &deployment.genesis, &paths, archive).await?
         };
         sources.check_archive().await?;
         let tip = sources
@@ -148,6 +153,7 @@ impl Sources {
 
     /// Reads exactly the data directories at `paths`, and `archive`.
     pub(crate) async fn read(
+        application: &A,
         genesis: &Genesis,
         paths: &[PathBuf],
         archive: Option<ArchiveConfig>,
@@ -157,12 +163,13 @@ impl Sources {
             .map(|config| Archive::open(&config, chain_id))
             .transpose()?;
         let archive = archive
-            .map(|archive| ArchiveReader::new(PaymentsApplication, archive, genesis.clone()));
+            .map(|archive| ArchiveReader::new(application.clone(), archive, genesis.clone()));
         let mut directories = paths
             .iter()
             .map(|path| DataDirectory::open(path, &genesis))
             .collect::<Result<Vec<_>>>()?;
         let mut sources = Self {
+            application: application.clone(),
             finality: match &archive {
                 Some(archive) => archive.verifier().clone(),
                 None => FinalityVerifier::new(&genesis),
@@ -191,7 +198,7 @@ impl Sources {
         })
     }
 
-    async fn add_epoch_starts(&self, directories: &[DataDirectory]) -> Result<()> {
+    async fn add_epoch_starts(&self, directories: &[DataDirectory<A>]) -> Result<()> {
         if let Some(archive) = &self.archive {
             archive.read_epoch_starts().await.context(ARCHIVE_FAILURE)?;
         }
@@ -212,7 +219,7 @@ impl Sources {
     }
 
     /// Skips the blocks that are not final, which includes those that an earlier recovery dropped.
-    async fn add_master_blocks(&mut self, directory: &mut DataDirectory) {
+    async fn add_master_blocks(&mut self, directory: &mut DataDirectory<A>) {
         let (store, records) = (&directory.store, &directory.records);
         let mut blocks = rubicon_consensus::read_stored_blocks(store, records).await;
         let checkpoints =
@@ -254,7 +261,7 @@ impl Sources {
         }
     }
 
-    async fn add_fork_evidence(&mut self, directory: &mut DataDirectory) {
+    async fn add_fork_evidence(&mut self, directory: &mut DataDirectory<A>) {
         let evidence =
             rubicon_consensus::read_fork_evidence(&directory.store, &directory.records).await;
         if let Some(evidence) = evidence.filter(|evidence| evidence.verify(&self.finality)) {
@@ -275,7 +282,7 @@ impl Sources {
     /// make a recovery choose an older state.
     pub(crate) async fn read_archive<T: Default>(
         &self,
-        read: impl AsyncFnOnce(&ArchiveReader<PaymentsApplication>) -> Result<T, ArchiveError>,
+        read: impl AsyncFnOnce(&ArchiveReader<A>) -> Result<T, ArchiveError>,
     ) -> Result<T> {
         let Some(archive) = &self.archive else {
             return Ok(T::default());
@@ -300,9 +307,9 @@ impl Sources {
     }
 
     /// An engine that decodes and applies the blocks of `shard`, of any epoch.
-    pub(crate) fn create_engine(&self, shard: ShardId) -> PaymentsEngine {
+    pub(crate) fn create_engine(&self, shard: ShardId) -> EngineOf<A> {
         let config = &self.finality.latest_epoch().config;
-        PaymentsEngine::new(Payments::new(config), shard, config)
+        Engine::new(self.application.create_executor(config), shard, config)
     }
 
     /// A codec that knows no account yet.
@@ -314,7 +321,7 @@ impl Sources {
     pub(crate) async fn read_dropped_block(
         &self,
         header: &Header,
-    ) -> Result<Option<Arc<Block<Payments>>>> {
+    ) -> Result<Option<Arc<Block<A::Executor>>>> {
         let engine = self.create_engine(header.shard);
         for directory in &self.directories {
             let codec =
@@ -337,7 +344,7 @@ impl Sources {
         &self,
         codec: &BatchCodec,
         header: &Header,
-    ) -> Result<Option<Arc<Block<Payments>>>> {
+    ) -> Result<Option<Arc<Block<A::Executor>>>> {
         let engine = self.create_engine(header.shard);
         for directory in &self.directories {
             let shard = &directory.shards[header.shard.index()];

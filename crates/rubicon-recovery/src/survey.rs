@@ -3,6 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use rubicon_engine::Application;
 use rubicon_master::{BlockSummary, MasterState, ProvenBlock};
 use rubicon_types::Hash;
 use serde::Serialize;
@@ -86,22 +87,22 @@ pub struct Choice {
 }
 
 /// A branch with the newest state from which it can continue.
-pub(crate) struct Candidate<'a> {
-    pub branch: Branch<'a>,
+pub(crate) struct Candidate<'a, A: Application> {
+    pub branch: Branch<'a, A>,
     pub state: Arc<MasterState>,
     pub dropped: DroppedHistory,
 }
 
 /// The result of examining [`Sources`].
-pub struct Survey<'a> {
+pub struct Survey<'a, A: Application> {
     /// What it found.
     pub report: Report,
-    candidates: Vec<Candidate<'a>>,
+    candidates: Vec<Candidate<'a, A>>,
 }
 
-impl<'a> Survey<'a> {
+impl<'a, A: Application> Survey<'a, A> {
     /// Restores each branch in memory, one shard at a time, to prove that its data is intact.
-    pub async fn run(sources: &'a Sources) -> Result<Self> {
+    pub async fn run(sources: &'a Sources<A>) -> Result<Self> {
         let branches = list_branches(sources).await?;
         let mut report = Report {
             epoch: sources.finality.latest_epoch().number(),
@@ -140,7 +141,7 @@ impl<'a> Survey<'a> {
     }
 
     /// Never decides between conflicting blocks, or drops a final one, by itself.
-    pub(crate) fn select_candidate(&self, choice: Choice) -> Result<&Candidate<'a>> {
+    pub(crate) fn select_candidate(&self, choice: Choice) -> Result<&Candidate<'a, A>> {
         ensure!(
             choice.branch.is_some() || !self.report.is_forked,
             "the chain has forked; name the branch to continue with --branch"
@@ -162,7 +163,9 @@ impl<'a> Survey<'a> {
 }
 
 /// One branch for each final master block that has no known descendant, highest first.
-pub(crate) async fn list_branches(sources: &Sources) -> Result<Vec<Branch<'_>>> {
+pub(crate) async fn list_branches<A: Application>(
+    sources: &Sources<A>,
+) -> Result<Vec<Branch<'_, A>>> {
     let summaries = sources.blocks.values().map(|known| &known.proven.summary);
     let parents: BTreeSet<_> = summaries
         .clone()
@@ -183,8 +186,8 @@ pub(crate) async fn list_branches(sources: &Sources) -> Result<Vec<Branch<'_>>> 
     Ok(branches)
 }
 
-async fn list_containing_branches(
-    branches: &[Branch<'_>],
+async fn list_containing_branches<A: Application>(
+    branches: &[Branch<'_, A>],
     block: &BlockSummary,
 ) -> Result<Vec<Hash>> {
     let mut tip_hashes = Vec::new();
@@ -196,7 +199,10 @@ async fn list_containing_branches(
     Ok(tip_hashes)
 }
 
-async fn describe_sources(sources: &Sources, branches: &[Branch<'_>]) -> Result<Vec<SourceReport>> {
+async fn describe_sources<A: Application>(
+    sources: &Sources<A>,
+    branches: &[Branch<'_, A>],
+) -> Result<Vec<SourceReport>> {
     let mut entries = Vec::new();
     for directory in &sources.directories {
         let tip = directory
@@ -229,8 +235,8 @@ async fn describe_sources(sources: &Sources, branches: &[Branch<'_>]) -> Result<
 
 /// No branch contains the tip of a lower one. They conflict if it has another block at that height
 /// or, across a gap in history, if their times or states cannot be those of one chain.
-async fn detect_fork(branches: &[Branch<'_>]) -> Result<bool> {
-    let mut higher: Vec<(&Branch, ProvenBlock)> = Vec::new();
+async fn detect_fork<A: Application>(branches: &[Branch<'_, A>]) -> Result<bool> {
+    let mut higher: Vec<(&Branch<A>, ProvenBlock)> = Vec::new();
     for branch in branches {
         let height = branch.tip.height;
         let tip = ProvenBlock {
@@ -249,8 +255,8 @@ async fn detect_fork(branches: &[Branch<'_>]) -> Result<bool> {
 }
 
 /// Also returns what is missing for each later state.
-async fn find_restorable_state(
-    branch: &Branch<'_>,
+async fn find_restorable_state<A: Application>(
+    branch: &Branch<'_, A>,
 ) -> Result<(Option<Arc<MasterState>>, Vec<String>)> {
     // Clients rely on an approved epoch start, so no recovery goes back beyond one.
     let min_height = branch.sources.finality.latest_epoch().parent_height.max(1);

@@ -10,6 +10,7 @@ use std::{cmp::Reverse, collections::BTreeMap, fs, iter, path::Path, sync::Arc};
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_consensus::APPROVAL_MARKER_FILE;
 use rubicon_deploy::{Deployment, NodeConfig, files};
+use rubicon_engine::Application;
 use rubicon_master::{
     ConsensusVerifier, FinalMasterBlock, Finality, FinalityProof, MasterBlock, Proposal,
     QuorumCertificate, VoteSubject,
@@ -36,20 +37,24 @@ type LastBlocks = (QuorumCertificate, Vec<MasterBlock>);
 /// Upgrades a stopped chain whose directory holds the keys of a quorum, or completes an interrupted
 /// upgrade. Returns `false` if the chain is in the latest version, is still to migrate from
 /// version 1, or has no block in its epoch.
-pub async fn upgrade_local_chain(runtime: &Runtime, deployment: &Deployment) -> Result<bool> {
+pub async fn upgrade_local_chain(
+    application: &impl Application,
+    runtime: &Runtime,
+    deployment: &Deployment,
+) -> Result<bool> {
     let directory = (deployment.directory).join(format!("upgrade-{PROTOCOL_VERSION}"));
     let plan = match directory.join(PLAN_FILE).exists() {
         true => Some(Plan::open(deployment, &directory, StartReason::Migration)?),
-        false => Plan::create_upgrade(deployment, &directory).await?,
+        false => Plan::create_upgrade(application, deployment, &directory).await?,
     };
     let Some(plan) = plan else {
         return Ok(false);
     };
     if plan.read_approvals().len() < plan.quorum() {
         let keys = read_validator_keys(deployment, &[])?;
-        plan.approve_upgrade(runtime, &keys).await?;
+        plan.approve_upgrade(application, runtime, &keys).await?;
     }
-    plan.apply_upgrade(runtime).await?;
+    plan.apply_upgrade(application, runtime).await?;
     fs::remove_file(directory.join(PLAN_FILE))?;
     files::remove_directory(&directory)?;
     Ok(true)
@@ -58,11 +63,15 @@ pub async fn upgrade_local_chain(runtime: &Runtime, deployment: &Deployment) -> 
 impl Plan {
     /// Writes the plan of an upgrade to `directory`. Returns `None` if the chain is in the latest
     /// version, is still to migrate from version 1, or has no block in its epoch.
-    pub async fn create_upgrade(deployment: &Deployment, directory: &Path) -> Result<Option<Self>> {
+    pub async fn create_upgrade(
+        application: &impl Application,
+        deployment: &Deployment,
+        directory: &Path,
+    ) -> Result<Option<Self>> {
         if deployment.genesis.config.protocol_version == PROTOCOL_VERSION {
             return Ok(None);
         }
-        let sources = open_local_logs(deployment).await?;
+        let sources = open_local_logs(application, deployment).await?;
         let previous = sources.finality.latest_epoch();
         if previous.number() == v1::EPOCH || previous.config.protocol_version == PROTOCOL_VERSION {
             return Ok(None);
@@ -86,8 +95,13 @@ impl Plan {
     }
 
     /// Signs with each of `keys`, if its validator's log shows that the plan keeps every final block.
-    pub async fn approve_upgrade(&self, runtime: &Runtime, keys: &[SecretKey]) -> Result<()> {
-        let sources = open_local_logs(&self.deployment).await?;
+    pub async fn approve_upgrade(
+        &self,
+        application: &impl Application,
+        runtime: &Runtime,
+        keys: &[SecretKey],
+    ) -> Result<()> {
+        let sources = open_local_logs(application, &self.deployment).await?;
         self.check_epoch(&sources)?;
         let view = self.read_last_blocks()?.0.subject.view();
         let local_view = (find_last_blocks(&sources).await?)
@@ -117,10 +131,14 @@ impl Plan {
 
     /// Logs the epoch start, and the blocks up to its parent, in each data directory on this
     /// machine. It can be run again.
-    pub async fn apply_upgrade(&self, runtime: &Runtime) -> Result<()> {
+    pub async fn apply_upgrade(
+        &self,
+        application: &impl Application,
+        runtime: &Runtime,
+    ) -> Result<()> {
         let starts = self.list_approved_starts()?;
         let (_, blocks) = self.read_last_blocks()?;
-        let sources = open_local_logs(&self.deployment).await?;
+        let sources = open_local_logs(application, &self.deployment).await?;
         (sources.finality.add_epoch_starts(&starts))
             .context("this machine follows another plan")?;
         let epoch = sources.finality.latest_epoch().number();
@@ -213,17 +231,20 @@ impl Plan {
     }
 }
 
-async fn open_local_logs(deployment: &Deployment) -> Result<Sources> {
+async fn open_local_logs<A: Application>(
+    application: &A,
+    deployment: &Deployment,
+) -> Result<Sources<A>> {
     check_stopped(deployment)?;
     let paths: Vec<_> = (list_local_replicas(deployment)?.into_iter())
         .map(|(_, config)| config.data_directory)
         .filter(|path| path.is_dir())
         .collect();
-    Sources::read(&deployment.genesis, &paths, None).await
+    Sources::read(application, &deployment.genesis, &paths, None).await
 }
 
 /// The notarized or finalized block of the highest view in the latest epoch, with its ancestors.
-async fn find_last_blocks(sources: &Sources) -> Result<Option<LastBlocks>> {
+async fn find_last_blocks(sources: &Sources<impl Application>) -> Result<Option<LastBlocks>> {
     let (mut certificates, mut blocks, mut final_height) = (Vec::new(), BTreeMap::new(), 0);
     for directory in &sources.directories {
         if directory.has_fork_evidence {

@@ -48,9 +48,9 @@ enum Command {
     /// Change a running chain's fee, limits or issuer, with the approval of a quorum of validators.
     Reconfigure(commands::reconfigure::Arguments),
     /// Resume a halted or forked chain, or revive a lost shard, in a new epoch.
-    Recover(commands::recover::Arguments),
+    Recover(rubicon_recovery::RecoverCommand),
     /// Move a stopped chain to the latest protocol version, keeping every final block.
-    Upgrade(commands::upgrade::Arguments),
+    Upgrade(rubicon_recovery::UpgradeCommand),
     /// Create an account key.
     Keygen(commands::keygen::Arguments),
     /// Print a key file's address.
@@ -124,8 +124,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::ConfirmStart(arguments) => commands::confirm_start::confirm_start(arguments),
         Command::ConfirmClock(arguments) => commands::confirm_start::confirm_clock(arguments),
         Command::Reconfigure(arguments) => commands::reconfigure::run(arguments),
-        Command::Recover(arguments) => commands::recover::run(arguments),
-        Command::Upgrade(arguments) => commands::upgrade::run(arguments),
+        Command::Recover(command) => command.run(&rubicon_ledger::PaymentsApplication),
+        Command::Upgrade(command) => command.run(&rubicon_ledger::PaymentsApplication),
         Command::Keygen(arguments) => commands::keygen::run(arguments),
         Command::Address(arguments) => commands::address::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),

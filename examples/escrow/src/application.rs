@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use rubicon_engine::{AccountSummary, Application, Debit, OutcomeClass};
+use rubicon_recovery::Recoverable;
 use rubicon_types::{DecodeError, EpochConfig, Hash};
 
 use crate::{Account, Action, EscrowExecutor, MAX_ESCROWS, Outcome, SignedMessage};
 
 #[derive(Clone, Copy, Debug)]
 pub struct EscrowApplication;
+
+impl Recoverable for EscrowApplication {}
 
 impl Application for EscrowApplication {
     type Executor = EscrowExecutor;

@@ -11,6 +11,7 @@ use escrow::{Account, Action, EscrowApplication, sign_action, wait_for_balance};
 use rubicon_client::{Client, SecretKey};
 use rubicon_deploy::{ChainSpec, LocalCluster, LocalOptions};
 use rubicon_node::{NodeBuilder, NodeSetup, RoleKind};
+use rubicon_recovery::{RecoverCommand, UpgradeCommand};
 
 #[derive(Parser)]
 enum Command {
@@ -22,6 +23,10 @@ enum Command {
     Verifier(NodeArguments),
     /// Run an archiver.
     Archiver(NodeArguments),
+    /// Resume a stopped or forked chain in a new epoch.
+    Recover(RecoverCommand),
+    /// Move a stopped chain to the latest protocol version.
+    Upgrade(UpgradeCommand),
 }
 
 #[derive(clap::Args)]
@@ -34,6 +39,8 @@ struct NodeArguments {
 fn main() -> Result<()> {
     let (role, arguments) = match Command::parse() {
         Command::Demo { directory } => return run_demo(&directory),
+        Command::Recover(command) => return command.run(&EscrowApplication),
+        Command::Upgrade(command) => return command.run(&EscrowApplication),
         Command::Collator(arguments) => (RoleKind::Collator, arguments),
         Command::Verifier(arguments) => (RoleKind::Verifier, arguments),
         Command::Archiver(arguments) => (RoleKind::Archiver, arguments),

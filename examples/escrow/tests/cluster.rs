@@ -1,6 +1,7 @@
 //! Runs the escrow chain as separate processes, with real sockets and disks.
 
 use std::{
+    process::Command,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -12,7 +13,8 @@ use escrow::{
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveReader};
 use rubicon_client::{Client, ClientError, Code, EncodedExternal, ProvedOutcome};
 use rubicon_deploy::{ChainSpec, LocalCluster, LocalOptions, Supervisor};
-use rubicon_types::{Address, Hash, SecretKey, ShardId, derive_account_key};
+use rubicon_types::{Address, Hash, Role, SecretKey, ShardId, derive_account_key};
+use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const SHARD_COUNT: u8 = 2;
@@ -41,6 +43,19 @@ fn list_full_accounts() -> impl Iterator<Item = (Address, Account)> {
         .filter(|address| address.shard(SHARD_COUNT) == ShardId(1))
         .take(FULL_ACCOUNT_COUNT)
         .map(move |address| (address, account.clone()))
+}
+
+fn start_cluster(
+    accounts: impl IntoIterator<Item = (Address, Account)>,
+) -> Result<(TempDir, LocalCluster)> {
+    let spec = ChainSpec::for_test_chain(1, SHARD_COUNT, 2)
+        .with_accounts::<EscrowApplication>(accounts)?;
+    let (directory, mut options) = (tempfile::tempdir()?, LocalOptions::default());
+    options.supervisor.executable = Some(env!("CARGO_BIN_EXE_escrow").into());
+    let cluster = LocalCluster::create(&spec, directory.path(), options)?;
+    cluster.supervisor.start_all()?;
+    cluster.supervisor.wait_until_ready(TIMEOUT)?;
+    Ok((directory, cluster))
 }
 
 /// Repeats the submission, because a failover on a busy machine can outlast one call.
@@ -103,14 +118,8 @@ async fn escrow_is_released_once_across_shards_after_the_collators_lose_their_di
         ..Account::default()
     };
     let accounts = list_full_accounts().chain([(payer.address(), account)]);
-    let spec = ChainSpec::for_test_chain(1, SHARD_COUNT, 2)
-        .with_accounts::<EscrowApplication>(accounts)?;
-    let (directory, mut options) = (tempfile::tempdir()?, LocalOptions::default());
-    options.supervisor.executable = Some(env!("CARGO_BIN_EXE_escrow").into());
-    let cluster = LocalCluster::create(&spec, directory.path(), options)?;
+    let (_directory, cluster) = start_cluster(accounts)?;
     let supervisor = &cluster.supervisor;
-    supervisor.start_all()?;
-    supervisor.wait_until_ready(TIMEOUT)?;
     let client = Client::connect_direct(&supervisor.deployment().list_api_urls()).await?;
     let sign = |sequence, action| sign_action(&client, &payer, sequence, action);
     let open = |amount, deadline_ms| Action::Open {
@@ -166,4 +175,42 @@ async fn escrow_is_released_once_across_shards_after_the_collators_lose_their_di
         Some(locked)
     );
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_keeps_an_open_escrow_after_every_validator_has_lost_its_disk() -> Result<()> {
+    let (payer, payee) = (find_key(0), find_key(1).address());
+    let account = Account {
+        balance: 1_000,
+        ..Account::default()
+    };
+    let (directory, cluster) = start_cluster([(payer.address(), account)])?;
+    let (supervisor, deployment) = (&cluster.supervisor, cluster.supervisor.deployment());
+    let client = Client::connect_direct(&deployment.list_api_urls()).await?;
+    let open = Action::Open {
+        payee,
+        amount: 250,
+        deadline_ms: u64::MAX,
+    };
+    submit_message(&client, &sign_action(&client, &payer, 0, open)).await?;
+
+    supervisor.stop_all()?;
+    for (node, entry) in deployment.topology.iter() {
+        if matches!(entry.role, Role::Verifier { .. }) {
+            supervisor.wipe_data(node)?;
+        }
+    }
+    let output = Command::new(env!("CARGO_BIN_EXE_escrow"))
+        .args(["recover", "resume", "--deployment"])
+        .arg(directory.path())
+        .output()?;
+    assert!(output.status.success(), "{output:?}");
+    supervisor.start_all()?;
+    supervisor.wait_until_ready(TIMEOUT)?;
+
+    let release = sign_action(&client, &payer, 1, Action::Release { escrow_id: 0 });
+    let proved = submit_message(&client, &release).await?;
+    assert_eq!(proved.leaf.outcome, Outcome::Executed as u8);
+    wait_for_balance(&client, &payee, 250).await?;
+    wait_for_balance(&client, &payer.address(), 748).await
 }

@@ -112,7 +112,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
 /// Approves the latest protocol version with the devnet's validator keys.
 fn upgrade_chain(deployment: &Deployment) -> Result<()> {
     let is_upgraded = rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
-        rubicon_recovery::upgrade_local_chain(&runtime, deployment).await
+        rubicon_recovery::upgrade_local_chain(
+            &rubicon_ledger::PaymentsApplication,
+            &runtime,
+            deployment,
+        )
+        .await
     })??;
     if is_upgraded {
         println!("upgraded the chain to protocol version {PROTOCOL_VERSION}");

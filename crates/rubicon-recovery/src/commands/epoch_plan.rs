@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use anstream::println;
 use anyhow::Result;
 use rubicon_deploy::Deployment;
-use rubicon_recovery::{Plan, read_validator_keys};
 use rubicon_runtime::{Runtime, RuntimeConfig};
 use rubicon_types::{SecretKey, StartReason};
+
+use crate::{Plan, read_validator_keys};
 
 #[derive(clap::Args)]
 pub struct StepArguments<Step: clap::Subcommand> {

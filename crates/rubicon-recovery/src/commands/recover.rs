@@ -5,15 +5,22 @@ use std::path::{Path, PathBuf};
 use anstream::println;
 use anyhow::Result;
 use rubicon_deploy::Deployment;
-use rubicon_recovery::{
-    BlockReport, Choice, Plan, Report, SourceOptions, Sources, Survey, read_validator_keys,
-};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Hash, SecretKey, StartReason};
 
 use super::epoch_plan::{ApprovalArguments, StepArguments, print_approval, print_proposal};
+use crate::{
+    BlockReport, Choice, Plan, Recoverable, Report, SourceOptions, Sources, Survey,
+    read_validator_keys,
+};
 
-pub type Arguments = StepArguments<Step>;
+// A doc comment would replace the help text of the subcommand that holds this.
+#[allow(missing_docs)]
+#[derive(clap::Args)]
+pub struct RecoverCommand {
+    #[command(flatten)]
+    arguments: StepArguments<Step>,
+}
 
 #[derive(clap::Subcommand)]
 pub enum Step {
@@ -95,59 +102,72 @@ pub struct ProposalArguments {
     branch: Option<Hash>,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    arguments.run(run_step)
+impl RecoverCommand {
+    /// Runs the selected step on a chain of `application`, and prints its result.
+    pub fn run(self, application: &impl Recoverable) -> Result<()> {
+        (self.arguments).run(async |runtime, deployment, step| {
+            run_step(application, runtime, deployment, step).await
+        })
+    }
 }
 
-async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Result<()> {
+async fn run_step(
+    application: &impl Recoverable,
+    runtime: &Runtime,
+    deployment: &Deployment,
+    step: Step,
+) -> Result<()> {
     match step {
         Step::Inspect { sources, json } => {
-            let sources = Sources::open(deployment, &sources.to_options()).await?;
+            let sources = Sources::open(application, deployment, &sources.to_options()).await?;
             let report = Survey::run(&sources).await?.report;
             match json {
                 true => println!("{}", serde_json::to_string(&report)?),
-                false => print_report(&report),
+                false => print_report(runtime, &report),
             }
             Ok(())
         }
         Step::Propose { proposal, plan } => {
-            propose_plan(runtime, deployment, &proposal, Some(&plan))
+            propose_plan(application, runtime, deployment, &proposal, Some(&plan))
                 .await
                 .map(drop)
         }
         Step::Approve { review, approval } => {
             let (plan, keys) = approval.open_plan(deployment, StartReason::Recovery)?;
-            approve_plan(&plan, &review, &keys).await
+            approve_plan(application, &plan, &review, &keys).await
         }
         Step::Apply { plan } => {
             apply_plan(
+                application,
                 runtime,
                 &Plan::open(deployment, &plan, StartReason::Recovery)?,
             )
             .await
         }
         Step::Resume(proposal) => {
-            let plan = propose_plan(runtime, deployment, &proposal, None).await?;
+            let plan = propose_plan(application, runtime, deployment, &proposal, None).await?;
             approve_plan(
+                application,
                 &plan,
                 &proposal.review,
                 &read_validator_keys(deployment, &[])?,
             )
             .await?;
-            apply_plan(runtime, &plan).await
+            apply_plan(application, runtime, &plan).await
         }
     }
 }
 
 async fn propose_plan(
+    application: &impl Recoverable,
     runtime: &Runtime,
     deployment: &Deployment,
     ProposalArguments { review, branch }: &ProposalArguments,
     directory: Option<&Path>,
 ) -> Result<Plan> {
-    let sources = Sources::open(deployment, &review.sources.to_options()).await?;
+    let sources = Sources::open(application, deployment, &review.sources.to_options()).await?;
     let survey = Survey::run(&sources).await?;
-    print_report(&survey.report);
+    print_report(runtime, &survey.report);
     let choice = Choice {
         branch: *branch,
         drops_final_blocks: review.drop_final_blocks,
@@ -168,10 +188,15 @@ async fn propose_plan(
     Ok(plan)
 }
 
-async fn approve_plan(plan: &Plan, review: &ReviewArguments, keys: &[SecretKey]) -> Result<()> {
+async fn approve_plan(
+    application: &impl Recoverable,
+    plan: &Plan,
+    review: &ReviewArguments,
+    keys: &[SecretKey],
+) -> Result<()> {
     let options = review.sources.to_options();
     let (loss, unconfirmed_count) = plan
-        .approve(keys, &options, review.drop_final_blocks)
+        .approve(application, keys, &options, review.drop_final_blocks)
         .await?;
     print_approval(plan, &format!(", which drops {loss}"));
     if unconfirmed_count > 0 {
@@ -182,8 +207,8 @@ async fn approve_plan(plan: &Plan, review: &ReviewArguments, keys: &[SecretKey])
     Ok(())
 }
 
-async fn apply_plan(runtime: &Runtime, plan: &Plan) -> Result<()> {
-    for name in plan.apply(runtime).await? {
+async fn apply_plan(application: &impl Recoverable, runtime: &Runtime, plan: &Plan) -> Result<()> {
+    for name in plan.apply(application, runtime).await? {
         println!("replaced the data of {name}");
     }
     println!(
@@ -206,7 +231,7 @@ fn describe_block(block: &BlockReport) -> String {
     )
 }
 
-fn print_report(report: &Report) {
+fn print_report(runtime: &Runtime, report: &Report) {
     println!("the chain is in epoch {}", report.epoch);
     for source in &report.sources {
         let content = source
@@ -249,7 +274,7 @@ fn print_report(report: &Report) {
         println!(
             "\nUNKNOWN: no source covers {} to {} (now). If the chain ran in that time, a recovery undoes those payments and cannot list them",
             format_time(time_ms),
-            format_time(rubicon_client::get_unix_time_ms())
+            format_time(runtime.read_wall_clock_us() / 1000)
         );
     }
 }

@@ -5,15 +5,21 @@ use std::path::PathBuf;
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use rubicon_deploy::Deployment;
-use rubicon_recovery::{Plan, upgrade_local_chain};
 use rubicon_runtime::Runtime;
 use rubicon_types::{PROTOCOL_VERSION, StartReason};
 
 use super::epoch_plan::{ApprovalArguments, StepArguments, print_approval, print_proposal};
+use crate::{Plan, Recoverable, upgrade_local_chain};
 
 const NO_UPGRADE: &str = "nothing to upgrade: the chain is in the latest protocol version, or has not yet made a block in its epoch";
 
-pub type Arguments = StepArguments<Step>;
+// A doc comment would replace the help text of the subcommand that holds this.
+#[allow(missing_docs)]
+#[derive(clap::Args)]
+pub struct UpgradeCommand {
+    #[command(flatten)]
+    arguments: StepArguments<Step>,
+}
 
 #[derive(clap::Subcommand)]
 pub enum Step {
@@ -35,11 +41,21 @@ pub enum Step {
     Resume,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    arguments.run(run_step)
+impl UpgradeCommand {
+    /// Runs the selected step on a chain of `application`, and prints its result.
+    pub fn run(self, application: &impl Recoverable) -> Result<()> {
+        (self.arguments).run(async |runtime, deployment, step| {
+            run_step(application, runtime, deployment, step).await
+        })
+    }
 }
 
-async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Result<()> {
+async fn run_step(
+    application: &impl Recoverable,
+    runtime: &Runtime,
+    deployment: &Deployment,
+    step: Step,
+) -> Result<()> {
     let print_completion = || {
         println!(
             "this machine is ready for protocol version {PROTOCOL_VERSION}; start its processes"
@@ -47,24 +63,27 @@ async fn run_step(runtime: &Runtime, deployment: &Deployment, step: Step) -> Res
     };
     match step {
         Step::Propose { plan } => {
-            let plan = Plan::create_upgrade(deployment, &plan)
+            let plan = Plan::create_upgrade(application, deployment, &plan)
                 .await?
                 .context(NO_UPGRADE)?;
             print_proposal(&plan);
         }
         Step::Approve(approval) => {
             let (plan, keys) = approval.open_plan(deployment, StartReason::Migration)?;
-            plan.approve_upgrade(runtime, &keys).await?;
+            plan.approve_upgrade(application, runtime, &keys).await?;
             print_approval(&plan, "");
         }
         Step::Apply { plan } => {
             Plan::open(deployment, &plan, StartReason::Migration)?
-                .apply_upgrade(runtime)
+                .apply_upgrade(application, runtime)
                 .await?;
             print_completion();
         }
         Step::Resume => {
-            ensure!(upgrade_local_chain(runtime, deployment).await?, NO_UPGRADE);
+            ensure!(
+                upgrade_local_chain(application, runtime, deployment).await?,
+                NO_UPGRADE
+            );
             print_completion();
         }
     }
