@@ -24,3 +24,5 @@ Master blocks in a gap between two surviving parts were not counted at all, so a
 
 Approvers checked that each listed hash was abandoned, but not that each abandoned block or dropped payment was listed. They now derive both lists from their own sources.
 Refusing lines that an approver cannot confirm would make every approver hold every dropped shard block, so those lines are only counted.
+
+Without an archive, a shard's lost idle blocks counted as missing, although their headers determine them. A recovery then went back further than it had to, or found no state at all.

@@ -35,5 +35,5 @@ pub use history::History;
 pub use master_blocks::ArchivedMasterBlock;
 pub use reader::ArchiveReader;
 pub use rubicon_consensus::Witness;
-pub use shard_blocks::is_idle;
+pub use shard_blocks::{derive_idle_block, is_idle};
 pub use storage::Archive;

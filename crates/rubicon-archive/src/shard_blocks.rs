@@ -47,6 +47,16 @@ pub(crate) fn encode_idle_block(header: &Header) -> Bytes {
     rubicon_types::encode(&record).into()
 }
 
+/// The block with `header`, if it is idle.
+pub fn derive_idle_block<A: Application>(
+    chain_id: &Hash,
+    engine: &EngineOf<A>,
+    header: &Header,
+) -> Result<Option<Block<A::Executor>>> {
+    let decode = || decode_block::<A>(chain_id, engine, header, &encode_idle_block(header));
+    is_idle(header).then(decode).transpose()
+}
+
 /// Whether the encoded block `bytes` starts with `header`.
 pub(crate) fn has_header(bytes: &[u8], header: &Header) -> bool {
     // It follows `record_length:u32` and the record's format version.

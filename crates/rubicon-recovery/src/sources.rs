@@ -8,7 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rubicon_archive::{Archive, ArchiveConfig, ArchiveError, ArchiveReader, ArchivedMasterBlock};
+use rubicon_archive::{
+    Archive, ArchiveConfig, ArchiveError, ArchiveReader, ArchivedMasterBlock, derive_idle_block,
+};
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
 use rubicon_engine::{Application, Block, Engine, EngineOf};
 use rubicon_master::{BlockSummary, FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
@@ -351,6 +353,11 @@ impl<A: Application> Sources<A> {
             if let Some(block) = shard.read_block(&engine, codec, header).await {
                 return Ok(Some(block));
             }
+        }
+        if let Some(block) =
+            derive_idle_block::<PaymentsApplication>(&self.chain_id, &engine, header)?
+        {
+            return Ok(Some(Arc::new(block)));
         }
         self.read_archive(async |archive| archive.read_shard_block(header).await)
             .await

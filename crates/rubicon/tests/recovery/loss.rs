@@ -60,6 +60,22 @@ fn archived_blocks_beyond_the_marker_are_kept_or_reported() {
     chain.assert_credits(payee, &[1, 20, 300]);
 }
 
+#[test]
+fn lost_idle_blocks_cost_no_payment_without_an_archive() {
+    let chain = Chain::start(ChainSpec {
+        committee_size: Some(1),
+        ..ChainSpec::for_test_chain(6, 4, 4)
+    });
+    let [payer, payee] = [2, 3].map(|shard| chain.find_account(ShardId(shard)));
+    chain.settle_payment(payer, payee, 100);
+    chain.supervisor().stop_all().unwrap();
+    chain.wipe_disks(&chain.list_replicas(ShardId(0)));
+    chain.run_command("recover resume --no-archive");
+    chain.start_all();
+    chain.settle_payment(chain.find_account(ShardId(0)), payee, 20);
+    chain.assert_credits(payee, &[100, 20]);
+}
+
 /// Proposes to continue `branch` of a fork, and checks that an approver notices each edit of the plan's lists.
 pub fn check_edited_lists(chain: &Chain, branch: &str) {
     chain.run_command(&format!(
