@@ -90,8 +90,6 @@ impl RandomArchive {
     /// Checks that the archive has every final block and state, and then ends the archivers.
     pub async fn assert_complete(self, cluster: &Cluster) {
         cluster.sleep_ms(SCRUB_TIMEOUT_MS).await;
-        // The traffic may have closed every ordinary account, and idle blocks are buffered for minutes.
-        cluster.submit_probes();
         self.directory
             .wait_until_archived(cluster, REFILL_TIMEOUT_MS)
             .await;
@@ -103,7 +101,6 @@ impl RandomArchive {
         cluster
             .wait_until("every archiver is ready", REFILL_TIMEOUT_MS, are_ready)
             .await;
-        cluster.submit_probes();
         self.directory.assert_complete(cluster).await;
         for archiver in cluster.chain.topology.list_archivers() {
             cluster.kill_node(archiver);
