@@ -313,14 +313,13 @@ impl<A: Application> Actor<A> {
         let Some(pipeline) = &mut self.pipeline else {
             return;
         };
-        let mut outcomes =
-            std::iter::zip(&block.block.externals, &block.block.outcomes).enumerate();
-        while outcomes.len() > 0 {
-            let step = outcomes.by_ref().take(OUTCOMES_PER_STEP);
+        let outcomes = std::iter::zip(&block.block.externals, &block.block.outcomes).enumerate();
+        for start in (0..outcomes.len()).step_by(OUTCOMES_PER_STEP) {
+            let step = outcomes.clone().skip(start).take(OUTCOMES_PER_STEP);
             for external in pipeline.apply_outcomes(step, &self.window, &mut self.dispatcher) {
                 pipeline.update_balance(external).await;
             }
-            if outcomes.len() > 0 {
+            if start + OUTCOMES_PER_STEP < outcomes.len() {
                 tokio::task::yield_now().await;
             }
         }

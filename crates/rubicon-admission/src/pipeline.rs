@@ -27,6 +27,8 @@ use crate::{
 const MAX_RECHECKS: usize = 1 << 18;
 /// The submissions in one batch that need only their sender's state.
 const MAX_UNVERIFIED_BATCH_COUNT: usize = 8192;
+/// The outcomes whose mempool entries are loaded into the cache together.
+const PREFETCH_COUNT: usize = 32;
 
 pub(crate) struct AdmissionPipeline<A: Application> {
     context: Arc<AdmissionContext<A>>,
@@ -119,13 +121,15 @@ impl<A: Application> AdmissionPipeline<A> {
     /// Answers or accepts the externals of `batch`.
     pub fn commit_batch(
         &mut self,
-        batch: CheckedBatch<ExternalOf<A>>,
+        mut batch: CheckedBatch<ExternalOf<A>>,
         outcomes: &OutcomeWindow,
         dispatcher: &mut ResultDispatcher,
     ) {
         let shared = self.mempool.clone();
         let (mut mempool, now) = shared.lock();
         charge_signatures(&mut mempool, &batch.checks);
+        let candidates = batch.checks.iter_mut().map(|check| &mut check.candidate);
+        mempool.mark_ended_gap_waits(now, candidates);
         let is_current =
             (batch.state_block).is_some_and(|block| block.height == outcomes.last_block().height);
         for mut check in batch.checks {
@@ -227,16 +231,24 @@ impl<A: Application> AdmissionPipeline<A> {
     /// `outcomes`. Returns those to pass to [`Self::update_balance`].
     pub fn apply_outcomes<'a>(
         &mut self,
-        externals: impl Iterator<Item = (usize, (&'a ExternalOf<A>, &'a u8))>,
+        externals: impl Iterator<Item = (usize, (&'a ExternalOf<A>, &'a u8))> + Clone,
         outcomes: &OutcomeWindow,
         dispatcher: &mut ResultDispatcher,
     ) -> Vec<&'a ExternalOf<A>> {
         let (shared, block, mut unsecured) =
             (self.mempool.clone(), outcomes.last_block(), Vec::new());
         let (mut mempool, _) = shared.lock();
-        for (index, (external, outcome)) in externals {
+        let mut upcoming =
+            (externals.clone()).map(|(_, (external, _))| ExternalSummary::new::<A>(external));
+        let mut summaries = Vec::with_capacity(PREFETCH_COUNT);
+        for (offset, (index, (external, outcome))) in externals.enumerate() {
+            if offset % PREFETCH_COUNT == 0 {
+                summaries.clear();
+                summaries.extend(upcoming.by_ref().take(PREFETCH_COUNT));
+                mempool.prefetch_externals(&summaries);
+            }
             let (summary, class) = (
-                ExternalSummary::new::<A>(external),
+                summaries[offset % PREFETCH_COUNT],
                 A::classify_outcome(*outcome),
             );
             let Some((submissions, needs_balance)) = mempool.remove_external(&summary, class)

@@ -13,7 +13,7 @@ use rubicon_types::{DecodeError, Hash};
 use tokio::sync::SetOnce;
 
 /// The maximum number of payments in a batch.
-pub const MAX_BATCH_PAYMENTS: usize = 2048;
+pub const MAX_BATCH_PAYMENTS: usize = 4096;
 /// The maximum size of a batch's concatenated externals.
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
 

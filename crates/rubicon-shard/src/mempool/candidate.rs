@@ -93,6 +93,8 @@ pub struct Candidate<X> {
     pub arrival_index: u64,
     /// How its signature is to be checked. It is set when the candidate leaves the queue.
     pub batching: Batching,
+    /// Whether it has waited long enough for a gap, and no later one of its batch can fill it.
+    pub is_gap_wait_over: bool,
 }
 
 impl<X> Candidate<X> {
@@ -115,7 +117,13 @@ impl<X> Candidate<X> {
             arrived_ms: 0,
             arrival_index: 0,
             batching: Batching::Shared,
+            is_gap_wait_over: false,
         }
+    }
+
+    /// Whether it may skip the sequence numbers from `next_sequence` to its own.
+    pub(super) fn may_skip_from(&self, next_sequence: u64) -> bool {
+        self.summary.allows_gaps && next_sequence >= self.min_next_sequence
     }
 }
 

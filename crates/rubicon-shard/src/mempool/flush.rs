@@ -71,6 +71,11 @@ impl FlushSchedule {
         self.step_count > FLUSH_OFFSETS_MS.len()
     }
 
+    /// Whether the next flush is the one at the tick.
+    pub fn is_last_interval(&self) -> bool {
+        self.step_count >= FLUSH_OFFSETS_MS.len()
+    }
+
     /// The part of the window that may be spent by now, and the part that no external may cross.
     pub fn get_fractions(&self) -> (f64, f64) {
         let compute_fraction = |step_count: usize| {

@@ -21,6 +21,11 @@ use crate::{
 /// this part of `max_block_work`.
 const FULL_BATCH_COUNT: u64 = 1024;
 const FULL_BATCH_WORK_DIVISOR: u64 = 50;
+/// A larger check costs less per signature. So before a tick's last interval, a full batch waits for
+/// this many externals. The first call after [`LARGE_BATCH_WAIT_MS`], or the next step, ends the wait,
+/// because verifiers idle meanwhile (`journal/cpu-per-payment.md`).
+const LARGE_BATCH_COUNT: u64 = 2048;
+const LARGE_BATCH_WAIT_MS: u64 = 50;
 /// How long gaps wait at the start of a term, while all clients reconnect and replay.
 const RECONNECT_WAIT_MS: u64 = 250;
 /// Externals that arrive this early in a term count as replayed. Their successors wait for them,
@@ -56,6 +61,8 @@ pub struct Mempool<X> {
     started_ms: u64,
     /// Externals that arrived up to this monotonic time are due, even in a small batch.
     due_ms: u64,
+    /// The monotonic time since which a full batch has been queued.
+    full_since_ms: Option<u64>,
     checking_size: Size,
     ready_size: Size,
     /// The externals of the unfinished block, and its chain time.
@@ -83,6 +90,7 @@ impl<X> Mempool<X> {
             },
             started_ms: now.monotonic_ms,
             due_ms: 0,
+            full_since_ms: None,
             checking_size: Size::default(),
             ready_size: Size::default(),
             block_size: Size::default(),
@@ -200,11 +208,7 @@ impl<X> Mempool<X> {
         while let Some(step) = self.schedule.poll_step(now.chain_ms) {
             self.start_step(now, step);
         }
-        if now.monotonic_ms >= self.started_ms + RECONNECT_WAIT_MS {
-            let wait_ms = self.schedule.get_gap_wait_ms(now.chain_ms);
-            self.senders
-                .release_gaps((now.monotonic_ms + 1).saturating_sub(wait_ms));
-        }
+        self.senders.release_gaps(self.compute_gap_barrier_ms(now));
         // Deferred externals come first, but leave half of the window to the queue.
         let deferred_limit = self
             .window
@@ -225,6 +229,14 @@ impl<X> Mempool<X> {
             self.schedule.record_checks_finished(now.chain_ms);
         }
         None
+    }
+
+    /// Externals that arrived before this monotonic time no longer wait for a gap to be filled.
+    fn compute_gap_barrier_ms(&self, now: Now) -> u64 {
+        if now.monotonic_ms < self.started_ms + RECONNECT_WAIT_MS {
+            return 0;
+        }
+        (now.monotonic_ms + 1).saturating_sub(self.schedule.get_gap_wait_ms(now.chain_ms))
     }
 
     fn start_step(&mut self, now: Now, step: Step) {
@@ -289,17 +301,28 @@ impl<X> Mempool<X> {
 
     fn dequeue_candidates(&mut self, now: Now) -> Option<Vec<Candidate<X>>> {
         let mut allowance = self.get_allowance(now, self.senders.totals.reserved_size);
-        let is_due =
-            (self.full_batch - self.queue.size()).is_exhausted() || self.has_due_externals();
+        let max_batch = Size {
+            count: match self.schedule.is_last_interval() {
+                true => FULL_BATCH_COUNT,
+                false => LARGE_BATCH_COUNT,
+            },
+            ..self.full_batch
+        };
+        self.full_since_ms = ((self.full_batch - self.queue.size()).is_exhausted())
+            .then(|| self.full_since_ms.unwrap_or(now.monotonic_ms));
+        let is_due = (max_batch - self.queue.size()).is_exhausted()
+            || (self.full_since_ms)
+                .is_some_and(|since_ms| since_ms + LARGE_BATCH_WAIT_MS <= now.monotonic_ms)
+            || self.has_due_externals();
         if !is_due || !self.can_use_allowance(&allowance) {
             return None;
         }
-        allowance.paced_space = allowance.paced_space.min(self.full_batch);
+        allowance.paced_space = allowance.paced_space.min(max_batch);
         self.queue
             .set_block_count(self.window.get_limit().count_fitting(self.queue.size()));
         let candidates = self
             .queue
-            .take_batch(FULL_BATCH_COUNT, allowance, now.monotonic_ms);
+            .take_batch(max_batch.count, allowance, now.monotonic_ms);
         self.unusable_space = candidates.is_empty().then_some(allowance.max_space);
         self.checking_size += candidates.iter().map(|candidate| candidate.size).sum();
         (!candidates.is_empty()).then_some(candidates)
@@ -327,6 +350,28 @@ impl<X> Mempool<X> {
     ) {
         self.queue
             .record_signatures(connection, checked_count, bad_count);
+    }
+
+    /// Sets [`Candidate::is_gap_wait_over`] for a checked batch, whose `candidates` are accepted next
+    /// in this order. Calling it is optional: it only saves holding and releasing them.
+    pub fn mark_ended_gap_waits<'a>(
+        &self,
+        now: Now,
+        candidates: impl DoubleEndedIterator<Item = &'a mut Candidate<X>>,
+    ) where
+        X: 'a,
+    {
+        let barrier_ms = self.compute_gap_barrier_ms(now);
+        // One bit per 16-bit part of an address. A collision only causes a hold.
+        let mut later_senders = vec![0u64; (1 << u16::BITS) / 64];
+        for candidate in candidates.rev() {
+            let bit = usize::from(u16::from_le_bytes(
+                candidate.summary.sender.0.as_chunks().0[4],
+            ));
+            let (word, mask) = (&mut later_senders[bit / 64], 1 << (bit % 64));
+            candidate.is_gap_wait_over = *word & mask == 0 && candidate.arrived_ms < barrier_ms;
+            *word |= mask;
+        }
     }
 
     /// Ends the check of `candidate`, whose signature is valid and which final blocks leave open.
@@ -365,6 +410,11 @@ impl<X> Mempool<X> {
     pub fn drop_candidate(&mut self, candidate: &mut Candidate<X>) {
         self.free_space(candidate);
         self.senders.forget_expected(&candidate.summary);
+    }
+
+    /// Speeds up the next calls of [`Self::remove_external`], for a few dozen `summaries`.
+    pub fn prefetch_externals(&self, summaries: &[ExternalSummary]) {
+        self.senders.prefetch_externals(summaries);
     }
 
     /// Removes an external that a final block gave `outcome`. Returns who waits for it, and whether the

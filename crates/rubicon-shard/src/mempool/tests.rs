@@ -68,7 +68,9 @@ impl Owner {
             is_current: true,
         };
         while self.now_ms < end_ms {
-            while let Some(candidates) = self.mempool.poll_check(read_clocks(self.now_ms), true) {
+            let now = read_clocks(self.now_ms);
+            while let Some(mut candidates) = self.mempool.poll_check(now, true) {
+                (self.mempool).mark_ended_gap_waits(now, candidates.iter_mut());
                 for candidate in candidates {
                     self.mempool.accept_candidate(candidate, 0, &funding);
                 }
@@ -164,4 +166,32 @@ fn external_that_fits_in_no_block_is_rejected() {
     owner.submit_externals(1, 1..3);
     owner.assert_next_block(1..3, BindingLimit::None);
     assert_eq!(owner.mempool.take_rejections(), expected);
+}
+
+#[test]
+fn predecessor_in_the_same_batch_runs_first_after_the_gap_wait() {
+    let mut owner = Owner::new();
+    owner.run_until(3 * TICK_MS);
+    owner.submit_externals(1, [20, 10].into_iter());
+    owner.submit_externals(2, [7].into_iter());
+    assert_eq!(owner.build_block().0, [7, 10, 20]);
+}
+
+#[test]
+fn full_batch_waits_briefly_for_a_large_one() {
+    let mut owner = Owner {
+        mempool: Mempool::new(read_clocks(0), &Limits::default(), 1, 1),
+        now_ms: 10,
+    };
+    let count_checked = |owner: &mut Owner, now_ms| {
+        owner.now_ms = now_ms;
+        let candidates = owner.mempool.poll_check(read_clocks(now_ms), true);
+        candidates.map_or(0, |candidates| candidates.len())
+    };
+    owner.submit_externals(1, 0..1500);
+    let counts = [10, 59, 60, 60].map(|now_ms| count_checked(&mut owner, now_ms));
+    assert_eq!(counts, [0, 0, 1500, 0]);
+    owner.submit_externals(1, 1500..4000);
+    let counts = [60, 60].map(|now_ms| count_checked(&mut owner, now_ms));
+    assert_eq!(counts, [2048, 0]);
 }

@@ -424,7 +424,7 @@ impl<X> Queue<X> {
         now_ms: u64,
     ) -> Vec<Candidate<X>> {
         let mut batch = Batch {
-            candidates: Vec::new(),
+            candidates: Vec::with_capacity(max_cost.min(self.totals.size.count) as usize),
             cost: 0,
             remaining: allowance,
         };

@@ -179,7 +179,10 @@ impl<X> Senders<X> {
         });
         sender.pending_count += 1;
         let has_gap = sequence > sender.next_sequence;
-        if !has_gap
+        let skips_gap = candidate.is_gap_wait_over
+            && candidate.may_skip_from(sender.next_sequence)
+            && self.expected.is_empty();
+        if (!has_gap || skips_gap)
             && sender.held.is_empty()
             && sender.wait.is_none()
             && sender.has_budget(totals.tick, self.max_sender_work)
@@ -305,9 +308,7 @@ impl<X> Senders<X> {
                 if self.expected.range(gap).next().is_some() {
                     break;
                 }
-                if !candidate.summary.allows_gaps
-                    || sender.next_sequence < candidate.min_next_sequence
-                {
+                if !candidate.may_skip_from(sender.next_sequence) {
                     sender.reject_held(0, Rejection::SequenceGap, totals);
                     continue;
                 }
@@ -334,6 +335,20 @@ impl<X> Senders<X> {
         }
     }
 
+    /// Reads the entries of `summaries` in a short loop, so that their cache misses overlap.
+    pub fn prefetch_externals(&self, summaries: &[ExternalSummary]) {
+        for summary in summaries {
+            let pending = self.totals.pending.get(&summary.id);
+            std::hint::black_box(
+                pending.map(|pending| (pending.changes_keys, pending.copies.len())),
+            );
+        }
+        for summary in summaries {
+            let sender = self.senders.get(&summary.sender);
+            std::hint::black_box(sender.map(|sender| (sender.pending_count, sender.held.len())));
+        }
+    }
+
     /// Removes an external that a final block gave `outcome`. Returns who waits for it, and whether
     /// its successors are held until [`Self::update_balance`].
     pub fn remove_external(
@@ -342,8 +357,10 @@ impl<X> Senders<X> {
         outcome: OutcomeClass,
     ) -> Option<(impl Iterator<Item = SubmissionId> + use<X>, bool)> {
         let pending = self.totals.pending.remove(&summary.id)?;
-        let sender =
-            (self.senders.get_mut(&summary.sender)).expect("a pending external has a sender");
+        let Entry::Occupied(mut entry) = self.senders.entry(summary.sender) else {
+            unreachable!("a pending external has a sender");
+        };
+        let sender = entry.get_mut();
         let mut was_blocking =
             pending.changes_keys || pending.reservation.coverage == Coverage::Unsecured;
         sender.funds.settle_reservation(pending.reservation);
@@ -371,7 +388,11 @@ impl<X> Senders<X> {
         if was_blocking && !needs_balance {
             sender.wait = None;
         }
-        self.release_held(summary.sender, false);
+        if sender.pending_count == 0 {
+            entry.remove();
+        } else if !sender.held.is_empty() {
+            self.release_held(summary.sender, false);
+        }
         Some((submissions, needs_balance))
     }
 
