@@ -354,9 +354,7 @@ impl<A: Application> Sources<A> {
                 return Ok(Some(block));
             }
         }
-        if let Some(block) =
-            derive_idle_block::<PaymentsApplication>(&self.chain_id, &engine, header)?
-        {
+        if let Some(block) = derive_idle_block::<A>(&self.chain_id, &engine, header)? {
             return Ok(Some(Arc::new(block)));
         }
         self.read_archive(async |archive| archive.read_shard_block(header).await)
