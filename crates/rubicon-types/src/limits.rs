@@ -105,7 +105,7 @@ impl Default for Limits {
             max_external_bytes: 24 << 20,
             message_overhead_work: 25,
             account_quota_work: 20_000,
-            max_account_work: 660_000,
+            max_account_work: 1_000_000,
             reserved_range_work: 2_500_000,
             max_open_ranges: 4096,
             max_scanned_messages: 750_000,

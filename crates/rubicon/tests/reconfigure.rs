@@ -64,7 +64,10 @@ fn fee_and_limits_change_on_a_running_chain() {
         "reconfigure combine change-2 change-0 change-1 --output change",
     );
     let output = run_command(directory, "reconfigure show change");
-    assert!(output.contains("max_account_work: 660000 -> 1"), "{output}");
+    assert!(
+        output.contains("max_account_work: 1000000 -> 1"),
+        "{output}"
+    );
     assert!(output.contains("validators [0, 1, 2]"), "{output}");
     devnet.run_client("reconfigure submit change");
     devnet.run_failing_client("reconfigure submit change", "next revision is 3");
