@@ -13,13 +13,21 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Keeps each hold of a shard's state lock, and each job, to a few milliseconds.
 const ACCOUNTS_PER_JOB: usize = 1 << 14;
 
-/// Waits until `node` has caught up. A collator then dials its verifiers, and a verifier fills the key cache.
+/// A collator dials its verifiers, and a verifier fills the key cache.
 pub(crate) async fn warm_up(
     runtime: Runtime,
     node: Node<impl Application>,
     role: RoleKind,
     topology: Arc<Topology>,
 ) {
+    if role == RoleKind::Verifier {
+        let (state, handles) = (node.master.get_state(), node.replicas.handles());
+        let shards = (handles.iter()).map(|handle| &state.shards[handle.shard().index()]);
+        let key_count: u64 = shards.map(|shard| shard.header.account_count).sum();
+        // A verifier may check signatures long before it is ready.
+        let reserve = move || rubicon_crypto::reserve_key_cache(key_count as usize);
+        runtime.compute(Priority::Service, reserve).await;
+    }
     while !node.is_ready() {
         runtime.sleep(POLL_INTERVAL).await;
     }
@@ -40,22 +48,19 @@ fn dial_verifiers(node: &Node<impl Application>, topology: &Topology) {
 
 /// An account's address is its first public key.
 async fn fill_key_cache(runtime: &Runtime, node: &Node<impl Application>) {
-    let (state, handles) = (node.master.get_state(), node.replicas.handles());
-    let account_counts = Vec::from_iter(
-        (handles.iter()).map(|handle| state.shards[handle.shard().index()].header.account_count),
-    );
-    let key_count = account_counts.iter().sum::<u64>() as usize;
-    let reserve = move || rubicon_crypto::reserve_key_cache(key_count);
-    runtime.compute(Priority::Service, reserve).await;
-    for (handle, account_count) in handles.iter().zip(account_counts) {
-        for start in (0..account_count as usize).step_by(ACCOUNTS_PER_JOB) {
+    for handle in node.replicas.handles() {
+        for start in (0..).step_by(ACCOUNTS_PER_JOB) {
             let keys = handle.read_state(|state, _| {
                 let addresses = state.iter_addresses(start).take(ACCOUNTS_PER_JOB);
                 Vec::from_iter(addresses.map(|address| address.0))
             });
             let keys = keys.await.unwrap_or_default();
+            let is_last = keys.len() < ACCOUNTS_PER_JOB;
             let cache = move || rubicon_crypto::cache_keys(&keys);
             runtime.compute(Priority::Service, cache).await;
+            if is_last {
+                break;
+            }
         }
     }
 }
