@@ -7,13 +7,14 @@ use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rubicon_audit::{Audit, AuditConfig, ClientAnswer, Entry, ShardSummary};
-use rubicon_client::proto::{ExportBlocksRequest, ExportedBlock, MasterSummary};
-use rubicon_client::{Client, Subscription};
+use rubicon_client::Client;
+use rubicon_client::proto::{ExportedBlock, MasterSummary};
 use rubicon_ledger::{Outcome, SignedPayment};
 use rubicon_types::{Address, BlockTrace, ShardId, ShardSet, TraceEvent, TracedSource};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use super::block_queue::BlockQueue;
 use super::{ErrorLog, Run, join_while_progressing};
 use crate::load::Population;
 use crate::report::BlockSample;
@@ -207,9 +208,6 @@ fn create_audit_pool() -> Result<rayon::ThreadPool> {
     Ok(builder.build()?)
 }
 
-/// A failed export is resumed only if its shard is fewer blocks ahead of it.
-const MAX_STALLED_BLOCKS: u64 = 200;
-
 struct ShardAuditor {
     shard: ShardId,
     client: Client,
@@ -222,11 +220,10 @@ struct ShardAuditor {
 impl ShardAuditor {
     /// Runs until the shard's first block after the closed cut.
     async fn run(mut self) -> Result<()> {
-        let (mut blocks, mut height) = (self.open_export(1), 0);
+        let mut blocks = BlockQueue::start(self.client.clone(), self.shard);
         let (mut revision_count, mut epoch_count) = (0, 0);
         loop {
-            height += 1;
-            let block = self.receive_block(&mut blocks, height).await?;
+            let block = blocks.receive_block().await?;
             let cut = self.shared.extend_cut(block.master_height);
             let mut entries = Vec::new();
             while let Ok(answers) = self.answers.try_recv() {
@@ -261,47 +258,6 @@ impl ShardAuditor {
                 entries.push(Entry::Balances(self.probe_balances(block.height).await));
             }
             self.add_entries(entries, Some(block)).await?;
-        }
-    }
-
-    /// The audit recomputes every commitment, so the SDK need not.
-    fn open_export(&self, from_height: u64) -> Subscription<ExportedBlock> {
-        self.client.export_unverified_blocks(ExportBlocksRequest {
-            shard: self.shard.0.into(),
-            from_height,
-            follow: true,
-            ..Default::default()
-        })
-    }
-
-    /// Receives the block at `height`. It outlasts a fault that stops the shard, but fails if the
-    /// shard advances and its export does not.
-    async fn receive_block(
-        &self,
-        blocks: &mut Subscription<ExportedBlock>,
-        height: u64,
-    ) -> Result<ExportedBlock> {
-        let shard = self.shard;
-        let is_shard_stopped = || {
-            (self.client.watch_routing().borrow().as_ref()).is_none_or(|summary| {
-                summary.shards[shard.index()].height < height + MAX_STALLED_BLOCKS
-            })
-        };
-        loop {
-            match blocks.recv().await {
-                Err(error) if error.is_retryable() && is_shard_stopped() => {
-                    *blocks = self.open_export(height);
-                }
-                outcome => {
-                    return outcome
-                        .with_context(|| {
-                            format!(
-                                "cannot export shard {shard}, which the audit needs from height 1"
-                            )
-                        })?
-                        .with_context(|| format!("the export stream of shard {shard} ended"));
-                }
-            }
         }
     }
 

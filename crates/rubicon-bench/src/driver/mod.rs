@@ -1,6 +1,7 @@
 //! Runs a workload against a cluster: set-up, load, drain, and the end of the audit.
 
 mod auditor;
+mod block_queue;
 mod chain;
 mod monitor;
 mod submitter;
