@@ -109,6 +109,7 @@ impl<A: Application> ShardHandle<A> {
     /// Returns the final block at `height` with its encoded trace, derived without execution.
     pub async fn trace_block(&self, height: u64) -> Result<(Arc<FinalBlock<A>>, Bytes), ReadError> {
         self.chain.blocks.wait_for_height(height).await;
+        self.chain.inbound.record_trace(height);
         replan_block(
             &self.chain.inbound,
             height,

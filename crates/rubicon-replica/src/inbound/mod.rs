@@ -1,6 +1,7 @@
 //! The task that loads a shard's inbound queue, and the view of it that builds use.
 
 mod cache;
+mod history;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -10,12 +11,15 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use rubicon_engine::{Application, MissingInput};
+use rubicon_engine::{Application, InboundQueue, MissingInput};
 use rubicon_shard::{InboundView, MAX_CURRENT_LAG_BLOCKS, MissingSlice};
 use rubicon_types::{Header, ProcessingPosition};
 use tokio::sync::watch;
 
-use self::cache::{Cache, Demand};
+use self::{
+    cache::{Cache, Demand},
+    history::History,
+};
 use crate::slices::{self, SliceLoader};
 
 /// The default of [`crate::ReplicaConfig::inbound_cache_bytes`].
@@ -27,6 +31,7 @@ pub(crate) struct Inbound<A: Application> {
     view: watch::Sender<InboundView>,
     demand: watch::Sender<Demand>,
     missing: Mutex<BTreeMap<u64, MissingSlice>>,
+    history: Mutex<History>,
 }
 
 impl<A: Application> Inbound<A> {
@@ -36,6 +41,7 @@ impl<A: Application> Inbound<A> {
             view: watch::Sender::default(),
             demand: watch::Sender::default(),
             missing: Mutex::default(),
+            history: Mutex::default(),
         }
     }
 
@@ -47,8 +53,22 @@ impl<A: Application> Inbound<A> {
         self.view.subscribe()
     }
 
+    /// Every slice that is in memory, consumed ones included.
+    pub fn get_queue_with_history(&self) -> InboundQueue {
+        let mut queue = self.get_view().queue;
+        self.history.lock().complete_queue(&mut queue);
+        queue
+    }
+
+    /// Keeps the slices of the blocks after `height` for a while, for their traces.
+    pub fn record_trace(&self, height: u64) {
+        self.history.lock().record_trace(height);
+    }
+
     /// Moves the read points to those of a new final block.
     pub fn set_position(&self, header: &Header, position: &ProcessingPosition) {
+        let queue = self.get_view().queue;
+        self.history.lock().record_block(header, &queue);
         self.demand
             .send_modify(|demand| demand.set_position(header, position));
     }

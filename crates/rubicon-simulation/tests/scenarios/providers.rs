@@ -339,6 +339,31 @@ fn kept_block_whose_inbound_slices_were_pruned_is_reported_as_pruned() {
 }
 
 #[test]
+fn export_that_lags_by_twenty_blocks_requests_no_slice() {
+    let parameters = ChainParameters {
+        shard_count: 4,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let standby = NodeId(2);
+        let replica = cluster.get_replica(standby, DESTINATION).unwrap();
+        let first_height = replica.watch_status().borrow().final_height;
+        replica.trace_block(first_height).await.unwrap();
+        cluster.wait_for_blocks(21, 60_000).await;
+        cluster.set_filter(move |delivery| {
+            (delivery.recipient != standby).then_some(delivery.payload)
+        });
+        let mut credit_count = 0;
+        for height in first_height + 1..=first_height + 20 {
+            let (final_block, _) = replica.trace_block(height).await.unwrap();
+            credit_count += final_block.block.header.internal_count;
+        }
+        assert!(credit_count > 0);
+    });
+}
+
+#[test]
 fn slice_provider_that_is_slow_but_within_the_hedge_delay_is_replaced() {
     let parameters = ChainParameters {
         shard_count: 4,
