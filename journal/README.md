@@ -104,6 +104,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [AVX2 signatures](avx2-signatures.md) | The first kernel; replaced by the signature kernel |
 | [Signature batches](signature-batches.md) | The size and timing of signature checks |
 | [Key cache](key-cache.md) | Cached square roots, and three searches removed |
+| [CPU per payment](cpu-per-payment.md) | Profiles of validators and collators, and what each change gained |
 | [Submission path](submission-path.md) | The cost of submissions and reads |
 | [Gateway forwarding](gateway-forwarding.md) | How the gateway forwards payments and reads |
 | [Thread priorities](thread-priorities.md) | Pools, priorities and wake-ups |
