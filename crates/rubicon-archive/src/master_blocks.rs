@@ -177,6 +177,7 @@ impl StreamObject for MasterObject {
                 }
                 MasterEntry::Reduced(summary, headers) => {
                     predictor.toggle_masks(summary, headers);
+                    summary.header_count = headers.len() as u32;
                     summary.headers_root = build_header_tree(headers).root();
                     predictor.record_block(summary, headers.iter());
                 }
@@ -259,4 +260,34 @@ fn iterate_headers(full: &FinalMasterBlock) -> impl Iterator<Item = &Header> {
 
 fn build_header_tree(headers: &[Header]) -> merkle::Tree {
     merkle::Tree::new(headers.iter().map(Header::hash).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reduced_entry_proves_its_headers_whatever_count_it_stores() {
+        let summary = BlockSummary {
+            epoch: 1,
+            height: 1,
+            parent_hash: Hash::ZERO,
+            time_ms: 0,
+            header_count: 9,
+            headers_root: Hash::ZERO,
+            evidence_hash: Hash::ZERO,
+            state_hash: Hash::ZERO,
+        };
+        let stored = MasterEntry::Reduced(summary, vec![Header::default(); 2]);
+        let object = MasterObject::unpack_entries(vec![stored]);
+        let [MasterEntry::Reduced(summary, headers)] = &object.0[..] else {
+            panic!("expected one reduced entry");
+        };
+        let proof = HeaderProof {
+            summary: summary.clone(),
+            index: 0,
+            siblings: build_header_tree(headers).prove_leaf(0),
+        };
+        assert!(proof.verify(&headers[0]));
+    }
 }
