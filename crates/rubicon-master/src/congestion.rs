@@ -149,6 +149,15 @@ impl Congestion {
             .chain(shard.accounts.get(destination).into_iter().flatten())
     }
 
+    /// The restriction that `backlog` itself causes, unless it has drained.
+    pub(crate) fn find_restriction(&self, backlog: &Backlog) -> Option<&Restriction> {
+        match backlog {
+            Backlog::Shard(shard) => self.shards[shard.index()].whole_shard.as_ref(),
+            Backlog::Account(account) => (self.list_restrictions(account))
+                .find(|restriction| restriction.backlog == *backlog),
+        }
+    }
+
     fn from_backlogs(state: &MasterState) -> Self {
         let index_shard = |entry: &ShardEntry| {
             let Header {

@@ -9,16 +9,42 @@ use crate::{
     congestion::{Backlog, Restriction},
 };
 
+const TICK_US: u64 = TICK_MS * 1000;
 /// How far ahead of its rate a backlog's admission may run.
-const BURST_US: u64 = TICK_MS * 1000 / 4;
+const BURST_US: u64 = TICK_US / 4;
 
 /// Paces transfers to each backlog at its published `admit_count` per tick, divided evenly among
 /// the source shards. One instance serves one source shard, across master states.
 #[derive(Clone, Debug, Default)]
 pub struct Throttle {
-    /// For each backlog, the time until which the admitted transfers have used up its rate.
-    busy_until_us: BTreeMap<Backlog, u64>,
-    pruned_at_ms: u64,
+    debts: BTreeMap<Backlog, Debt>,
+    repaid_at_ms: u64,
+}
+
+/// The transfers that were admitted ahead of a backlog's rate. They are repaid at the current
+/// rate, so a large payment at a moment of a low rate does not delay the next ones for minutes.
+#[derive(Clone, Copy, Debug, Default)]
+struct Debt {
+    /// The time that they take at one transfer per tick.
+    duration_us: u64,
+    updated_at_ms: u64,
+}
+
+impl Debt {
+    /// What remains at `now_ms`, with `allowance` transfers per tick.
+    fn repay(self, allowance: u64, now_ms: u64) -> Self {
+        let elapsed_ms = now_ms.saturating_sub(self.updated_at_ms);
+        Self {
+            duration_us: (self.duration_us)
+                .saturating_sub(elapsed_ms.saturating_mul(1000 * allowance)),
+            updated_at_ms: now_ms.max(self.updated_at_ms),
+        }
+    }
+}
+
+/// The transfers per tick of one source shard. It is 0 only if `admit_count` is.
+fn compute_allowance(congestion: &Congestion, restriction: &Restriction) -> u64 {
+    u64::from(restriction.admit_count).div_ceil(congestion.shard_count().into())
 }
 
 impl Throttle {
@@ -29,11 +55,13 @@ impl Throttle {
         destinations: impl IntoIterator<Item = Address>,
         now_ms: u64,
     ) -> Result<(), Congested> {
-        let limit_us = now_ms.saturating_mul(1000).saturating_add(BURST_US);
         let is_exhausted = |restriction: &&Restriction| {
-            let busy_until_us = self.busy_until_us.get(&restriction.backlog);
-            restriction.admit_count == 0
-                || busy_until_us.is_some_and(|&time_us| time_us >= limit_us)
+            let allowance = compute_allowance(congestion, restriction);
+            let debt = self.debts.get(&restriction.backlog).copied();
+            debt.unwrap_or_default()
+                .repay(allowance, now_ms)
+                .duration_us
+                >= BURST_US * allowance
         };
         let mut restrictions = destinations
             .into_iter()
@@ -56,20 +84,21 @@ impl Throttle {
             self.check_payment(congestion, [destination], now_ms)?;
             charges.extend(congestion.list_restrictions(&destination));
         }
-        let now_us = now_ms.saturating_mul(1000);
         for restriction in charges {
-            // Each source shard may send at least one transfer per tick.
-            let allowance = restriction
-                .admit_count
-                .div_ceil(congestion.shard_count().into());
-            let cost_us = (TICK_MS * 1000).div_ceil(allowance.into());
-            let busy_until_us = self.busy_until_us.entry(restriction.backlog).or_default();
-            *busy_until_us = now_us.max(*busy_until_us).saturating_add(cost_us);
+            let debt = self.debts.entry(restriction.backlog).or_default();
+            *debt = debt.repay(compute_allowance(congestion, restriction), now_ms);
+            debt.duration_us += TICK_US;
         }
-        if now_ms.abs_diff(self.pruned_at_ms) >= TICK_MS {
-            self.pruned_at_ms = now_ms;
-            self.busy_until_us
-                .retain(|_, busy_until_us| *busy_until_us > now_us);
+        if now_ms.abs_diff(self.repaid_at_ms) >= TICK_MS {
+            self.repaid_at_ms = now_ms;
+            self.debts.retain(|backlog, debt| {
+                congestion
+                    .find_restriction(backlog)
+                    .is_some_and(|restriction| {
+                        *debt = debt.repay(compute_allowance(congestion, restriction), now_ms);
+                        debt.duration_us > 0
+                    })
+            });
         }
         Ok(())
     }

@@ -159,6 +159,26 @@ fn throttle_paces_a_backlog_and_its_forwarders_together() {
     );
 }
 
+#[test]
+fn large_payment_at_a_low_rate_is_repaid_at_the_current_rate() {
+    let (mut chain, mut throttle) = (Chain::start(4), Throttle::default());
+    publish_progress(&mut chain, &[1], 4, &[]);
+    let payout = [create_address(1); 250];
+    assert_eq!(
+        throttle.admit_payment(&Congestion::new(&chain.state), payout, 0),
+        Ok(())
+    );
+    publish_progress(&mut chain, &[1], 400, &[]);
+    let congestion = Congestion::new(&chain.state);
+    let is_admitted =
+        |now_ms: &u64| (throttle.admit_payment(&congestion, [create_address(1)], *now_ms)).is_ok();
+    assert_eq!(
+        (0..300 * TICK_MS).find(is_admitted),
+        Some(TICK_MS * 9 / 4 + 1),
+        "250 transfers at 100 per tick, less one burst"
+    );
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 128, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
