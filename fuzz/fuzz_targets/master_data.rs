@@ -1,4 +1,5 @@
-//! Headers, master blocks, state proofs, epoch starts, fork evidence and genesis files.
+//! Headers, master blocks, state proofs, epoch starts, revisions, fork evidence, files of
+//! summaries and genesis files.
 
 #![no_main]
 
@@ -8,7 +9,7 @@ use rubicon_fuzz::{GENESIS, decode_canonical};
 use rubicon_master::{
     Committees, FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, StateProof,
 };
-use rubicon_types::{ApprovedEpochStart, Genesis, Header};
+use rubicon_types::{ApprovedEpochStart, Genesis, Header, Revision, Revisions, SignedConfigChange};
 
 static VERIFIER: LazyLock<FinalityVerifier> = LazyLock::new(|| FinalityVerifier::new(&GENESIS));
 
@@ -26,6 +27,14 @@ fn check_input(bytes: &[u8]) {
     }
     if let Some(approved) = decode_canonical::<ApprovedEpochStart>(bytes) {
         let _ = (approved.start.validate(epoch), approved.verify(epoch));
+    }
+    decode_canonical::<Revision>(bytes);
+    if let Some(signed) = decode_canonical::<SignedConfigChange>(bytes) {
+        let _ = (signed.change.validate(), signed.verify_signatures());
+        let _ = signed.verify(&GENESIS, epoch, &Revisions::default());
+    }
+    if let Some(block) = rubicon_consensus::fuzzing::prove_ancestor(bytes, 1) {
+        assert_eq!(block.summary.height, 1);
     }
     if let Ok(evidence) = ForkEvidence::decode(bytes) {
         assert!(!evidence.verify(&VERIFIER), "the seeds' chain has no fork");

@@ -3,21 +3,23 @@
 #![no_main]
 
 use rubicon_archive::protocol::{
-    ArchiveProgress, HistoryRequest, HistoryResponse, MasterBlocks, SnapshotChunk,
+    ArchiveProgress, ArchiverReport, HistoryRequest, HistoryResponse, MasterBlocks, SnapshotChunk,
 };
 use rubicon_fuzz::decode_canonical;
-use rubicon_replica::protocol::{BlockResponse, CompactSlice, Proposal, Request};
+use rubicon_replica::protocol::{BlockResponse, CompactSlice, Probe, Proposal, Request, Response};
 
 fn check_input(bytes: &[u8]) {
     assert!(rubicon_consensus::fuzzing::reencode_messages(bytes).all(|encoding| encoding == bytes));
     decode_canonical::<Proposal>(bytes);
     decode_canonical::<Request>(bytes);
-    decode_canonical::<Option<BlockResponse>>(bytes);
-    decode_canonical::<Option<Vec<Option<CompactSlice>>>>(bytes);
-    decode_canonical::<Option<SnapshotChunk>>(bytes);
+    decode_canonical::<Response<BlockResponse>>(bytes);
+    decode_canonical::<Response<Vec<Option<CompactSlice>>>>(bytes);
+    decode_canonical::<Response<SnapshotChunk>>(bytes);
     decode_canonical::<HistoryRequest>(bytes);
     decode_canonical::<HistoryResponse<MasterBlocks>>(bytes);
     decode_canonical::<ArchiveProgress>(bytes);
+    decode_canonical::<ArchiverReport>(bytes);
+    decode_canonical::<Probe>(bytes);
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| check_input(bytes));

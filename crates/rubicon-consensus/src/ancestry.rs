@@ -99,7 +99,12 @@ pub(crate) async fn read_ancestor(chain: &Chain, height: u64) -> Option<ProvenBl
         .as_ref()?
         .read_snapshot(MASTER_SHARD, last_height)
         .await;
-    match decode(&bytes.ok()?).ok()? {
+    prove_from_file(&bytes.ok()?, height)
+}
+
+/// The block at `height` in the file with the content `bytes`.
+pub(crate) fn prove_from_file(bytes: &[u8], height: u64) -> Option<ProvenBlock> {
+    match decode(bytes).ok()? {
         (FORMAT_VERSION, entries) => prove_entry(entries, height),
         _ => None,
     }

@@ -1,6 +1,7 @@
 //! Access to the message formats for the targets in `fuzz/`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_master::ProvenBlock;
 use rubicon_types::{decode, encode};
 
 use crate::message::{
@@ -8,6 +9,11 @@ use crate::message::{
     RecoveryQueryResponse, Submission, TickMessage, Update,
 };
 use crate::witness::{Comparison, WitnessReport};
+
+/// Decodes `bytes` as a file of summaries, and returns its block at `height`.
+pub fn prove_ancestor(bytes: &[u8], height: u64) -> Option<ProvenBlock> {
+    crate::ancestry::prove_from_file(bytes, height)
+}
 
 /// Decodes `bytes` as each kind of message, and returns the encodings of those that succeed.
 pub fn reencode_messages(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {

@@ -15,8 +15,8 @@ use rubicon_node::Node;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::Disk;
 use rubicon_types::{
-    Address, ApprovedEpochStart, Bounce, EpochStart, Hash, SettlementBlock, SettlementProof,
-    ShardId, StartReason, encode,
+    Address, ApprovedEpochStart, Bounce, ConfigChange, EpochStart, Hash, SettlementBlock,
+    SettlementProof, ShardId, SignedConfigChange, StartReason, encode,
 };
 
 const SHARD: ShardId = ShardId(0);
@@ -67,6 +67,18 @@ impl Corpus {
         self.write_seed("master_data", &encode(&proof));
         let (known, conflicting) = (ProvenBlock::from(&*blocks[0]), proof.into());
         self.write_seed("master_data", &ForkEvidence { known, conflicting }.encode());
+        let summaries = blocks.iter().take(3).map(|block| {
+            let proven = ProvenBlock::from(&**block);
+            let has_proof = proven.summary.height > 1;
+            (proven.summary, has_proof.then_some(proven.finality))
+        });
+        self.write_seed(
+            "master_data",
+            &encode(&(1u8, summaries.collect::<Vec<_>>())),
+        );
+        let change = ConfigChange::new(node.master.epoch(), &state.revisions);
+        self.write_seed("master_data", &encode(&change.to_revision(1)));
+        self.write_seed("master_data", &encode(&SignedConfigChange::from(change)));
         let start = EpochStart {
             previous_id: cluster.chain.chain_id,
             reason: StartReason::Recovery,
@@ -91,6 +103,7 @@ impl Corpus {
         let block = &entry.block;
         self.write_seed("master_data", &encode(&block.header));
         self.write_seed("shard_data", &trace);
+        self.write_seed("exported_block", &trace);
         for (_, slice) in block.diff.iter() {
             self.write_seed("shard_data", slice.as_bytes());
             let compact = PaymentsApplication::compress_slice(block, slice).unwrap();
@@ -111,6 +124,14 @@ impl Corpus {
             let chain_id = node.master.epoch().id;
             let json = rubicon_client::json::PaymentJson::new(&chain_id, payment);
             self.write_seed("payment", &serde_json::to_vec(&json).unwrap());
+            // The field `payment` of a `PaymentLocator`, whose length takes two bytes.
+            let [low, high] = [
+                payment.as_bytes().len() % 128,
+                payment.as_bytes().len() / 128,
+            ];
+            let prefix = [0x22, low as u8 | 0x80, high as u8];
+            self.write_seed("api_request", &[&prefix[..], payment.as_bytes()].concat());
+            self.write_seed("api_request", payment.sender().to_string().as_bytes());
             let result = admission
                 .prove_status(&PaymentQuery::Id(*payment.id()))
                 .await;
