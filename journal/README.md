@@ -43,6 +43,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 
 | Entry | Subject |
 |---|---|
+| [Master state machine](master-state-machine.md) | The vote and follower paths without I/O |
 | [Tick votes](tick-votes.md) | The path from a stored block to finality |
 | [Shard certificates](shard-certificates.md) | Ed25519 lists or BLS aggregates |
 | [Consensus vote routing](consensus-vote-routing.md) | Votes to the leader, and leader timeouts |

@@ -152,7 +152,11 @@ impl Chain {
 
     pub fn get_wait_reason(&self) -> Option<WaitReason> {
         (self.wait_reasons.lock().get_own_reason())
-            .or((self.node.members.epoch.number() == 0).then_some(WaitReason::Migration))
+            .or(self
+                .node
+                .members
+                .is_migrating()
+                .then_some(WaitReason::Migration))
             .or((!self.is_clock_set()).then_some(WaitReason::Clock))
     }
 

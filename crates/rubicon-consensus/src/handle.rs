@@ -156,9 +156,8 @@ impl MasterChain {
     /// Whether this process is a validator that does not yet vote with a complete log.
     pub fn is_abstaining(&self) -> bool {
         let (chain, members) = (&self.chain, &self.chain.node.members);
-        // The validators of epoch 0 only migrate.
         members.local_validator.is_some()
-            && members.epoch.number() > 0
+            && !members.is_migrating()
             && (!chain.is_voting() || chain.store.as_ref().is_some_and(Store::is_incomplete))
     }
 

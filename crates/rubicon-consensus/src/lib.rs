@@ -76,7 +76,7 @@ pub async fn start_follower(
     let (chain, driver) =
         recover_chain(runtime, network, store.clone(), records, genesis, &topology).await;
     // Without a clock the chain never counts as synced, so no shard builds a block in epoch 0.
-    if chain.node.members.epoch.number() > 0 {
+    if !chain.node.members.is_migrating() {
         clock::start_clock(&chain, store, records).await;
     }
     witness::start_reporting(&chain);
@@ -112,7 +112,7 @@ pub async fn start_validator(
     .await;
     provider::start_providing(&chain);
     witness::start_comparing(&chain);
-    if chain.node.members.epoch.number() == 0 {
+    if chain.node.members.is_migrating() {
         v1::start_migration(&chain, store, vote_pruner, records, key).await;
     } else {
         let commit = |checkpoint| driver.apply_event(Event::BlockAdopted(checkpoint));

@@ -36,6 +36,8 @@ use consensus::ConsensusDriver;
 
 /// The most inputs that one source supplies before the others have a turn and the machine decides.
 const MAX_BATCH_SIZE: usize = 64;
+/// A turn also ends once its messages have this size, so that decoding them delays no vote for long.
+const MAX_BATCH_BYTES: usize = 512 << 10;
 /// The network does not announce a change of reachability, so it is sampled within these intervals.
 const MIN_SAMPLE_INTERVAL_MS: u64 = 5;
 const MAX_SAMPLE_INTERVAL_MS: u64 = 100;
@@ -191,15 +193,23 @@ impl Driver {
         // The task's cooperative budget may end before the last source's turn.
         self.sources.rotate_left(1);
         for index in 0..self.sources.len() {
+            let mut byte_count = 0;
             for _ in 0..MAX_BATCH_SIZE {
                 let (channel, source) = &mut self.sources[index];
-                if channel.is_some_and(|channel| !self.machine.is_reading(channel)) {
+                if byte_count >= MAX_BATCH_BYTES
+                    || channel.is_some_and(|channel| !self.machine.is_reading(channel))
+                {
                     break;
                 }
                 let Poll::Ready(Some(delivery)) = source.poll_next_unpin(task) else {
                     break;
                 };
                 has_input = true;
+                if let Delivery::Input(Input::Event(Event::MessageReceived(.., payload))) =
+                    &delivery
+                {
+                    byte_count += payload.len();
+                }
                 self.handle_delivery(delivery);
             }
         }

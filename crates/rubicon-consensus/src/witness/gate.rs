@@ -7,7 +7,7 @@ use rubicon_master::ProvenBlock;
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::Store;
-use rubicon_types::{NodeId, Role, decode, encode, v1};
+use rubicon_types::{NodeId, Role, decode, encode};
 
 use super::{
     message::WitnessReport,
@@ -120,8 +120,8 @@ impl StartGate {
 
     /// An archive may be empty before an epoch's first block. Protocol version 1 had none.
     fn expects_archived_block(&self) -> bool {
-        let epoch = &self.chain.node.members.epoch;
-        epoch.number() != v1::EPOCH && self.chain.get_height() > epoch.parent_height
+        let members = &self.chain.node.members;
+        !members.is_migrating() && self.chain.get_height() > members.epoch.parent_height
     }
 
     /// Records the valid content of one report, and returns its `lacks_chain`.
