@@ -42,7 +42,15 @@ test needed a network, a store and a runtime. Nine files imported each other.
 | Calls of `lock` | 81 | 42 |
 | Unit tests of these paths, besides the guard's and the resignation's | 0 | 66 |
 
-The simulated tests that count the hops from a stored block to finality pass unchanged. The change was not timed on real processes.
+The simulated tests that count the hops from a stored block to finality pass unchanged. `wide.toml` at scale 0.4 is a tie, in three
+alternated pairs of runs on one idle AVX2 machine. The other workloads were not compared.
+
+| | 9704880: validator and follower as tasks | 099955b: one machine |
+|---|---|---|
+| Tick to final, p50, ms | 92, 82, 82 | 87, 82, 79 |
+| Tick to final, p99, ms | 107, 94, 89 | 101, 95, 94 |
+| Payment p99, ms | 1,299, 1,287, 1,283 | 1,290, 1,285, 1,285 |
+| Verifier cores | 9.27, 8.70, 8.62 | 8.93, 8.64, 8.67 |
 
 ## Not done
 
