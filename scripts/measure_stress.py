@@ -10,6 +10,7 @@ import multiprocessing
 import os
 import re
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -40,7 +41,7 @@ CASES = {
     "starved-verifiers": Case("contended", "--server-cores 8 --rate 70000", 32, 4, (10, 15), True),
     "shared-cores": Case("contended", "--server-cores 8", 8, 8, (8, 30)),
     "shard-flood": Case("shard_flood", "--server-cores 8"),
-    "restart": Case("restart_all", "--server-cores 4", 4, 4, (0, 26)),
+    "restart": Case("restart_all", "--server-cores 4", 4, 4, (8, 26)),
 }
 
 
@@ -109,23 +110,29 @@ def summarize_report(report, data_directory):
     }
 
 
-def run_case(case, arguments, output_directory):
+def read_start_time(progress):
+    """Returns the Unix time of the load's start, from the bench's first line of progress."""
+    for line in progress:
+        sys.stderr.write(line)
+        if match := re.match(r" *(\d+) / \d+ s ", line):
+            return time.time() - int(match[1])
+    raise SystemExit("rubicon bench ended before its load")
+
+
+def run_case(case, executable, output_directory):
     data_directory, report_path = output_directory / "data", output_directory / "report.json"
-    start_unix_s = time.time() + arguments.setup_s
-    command = [arguments.executable, "bench", WORKLOAD_DIRECTORY / f"{case.workload}.toml"]
+    command = [executable, "bench", WORKLOAD_DIRECTORY / f"{case.workload}.toml", *case.bench_arguments.split()]
     command += ["--data-dir", data_directory, "--report", report_path, "--audit-signature-interval", "16"]
-    command += ["--start-at-ms", str(round(start_unix_s * 1000)), *case.bench_arguments.split()]
     cpus, core_count = sorted(os.sched_getaffinity(0)), case.spinner_core_count
-    spinner_arguments = (cpus[:core_count], *(start_unix_s + offset_s for offset_s in case.spinner_interval_s))
-    for _ in range(case.spinner_count):
-        multiprocessing.Process(target=run_spinner, args=spinner_arguments, daemon=True).start()
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as bench:
-        sleep_until(start_unix_s)
-        if bench.poll() is not None:
-            raise SystemExit(f"rubicon bench exited with status {bench.returncode} before the load")
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as bench:
+        start_unix_s = read_start_time(bench.stderr)
+        spinner_arguments = (cpus[:core_count], *(start_unix_s + offset_s for offset_s in case.spinner_interval_s))
+        for _ in range(case.spinner_count):
+            multiprocessing.Process(target=run_spinner, args=spinner_arguments, daemon=True).start()
         if case.separates_roles:
             pin_servers(bench.pid, {"verifier": cpus[:core_count], "collator": cpus[core_count : 2 * core_count]})
         lagging_counts = watch_votes(data_directory, *(start_unix_s + offset_s for offset_s in case.vote_interval_s))
+        sys.stderr.writelines(bench.stderr)
     summary = summarize_report(json.loads(report_path.read_text()), data_directory)
     return summary | ({"lagging_votes_by_second": lagging_counts} if lagging_counts else {})
 
@@ -134,13 +141,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=CASES)
     parser.add_argument("--executable", default="target/release/rubicon")
-    parser.add_argument("--setup-s", type=float, default=15, help="the time for the cluster's start (default: 15)")
     parser.add_argument("--output-directory", type=Path, help="keep the report, data and logs here")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         output_directory = arguments.output_directory or Path(temporary_directory)
         output_directory.mkdir(exist_ok=True)
-        print(json.dumps(run_case(CASES[arguments.case], arguments, output_directory)))
+        print(json.dumps(run_case(CASES[arguments.case], arguments.executable, output_directory)))
 
 
 if __name__ == "__main__":
