@@ -1,15 +1,19 @@
 //! A FIFO thread pool whose threads start on demand and exit when idle.
+//!
+//! Async threads submit jobs to threads of a lower priority, so they must never wait for one. The lock
+//! is therefore held over no system call. It is the standard library's, because `parking_lot` hands a
+//! lock to a thread that is not running, and yields the core while it waits (`journal/thread-priorities.md`).
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
+const UNPOISONED: &str = "no job runs under the pool's lock";
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -26,6 +30,8 @@ pub(crate) struct Pool {
 struct PoolState {
     jobs: VecDeque<Job>,
     thread_count: usize,
+    /// The threads that wait for a job, or have been woken and not yet taken one.
+    idle_count: usize,
 }
 
 impl Pool {
@@ -61,38 +67,56 @@ impl Pool {
             .boxed()
     }
 
+    fn lock_state(&self) -> MutexGuard<'_, PoolState> {
+        self.state.lock().expect(UNPOISONED)
+    }
+
     fn push_job(self: &Arc<Self>, job: Job) {
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         state.jobs.push_back(job);
-        if self.job_available.notify_one() || state.thread_count == self.max_thread_count {
-            return;
+        if state.jobs.len() <= state.idle_count {
+            drop(state);
+            self.job_available.notify_one();
+        } else if state.thread_count < self.max_thread_count {
+            state.thread_count += 1;
+            drop(state);
+            self.start_thread();
         }
+    }
+
+    fn start_thread(self: &Arc<Self>) {
         let pool = Arc::clone(self);
         let builder = std::thread::Builder::new().name(self.name.to_owned());
-        match builder.spawn(move || pool.run_worker()) {
-            Ok(_) => state.thread_count += 1,
+        if let Err(error) = builder.spawn(move || pool.run_worker()) {
+            let mut state = self.lock_state();
+            state.thread_count -= 1;
             // An existing thread will run the job.
-            Err(_) if state.thread_count > 0 => {}
-            Err(error) => panic!("cannot start a thread for pool {}: {error}", self.name),
+            assert!(
+                state.thread_count > 0,
+                "cannot start a thread for pool {}: {error}",
+                self.name
+            );
         }
     }
 
     fn run_worker(&self) {
         lower_thread_priority(self.nice_increment);
-        let mut state = self.state.lock();
-        loop {
-            if let Some(job) = state.jobs.pop_front() {
-                MutexGuard::unlocked(&mut state, job);
-            } else if self
-                .job_available
-                .wait_for(&mut state, IDLE_TIMEOUT)
-                .timed_out()
-                && state.jobs.is_empty()
-            {
-                state.thread_count -= 1;
-                return;
-            }
+        while let Some(job) = self.wait_for_job() {
+            job();
         }
+    }
+
+    /// Returns `None` once the calling thread has been idle for [`IDLE_TIMEOUT`], and must exit.
+    fn wait_for_job(&self) -> Option<Job> {
+        let mut state = self.lock_state();
+        state.idle_count += 1;
+        let (mut state, _) = (self.job_available)
+            .wait_timeout_while(state, IDLE_TIMEOUT, |state| state.jobs.is_empty())
+            .expect(UNPOISONED);
+        state.idle_count -= 1;
+        let job = state.jobs.pop_front();
+        state.thread_count -= usize::from(job.is_none());
+        job
     }
 }
 
