@@ -30,8 +30,15 @@ async fn main() -> Result<()> {
     let payments = (0..arguments.payment_count).map(|_| client.pay(&key, recipient, 3));
     for sent in try_join_all(payments).await? {
         let status = sent.result.status();
-        ensure!(status == PaymentStatus::Settled, "a payment's status is {status:?}");
+        ensure!(
+            status == PaymentStatus::Settled,
+            "a payment's status is {status:?}"
+        );
     }
-    println!("{} payments settled in {:.2?}", arguments.payment_count, start.elapsed());
+    println!(
+        "{} payments settled in {:.2?}",
+        arguments.payment_count,
+        start.elapsed()
+    );
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Limits what one shard's owner can make a replica hash, decode, log and verify.
 
+use rubicon_master::OVERLOAD_TIMEOUT_MS;
 use rubicon_types::TICK_MS;
 
 /// A late block's batches can arrive in the same tick as the next block's.
@@ -14,6 +15,10 @@ pub(crate) struct BatchQuota {
     byte_count: u64,
     work: u64,
     demoted_until_ms: u64,
+    /// The highest recent grant. A process that loses its cores lowers its grant while the owners'
+    /// batches are in flight, and demoting all of them would lose it the rest of its share.
+    peak_granted_work: u32,
+    peak_expires_at_ms: u64,
 }
 
 impl BatchQuota {
@@ -29,7 +34,11 @@ impl BatchQuota {
     /// Counts the `work` of the batch whose bytes were charged last.
     pub fn charge_work(&mut self, now_ms: u64, work: u64, granted_work: u32) {
         self.work += work;
-        if self.work > MAX_BLOCKS_PER_TICK * u64::from(granted_work) {
+        if granted_work >= self.peak_granted_work || now_ms >= self.peak_expires_at_ms {
+            self.peak_granted_work = granted_work;
+            self.peak_expires_at_ms = now_ms + OVERLOAD_TIMEOUT_MS;
+        }
+        if self.work > MAX_BLOCKS_PER_TICK * u64::from(self.peak_granted_work) {
             self.demoted_until_ms = now_ms + DEMOTION_MS;
         }
     }
@@ -49,6 +58,17 @@ mod tests {
         let mut quota = BatchQuota::default();
         let results = [0, 1, 599, 600].map(|now_ms| quota.charge_bytes(now_ms, 100, 100));
         assert_eq!(results, [true, true, false, true]);
+    }
+
+    #[test]
+    fn lowered_grant_demotes_the_shard_only_after_the_overload_timeout() {
+        let mut quota = BatchQuota::default();
+        let results = [(0, 100), (600, 10), (3_000, 10), (3_600, 10)].map(|(now_ms, grant)| {
+            quota.charge_bytes(now_ms, 0, 0);
+            quota.charge_work(now_ms, 100, grant);
+            quota.is_above_grant(now_ms)
+        });
+        assert_eq!(results, [false, false, false, true]);
     }
 
     #[test]
