@@ -3,6 +3,7 @@
 //! While there is room, anyone may take it. When there is none, a request either is refused or closes
 //! a connection with a weaker claim: one of the client that holds the most, idle before busy, then
 //! the largest, then the least recently active. So whoever came first cannot lock others out.
+//! A large request takes from smaller connections only if it finds none of its own size.
 
 use std::{
     cmp::Reverse,
@@ -108,9 +109,12 @@ impl Shares {
             self.sample_start = self.sample_start.wrapping_add(MIN_SAMPLE_COUNT);
             let can_evict =
                 |victim: &&Holding| self.can_evict(victim, connection, unit_count, priority);
-            let victim = (self.select_victim(client, connection, MIN_SAMPLE_COUNT))
+            let size_class =
+                self.get_size_class(self.count_connection_units(connection) + unit_count);
+            let victim = (self.select_victim(client, connection, size_class, MIN_SAMPLE_COUNT))
+                .filter(|victim| self.get_size_class(victim.unit_count) >= size_class)
                 .filter(|victim| !victim.connection.is_busy() && can_evict(victim))
-                .or_else(|| self.select_victim(client, connection, MAX_SAMPLE_COUNT))
+                .or_else(|| self.select_victim(client, connection, size_class, MAX_SAMPLE_COUNT))
                 .filter(can_evict);
             let Some(victim) = victim.map(|victim| victim.connection.clone()) else {
                 return false;
@@ -183,10 +187,12 @@ impl Shares {
     }
 
     /// The weakest claim in a sample of the connections of `client`, other than `requester`.
+    /// Those below `size_class` come last.
     fn select_victim(
         &self,
         client: ClientId,
         requester: &Connection,
+        size_class: usize,
         sample_count: usize,
     ) -> Option<&Holding> {
         let holdings = &self.clients.get(&client)?.holdings;
@@ -195,6 +201,7 @@ impl Shares {
             .filter(|holding| holding.connection.number != requester.number)
             .min_by_key(|holding| {
                 (
+                    self.get_size_class(holding.unit_count) < size_class,
                     holding.connection.is_busy(),
                     Reverse(self.get_size_class(holding.unit_count)),
                     holding.connection.active_at_us(),
@@ -322,6 +329,19 @@ mod tests {
         assert_eq!(list_closed(&connections), [1]);
         shares.release_units(&connections[0], 2);
         assert!(shares.clients.is_empty() && shares.clients_by_size.is_empty());
+    }
+
+    #[test]
+    fn large_request_competes_with_its_equals_before_small_connections() {
+        let mut shares = Shares::new(Capacity::from_total(200));
+        let holders = [1; 101].map(create_connection);
+        for (index, holder) in holders.iter().enumerate() {
+            let unit_count = if index == 100 { 100 } else { 1 };
+            assert!(shares.acquire_units(holder, unit_count, Priority::Request));
+        }
+        let _work = begin_work(&holders[100]);
+        assert!(!shares.acquire_units(&create_connection(1), 100, Priority::Request));
+        assert!(list_closed(&holders).is_empty());
     }
 
     #[test]
