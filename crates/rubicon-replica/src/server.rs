@@ -10,7 +10,7 @@ use rubicon_engine::Application;
 use rubicon_network::{Channel, Responder};
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, NodeId, ShardId, decode, encode};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
     blocks::BlockStore,
@@ -159,6 +159,14 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         Ok(())
     }
 
+    /// A slot already bounds its request, and must not wait for a permit whose holder waits for a slot.
+    async fn acquire_read_permit(&self) -> Option<SemaphorePermit<'a>> {
+        match self.slot {
+            Some(_) => None,
+            None => self.permits.block_reads.acquire().await.ok(),
+        }
+    }
+
     /// Charges one lookup, to a slot if the peer has used up its live allowance.
     async fn admit_lookup(&mut self) -> Result<(), Busy> {
         if !self.process.service.has_live_allowance(self.peer) {
@@ -192,7 +200,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         if shard.archive.has_old_batch(hashes) {
             self.acquire_slot().await?;
         }
-        let _permit = self.permits.block_reads.acquire().await;
+        let _permit = self.acquire_read_permit().await;
         // They are not decoded: the requester checks them, and a catch-up asks for millions of payments.
         let (mut batches, mut remaining_bytes) = (Vec::new(), shard.get_max_external_bytes());
         for hash in hashes {
@@ -219,7 +227,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         if height + LIVE_BLOCK_COUNT <= shard.final_height() {
             self.acquire_slot().await?;
         }
-        let _permit = self.permits.block_reads.acquire().await;
+        let _permit = self.acquire_read_permit().await;
         self.admit_lookup().await?;
         let (hash, finality) =
             (shard.archive.read_finality(height).await).ok_or(Failure::Absent)?;
