@@ -307,7 +307,7 @@ impl Worker {
 
     async fn post_payouts(&self) -> Result<()> {
         let post_payout = |payment| async move {
-            let is_settled = pay_over_http(&self.chain, &payment).await?;
+            let is_settled = pay_over_http(&self.chain, &payment).await.is_ok();
             self.count_answer(format!("is_settled {is_settled}"));
             Ok(())
         };
