@@ -1,5 +1,6 @@
 """A client of the Rubicon Pay HTTP API. `docs/api.md` specifies the signing format."""
 
+import contextlib
 import functools
 import json
 import math
@@ -13,9 +14,10 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
-from http.client import HTTPException
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Any, Self
 
@@ -30,6 +32,10 @@ REQUEST_TIMEOUT_S = 30
 MIN_RESEND_DELAY_MS = 100
 SUBMIT_TIMEOUT_S = 60
 PREDECESSOR_TIMEOUT_S = 5
+# Half of the usual limit on a process's open files.
+MAX_OPEN_CONNECTIONS = 512
+# How long `send_payments` uses one read of the sender's state.
+MAX_BATCH_STATE_AGE_S = 5
 PREPARED_LIFETIME_S = 3600
 DEFAULT_MAX_FEE_FACTOR = 2
 # Bech32m in Python costs more than the signature.
@@ -295,10 +301,10 @@ class _SequenceAllocator:
         self._last_sent: threading.Event | None = None
 
     def allocate_payment(
-        self, action: Action, reference: str, max_fee: int | None
+        self, action: Action, reference: str, max_fee: int | None, max_age_s: float = 0
     ) -> tuple[Payment, _SendOrder]:
-        """Return the next payment. Callers share any read that started after their call."""
-        request_time = time.monotonic()
+        """Return the next payment. It shares any read that started after `max_age_s` ago."""
+        request_time = time.monotonic() - max_age_s
         with self._lock:
             if self._fetch_time <= request_time:
                 self._fetch_time, self._state = time.monotonic(), self._fetch_state()
@@ -432,6 +438,36 @@ class Client:
         """
         return self.send_action(get_address(key), [key], [(to, amount)], reference, max_fee)
 
+    def send_payments(
+        self, key: Ed25519PrivateKey, transfers: Sequence[tuple[str, int]]
+    ) -> list[JsonObject]:
+        """Like `send_payment` for each (address, amount) pair, concurrently but without threads.
+
+        Return the results in the same order. It connects directly, whatever the proxy settings.
+        """
+        allocator = self._get_allocator(get_address(key))
+        # An invalid pair must fail the call before any payment is sent.
+        actions = [[transfer] for transfer in transfers]
+        for action in actions:
+            _encode_action(action)
+        results: list[JsonObject] = []
+        pending: deque[tuple[JsonObject, HTTPConnection]] = deque()
+        for action in actions:
+            if len(pending) == MAX_OPEN_CONNECTIONS:
+                results.append(self._finish_submission(*pending.popleft()))
+            max_age_s = MAX_BATCH_STATE_AGE_S if pending else 0
+            payment, order = allocator.allocate_payment(
+                action, secrets.token_hex(8), None, max_age_s
+            )
+            body = payment.sign(self.chain_id, key)
+            pending.append((body, self._start_submission(body)))
+            order.sent.set()
+        results += [self._finish_submission(*submission) for submission in pending]
+        return [
+            self.send_payment(key, *transfer) if result["status"] == "superseded" else result
+            for transfer, result in zip(transfers, results, strict=True)
+        ]
+
     def send_action(
         self,
         account: str,
@@ -441,9 +477,7 @@ class Client:
         max_fee: int | None = None,
     ) -> JsonObject:
         """Like `send_payment`, for any action of an account that `keys` control."""
-        allocator = _SequenceAllocator(lambda: self._fetch_sender_state(account))
-        with self._allocators_lock:
-            allocator = self._allocators.setdefault(account, allocator)
+        allocator = self._get_allocator(account)
         reference = reference or secrets.token_hex(8)
         deadline = time.monotonic() + SUBMIT_TIMEOUT_S
         while True:
@@ -477,6 +511,32 @@ class Client:
         payment, _ = _SequenceAllocator(lambda: state).allocate_payment(action, reference, None)
         payment = replace(payment, expires_at_ms=state["time_ms"] + 1000 * lifetime_s)
         return payment.prepare(self.chain_id, account, signers)
+
+    def _get_allocator(self, account: str) -> _SequenceAllocator:
+        allocator = _SequenceAllocator(lambda: self._fetch_sender_state(account))
+        with self._allocators_lock:
+            return self._allocators.setdefault(account, allocator)
+
+    def _start_submission(self, body: JsonObject) -> HTTPConnection:
+        """Send `body` on a new connection. A failure shows when its response is read."""
+        url = urllib.parse.urlsplit(self.url)
+        connection_class = HTTPSConnection if url.scheme == "https" else HTTPConnection
+        connection = connection_class(url.netloc, timeout=REQUEST_TIMEOUT_S)
+        headers = {"Content-Type": "application/json"}
+        with contextlib.suppress(OSError):
+            connection.request("POST", f"{url.path}/v1/payments", json.dumps(body), headers)
+        return connection
+
+    def _finish_submission(self, body: JsonObject, connection: HTTPConnection) -> JsonObject:
+        """Return the result on `connection`, or that of a resend if it has no lasting one."""
+        with (
+            contextlib.closing(connection),
+            contextlib.suppress(OSError, HTTPException, ValueError),
+        ):
+            result: JsonObject = json.load(connection.getresponse())
+            if "status" in result and "retry_after_ms" not in result:
+                return result
+        return self.submit_payment(body)
 
     def _fetch_sender_state(self, account: str) -> JsonObject:
         """Return the fields of the chain and of `account`, with the chain's `time_ms`."""

@@ -4,6 +4,7 @@ import csv
 import itertools
 import json
 import os
+import struct
 import subprocess
 import time
 import urllib.request
@@ -186,6 +187,17 @@ def test_concurrent_payments_of_one_account_all_settle(devnet: tuple[Client, Pat
     assert [result["status"] for result in results] == ["settled"] * 100
     assert client.get_account(recipient)["balance"] == "300"
     assert client.get_receipt(results[0]["id"])["claim"]["payment"]["max_fee"] == "2"
+
+
+def test_many_payments_from_one_thread_each_get_their_result(devnet: tuple[Client, Path]) -> None:
+    client, accounts = devnet
+    key, recipient = read_key_file(accounts / "2.key"), get_address(Ed25519PrivateKey.generate())
+    with pytest.raises(struct.error):
+        client.send_payments(key, [(recipient, 1), (recipient, -1)])
+    results = client.send_payments(key, [(recipient, 3)] * 600 + [(recipient, 2**63)])
+    assert [result["status"] for result in results[:600]] == ["settled"] * 600
+    assert results[600]["reason"] == "insufficient_funds"
+    assert client.get_account(recipient)["balance"] == "1800"
 
 
 def test_payment_below_the_fee_costs_nothing(devnet: tuple[Client, Path]) -> None:
