@@ -17,10 +17,10 @@ static V1_VERIFIER: LazyLock<Verifier> = LazyLock::new(|| Verifier::new(V1_GENES
 
 fn check_input(bytes: &[u8]) {
     if let Some(evidence) = decode_canonical::<Evidence>(bytes)
-        && let Ok(facts) = VERIFIER.verify_evidence(&evidence)
+        && let Ok(verified) = VERIFIER.verify_evidence(&evidence)
         && let Ok(payment) = SignedPayment::decode(&CHAIN_ID, evidence.payment.into())
     {
-        facts.decide_payment(&payment);
+        verified.decide_payment(&payment);
     }
     if let Some(evidence) = decode_canonical::<SettlementEvidence>(bytes) {
         let credits = CreditSet {

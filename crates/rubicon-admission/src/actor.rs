@@ -207,7 +207,7 @@ impl<A: Application> Actor<A> {
     fn apply_master_state(&mut self) {
         let state = self.master_updates.borrow_and_update().clone();
         if let Some(pipeline) = &mut self.pipeline {
-            pipeline.screen.apply_master_state(&state);
+            pipeline.filter.apply_master_state(&state);
         }
     }
 
@@ -235,7 +235,7 @@ impl<A: Application> Actor<A> {
             self.apply_master_state();
         }
         if let Some(pipeline) = &mut self.pipeline {
-            pipeline.screen.is_storage_full = self.status.is_storage_full;
+            pipeline.filter.is_storage_full = self.status.is_storage_full;
         }
     }
 

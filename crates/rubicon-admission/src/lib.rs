@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `submitter` | Decodes a client's externals, for the queue of [`rubicon_shard::mempool`] |
 //! | `pipeline` | Runs the checks that the mempool asks for, and passes it final outcomes |
-//! | `screen` | Refuses by rules, expiry and back-pressure, before any signature is checked |
+//! | `filter` | Refuses by rules, expiry and back-pressure, before any signature is checked |
 //! | `check` | Reads the senders' final state, and verifies signatures in batches |
 //! | `outcome_window` | Knows the outcomes of recent final blocks, fed by `follower` |
 //! | `dispatcher`, `session` | Create results, and buffer them for each client |
@@ -25,6 +25,7 @@ mod evidence;
 mod evidence_request;
 mod expiring_runs;
 mod fifo_multimap;
+mod filter;
 mod follower;
 mod handle;
 mod key_changes;
@@ -32,7 +33,6 @@ mod outcome_cache;
 mod outcome_window;
 mod pipeline;
 mod refusal;
-mod screen;
 mod service;
 mod session;
 mod submitter;

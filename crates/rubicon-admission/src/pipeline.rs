@@ -16,11 +16,11 @@ use crate::{
     check::{Check, CheckedBatch, check_batch, read_final_state},
     context::AdmissionContext,
     dispatcher::ResultDispatcher,
+    filter::AdmissionFilter,
     follower::spawn_with_result,
     key_changes::PendingKeyChanges,
     outcome_window::{Execution, OutcomeWindow, Resolution},
     refusal::{BAD_SIGNATURE, OVERLOADED, Refusal},
-    screen::Screen,
 };
 
 /// The submissions that wait for the outcome window to decide them.
@@ -33,7 +33,7 @@ const PREFETCH_COUNT: usize = 32;
 pub(crate) struct AdmissionPipeline<A: Application> {
     context: Arc<AdmissionContext<A>>,
     pub mempool: Arc<SharedMempool<A>>,
-    pub screen: Screen<A>,
+    pub filter: AdmissionFilter<A>,
     key_changes: PendingKeyChanges,
     /// Results arrive in the order of dispatch, which keeps each session's order.
     batches: FuturesOrdered<BoxFuture<'static, CheckedBatch<ExternalOf<A>>>>,
@@ -44,7 +44,7 @@ pub(crate) struct AdmissionPipeline<A: Application> {
 impl<A: Application> AdmissionPipeline<A> {
     pub fn new(context: Arc<AdmissionContext<A>>, mempool: Arc<SharedMempool<A>>) -> Self {
         Self {
-            screen: Screen::new(context.clone()),
+            filter: AdmissionFilter::new(context.clone()),
             context,
             mempool,
             key_changes: PendingKeyChanges::default(),
@@ -62,7 +62,7 @@ impl<A: Application> AdmissionPipeline<A> {
         let (mut batch, mut refused_count) = (Vec::new(), 0);
         while let Some(candidates) = mempool.poll_check(now, self.batches.len() < max_batch_count) {
             let candidate_count = candidates.len();
-            let mut checks = self.screen.screen_candidates(now, &mempool, candidates);
+            let mut checks = self.filter.filter_candidates(now, &mempool, candidates);
             for check in checks.iter_mut().filter(|check| check.refusal.is_some()) {
                 mempool.free_space(&mut check.candidate);
                 refused_count += 1;
@@ -157,7 +157,7 @@ impl<A: Application> AdmissionPipeline<A> {
                     is_current,
                 };
                 let get_coverage = || mempool.get_coverage(&check.candidate.summary, &funding);
-                check.refusal = (self.screen)
+                check.refusal = (self.filter)
                     .charge_destinations(now.chain_ms, &check.candidate.external, get_coverage)
                     .err();
                 if check.refusal.is_none() {
@@ -293,7 +293,7 @@ impl<A: Application> AdmissionPipeline<A> {
         chain_time_ms: u64,
         dispatcher: &mut ResultDispatcher,
     ) {
-        let verdict = (self.screen).check_lifetime(candidate.summary.expires_at_ms, chain_time_ms);
+        let verdict = (self.filter).check_lifetime(candidate.summary.expires_at_ms, chain_time_ms);
         let refusal = verdict
             .err()
             .or(Some(Refusal::new(Reason::SequenceGap, TICK_MS)));

@@ -24,9 +24,9 @@ type StreamReaders<T> = Mutex<BTreeMap<(u32, String), Arc<StreamReader<T>>>>;
 
 /// Verifies everything that it returns. Clones share their epochs and their cache of objects.
 #[derive(Clone)]
-pub struct ArchiveReader<A>(Arc<Shared<A>>);
+pub struct ArchiveReader<A>(Arc<ReaderState<A>>);
 
-struct Shared<A> {
+struct ReaderState<A> {
     application: A,
     archive: Archive,
     genesis: Arc<Genesis>,
@@ -51,7 +51,7 @@ impl<A: Application> ArchiveReader<A> {
 
     /// A reader that shares the epochs, but reads every object from the storage again.
     pub fn clone_without_cache(&self) -> Self {
-        let Shared {
+        let ReaderState {
             application,
             archive,
             genesis,
@@ -77,7 +77,7 @@ impl<A: Application> ArchiveReader<A> {
         genesis: Arc<Genesis>,
         verifier: FinalityVerifier,
     ) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(ReaderState {
             application,
             archive,
             chain_id: genesis.compute_chain_id(),

@@ -28,7 +28,7 @@ pub const DEFAULT_API_URL: &str = "http://127.0.0.1:7700";
 /// to the collators and follows owner changes ([`connect_direct`](Self::connect_direct)). Every
 /// method works in both modes, and must be called inside a Tokio runtime.
 #[derive(Clone, Debug)]
-pub struct Client(Arc<Shared>, ReadOptions);
+pub struct Client(Arc<ClientState>, ReadOptions);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct ReadOptions {
@@ -36,7 +36,7 @@ struct ReadOptions {
 }
 
 #[derive(Debug)]
-struct Shared {
+struct ClientState {
     chain_info: ChainInfo,
     genesis: Arc<Genesis>,
     chain_id: Hash,
@@ -125,7 +125,7 @@ impl Client {
         let verifier = Verifier::new(genesis.clone());
         let master_sources = gateway.iter().chain(&collators).cloned().collect();
         Ok(Self(
-            Arc::new(Shared {
+            Arc::new(ClientState {
                 chain_id: genesis.compute_chain_id(),
                 routing: Routing::new(master_sources, verifier.clone()),
                 verifier,

@@ -318,12 +318,12 @@ impl StatusQuery<'_> {
                 .ok()
                 .filter(|payment| *payment.id() == self.id && verify_payments([payment]))?,
         };
-        let facts = self
+        let verified = self
             .client
             .verify_with(|verifier| verifier.verify_evidence(&evidence))
             .await;
         Some(Box::new(Decision {
-            result: facts.ok()?.decide_payment(&payment)?,
+            result: verified.ok()?.decide_payment(&payment)?,
             payment,
             evidence,
             reported_settlement_height: reported.settled_master_height,

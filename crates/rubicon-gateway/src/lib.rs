@@ -47,9 +47,9 @@ pub enum GatewayError {
 
 /// A gateway. Clones share it.
 #[derive(Clone)]
-pub struct Gateway(Arc<Shared>);
+pub struct Gateway(Arc<GatewayState>);
 
-struct Shared {
+struct GatewayState {
     client: Client,
     config: GatewayConfig,
     acceptor: Acceptor,
@@ -63,7 +63,7 @@ impl Gateway {
     /// Creates a gateway for the deployment that `chain_info` describes.
     pub fn new(chain_info: ChainInfo, config: GatewayConfig) -> Result<Self, GatewayError> {
         let client = Client::from_chain_info(chain_info)?;
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(GatewayState {
             acceptor: Acceptor::new(PortConfig {
                 max_connections: config.max_connections,
                 max_buffered_mib: config.max_buffered_mib,

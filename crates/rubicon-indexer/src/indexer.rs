@@ -51,9 +51,9 @@ pub struct IndexerConfig {
 
 /// An open index. It serves the history calls of the gRPC API. Cheap to clone.
 #[derive(Clone)]
-pub struct Indexer(pub(crate) Arc<Shared>);
+pub struct Indexer(pub(crate) Arc<IndexerState>);
 
-pub(crate) struct Shared {
+pub(crate) struct IndexerState {
     config: IndexerConfig,
     pub history: History,
     pub forks: ForkGuard,
@@ -92,7 +92,7 @@ impl Indexer {
             Err(IndexerError::Damaged(reason)) => config.replace_database(&history, &reason),
             result => result,
         }?;
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(IndexerState {
             forks: ForkGuard::open(&config.data_directory, &history, &database.get_tip())?,
             database: watch::Sender::new(Arc::new(database)),
             limits: Limits::default(),
@@ -127,7 +127,7 @@ impl Indexer {
         &self,
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), IndexerError> {
-        let Shared {
+        let IndexerState {
             config,
             history,
             forks,

@@ -17,9 +17,9 @@ use crate::{
 /// At the limit, a call is refused with `RESOURCE_EXHAUSTED` unless it can close a connection that
 /// is idle or holds more. Each process of the topology has the same capacity again, for itself.
 #[derive(Clone)]
-pub struct Limit(Arc<Shared>);
+pub struct Limit(Arc<PermitPool>);
 
-struct Shared {
+struct PermitPool {
     name: &'static str,
     /// The configured value, for messages.
     value: usize,
@@ -47,7 +47,7 @@ impl Limit {
     }
 
     pub(crate) fn with_capacity(name: &'static str, value: usize, capacity: Capacity) -> Self {
-        Self(Arc::new(Shared {
+        Self(Arc::new(PermitPool {
             name,
             value,
             capacity,
@@ -91,7 +91,7 @@ impl Limit {
     }
 
     fn update_shares<T>(&self, caller: &Caller, update: impl FnOnce(&mut Shares) -> T) -> T {
-        let Shared { name, capacity, .. } = *self.0;
+        let PermitPool { name, capacity, .. } = *self.0;
         let mut all_shares = self.0.shares.lock();
         let shares = (all_shares.entry(caller.node))
             .or_insert_with(|| Shares::new(Capacity::from_total(capacity.total)));

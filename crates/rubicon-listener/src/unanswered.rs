@@ -11,9 +11,9 @@ use crate::{Caller, Permit, WorkGuard};
 /// While a stream has unanswered payments, its caller counts as busy and is charged for them.
 /// Clones share the count.
 #[derive(Clone)]
-pub struct UnansweredPayments(Arc<Shared>);
+pub struct UnansweredPayments(Arc<StreamBacklog>);
 
-struct Shared {
+struct StreamBacklog {
     caller: Caller,
     state: Mutex<State>,
     answered: Notify,
@@ -36,7 +36,7 @@ impl UnansweredPayments {
             permit: caller.reserve_bytes(0)?,
             work: None,
         };
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(StreamBacklog {
             caller,
             state: state.into(),
             answered: Notify::new(),

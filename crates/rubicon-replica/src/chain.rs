@@ -124,9 +124,9 @@ impl<A: Application> SharedChain<A> {
             chain.truncate(start.depth);
         }
         let parent_master_ref = chain.state.tip_header().master_ref;
-        let engine = (self.blocks.get_engine(parent_master_ref)).ok_or(BuildError::CallOrder(
-            "the master chain is below the parent's master_ref",
-        ))?;
+        let engine = (self.blocks.engines.get_engine(parent_master_ref)).ok_or(
+            BuildError::CallOrder("the master chain is below the parent's master_ref"),
+        )?;
         if let Some(start) = job.start {
             engine.start_block(&mut chain.state, start.chain_time_ms)?;
         }
@@ -156,7 +156,7 @@ impl<A: Application> SharedChain<A> {
         metrics::histogram!("rubicon_block_build_seconds").record(chain.build_time_us as f64 / 1e6);
         let header = Arc::new(block.header.clone());
         let prepared = PreparedBlock::new(block, std::mem::take(&mut chain.open_batches));
-        self.blocks.archive.store_block(&prepared);
+        self.blocks.log.store_block(&prepared);
         chain.pending.push_back(prepared);
         Ok(Some(header))
     }
@@ -173,7 +173,7 @@ impl<A: Application> SharedChain<A> {
 
     /// Returns a function that measures externals under the latest revision.
     pub fn create_external_meter(&self) -> impl Fn(&ExternalOf<A>) -> Size + use<A> {
-        let engine = self.blocks.get_latest_engine();
+        let engine = self.blocks.engines.get_latest_engine();
         move |external| Size::measure_external::<A>(engine.executor(), engine.limits(), external)
     }
 
@@ -194,7 +194,7 @@ impl<A: Application> SharedChain<A> {
         self.update_chain(move |shared, chain| {
             let chain = get_loaded(chain);
             chain.truncate(0);
-            if let Err(error) = (shared.blocks.record_engine).apply_block(&mut chain.state, &prepared.block) {
+            if let Err(error) = (shared.blocks.engines.record_engine).apply_block(&mut chain.state, &prepared.block) {
                 let header = &prepared.block.header;
                 tracing::warn!(shard = header.shard.0, height = header.height, %error, "refused a block record");
                 return shared.publish_final_state(chain);
@@ -217,9 +217,10 @@ impl<A: Application> SharedChain<A> {
         finality: Finality,
     ) -> FinalTip {
         self.finalize_oldest(chain, &finality);
-        self.blocks.archive.store_final_block(prepared, &finality);
+        self.blocks.log.store_final_block(prepared, &finality);
         self.blocks
-            .cache_recent_block(FinalBlock::new(prepared, finality));
+            .cache
+            .insert_recent_block(FinalBlock::new(prepared, finality));
         if finality.finalized_at_ms > 0 {
             record_block_phase(
                 "final",
@@ -255,7 +256,7 @@ impl<A: Application> SharedChain<A> {
             height: header.height,
             hash: header.hash(),
             master_height: chain.final_master_height,
-            has_stored_child: self.blocks.archive.has_block_at(header.height + 1),
+            has_stored_child: self.blocks.log.has_block_at(header.height + 1),
         }
     }
 }

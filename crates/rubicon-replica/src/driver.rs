@@ -20,7 +20,6 @@ use rubicon_types::{Hash, Header, NodeId, encode};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    archive::MAX_UNWRITTEN_BYTES,
     batch::{Batch, MAX_BATCH_BYTES},
     chain::SharedChain,
     config::ReplicaRole,
@@ -30,6 +29,7 @@ use crate::{
     process::Process,
     protocol::Probe,
     recovery,
+    shard_log::MAX_UNWRITTEN_BYTES,
     signatures::SignatureChecks,
     snapshot::{self, Snapshots},
 };
@@ -268,7 +268,7 @@ impl<A: Application> Driver<A> {
     /// While the disk is behind, a batch is only appended with its block.
     fn store_batch(&self, hash: Hash, bytes: &Bytes) {
         if self.process.store.pending_bytes() < MAX_UNWRITTEN_BYTES {
-            self.snapshots.chain.blocks.archive.store_batch(hash, bytes);
+            self.snapshots.chain.blocks.log.store_batch(hash, bytes);
         }
     }
 

@@ -10,13 +10,13 @@ use rubicon_shard::{FinalBlockId, FinalTip};
 use rubicon_types::{Hash, NodeId};
 
 use crate::{
-    archive::MAX_UNWRITTEN_BYTES,
     batch::Batch,
     blocks::{BlockStore, HISTORY_TIMEOUT, create_finality},
     chain::SharedChain,
     context::ShardContext,
     peers::HEDGE_DELAY,
     protocol::{BlockBody, BlockResponse, MAX_BLOCK_BATCHES, Request},
+    shard_log::MAX_UNWRITTEN_BYTES,
 };
 
 /// Fetches batches that `owner` has listed in a proposal.
@@ -129,7 +129,7 @@ pub(crate) async fn apply_final_block<A: Application>(
             let (priority, known) = (shard.get_priority(), Some((hash, finality)));
             let fetch = shard.fetch_block(priority, usize::MAX, height, known, known_batches);
             let (prepared, _) = fetch.await.ok()?;
-            shard.archive.replace_block(&prepared);
+            shard.log.replace_block(&prepared);
             prepared
         }
     };

@@ -81,7 +81,7 @@ impl<A: Application> ShardHandle<A> {
 
     /// The executor and limits of the latest revision.
     pub fn get_latest_engine(&self) -> Arc<Engine<A::Executor>> {
-        self.chain.blocks.get_latest_engine()
+        self.chain.blocks.engines.get_latest_engine()
     }
 
     /// The mempool of the current term, while this process owns the shard. It changes before the status does.

@@ -16,7 +16,6 @@
 //! simulator.
 
 mod archival;
-mod archive;
 mod backlog;
 mod batch;
 mod blocks;
@@ -25,6 +24,7 @@ mod chain;
 mod config;
 mod context;
 mod driver;
+mod engines;
 mod failover;
 mod faults;
 mod fetch;
@@ -46,6 +46,7 @@ mod router;
 mod segments;
 mod server;
 mod service;
+mod shard_log;
 mod signatures;
 mod slices;
 mod snapshot;

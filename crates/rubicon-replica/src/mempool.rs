@@ -48,7 +48,7 @@ impl<A: Application> SharedMempool<A> {
                 .collect(),
             mempool: Mutex::new(Mempool::new(
                 now,
-                chain.blocks.get_latest_engine().limits(),
+                chain.blocks.engines.get_latest_engine().limits(),
                 config.shard_count(),
                 stalled_shard_count,
             )),
@@ -84,7 +84,7 @@ impl<A: Application> SharedMempool<A> {
             ..Size::MAX
         };
         let (shard, (mut mempool, _)) = (&self.chain.blocks, self.lock());
-        if let Some(engine) = shard.get_engine(space.parent_master_ref) {
+        if let Some(engine) = shard.engines.get_engine(space.parent_master_ref) {
             mempool.set_limits(engine.limits());
             mempool.reject_oversized(ExternalSummary::new::<A>);
         }

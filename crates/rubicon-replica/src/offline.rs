@@ -10,11 +10,11 @@ use rubicon_types::{Hash, Header, ShardId};
 use tokio::sync::OnceCell;
 
 use crate::{
-    archive::Archive,
     batch::BatchCodec,
     blocks::create_finality,
     prepared_block::PreparedBlock,
     protocol::ProvenSlice,
+    shard_log::ShardLog,
     snapshot::{create_snapshot_writer, decode_snapshot},
 };
 
@@ -22,7 +22,7 @@ use crate::{
 pub struct ShardStore<A> {
     store: Store,
     shard: ShardId,
-    pub(crate) archive: Archive,
+    pub(crate) log: ShardLog,
     codec: OnceCell<BatchCodec>,
     application: PhantomData<A>,
 }
@@ -33,7 +33,7 @@ impl<A: Application> ShardStore<A> {
         Self {
             store: store.clone(),
             shard,
-            archive: Archive::new(store.clone(), shard, records),
+            log: ShardLog::new(store.clone(), shard, records),
             codec: OnceCell::new(),
             application: PhantomData,
         }
@@ -80,8 +80,8 @@ impl<A: Application> ShardStore<A> {
     }
 
     async fn read_final_record(&self, height: u64) -> Option<Vec<u8>> {
-        let hash = self.archive.get_final_hash(height)?;
-        Some(self.archive.read_body(height, hash).await?.record)
+        let hash = self.log.get_final_hash(height)?;
+        Some(self.log.read_body(height, hash).await?.record)
     }
 
     /// The block with `header`, verified against it, whether or not the process saw it become final.
@@ -92,7 +92,7 @@ impl<A: Application> ShardStore<A> {
         header: &Header,
     ) -> Option<Arc<Block<A::Executor>>> {
         let hash = header.hash();
-        let (body, batches) = self.archive.read_block(header.height, hash).await?;
+        let (body, batches) = self.log.read_block(header.height, hash).await?;
         let batches = codec.decode_batches(batches)?;
         let prepared = PreparedBlock::<A>::decode(engine, hash, body.record, batches).ok()?;
         Some(prepared.block)
@@ -110,12 +110,12 @@ impl<A: Application> ShardStore<A> {
             batches: BatchCodec::default().encode_batches::<A>(&block.externals),
             block,
         };
-        (self.archive).store_final_block(&prepared, &create_finality(master_height, certified, 0));
+        (self.log).store_final_block(&prepared, &create_finality(master_height, certified, 0));
     }
 
     /// An outgoing slice that has outlived its block in the log, verified against `header`.
     pub async fn read_slice(&self, header: &Header, destination: ShardId) -> Option<ProvenSlice> {
-        let slice = self.archive.read_slice(header.height, destination).await?;
+        let slice = self.log.read_slice(header.height, destination).await?;
         slice
             .proof
             .verify(header, destination, &slice.bytes)
@@ -124,7 +124,7 @@ impl<A: Application> ShardStore<A> {
 
     /// Appends the slice that the block at `height` sent to `destination`.
     pub fn append_slice(&self, height: u64, destination: ShardId, slice: &ProvenSlice) {
-        self.archive.store_slice(height, destination, slice);
+        self.log.store_slice(height, destination, slice);
     }
 
     /// The state in the snapshot at `height`, if it is intact. The caller verifies its header.

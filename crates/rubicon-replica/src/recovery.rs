@@ -90,11 +90,8 @@ async fn apply_next_record<A: Application>(
     let shard = &shared.blocks;
     let height = chain.state.final_header().height + 1;
     let read_record = async {
-        let (hash, finality) = shard.archive.read_finality(height).await?;
-        Some((
-            shard.archive.read_body(height, hash).await?.record,
-            finality,
-        ))
+        let (hash, finality) = shard.log.read_finality(height).await?;
+        Some((shard.log.read_body(height, hash).await?.record, finality))
     };
     let Some((record, finality)) = read_record.await else {
         return (chain, false);
@@ -102,6 +99,7 @@ async fn apply_next_record<A: Application>(
     let (task_shard, shared) = (shard.clone(), shared.clone());
     let apply = move || {
         let result = task_shard
+            .engines
             .record_engine
             .apply_record(&mut chain.state, &record.into());
         match &result {

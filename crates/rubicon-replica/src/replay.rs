@@ -210,9 +210,9 @@ impl<'a, A: Application> Reader<'a, A> {
     ) -> Result<PreparedBlock<A>, ReplayError> {
         let StoredShard { engine, stores } = self.get_shard(shard);
         let read_genesis_state = || (self.chain.load_genesis_state)(shard);
-        for archive in stores.iter().map(|store| &store.archive) {
-            if let Some(hash) = archive.get_final_hash(height)
-                && let Some((body, batches)) = archive.read_block(height, hash).await
+        for log in stores.iter().map(|store| &store.log) {
+            if let Some(hash) = log.get_final_hash(height)
+                && let Some((body, batches)) = log.read_block(height, hash).await
             {
                 // The accounts that the batches name may be in another store.
                 for store in stores {
@@ -249,7 +249,7 @@ impl<'a, A: Application> Reader<'a, A> {
     ) -> Result<Slice, ReplayError> {
         let (shard, height) = (header.shard, header.height);
         for store in &self.get_shard(shard).stores {
-            if let Some(slice) = store.archive.read_slice(height, destination).await {
+            if let Some(slice) = store.log.read_slice(height, destination).await {
                 return Slice::decode(slice.bytes.into())
                     .map_err(|error| ReplayError::Invalid(error.to_string()));
             }

@@ -95,7 +95,7 @@ pub(crate) async fn run_pruner(mut pruner: Pruner, shards: ShardMap<Snapshots<im
         pruner.release(segment);
         shards
             .values()
-            .for_each(|snapshots| snapshots.chain.blocks.archive.finish_pruning());
+            .for_each(|snapshots| snapshots.chain.blocks.log.finish_pruning());
     }
 }
 
@@ -110,7 +110,7 @@ async fn prepare_pruning(
         .subscribe()
         .wait_for(|is_recovered| *is_recovered)
         .await;
-    shard.archive.start_pruning(segment);
+    shard.log.start_pruning(segment);
     let has_state = shard.status.borrow().has_state;
     let snapshot_height = match shard.process.store.list_snapshots(shard.id.0).last() {
         _ if !has_state => 0,
@@ -122,23 +122,23 @@ async fn prepare_pruning(
         ..snapshots.download_start_height.lock().saturating_sub(1);
     // A block that became final after the request may have been stored before it.
     let unarchived_height = shard
-        .archive
+        .log
         .find_unarchived_height(segment)
         .unwrap_or(u64::MAX);
     let mut blocks = shard
-        .archive
+        .log
         .list_blocks_from(unarchived_height.min(snapshot_height.saturating_sub(1)));
     blocks.retain(|(height, _)| !replaced_heights.contains(height));
     for (height, hash) in blocks {
         let is_final_height = height <= shard.final_height();
         let finality = shard
-            .archive
+            .log
             .read_finality(height)
             .await
             .filter(|(final_hash, _)| *final_hash == hash);
         let is_abandoned = is_final_height && finality.is_none();
-        if !is_abandoned && !shard.archive.is_block_retained(height, hash).await {
-            shard.archive.copy_block(height, hash).await;
+        if !is_abandoned && !shard.log.is_block_retained(height, hash).await {
+            shard.log.copy_block(height, hash).await;
         }
     }
     keep_outgoing_slices(snapshots, MissingSlicePolicy::Defer).await;
@@ -146,8 +146,8 @@ async fn prepare_pruning(
 }
 
 async fn is_final_block_retained(shard: &BlockStore<impl Application>, height: u64) -> bool {
-    match shard.archive.read_finality(height).await {
-        Some((hash, _)) => shard.archive.is_block_retained(height, hash).await,
+    match shard.log.read_finality(height).await {
+        Some((hash, _)) => shard.log.is_block_retained(height, hash).await,
         None => false,
     }
 }
@@ -180,7 +180,7 @@ async fn keep_outgoing_slices(snapshots: &Snapshots<impl Application>, policy: M
                 false => {
                     policy == MissingSlicePolicy::Fetch
                         || shard
-                            .archive
+                            .log
                             .is_block_retained(header.height, header.hash())
                             .await
                 }
@@ -210,7 +210,7 @@ async fn keep_slices(
     };
     let diff = OnceCell::new();
     for destination in header.destinations.iter() {
-        while is_needed(destination) && !shard.archive.is_slice_retained(height, destination) {
+        while is_needed(destination) && !shard.log.is_slice_retained(height, destination) {
             let slice = match shard.read_stored_slice(height, destination).await {
                 Some(slice) => Some(slice),
                 None => match diff.get_or_init(|| load_diff(shard, header, policy)).await {
@@ -223,13 +223,13 @@ async fn keep_slices(
                             snapshots.outbox_repair.notify_one();
                         }
                         // The block may be intact, and name accounts that the state does not have yet.
-                        shard.archive.copy_block(height, header.hash()).await;
+                        shard.log.copy_block(height, header.hash()).await;
                         break;
                     }
                 },
             };
             match slice {
-                Some(slice) => shard.archive.store_slice(height, destination, &slice),
+                Some(slice) => shard.log.store_slice(height, destination, &slice),
                 None => process.runtime.sleep(RETRY_DELAY).await,
             }
         }
@@ -243,7 +243,7 @@ async fn load_diff(
     policy: MissingSlicePolicy,
 ) -> Option<QueueDiff> {
     let (height, priority) = (header.height, Priority::Background);
-    if let Some(recent) = shard.get_recent_block(height) {
+    if let Some(recent) = shard.cache.get_recent_block(height) {
         return Some(recent.block.diff.clone());
     }
     // A block that was voted for, and then skipped by a snapshot, has no finality record.

@@ -197,7 +197,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         if hashes.len() > MAX_BLOCK_BATCHES {
             return Err(Failure::Absent);
         }
-        if shard.archive.has_old_batch(hashes) {
+        if shard.log.has_old_batch(hashes) {
             self.acquire_slot().await?;
         }
         let _permit = self.acquire_read_permit().await;
@@ -205,7 +205,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         let (mut batches, mut remaining_bytes) = (Vec::new(), shard.get_max_external_bytes());
         for hash in hashes {
             self.admit_lookup().await?;
-            let bytes = (shard.archive.read_encoded_batch(hash).await).ok_or(Failure::Absent)?;
+            let bytes = (shard.log.read_encoded_batch(hash).await).ok_or(Failure::Absent)?;
             self.charge_live_bytes(bytes.len());
             remaining_bytes =
                 (remaining_bytes.checked_sub(bytes.len() as u64)).ok_or(Failure::Absent)?;
@@ -220,18 +220,14 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         if !shard.wait_if_next(height, timeout).await {
             return Err(Failure::Pending);
         }
-        shard
-            .archive
-            .get_final_hash(height)
-            .ok_or(Failure::Absent)?;
+        shard.log.get_final_hash(height).ok_or(Failure::Absent)?;
         if height + LIVE_BLOCK_COUNT <= shard.final_height() {
             self.acquire_slot().await?;
         }
         let _permit = self.acquire_read_permit().await;
         self.admit_lookup().await?;
-        let (hash, finality) =
-            (shard.archive.read_finality(height).await).ok_or(Failure::Absent)?;
-        let body = (shard.archive.read_body(height, hash).await).ok_or(Failure::Absent)?;
+        let (hash, finality) = (shard.log.read_finality(height).await).ok_or(Failure::Absent)?;
+        let body = (shard.log.read_body(height, hash).await).ok_or(Failure::Absent)?;
         self.charge_live_bytes(body.record.len());
         Ok(BlockResponse {
             master_height: finality.master_height,
@@ -286,12 +282,12 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         let Some(source) = source else {
             return Ok(None);
         };
-        if let Some(recent) = source.get_recent_block(height) {
+        if let Some(recent) = source.cache.get_recent_block(height) {
             return Ok(CompactSlice::from_block::<A>(&recent.block, destination));
         }
         let mut slice = source.read_stored_slice(height, destination).await;
         // A peer without the source's accounts cannot derive the slice from the block.
-        if slice.is_none() && source.archive.has_block_at(height) {
+        if slice.is_none() && source.log.has_block_at(height) {
             self.acquire_slot().await?;
             slice = (source.derive_slice(Priority::Service, height, destination)).await;
         }

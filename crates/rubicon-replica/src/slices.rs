@@ -316,7 +316,7 @@ async fn read_local_slice<A: Application>(
     if !source.wait_if_next(height, LOCAL_FINALITY_TIMEOUT).await {
         return None;
     }
-    match source.get_recent_block(height) {
+    match source.cache.get_recent_block(height) {
         Some(recent) => recent.block.diff.get_slice(destination).cloned(),
         None => Slice::decode(
             source

@@ -247,9 +247,7 @@ async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible
             .fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch)
             .await
         {
-            shard
-                .archive
-                .store_encoded_block(height, hash, body, batches);
+            shard.log.store_encoded_block(height, hash, body, batches);
         }
         height += 1;
     }

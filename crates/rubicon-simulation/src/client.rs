@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rubicon_admission::{Admission, PaymentQuery, ResultBatch};
 use rubicon_audit::{AnswerStatus, ClientAnswer};
-use rubicon_client::evidence::{CreditTracker, Evidence, Facts};
+use rubicon_client::evidence::{CreditTracker, Evidence, VerifiedEvidence};
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
 use rubicon_client::{Predecessors, SendQueue, Submission, Verifier};
 use rubicon_ledger::{PaymentsApplication, SignedPayment};
@@ -58,9 +58,13 @@ pub(crate) struct TrackedPayment {
 }
 
 impl TrackedPayment {
-    /// Returns the result that `facts` prove, which must have the status of `reported`.
-    fn derive_result(&self, reported: &PaymentResult, facts: &Facts) -> Option<PaymentResult> {
-        let proved = facts.decide_payment(&self.payment)?;
+    /// Returns the result that `verified` proves, which must have the status of `reported`.
+    fn derive_result(
+        &self,
+        reported: &PaymentResult,
+        verified: &VerifiedEvidence,
+    ) -> Option<PaymentResult> {
+        let proved = verified.decide_payment(&self.payment)?;
         assert_eq!(
             proved.status(),
             reported.status(),
@@ -161,7 +165,7 @@ impl Clients {
         }
     }
 
-    fn verify_evidence(&self, evidence: &Evidence) -> Facts {
+    fn verify_evidence(&self, evidence: &Evidence) -> VerifiedEvidence {
         (self.verifier.verify_evidence(evidence)).expect("the server is honest")
     }
 
@@ -318,7 +322,7 @@ impl Cluster {
             let evidence = runtime
                 .timeout(CALL_TIMEOUT, admission.prove_results(evidence_request))
                 .await?;
-            let facts = self.clients.verify_evidence(&evidence);
+            let verified = self.clients.verify_evidence(&evidence);
             if in_flight.is_empty() || !results.is_empty() {
                 last_progress_ms = runtime.now_ms();
             }
@@ -334,7 +338,7 @@ impl Cluster {
                     result.reason()
                 ));
                 if let Some(submission) = queue.apply_result(&result) {
-                    self.handle_result(submission.tag as usize, &result, &facts);
+                    self.handle_result(submission.tag as usize, &result, &verified);
                 }
             }
         }
@@ -342,7 +346,12 @@ impl Cluster {
     }
 
     /// Handles a result that the send queue has passed on, as a caller of the SDK would.
-    fn handle_result(&self, index: PaymentIndex, result: &PaymentResult, facts: &Facts) {
+    fn handle_result(
+        &self,
+        index: PaymentIndex,
+        result: &PaymentResult,
+        verified: &VerifiedEvidence,
+    ) {
         let now_ms = self.runtime.now_ms();
         let mut state = self.clients.state.lock();
         let tracked = &mut state.payments[index];
@@ -362,7 +371,7 @@ impl Cluster {
                 tracing::info!(?reason, "payment refused");
                 false
             }
-            (status, _) => match tracked.derive_result(result, facts) {
+            (status, _) => match tracked.derive_result(result, verified) {
                 Some(proved) if status == PaymentStatus::Debited => {
                     tracked.record_answer(&proved, now_ms);
                     self.clients
@@ -412,7 +421,7 @@ impl Cluster {
             .await?
             .ok()?;
         let evidence = decode(&result.evidence).unwrap_or_default();
-        let facts = self.clients.verify_evidence(&evidence);
+        let verified = self.clients.verify_evidence(&evidence);
         let tracked = &mut self.clients.state.lock().payments[index];
         tracked.record_answer(&result, self.runtime.now_ms());
         // An expired payment's sequence number can be used while its sender's account is being read.
@@ -421,7 +430,7 @@ impl Cluster {
             PaymentStatus::Debited | PaymentStatus::Failed | PaymentStatus::Superseded
         );
         assert!(
-            tracked.derive_result(&result, &facts).is_some() || !needs_proof,
+            tracked.derive_result(&result, &verified).is_some() || !needs_proof,
             "{result:?} has no evidence"
         );
         Some(())

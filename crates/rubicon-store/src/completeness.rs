@@ -26,7 +26,7 @@ use crate::{
     file_name::{FileName, Marker, MarkerKind},
     record::SegmentId,
     recovery::Recovery,
-    store::Shared,
+    store::StoreState,
 };
 
 const INCOMPLETE_FILE: &str = "incomplete";
@@ -109,12 +109,12 @@ impl Store {
     }
 
     async fn set_incomplete(&self, is_incomplete: bool) -> Result<()> {
-        let update = move |shared: &Shared| shared.set_incomplete(is_incomplete);
+        let update = move |shared: &StoreState| shared.set_incomplete(is_incomplete);
         (self.shared.run_io(update).await).map_err(|error| self.shared.fail(error))
     }
 }
 
-impl Shared {
+impl StoreState {
     pub(crate) fn load_completeness(&self) -> Result<()> {
         let is_incomplete = self.open_file(INCOMPLETE_FILE)?.is_some();
         (self.completeness.is_incomplete).store(is_incomplete, Ordering::Release);
@@ -155,14 +155,14 @@ impl Shared {
 }
 
 /// Applies confirmations until the store stops, so that none is left for a later start.
-pub(crate) async fn poll_confirmations(shared: Weak<Shared>, runtime: Runtime) {
+pub(crate) async fn poll_confirmations(shared: Weak<StoreState>, runtime: Runtime) {
     loop {
         runtime.sleep(CONFIRMATION_POLL_INTERVAL).await;
-        let is_writable = |shared: &Arc<Shared>| shared.queue.lock().check_writable().is_ok();
+        let is_writable = |shared: &Arc<StoreState>| shared.queue.lock().check_writable().is_ok();
         let Some(shared) = shared.upgrade().filter(is_writable) else {
             return;
         };
-        if let Err(error) = shared.run_io(Shared::consume_confirmation).await {
+        if let Err(error) = shared.run_io(StoreState::consume_confirmation).await {
             shared.fail(error);
         }
     }
@@ -216,7 +216,7 @@ pub(crate) fn mark_segment(disk: &dyn Disk, id: SegmentId) -> Result<()> {
 }
 
 /// Removes the markers of the segments up to `last_segment`.
-pub(crate) fn remove_markers(shared: &Shared, last_segment: u64) -> Result<()> {
+pub(crate) fn remove_markers(shared: &StoreState, last_segment: u64) -> Result<()> {
     for name in FileName::list(&*shared.disk)? {
         if matches!(name, FileName::Marker(marker) if marker.segment <= last_segment) {
             shared.remove_file(&name.to_string())?;

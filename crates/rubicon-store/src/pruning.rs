@@ -7,7 +7,8 @@ use rubicon_runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    Result, Store, completeness::remove_markers, error::IoContext, recovery::Segment, store::Shared,
+    Result, Store, completeness::remove_markers, error::IoContext, recovery::Segment,
+    store::StoreState,
 };
 
 /// A pruning starts at a random share of the budget from this range, in percent, so that
@@ -124,7 +125,7 @@ impl Store {
     }
 }
 
-async fn read_free_bytes(shared: &Arc<Shared>) -> u64 {
+async fn read_free_bytes(shared: &Arc<StoreState>) -> u64 {
     let read = shared.run_io(|shared| shared.disk.read_free_bytes());
     read.await.unwrap_or(u64::MAX)
 }
@@ -269,7 +270,7 @@ impl Pruning {
 }
 
 /// Makes the requests, and deletes released segments, oldest first, until the store stops.
-pub(crate) async fn run_deleter(shared: Arc<Shared>, runtime: Runtime) {
+pub(crate) async fn run_deleter(shared: Arc<StoreState>, runtime: Runtime) {
     while shared.queue.lock().check_writable().is_ok() {
         let limit = shared.pruning.get_deletion_limit();
         let segment = {
@@ -299,7 +300,7 @@ pub(crate) async fn run_deleter(shared: Arc<Shared>, runtime: Runtime) {
 }
 
 /// Syncs each deletion, so that a crash cannot leave a gap between segments.
-fn delete_segment(shared: &Shared, segment: Segment) -> Result<()> {
+fn delete_segment(shared: &StoreState, segment: Segment) -> Result<()> {
     let name = segment.id.to_file_name();
     shared.remove_file(&name)?;
     remove_markers(shared, segment.id.number)?;

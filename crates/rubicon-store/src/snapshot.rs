@@ -9,7 +9,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
-    DiskFile, Result, Store, StoreError, error::IoContext, file_name::FileName, store::Shared,
+    DiskFile, Result, Store, StoreError, error::IoContext, file_name::FileName, store::StoreState,
 };
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
@@ -32,7 +32,7 @@ impl Store {
         // The guard moves into the closure, which keeps running if this future is dropped.
         let guard = self.shared.snapshot_lock.clone().lock_owned().await;
         self.shared.wait_for_simulated_sync().await;
-        let write = move |shared: &Shared| {
+        let write = move |shared: &StoreState| {
             let _guard = guard;
             shared.queue.lock().check_writable()?;
             let result = write_snapshot_file(shared, shard, height, write_payload);
@@ -56,7 +56,7 @@ impl Store {
     ///
     /// Returns [`StoreError::SnapshotNotFound`] or [`StoreError::SnapshotDamaged`].
     pub async fn read_snapshot(&self, shard: u8, height: u64) -> Result<Bytes> {
-        let read = move |shared: &Shared| {
+        let read = move |shared: &StoreState| {
             let name = FileName::Snapshot { shard, height }.to_string();
             let file = shared.open_file(&name)?;
             let file = file.ok_or(StoreError::SnapshotNotFound { shard, height })?;
@@ -80,7 +80,7 @@ impl Store {
     /// Deletes a snapshot if it exists. A crash may undo the deletion.
     pub async fn delete_snapshot(&self, shard: u8, height: u64) -> Result<()> {
         self.shared.queue.lock().check_writable()?;
-        let delete = move |shared: &Shared| {
+        let delete = move |shared: &StoreState| {
             shared.snapshots.lock().remove(&(shard, height));
             let name = FileName::Snapshot { shard, height }.to_string();
             shared
@@ -91,7 +91,7 @@ impl Store {
     }
 }
 
-fn create_hasher(shared: &Shared, shard: u8, height: u64) -> Xxh3 {
+fn create_hasher(shared: &StoreState, shard: u8, height: u64) -> Xxh3 {
     let mut hasher = Xxh3::new();
     hasher.update(&shared.chain_id.0);
     hasher.update(&[shard]);
@@ -101,7 +101,7 @@ fn create_hasher(shared: &Shared, shard: u8, height: u64) -> Xxh3 {
 
 /// The outer error comes from the disk, and the inner error from `write_payload`.
 fn write_snapshot_file(
-    shared: &Shared,
+    shared: &StoreState,
     shard: u8,
     height: u64,
     write_payload: impl FnOnce(&mut dyn Write) -> io::Result<()>,

@@ -54,11 +54,11 @@ impl Default for StoreConfig {
 /// A process's log and snapshots. Dropping the last clone stops the background work.
 #[derive(Clone)]
 pub struct Store {
-    pub(crate) shared: Arc<Shared>,
+    pub(crate) shared: Arc<StoreState>,
     _stop_guard: Arc<StopGuard>,
 }
 
-struct StopGuard(Arc<Shared>);
+struct StopGuard(Arc<StoreState>);
 
 impl Drop for StopGuard {
     fn drop(&mut self) {
@@ -66,7 +66,7 @@ impl Drop for StopGuard {
     }
 }
 
-pub(crate) struct Shared {
+pub(crate) struct StoreState {
     /// `None` if the store is read-only.
     runtime: Option<Runtime>,
     pub disk: Arc<dyn Disk>,
@@ -157,7 +157,7 @@ impl Store {
         let segment_bytes =
             (config.budget_bytes / SEGMENTS_PER_BUDGET).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         let random_value = runtime.as_ref().map_or(0, Runtime::random_u64);
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(StoreState {
             runtime,
             disk,
             chain_id,
@@ -321,7 +321,7 @@ impl Store {
     }
 }
 
-impl Shared {
+impl StoreState {
     fn stop(&self) {
         self.queue.lock().stop(StoreError::NotWritable);
         self.writer_wakeup.notify_one();

@@ -13,7 +13,7 @@ use crate::{
     queue::Batch,
     record::{INDEX_KIND, SYNC_MARKER_KIND, SegmentId, SegmentIndex},
     recovery::{Recovery, Segment},
-    store::Shared,
+    store::StoreState,
 };
 
 /// Data is handed to the device in aligned steps of this size between syncs, so that a sync has
@@ -199,7 +199,11 @@ impl SegmentWriter {
 }
 
 /// Serves the queue until it is stopped and empty, or an I/O error occurs.
-pub(crate) async fn run_writer(shared: Arc<Shared>, runtime: Runtime, mut segment: SegmentWriter) {
+pub(crate) async fn run_writer(
+    shared: Arc<StoreState>,
+    runtime: Runtime,
+    mut segment: SegmentWriter,
+) {
     loop {
         let (batch, is_stopped) = {
             let queue = shared.queue.lock();
@@ -219,7 +223,7 @@ pub(crate) async fn run_writer(shared: Arc<Shared>, runtime: Runtime, mut segmen
 }
 
 async fn write_batch(
-    shared: &Shared,
+    shared: &StoreState,
     runtime: &Runtime,
     segment: &mut SegmentWriter,
     batch: Batch,

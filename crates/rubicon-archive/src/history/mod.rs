@@ -36,7 +36,7 @@ use crate::{
     remote::RemoteArchive,
     storage::Backend,
 };
-use peers::{Holders, Peers};
+use peers::{Peers, ReplicaSet};
 
 /// The pause after a failed archive operation.
 pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
@@ -50,9 +50,9 @@ const V1_LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reads and verifies final blocks, retrying until it has them. Cloning is cheap.
 #[derive(Clone)]
-pub struct History<A>(Arc<Shared<A>>);
+pub struct History<A>(Arc<HistorySources<A>>);
 
-struct Shared<A> {
+struct HistorySources<A> {
     runtime: Runtime,
     topology: Arc<Topology>,
     reader: ArchiveReader<A>,
@@ -102,7 +102,7 @@ impl<A: Application> History<A> {
             .map(|_| AtomicBool::new(false))
             .collect();
         let reader = ArchiveReader::new(application, archive, genesis);
-        Self(Arc::new(Shared {
+        Self(Arc::new(HistorySources {
             peers: Peers::new(runtime.clone(), network, reader.verifier().clone()),
             runtime,
             topology,
@@ -129,7 +129,7 @@ impl<A: Application> History<A> {
 
     /// Makes the local process a witness for the validators.
     pub fn start_witness(&self) -> Witness {
-        let Shared {
+        let HistorySources {
             runtime,
             topology,
             peers,
@@ -158,10 +158,10 @@ impl<A: Application> History<A> {
             return self.retry_archive(read_archive).await;
         }
         let search = self.create_master_search(height);
-        let list_holders = || self.0.peers.list_master_holders(&self.0.topology);
+        let list_replicas = || self.0.peers.list_master_replicas(&self.0.topology);
         let verify = |blocks| self.verify_master_blocks(height, blocks);
         let result = self
-            .search_sources(search, list_holders, verify, read_archive)
+            .search_sources(search, list_replicas, verify, read_archive)
             .await;
         result
             .inspect_err(|end_height| *self.0.unheld_heights.lock() = height..*end_height)
@@ -208,9 +208,9 @@ impl<A: Application> History<A> {
             return self.retry_archive(read_archive).await;
         }
         let (shard, search) = (header.shard, self.create_shard_search(header));
-        let list_holders = || self.0.peers.list_shard_holders(&self.0.topology, shard);
+        let list_replicas = || self.0.peers.list_shard_replicas(&self.0.topology, shard);
         let verify = |bytes: Vec<u8>| self.verify_shard_block(header, bytes.into());
-        self.search_sources(search, list_holders, verify, read_archive)
+        self.search_sources(search, list_replicas, verify, read_archive)
             .await
             .ok()
     }
@@ -223,9 +223,9 @@ impl<A: Application> History<A> {
         if let Some(block) = self.get_cached_master_block(height) {
             return Round::Found(block);
         }
-        let holders = self.0.peers.list_master_holders(&self.0.topology);
+        let replicas = self.0.peers.list_master_replicas(&self.0.topology);
         let verify = |blocks| self.verify_master_blocks(height, blocks);
-        self.ask_replicas(&self.create_master_search(height), &holders, verify)
+        self.ask_replicas(&self.create_master_search(height), &replicas, verify)
             .await
     }
 
@@ -234,18 +234,18 @@ impl<A: Application> History<A> {
         &self,
         header: &Header,
     ) -> Round<(Bytes, Arc<Block<A::Executor>>)> {
-        let holders = (self.0.peers).list_shard_holders(&self.0.topology, header.shard);
+        let replicas = (self.0.peers).list_shard_replicas(&self.0.topology, header.shard);
         let verify = |bytes: Vec<u8>| self.verify_shard_block(header, bytes.into());
-        self.ask_replicas(&self.create_shard_search(header), &holders, verify)
+        self.ask_replicas(&self.create_shard_search(header), &replicas, verify)
             .await
     }
 
     /// The lowest master height that a validator claims to hold; 1 if none answers.
     pub(crate) async fn find_first_held_height(&self) -> u64 {
-        let holders = self.0.peers.list_master_holders(&self.0.topology);
+        let replicas = self.0.peers.list_master_replicas(&self.0.topology);
         let accept = |_: MasterBlocks| std::future::ready(Ok(()));
         match self
-            .ask_replicas(&self.create_master_search(1), &holders, accept)
+            .ask_replicas(&self.create_master_search(1), &replicas, accept)
             .await
         {
             Round::Lost { next_height } | Round::Pruned { next_height } => next_height,
@@ -255,7 +255,7 @@ impl<A: Application> History<A> {
 
     /// Each archiver's name, and its report unless it is unreachable.
     pub async fn fetch_archiver_reports(&self) -> Vec<(String, Option<ArchiverReport>)> {
-        let Shared {
+        let HistorySources {
             topology, peers, ..
         } = &*self.0;
         let fetch = |node: NodeId| async move {
@@ -308,7 +308,7 @@ impl<A: Application> History<A> {
     async fn search_sources<R: BorshDeserialize, T, V, F>(
         &self,
         search: Search<'_>,
-        list_holders: impl Fn() -> Holders,
+        list_replicas: impl Fn() -> ReplicaSet,
         verify: impl Fn(R) -> V,
         read_archive: impl Fn() -> F,
     ) -> Result<T, u64>
@@ -325,7 +325,7 @@ impl<A: Application> History<A> {
             {
                 break (value, true);
             }
-            match self.ask_replicas(&search, &list_holders(), &verify).await {
+            match self.ask_replicas(&search, &list_replicas(), &verify).await {
                 Round::Found(value) => break (value, false),
                 Round::Lost { next_height } => {
                     break (
@@ -350,16 +350,16 @@ impl<A: Application> History<A> {
         Ok(value)
     }
 
-    /// Asks each of `holders` in turn, until one sends data that `verify` accepts.
+    /// Asks each of `replicas` in turn, until one sends data that `verify` accepts.
     async fn ask_replicas<R: BorshDeserialize, T, V: Future<Output = Result<T>>>(
         &self,
         search: &Search<'_>,
-        holders: &Holders,
+        replicas: &ReplicaSet,
         verify: impl Fn(R) -> V,
     ) -> Round<T> {
         let peers = &self.0.peers;
         let (mut lacking, mut lowest_height, mut is_pending) = (Vec::new(), u64::MAX, false);
-        for &peer in &holders.nodes {
+        for &peer in &replicas.nodes {
             match peers.send_request(peer, &search.request).await {
                 Some(Answer::Found(response)) => match verify(response).await {
                     Ok(value) => {
@@ -388,7 +388,7 @@ impl<A: Application> History<A> {
             LOSS_TIMEOUT
         };
         match () {
-            () if peers.is_lost(holders, &lacking, timeout) => Round::Lost {
+            () if peers.is_lost(replicas, &lacking, timeout) => Round::Lost {
                 next_height: lowest_height,
             },
             () if !lacking.is_empty() => Round::Pruned {
@@ -466,7 +466,7 @@ impl<A: Application> History<A> {
     }
 }
 
-/// The result of asking every holder once.
+/// The result of asking every replica once.
 pub(crate) enum Round<T> {
     Found(T),
     /// No replica has the data.

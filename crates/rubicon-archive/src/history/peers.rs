@@ -19,7 +19,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOW_RESPONSE_US: u64 = 1_200_000;
 
 /// The replicas that store one shard, or the master chain.
-pub(super) struct Holders {
+pub(super) struct ReplicaSet {
     /// In the order in which to ask them.
     pub nodes: Vec<NodeId>,
     /// Those that vote. A quorum of them stored each final block.
@@ -51,10 +51,10 @@ impl Peers {
         }
     }
 
-    pub fn list_master_holders(&self, topology: &Topology) -> Holders {
+    pub fn list_master_replicas(&self, topology: &Topology) -> ReplicaSet {
         let validator_count = self.verifier.latest_epoch().config.validators.len();
         let validators = (0..).take(validator_count);
-        self.rank_holders(
+        self.rank_replicas(
             Vec::new(),
             validators
                 .filter_map(|index| topology.find_consensus_node(index))
@@ -63,7 +63,7 @@ impl Peers {
     }
 
     /// Collators come first, the standby before the owner, because verifiers are the busier ones.
-    pub fn list_shard_holders(&self, topology: &Topology, shard: ShardId) -> Holders {
+    pub fn list_shard_replicas(&self, topology: &Topology, shard: ShardId) -> ReplicaSet {
         let collators = self.verifier.latest_epoch().config.shards[shard.index()]
             .collators
             .iter()
@@ -72,7 +72,7 @@ impl Peers {
             .list_verifiers(shard)
             .into_iter()
             .map(|(node, _)| node);
-        self.rank_holders(
+        self.rank_replicas(
             collators
                 .filter_map(|index| topology.find_collator(*index))
                 .collect(),
@@ -80,7 +80,7 @@ impl Peers {
         )
     }
 
-    fn rank_holders(&self, mut nodes: Vec<NodeId>, mut voters: Vec<NodeId>) -> Holders {
+    fn rank_replicas(&self, mut nodes: Vec<NodeId>, mut voters: Vec<NodeId>) -> ReplicaSet {
         let local_id = self.network.local_id();
         voters.sort_by_cached_key(|voter| {
             Hash::of_value("rubicon/history-provider", &(local_id, voter))
@@ -88,7 +88,7 @@ impl Peers {
         nodes.extend(&voters);
         let health = self.health.lock();
         nodes.sort_by_key(|node| health.get(node).map_or(0, |health| health.demoted_at_us));
-        Holders { nodes, voters }
+        ReplicaSet { nodes, voters }
     }
 
     /// Sends one request, and learns the epochs that `peer` knows. `None` if the request fails.
@@ -165,20 +165,20 @@ impl Peers {
     }
 
     /// Whether no replica has data that those in `lacking` have denied. They must include a quorum
-    /// of the voters, and every other holder must have been failing for `timeout`.
-    pub fn is_lost(&self, holders: &Holders, lacking: &[NodeId], timeout: Duration) -> bool {
+    /// of the voters, and every other replica must have been failing for `timeout`.
+    pub fn is_lost(&self, replicas: &ReplicaSet, lacking: &[NodeId], timeout: Duration) -> bool {
         let (health, now_us) = (self.health.lock(), self.runtime.monotonic_us());
         let is_gone = |node: &NodeId| {
             let since_us = health.get(node).and_then(|health| health.failing_since_us);
             since_us.is_some_and(|since_us| Duration::from_micros(now_us - since_us) >= timeout)
         };
-        let lacking_voter_count = holders
+        let lacking_voter_count = replicas
             .voters
             .iter()
             .filter(|voter| lacking.contains(voter))
             .count();
-        lacking_voter_count >= compute_quorum(holders.voters.len())
-            && holders
+        lacking_voter_count >= compute_quorum(replicas.voters.len())
+            && replicas
                 .nodes
                 .iter()
                 .all(|node| lacking.contains(node) || is_gone(node))

@@ -30,7 +30,7 @@ impl<A: Application> History<A> {
     /// The latest master state of one validator, if it sends a valid one from `min_height`.
     pub(crate) async fn fetch_master_state(&self, min_height: u64) -> Option<Arc<MasterState>> {
         let peers = &self.0.peers;
-        let peer = *peers.list_master_holders(&self.0.topology).nodes.first()?;
+        let peer = *peers.list_master_replicas(&self.0.topology).nodes.first()?;
         let state = match peers
             .send_request::<StateProof>(peer, &HistoryRequest::MasterState)
             .await
@@ -77,7 +77,7 @@ impl<A: Application> History<A> {
         for peer in self
             .0
             .peers
-            .list_shard_holders(&self.0.topology, header.shard)
+            .list_shard_replicas(&self.0.topology, header.shard)
             .nodes
         {
             if let Some(bytes) = self.download_snapshot(peer, header).await

@@ -49,14 +49,14 @@ struct Progress {
     heights: Vec<u64>,
 }
 
-struct Shared {
+struct AuditState {
     audit: Audit,
     progress: Mutex<Progress>,
 }
 
 /// The audit of one part's shards, which runs beside the load.
 pub(super) struct OnlineAudit {
-    shared: Arc<Shared>,
+    shared: Arc<AuditState>,
     shards: ShardSet,
     tasks: JoinSet<()>,
     errors: ErrorLog,
@@ -70,7 +70,7 @@ impl OnlineAudit {
             heights: vec![0; run.workload.shards.into()],
             ..Progress::default()
         };
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(AuditState {
             audit: create_audit(run, population)?,
             progress: Mutex::new(progress),
         });
@@ -211,7 +211,7 @@ fn create_audit_pool() -> Result<rayon::ThreadPool> {
 struct ShardAuditor {
     shard: ShardId,
     client: Client,
-    shared: Arc<Shared>,
+    shared: Arc<AuditState>,
     pool: Arc<rayon::ThreadPool>,
     answers: mpsc::Receiver<Vec<ClientAnswer>>,
     probed_accounts: Vec<Address>,
@@ -284,7 +284,7 @@ impl ShardAuditor {
     }
 }
 
-impl Shared {
+impl AuditState {
     /// Extends an open cut to `master_height`, and returns the cut.
     fn extend_cut(&self, master_height: u64) -> Cut {
         let cut = &mut self.progress.lock().cut;

@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    AccountEntry, AccountEvidence, Evidence, Facts, HeaderEvidence, OutcomeEvidence,
-    SettlementEvidence,
+    AccountEntry, AccountEvidence, Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence,
+    VerifiedEvidence,
 };
 
 /// How many finality proofs are remembered, so that the shards of one master block share a check.
@@ -188,7 +188,7 @@ impl Verifier {
     }
 
     /// Returns what `evidence` shows. It fails if any part is invalid.
-    pub fn verify_evidence(&self, evidence: &Evidence) -> Result<Facts, ProofError> {
+    pub fn verify_evidence(&self, evidence: &Evidence) -> Result<VerifiedEvidence, ProofError> {
         let (mut leaves, mut accounts) = (Vec::new(), Vec::new());
         for outcomes in &evidence.outcomes {
             let block = self.verify_leaves(outcomes)?;
@@ -203,7 +203,7 @@ impl Verifier {
                 .iter_mut()
                 .for_each(|(leaf, _)| complete_v1_leaf(leaf, &payment));
         }
-        Ok(Facts::new(leaves, accounts))
+        Ok(VerifiedEvidence::new(leaves, accounts))
     }
 
     /// Checks that a final block has the leaves of `outcomes`.

@@ -17,7 +17,7 @@ use tokio::{
 use super::{Capacity, ResultBatch, Submission};
 use crate::{
     Client,
-    evidence::Facts,
+    evidence::VerifiedEvidence,
     proto::{PaymentResult, PaymentStatus, Reason, SubmitResponse, WaitLevel},
     settlement::Settler,
     status::Lookup,
@@ -81,8 +81,8 @@ impl Prover {
             tokio::select! {
                 answers = answers.recv(), if is_open => match answers {
                     Some(answers) => {
-                        let facts = verify_evidence(&self.client, &answers.evidence).await;
-                        self.apply_answers(answers, facts);
+                        let verified = verify_evidence(&self.client, &answers.evidence).await;
+                        self.apply_answers(answers, verified);
                     }
                     None => is_open = false,
                 },
@@ -94,7 +94,7 @@ impl Prover {
         }
     }
 
-    fn apply_answers(&mut self, answers: Answers, facts: Option<Facts>) {
+    fn apply_answers(&mut self, answers: Answers, verified: Option<VerifiedEvidence>) {
         self.capacity.merge(answers.capacity);
         let (mut results, now) = (Vec::new(), Instant::now());
         let mut tickets = Vec::with_capacity(answers.reports.len());
@@ -118,15 +118,18 @@ impl Prover {
                 results.push((ticket, PaymentResult::from_refusal(Reason::Malformed)));
                 continue;
             };
-            match facts
+            match verified
                 .as_ref()
-                .and_then(|facts| facts.decide_payment(&payment))
+                .and_then(|verified| verified.decide_payment(&payment))
             {
                 Some(result) => results.extend(self.apply_decision(ticket, &payment, result)),
                 None => self.queued_lookups.push_back((ticket, payment, now)),
             }
         }
-        self.deliver_results(results, facts.map(|_| answers.evidence).unwrap_or_default());
+        self.deliver_results(
+            results,
+            verified.map(|_| answers.evidence).unwrap_or_default(),
+        );
     }
 
     /// Returns the result, unless it has to wait for the payment's credits.
@@ -209,7 +212,7 @@ impl Prover {
     }
 }
 
-async fn verify_evidence(client: &Client, evidence: &[u8]) -> Option<Facts> {
+async fn verify_evidence(client: &Client, evidence: &[u8]) -> Option<VerifiedEvidence> {
     if evidence.is_empty() {
         return None;
     }

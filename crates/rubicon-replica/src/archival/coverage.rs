@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::Hash;
 
-use crate::archive::{COVERAGE_KIND, FLOOR_KIND};
+use crate::shard_log::{COVERAGE_KIND, FLOOR_KIND};
 
 /// The chain index of the master chain. A shard's is its id.
 pub(super) const MASTER_CHAIN_INDEX: u8 = u8::MAX;

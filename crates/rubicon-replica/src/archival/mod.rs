@@ -39,10 +39,10 @@ use rubicon_store::{Location, RecordKey};
 use rubicon_types::{Hash, NodeId, ShardId, decode, encode};
 
 use crate::{
-    archive::RELEASE_KIND,
     blocks::BlockStore,
     context::{ShardContext, ShardMap},
     process::Process,
+    shard_log::RELEASE_KIND,
     snapshot::Snapshots,
 };
 use coverage::{Coverage, Floor, MASTER_CHAIN_INDEX};
@@ -94,7 +94,7 @@ pub(crate) fn start<A: Application>(
     server::start(process, snapshots);
     if !process.topology.list_archivers().is_empty() {
         for shard in shards.values() {
-            shard.archive.track_unarchived_blocks();
+            shard.log.track_unarchived_blocks();
             (shard.status).send_modify(|status| status.lacks_history = process.keeps_history);
         }
         let floor = Floor::from_records(records);
@@ -279,7 +279,7 @@ impl<A: Application> HistoryKeeper<A> {
             );
             self.shards
                 .values()
-                .for_each(|shard| shard.archive.release_blocks(shard.final_height()));
+                .for_each(|shard| shard.log.release_blocks(shard.final_height()));
             // Pruning syncs the log first, and keeps this record until the blocks are archived.
             let key = RecordKey {
                 kind: RELEASE_KIND,
@@ -451,8 +451,8 @@ impl<A: Application> HistoryKeeper<A> {
                 .filter(|progress| progress.shards.contains_key(&shard.id));
             let newest = covering.max_by_key(get_height);
             let archived_height = newest.map_or(0, |progress| progress.shards[&shard.id].height);
-            shard.archive.release_blocks(archived_height);
-            let is_stored = |height| shard.archive.has_final_block(height);
+            shard.log.release_blocks(archived_height);
+            let is_stored = |height| shard.log.has_final_block(height);
             let covered_height =
                 self.coverage
                     .advance_height(shard.id.0, archived_height, is_stored);
@@ -465,7 +465,7 @@ impl<A: Application> HistoryKeeper<A> {
                 .archived_height
                 .min(newest.as_ref().map_or(0, get_height));
             // Pruning copies unfinalized blocks forward, so a stalled shard holds no segment.
-            let segment = shard.archive.find_unarchived_segment(final_height);
+            let segment = shard.log.find_unarchived_segment(final_height);
             observation.first_block_segment = observation
                 .first_block_segment
                 .min(segment.unwrap_or(u64::MAX));

@@ -97,17 +97,13 @@ impl Repair {
         master_height: u64,
         certified: &CertifiedHeader,
     ) -> Option<()> {
-        let (height, hash, archive) = (
-            certified.header.height,
-            certified.header.hash(),
-            &shard.archive,
-        );
+        let (height, hash, log) = (certified.header.height, certified.header.hash(), &shard.log);
         // The driver stores the blocks above its state.
-        if height > shard.final_height() || (!self.is_scrub && archive.has_final_block(height)) {
+        if height > shard.final_height() || (!self.is_scrub && log.has_final_block(height)) {
             return Some(());
         }
-        if archive.read_finality(height).await.is_some()
-            && let Some((body, batches)) = archive.read_block(height, hash).await
+        if log.read_finality(height).await.is_some()
+            && let Some((body, batches)) = log.read_block(height, hash).await
         {
             let byte_count =
                 body.record.len() + batches.iter().map(|batch| batch.len()).sum::<usize>();
@@ -119,8 +115,8 @@ impl Repair {
         let fetch = shard.fetch_block(Priority::Service, usize::MAX, height, known, &[]);
         let (prepared, finality) = fetch.await.ok()?;
         wait_for_disk(shard).await;
-        archive.replace_block(&prepared);
-        archive.store_final_block(&prepared, &finality);
+        log.replace_block(&prepared);
+        log.store_final_block(&prepared, &finality);
         Some(())
     }
 }

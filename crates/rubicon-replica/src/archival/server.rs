@@ -165,7 +165,7 @@ async fn read_block<A: Application>(
     height: u64,
     hash: Hash,
 ) -> Option<Vec<u8>> {
-    let (body, batches) = shard.archive.read_block(height, hash).await?;
+    let (body, batches) = shard.log.read_block(height, hash).await?;
     let (runtime, shard) = (&shard.process.runtime, shard.clone());
     let expand = move || {
         let mut parts = vec![Bytes::from(encode(&body.record))];

@@ -8,7 +8,7 @@ use crate::proto::{PaymentResult, PaymentStatus, Reason};
 
 /// The verified content of an [`Evidence`](super::Evidence). The default decides nothing.
 #[derive(Debug, Default)]
-pub struct Facts {
+pub struct VerifiedEvidence {
     /// The leaves that used a sequence number, by sender, number and id. Those of protocol
     /// version 1 have only an id, and come first.
     leaves: Vec<(OutcomeLeaf, ClaimedBlock)>,
@@ -16,7 +16,7 @@ pub struct Facts {
     accounts: Vec<ProvedAccount>,
 }
 
-impl Facts {
+impl VerifiedEvidence {
     pub(super) fn new(
         mut leaves: Vec<(OutcomeLeaf, ClaimedBlock)>,
         mut accounts: Vec<ProvedAccount>,
@@ -35,7 +35,7 @@ impl Facts {
         Self { leaves, accounts }
     }
 
-    /// Returns `DEBITED`, `FAILED`, `SUPERSEDED` or `EXPIRED`, without an id, if the facts show it.
+    /// Returns `DEBITED`, `FAILED`, `SUPERSEDED` or `EXPIRED`, without an id, if the evidence shows it.
     pub fn decide_payment(&self, payment: &SignedPayment) -> Option<PaymentResult> {
         let key = (&payment.sequence_owner(), payment.sequence());
         let decide_by_id = || {

@@ -22,7 +22,7 @@ use crate::{
 /// shards are probably resuming too. An outage is half of this time without a block.
 const RESUME_GRACE_MS: u64 = 8 * TICK_MS;
 
-pub(crate) struct Screen<A: Application> {
+pub(crate) struct AdmissionFilter<A: Application> {
     context: Arc<AdmissionContext<A>>,
     /// `None` while no destination is congested.
     congestion: Option<Congestion>,
@@ -34,7 +34,7 @@ pub(crate) struct Screen<A: Application> {
     pub is_storage_full: bool,
 }
 
-impl<A: Application> Screen<A> {
+impl<A: Application> AdmissionFilter<A> {
     pub fn new(context: Arc<AdmissionContext<A>>) -> Self {
         Self {
             context,
@@ -66,14 +66,14 @@ impl<A: Application> Screen<A> {
     ///
     /// A connection's earlier candidates count against a congested destination's allowance for that
     /// connection only, so unverified ones cannot use up the allowance of others.
-    pub fn screen_candidates(
+    pub fn filter_candidates(
         &mut self,
         now: Now,
         mempool: &Mempool<ExternalOf<A>>,
         candidates: Vec<Candidate<ExternalOf<A>>>,
     ) -> Vec<Check<ExternalOf<A>>> {
         let mut throttles = BTreeMap::new();
-        let screen_candidate = |mut candidate: Candidate<ExternalOf<A>>| {
+        let filter_candidate = |mut candidate: Candidate<ExternalOf<A>>| {
             // A copy of an accepted external adds no load, and waits for that external's result.
             let is_copy = || mempool.contains_external(&candidate.summary.id);
             let verdict = match (self.check_candidate(now, &candidate), &self.congestion) {
@@ -94,7 +94,7 @@ impl<A: Application> Screen<A> {
                 .relink_candidate(&mut candidate, is_expiring);
             Check::new(candidate, verdict.err())
         };
-        candidates.into_iter().map(screen_candidate).collect()
+        candidates.into_iter().map(filter_candidate).collect()
     }
 
     fn check_candidate(

@@ -59,13 +59,13 @@ struct Index {
     live_batches: BTreeMap<Hash, usize>,
 }
 
-pub(crate) struct Archive {
+pub(crate) struct ShardLog {
     store: Store,
     shard: ShardId,
     index: Mutex<Index>,
 }
 
-impl Archive {
+impl ShardLog {
     pub fn new(store: Store, shard: ShardId, records: &[(RecordKey, Location)]) -> Self {
         let locations = records
             .iter()
@@ -387,24 +387,19 @@ mod tests {
             };
             let (store, _) =
                 Store::open(runtime, Arc::new(MemoryDisk::new(1)), Hash::ZERO, config).unwrap();
-            let archive = Archive::new(store.clone(), ShardId(0), &[]);
+            let log = ShardLog::new(store.clone(), ShardId(0), &[]);
             // The order that a pruning leaves when it copies only the block.
-            archive.append_once((FINALITY_KIND, 1, Hash::ZERO), Bytes::new);
-            archive.append_once((BATCH_KIND, 0, Hash::ZERO), || vec![0; 100_000].into());
+            log.append_once((FINALITY_KIND, 1, Hash::ZERO), Bytes::new);
+            log.append_once((BATCH_KIND, 0, Hash::ZERO), || vec![0; 100_000].into());
             let body = BlockBody {
                 batch_hashes: Vec::new(),
                 record: Vec::new(),
             };
-            archive.append_once((BLOCK_KIND, 1, Hash::ZERO), || encode(&body).into());
-            assert!(archive.is_block_retained(1, Hash::ZERO).await);
-            archive.start_pruning(store.current_segment());
-            assert!(
-                archive
-                    .index
-                    .lock()
-                    .is_retained(&(BLOCK_KIND, 1, Hash::ZERO))
-            );
-            assert!(!archive.is_block_retained(1, Hash::ZERO).await);
+            log.append_once((BLOCK_KIND, 1, Hash::ZERO), || encode(&body).into());
+            assert!(log.is_block_retained(1, Hash::ZERO).await);
+            log.start_pruning(store.current_segment());
+            assert!(log.index.lock().is_retained(&(BLOCK_KIND, 1, Hash::ZERO)));
+            assert!(!log.is_block_retained(1, Hash::ZERO).await);
         });
     }
 }
