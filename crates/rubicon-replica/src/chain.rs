@@ -12,9 +12,7 @@ use rubicon_types::Header;
 use tokio::sync::{RwLock, watch};
 
 use crate::{
-    batch::Batch,
-    blocks::{BlockStore, FinalBlock},
-    inbound::Inbound,
+    batch::Batch, block_cache::FinalBlock, blocks::BlockStore, inbound::Inbound,
     prepared_block::PreparedBlock,
 };
 

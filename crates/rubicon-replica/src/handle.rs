@@ -10,7 +10,8 @@ use rubicon_types::ShardId;
 use tokio::sync::{OwnedRwLockReadGuard, watch};
 
 use crate::{
-    blocks::{FinalBlock, ReadError},
+    block_cache::FinalBlock,
+    blocks::ReadError,
     chain::{Chain, SharedChain},
     context::ShardStatus,
     mempool::SharedMempool,

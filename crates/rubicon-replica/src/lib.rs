@@ -18,6 +18,9 @@
 mod archival;
 mod backlog;
 mod batch;
+mod batch_collection;
+mod block_cache;
+mod block_download;
 mod blocks;
 mod capacity;
 mod chain;
@@ -52,7 +55,8 @@ mod slices;
 mod snapshot;
 
 pub use batch::{BatchCodec, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
-pub use blocks::{FinalBlock, ReadError};
+pub use block_cache::FinalBlock;
+pub use blocks::ReadError;
 pub use config::{GenesisStateLoader, ReplicaConfig, ReplicaRole};
 pub use context::ShardStatus;
 pub use faults::SliceFault;

@@ -10,7 +10,8 @@ use rubicon_runtime::Priority;
 use rubicon_types::{Header, ProcessingPosition};
 
 use crate::{
-    blocks::{FinalBlock, HISTORY_TIMEOUT, ReadError},
+    block_cache::FinalBlock,
+    blocks::{HISTORY_TIMEOUT, ReadError},
     inbound::Inbound,
     segments::{Selection, list_uncounted, merge_segment},
     slices,

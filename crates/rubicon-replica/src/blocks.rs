@@ -1,12 +1,8 @@
-//! Reading one shard's blocks from memory (`cache`), the log, or peers (`download`).
-
-mod batches;
-mod cache;
-mod download;
+//! Reading one shard's blocks and outgoing slices from memory or the log.
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_engine::{AccountDirectory, Application, Block};
+use rubicon_engine::{AccountDirectory, Application};
 use rubicon_master::CertifiedHeader;
 use rubicon_runtime::Priority;
 use rubicon_shard::Finality;
@@ -15,6 +11,7 @@ use rubicon_types::{Hash, NodeId, ShardId};
 
 use crate::{
     batch::{Batch, BatchCodec},
+    block_cache::{BlockCache, FinalBlock},
     context::ShardContext,
     engines::EngineSelector,
     prepared_block::PreparedBlock,
@@ -22,7 +19,6 @@ use crate::{
     protocol::ProvenSlice,
     shard_log::ShardLog,
 };
-use cache::BlockCache;
 
 /// How long to look for an old master block or an old block's slices.
 pub(crate) const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,23 +36,6 @@ pub(crate) fn create_finality(
         certified_at_ms: certified.certified_at_ms,
         finalized_at_ms,
         signer_count: certified.certificate.signers().iter().count() as u32,
-    }
-}
-
-/// A block that the master chain has made final.
-pub struct FinalBlock<A: Application> {
-    /// The block.
-    pub block: Arc<Block<A::Executor>>,
-    /// When and where it became final.
-    pub finality: Finality,
-}
-
-impl<A: Application> FinalBlock<A> {
-    pub(crate) fn new(prepared: &PreparedBlock<A>, finality: Finality) -> Arc<Self> {
-        Arc::new(Self {
-            block: prepared.block.clone(),
-            finality,
-        })
     }
 }
 
@@ -118,7 +97,7 @@ impl<A: Application> BlockStore<A> {
     }
 
     /// Returns the final block at `height` from memory, or decodes it from the log at `priority`.
-    async fn read_local_block(
+    pub async fn read_local_block(
         self: &Arc<Self>,
         priority: Priority,
         height: u64,
@@ -149,19 +128,6 @@ impl<A: Application> BlockStore<A> {
             .await?;
         self.decode_block(priority, hash, body.record, batches, None)
             .await
-    }
-
-    /// Returns the final block at `height`, which must not be above the shard's final height.
-    pub async fn read_final_block(
-        self: &Arc<Self>,
-        height: u64,
-    ) -> Result<Arc<FinalBlock<A>>, ReadError> {
-        if let Some(block) = self.read_local_block(Priority::Service, height).await {
-            return Ok(block);
-        }
-        let fetch = self.fetch_block(Priority::Service, usize::MAX, height, None, &[]);
-        let (prepared, finality) = fetch.await?;
-        Ok(FinalBlock::new(&prepared, finality))
     }
 
     /// Returns the slice for `destination` of this shard's final block at `height`.
@@ -202,7 +168,7 @@ impl<A: Application> BlockStore<A> {
         ProvenSlice::from_diff(&local.block.diff, destination)
     }
 
-    async fn decode_block(
+    pub async fn decode_block(
         self: &Arc<Self>,
         priority: Priority,
         hash: Hash,

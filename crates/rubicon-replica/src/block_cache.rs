@@ -6,10 +6,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_engine::Application;
+use rubicon_engine::{Application, Block};
+use rubicon_shard::Finality;
 use rubicon_types::QueueDiff;
 
-use super::FinalBlock;
+use crate::prepared_block::PreparedBlock;
 
 /// A collator's blocks are also read by admission and export; a verifier's only for their slices.
 const COLLATOR_RECENT_BLOCKS: usize = 8;
@@ -17,6 +18,23 @@ const VERIFIER_RECENT_BLOCKS: usize = 2;
 /// The diffs of this many further blocks stay in memory, for destinations that are a little late.
 const RECENT_DIFFS: usize = 3;
 const DECODED_BLOCKS: usize = 2;
+
+/// A block that the master chain has made final.
+pub struct FinalBlock<A: Application> {
+    /// The block.
+    pub block: Arc<Block<A::Executor>>,
+    /// When and where it became final.
+    pub finality: Finality,
+}
+
+impl<A: Application> FinalBlock<A> {
+    pub(crate) fn new(prepared: &PreparedBlock<A>, finality: Finality) -> Arc<Self> {
+        Arc::new(Self {
+            block: prepared.block.clone(),
+            finality,
+        })
+    }
+}
 
 pub(crate) struct BlockCache<A: Application> {
     is_verifier: bool,

@@ -11,12 +11,11 @@ use rubicon_runtime::Priority;
 use rubicon_shard::Finality;
 use rubicon_types::{Hash, NodeId};
 
-use super::{
-    BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT, ReadError, batches::CollectedBatch,
-    create_finality,
-};
 use crate::{
     batch::Batch,
+    batch_collection::CollectedBatch,
+    block_cache::FinalBlock,
+    blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT, ReadError, create_finality},
     peers::FetchError,
     prepared_block::PreparedBlock,
     protocol::{BlockResponse, Request},
@@ -32,6 +31,19 @@ struct FetchedBlock<A: Application> {
 }
 
 impl<A: Application> BlockStore<A> {
+    /// Returns the final block at `height`, which must not be above the shard's final height.
+    pub async fn read_final_block(
+        self: &Arc<Self>,
+        height: u64,
+    ) -> Result<Arc<FinalBlock<A>>, ReadError> {
+        if let Some(block) = self.read_local_block(Priority::Service, height).await {
+            return Ok(block);
+        }
+        let fetch = self.fetch_block(Priority::Service, usize::MAX, height, None, &[]);
+        let (prepared, finality) = fetch.await?;
+        Ok(FinalBlock::new(&prepared, finality))
+    }
+
     async fn fetch_block_from(
         &self,
         peer: NodeId,

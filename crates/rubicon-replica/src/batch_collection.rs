@@ -8,8 +8,7 @@ use rubicon_runtime::Priority;
 use rubicon_shard::{BatchSummary, MAX_BLOCK_BATCHES};
 use rubicon_types::{Hash, NodeId};
 
-use super::BlockStore;
-use crate::{batch::Batch, peers::FetchError, protocol::Request};
+use crate::{batch::Batch, blocks::BlockStore, peers::FetchError, protocol::Request};
 
 /// A batch whose hash has been checked.
 pub(crate) enum CollectedBatch<A: Application> {
