@@ -324,10 +324,7 @@ fn create_topology(hosts: &HostList, nodes: &[PlannedNode]) -> Topology {
             .advertise(&hosts.hosts[node.host_index], &mut entry);
         entry
     };
-    Topology {
-        format_version: Topology::FORMAT_VERSION,
-        nodes: nodes.iter().map(create_entry).collect(),
-    }
+    Topology::new(nodes.iter().map(create_entry).collect())
 }
 
 /// Writes the snapshots that the `selected` processes need, and completes the genesis.

@@ -81,10 +81,7 @@ async fn measure_transport() {
             listener,
         ));
     }
-    let topology = Topology {
-        format_version: Topology::FORMAT_VERSION,
-        nodes,
-    };
+    let topology = Topology::new(nodes);
     let start_network = |(identity, listener)| {
         Network::from_listener(&runtime, identity, &topology, listener).unwrap()
     };

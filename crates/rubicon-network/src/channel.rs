@@ -1,7 +1,7 @@
 //! Lanes, the columns of the channel table, and the failures of requests.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::Role;
+use rubicon_types::{MemberStatus, Role};
 
 /// The maximum payload on [`Lane::Bulk`].
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -27,10 +27,10 @@ impl Lane {
     }
 }
 
-/// The processes that may send a channel's messages and requests.
+/// The processes that may send a channel's messages and requests. Unless stated, only active ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Senders {
-    /// Every process of the topology.
+    /// Every process of the topology, including those that are joining or leaving.
     All,
     /// The verifiers that run master consensus.
     Validators,
@@ -40,6 +40,8 @@ pub enum Senders {
     Collators,
     /// Verifiers and collators.
     Replicas,
+    /// Verifiers and collators, including those that are joining or leaving.
+    Holders,
     /// Archivers.
     Archivers,
     /// Indexers.
@@ -49,12 +51,13 @@ pub enum Senders {
 }
 
 impl Senders {
-    /// Whether a process with `role` is among these.
-    pub fn contains(self, role: Role) -> bool {
+    /// Whether a process with `role` and `status` is among these.
+    pub fn contains(self, role: Role, status: MemberStatus) -> bool {
         match (self, role) {
+            (Self::All, _) | (Self::Holders, Role::Verifier { .. } | Role::Collator { .. }) => true,
+            _ if status != MemberStatus::Active => false,
             (Self::Validators, Role::Verifier { runs_consensus, .. }) => runs_consensus,
-            (Self::All, _)
-            | (Self::Verifiers | Self::Replicas, Role::Verifier { .. })
+            (Self::Verifiers | Self::Replicas, Role::Verifier { .. })
             | (Self::Collators | Self::Replicas, Role::Collator { .. })
             | (Self::Archivers | Self::Readers, Role::Archiver { .. })
             | (Self::Indexers | Self::Readers, Role::Indexer { .. }) => true,

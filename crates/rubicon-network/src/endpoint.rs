@@ -1,26 +1,28 @@
 //! The state that one process's tasks share, and the dispatch of frames.
 
+use std::collections::BTreeMap;
 use std::future::Future;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rubicon_runtime::Runtime;
-use rubicon_types::{NodeId, PublicKey, Role};
-use tokio::sync::oneshot;
+use rubicon_types::{MemberStatus, NodeId, Topology};
+use tokio::sync::{oneshot, watch};
 
 use crate::channel::count_dropped_message;
 use crate::delay_line::DelayLine;
 use crate::delivery::{Delivery, DeliveryFilter, DeliveryKind};
+use crate::early_messages::EarlyMessages;
 use crate::frame::{Frame, FrameKind, UNKNOWN_EPOCH};
 use crate::gate::{Gate, Rejection};
 use crate::inbox::{ReplySender, Responder, Router};
 use crate::link::{LinkHost, Peer};
 use crate::reassembly::ReassemblyBudget;
 use crate::relays::MulticastState;
-use crate::transport::Dialer;
+use crate::transport::{Dialer, PeerAddress};
 use crate::{Channel, EpochScope, Identity, Lane, RequestError};
 
 /// What the simulation charges for receiving and decoding a message, besides its cost per byte.
@@ -42,7 +44,10 @@ pub(crate) struct Endpoint {
     pub(crate) reassembly: ReassemblyBudget,
     pub(crate) gate: Gate,
     epoch: AtomicU32,
-    peers: Vec<Peer>,
+    early_messages: Mutex<EarlyMessages>,
+    pub(crate) topology: watch::Sender<Arc<Topology>>,
+    /// The processes of `topology`.
+    peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     next_request_id: AtomicU64,
     is_partitioned: AtomicBool,
     delay_line: RwLock<Option<DelayLine<(NodeId, Frame)>>>,
@@ -54,15 +59,16 @@ impl Endpoint {
     pub(crate) fn new(
         runtime: &Runtime,
         identity: Identity,
-        members: &[(PublicKey, Option<Role>)],
+        topology: Topology,
+        gate: Gate,
         dialer: Arc<dyn Dialer>,
         multicast_handler: MulticastHandler,
         filter: Option<DeliveryFilter>,
     ) -> Arc<Self> {
         // An alert on an increase needs a sample from before it.
         metrics::counter!("rubicon_network_duplicate_identities_total").increment(0);
-        let peers = (0..=u16::MAX).zip(members);
-        Arc::new(Self {
+        let topology = Arc::new(topology);
+        let endpoint = Arc::new(Self {
             runtime: runtime.clone(),
             identity,
             incarnation: runtime.random_u64(),
@@ -71,18 +77,61 @@ impl Endpoint {
             requests: Router::new(),
             multicast: MulticastState::default(),
             reassembly: ReassemblyBudget::default(),
-            gate: Gate::new(members.iter().map(|(_, role)| *role)),
+            gate,
             epoch: AtomicU32::new(UNKNOWN_EPOCH),
-            peers: peers
-                .map(|(id, (key, _))| Peer::new(NodeId(id), *key))
-                .collect(),
+            early_messages: Mutex::default(),
+            topology: watch::Sender::new(topology.clone()),
+            peers: RwLock::default(),
             // Random, so that a response to an earlier incarnation matches no request.
             next_request_id: AtomicU64::new(runtime.random_u64()),
             is_partitioned: AtomicBool::new(false),
             delay_line: RwLock::default(),
             multicast_handler,
             filter,
-        })
+        });
+        endpoint.replace_peers(&topology);
+        endpoint
+    }
+
+    /// Replaces the topology with the result of `update`, if it has one.
+    pub(crate) fn update_topology(&self, update: impl FnOnce(&Topology) -> Option<Topology>) {
+        self.topology.send_if_modified(|topology| {
+            let updated = update(topology).inspect(|updated| self.replace_peers(updated));
+            updated
+                .map(|updated| *topology = Arc::new(updated))
+                .is_some()
+        });
+    }
+
+    /// Disconnects the peers that `topology` lacks, or lists with another key or address.
+    fn replace_peers(&self, topology: &Topology) {
+        self.gate.set_origins(topology);
+        let mut peers = self.peers.write();
+        let mut removed = std::mem::take(&mut *peers);
+        for (id, entry, _) in topology.iter_all() {
+            let address = PeerAddress {
+                id,
+                public_key: self.dialer.get_public_key(id, entry),
+                host_and_port: entry.peer_address.clone(),
+            };
+            let unchanged = removed
+                .extract_if(id..=id, |_, peer| peer.address == address)
+                .next();
+            peers.insert(
+                id,
+                unchanged.map_or_else(|| Peer::new(address), |(_, peer)| peer),
+            );
+        }
+        drop(peers);
+        removed.values().for_each(|peer| peer.close_links());
+    }
+
+    pub(crate) fn get_peer(&self, id: NodeId) -> Option<Arc<Peer>> {
+        self.peers.read().get(&id).cloned()
+    }
+
+    pub(crate) fn count_peers(&self) -> usize {
+        self.peers.read().len()
     }
 
     pub(crate) fn set_send_delay(self: &Arc<Self>, delay: Duration) {
@@ -99,7 +148,13 @@ impl Endpoint {
     }
 
     pub(crate) fn set_epoch(&self, epoch: u32) {
+        let mut early_messages = self.early_messages.lock();
         self.epoch.store(epoch, Ordering::Relaxed);
+        for (origin, frame) in early_messages.take_messages(self.runtime.monotonic_us()) {
+            if let Err(rejection) = self.deliver_in_epoch(origin, frame, epoch) {
+                count_dropped_message(rejection.get_label());
+            }
+        }
     }
 
     pub(crate) fn create_message(&self, channel: Channel, payload: Bytes) -> Frame {
@@ -183,6 +238,40 @@ impl Endpoint {
 
     /// Queues a [`FrameKind::Message`] from the authenticated `origin`.
     pub(crate) fn deliver_message(&self, origin: NodeId, frame: Frame) -> Result<(), Rejection> {
+        // The lock orders this message after those that `set_epoch` releases.
+        let mut early_messages = self.early_messages.lock();
+        let local_epoch = self.epoch.load(Ordering::Relaxed);
+        if local_epoch.checked_add(1) == Some(frame.epoch)
+            && self.needs_next_epoch(origin, &frame)?
+        {
+            early_messages.push_message(self.runtime.monotonic_us(), origin, frame);
+            return Ok(());
+        }
+        drop(early_messages);
+        self.deliver_in_epoch(origin, frame, local_epoch)
+    }
+
+    /// Whether `frame`, a message of the next epoch, can be delivered only in that epoch. If so,
+    /// `origin` is charged for it.
+    fn needs_next_epoch(&self, origin: NodeId, frame: &Frame) -> Result<bool, Rejection> {
+        let (channel, byte_count) = (frame.channel, frame.payload.len());
+        let (policy, now_us) = (channel.get_policy(), self.runtime.monotonic_us());
+        let is_joining = self.topology.borrow().get_status(origin) == Some(MemberStatus::Joining);
+        if policy.epoch_scope == EpochScope::AnyEpoch && !is_joining {
+            return Ok(false);
+        }
+        self.gate
+            .check_limits(origin, channel, byte_count, now_us)?;
+        (self.gate).charge_cost(origin, channel, policy.compute_cost_us(byte_count), now_us);
+        Ok(true)
+    }
+
+    fn deliver_in_epoch(
+        &self,
+        origin: NodeId,
+        frame: Frame,
+        local_epoch: u32,
+    ) -> Result<(), Rejection> {
         self.admit_frame(origin, &frame)?;
         let Frame {
             channel,
@@ -190,7 +279,6 @@ impl Endpoint {
             payload,
             ..
         } = frame;
-        let local_epoch = self.epoch.load(Ordering::Relaxed);
         if channel.get_policy().epoch_scope == EpochScope::SameEpoch
             && epoch != local_epoch
             && ![epoch, local_epoch].contains(&UNKNOWN_EPOCH)
@@ -240,8 +328,8 @@ impl Endpoint {
         request_id: u64,
         result: Result<Bytes, RequestError>,
     ) {
-        let link = self.get_peer(peer).map(|peer| peer.get_link(lane));
-        if let Some(sender) = link.and_then(|link| link.remove_request(request_id)) {
+        let peer = self.get_peer(peer);
+        if let Some(sender) = peer.and_then(|peer| peer.get_link(lane).remove_request(request_id)) {
             let _ = sender.send(result);
         }
     }
@@ -281,10 +369,6 @@ impl LinkHost for Endpoint {
 
     fn reassembly(&self) -> &ReassemblyBudget {
         &self.reassembly
-    }
-
-    fn get_peer(&self, id: NodeId) -> Option<&Peer> {
-        self.peers.get(id.index())
     }
 
     fn is_partitioned(&self) -> bool {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use parking_lot::Mutex;
-use rubicon_types::{NodeId, Role};
+use parking_lot::{Mutex, RwLock};
+use rubicon_types::{MemberStatus, NodeId, Role, Topology};
 
 use crate::Channel;
 
@@ -61,21 +61,40 @@ struct ChannelUsage {
 }
 
 struct Origin {
-    /// `None` passes every role check.
-    role: Option<Role>,
+    role: Role,
+    status: MemberStatus,
     usages: Mutex<BTreeMap<Channel, ChannelUsage>>,
 }
 
-/// The budgets and mutes of each origin and channel. Every `origin` argument is in the topology.
-pub(crate) struct Gate(Vec<Origin>);
+/// The budgets and mutes of each origin and channel.
+#[derive(Default)]
+pub(crate) struct Gate {
+    origins: RwLock<BTreeMap<NodeId, Origin>>,
+    /// Whether every origin passes every role check.
+    ignores_roles: bool,
+}
 
 impl Gate {
-    pub(crate) fn new(roles: impl Iterator<Item = Option<Role>>) -> Self {
-        let create_origin = |role| Origin {
-            role,
-            usages: Mutex::default(),
-        };
-        Self(roles.map(create_origin).collect())
+    pub(crate) fn without_role_checks() -> Self {
+        Self {
+            ignores_roles: true,
+            ..Self::default()
+        }
+    }
+
+    /// Replaces the origins. Those that remain keep their budgets and mutes.
+    pub(crate) fn set_origins(&self, topology: &Topology) {
+        let mut origins = self.origins.write();
+        let mut previous = std::mem::take(&mut *origins);
+        for (id, entry, status) in topology.iter_all() {
+            let usages = previous.remove(&id).map(|origin| origin.usages);
+            let origin = Origin {
+                role: entry.role,
+                status,
+                usages: usages.unwrap_or_default(),
+            };
+            origins.insert(id, origin);
+        }
     }
 
     /// Checks whether `origin` may now send `payload_bytes` on `channel`. It charges nothing.
@@ -86,10 +105,26 @@ impl Gate {
         payload_bytes: usize,
         now_us: u64,
     ) -> Result<(), Rejection> {
+        let policy = channel.get_policy();
+        let is_sender = (self.origins.read().get(&origin)).is_some_and(|origin| {
+            self.ignores_roles || policy.senders.contains(origin.role, origin.status)
+        });
+        if !is_sender {
+            return Err(Rejection::WrongRole);
+        }
+        self.check_limits(origin, channel, payload_bytes, now_us)
+    }
+
+    /// Like [`Self::check_message`], without the check of the role.
+    pub(crate) fn check_limits(
+        &self,
+        origin: NodeId,
+        channel: Channel,
+        payload_bytes: usize,
+        now_us: u64,
+    ) -> Result<(), Rejection> {
         let (policy, usage) = (channel.get_policy(), self.get_usage(origin, channel));
-        if (self.0[origin.index()].role).is_some_and(|role| !policy.senders.contains(role)) {
-            Err(Rejection::WrongRole)
-        } else if payload_bytes > policy.max_bytes {
+        if payload_bytes > policy.max_bytes {
             Err(Rejection::Oversized)
         } else if now_us < usage.muted_until_us {
             Err(Rejection::Muted)
@@ -102,13 +137,26 @@ impl Gate {
 
     pub(crate) fn charge_cost(&self, origin: NodeId, channel: Channel, cost_us: u64, now_us: u64) {
         let refill_us = cost_us * 1000 / channel.get_policy().budget_ms_per_s;
-        let mut usages = self.0[origin.index()].usages.lock();
-        (usages.entry(channel).or_default().budget).charge(now_us, refill_us);
+        self.update_usage(origin, channel, |usage| {
+            usage.budget.charge(now_us, refill_us)
+        });
     }
 
     pub(crate) fn mute(&self, origin: NodeId, channel: Channel, now_us: u64) {
-        let mut usages = self.0[origin.index()].usages.lock();
-        usages.entry(channel).or_default().muted_until_us = now_us + MUTE_DURATION_MS * 1000;
+        self.update_usage(origin, channel, |usage| {
+            usage.muted_until_us = now_us + MUTE_DURATION_MS * 1000;
+        });
+    }
+
+    fn update_usage(
+        &self,
+        origin: NodeId,
+        channel: Channel,
+        update: impl FnOnce(&mut ChannelUsage),
+    ) {
+        if let Some(origin) = self.origins.read().get(&origin) {
+            update(origin.usages.lock().entry(channel).or_default());
+        }
     }
 
     pub(crate) fn is_muted(&self, origin: NodeId, channel: Channel, now_us: u64) -> bool {
@@ -116,8 +164,9 @@ impl Gate {
     }
 
     fn get_usage(&self, origin: NodeId, channel: Channel) -> ChannelUsage {
-        let usages = self.0[origin.index()].usages.lock();
-        usages.get(&channel).copied().unwrap_or_default()
+        (self.origins.read().get(&origin))
+            .and_then(|origin| origin.usages.lock().get(&channel).copied())
+            .unwrap_or_default()
     }
 }
 
@@ -127,7 +176,8 @@ mod tests {
 
     #[test]
     fn every_channel_refuses_one_byte_over_its_limit() {
-        let gate = Gate::new([None].into_iter());
+        let gate = Gate::without_role_checks();
+        gate.set_origins(&crate::simulated::create_topology(1));
         for &channel in Channel::ALL {
             let max_bytes = channel.get_policy().max_bytes;
             assert!(max_bytes <= channel.get_lane().get_max_message_bytes());

@@ -30,11 +30,11 @@ const DIALER_KEY_LABEL: &[u8] = b"dialer_key";
 const LISTENER_KEY_LABEL: &[u8] = b"listener_key";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Hello {
+struct Hello {
     /// The dialer's highest version.
     max_version: u16,
-    pub(crate) dialer: NodeId,
-    pub(crate) lane: Lane,
+    dialer: NodeId,
+    lane: Lane,
 }
 
 pub(crate) struct SessionKeys {
@@ -48,22 +48,15 @@ pub(crate) struct Authenticator {
     chain_id: Hash,
     local_id: NodeId,
     signing_key: SigningKey,
-    public_keys: Vec<PublicKey>,
     versions: RangeInclusive<u16>,
 }
 
 impl Authenticator {
-    pub(crate) fn new(identity: &Identity, public_keys: Vec<PublicKey>) -> io::Result<Self> {
-        let (local_id, public_key) = (identity.local_id, identity.secret_key.public_key());
-        if public_keys.get(local_id.index()) != Some(&public_key) {
-            let message = format!("the secret key does not match node {local_id} of the topology");
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
+    pub(crate) fn new(identity: &Identity) -> io::Result<Self> {
         Ok(Self {
             chain_id: identity.chain_id,
-            local_id,
+            local_id: identity.local_id,
             signing_key: decode_value(&identity.secret_key.to_seed())?,
-            public_keys,
             versions: SUPPORTED_VERSIONS,
         })
     }
@@ -72,6 +65,7 @@ impl Authenticator {
         &self,
         socket: &mut TcpStream,
         peer: NodeId,
+        peer_key: PublicKey,
         lane: Lane,
     ) -> io::Result<SessionKeys> {
         let hello = Hello {
@@ -79,7 +73,7 @@ impl Authenticator {
             dialer: self.local_id,
             lane,
         };
-        let (state, syn) = sake::dial_start(rand::rng(), self.create_context(hello, peer)?);
+        let (state, syn) = sake::dial_start(rand::rng(), self.create_context(hello, peer_key)?);
         socket
             .write_all(&[&rubicon_types::encode(&hello)[..], &syn.encode()].concat())
             .await?;
@@ -96,16 +90,21 @@ impl Authenticator {
         })
     }
 
-    pub(crate) async fn authenticate_as_listener(
+    /// `find_peer` returns the key that the dialer must prove, with a value to return if it does.
+    pub(crate) async fn authenticate_as_listener<P>(
         &self,
         socket: &mut TcpStream,
-    ) -> io::Result<(Hello, SessionKeys)> {
+        find_peer: impl FnOnce(NodeId) -> Option<(PublicKey, P)>,
+    ) -> io::Result<(P, Lane, SessionKeys)> {
         let mut hello_bytes = [0; HELLO_BYTES];
         socket.read_exact(&mut hello_bytes).await?;
         let hello = Hello::try_from_slice(&hello_bytes)?;
         let version = hello.max_version.min(*self.versions.end());
         self.check_version(hello.dialer, version)?;
-        let context = self.create_context(hello, hello.dialer)?;
+        let (peer_key, peer) = find_peer(hello.dialer).ok_or_else(|| {
+            create_invalid_data_error(format!("node {} is unknown or retired", hello.dialer))
+        })?;
+        let context = self.create_context(hello, peer_key)?;
         let syn = read_value(socket).await?;
         let (state, syn_ack) =
             sake::listen_start(rand::rng(), context, syn).map_err(create_invalid_data_error)?;
@@ -119,7 +118,7 @@ impl Authenticator {
             send_key: derive_key(&transcript, LISTENER_KEY_LABEL, version),
             receive_key: derive_key(&transcript, DIALER_KEY_LABEL, version),
         };
-        Ok((hello, keys))
+        Ok((peer, hello.lane, keys))
     }
 
     /// `version` is the lower of the two sides' highest versions.
@@ -136,19 +135,14 @@ impl Authenticator {
     fn create_context(
         &self,
         hello: Hello,
-        peer: NodeId,
+        peer_key: PublicKey,
     ) -> io::Result<sake::Context<SigningKey, VerifyingKey>> {
-        let Some(public_key) = self.public_keys.get(peer.index()) else {
-            return Err(create_invalid_data_error(format!(
-                "node {peer} is not in the topology"
-            )));
-        };
         Ok(sake::Context::new(
             &rubicon_types::encode(&("rubicon/handshake", self.chain_id, hello)),
             ACCEPTED_TIMESTAMPS.start,
             ACCEPTED_TIMESTAMPS,
             self.signing_key.clone(),
-            decode_value(&public_key.0)?,
+            decode_value(&peer_key.0)?,
             sake::Version::V1,
         ))
     }
@@ -178,17 +172,19 @@ mod tests {
 
     use super::*;
 
+    fn create_key(index: u8) -> SecretKey {
+        SecretKey::from_seed(&[index; 32])
+    }
+
     fn create_authenticator(index: u8, versions: RangeInclusive<u16>) -> Authenticator {
-        let create_key = |index| SecretKey::from_seed(&[index; 32]);
         let identity = Identity {
             chain_id: Hash::ZERO,
             local_id: NodeId(index.into()),
             secret_key: create_key(index),
         };
-        let public_keys = [0, 1].map(|index| create_key(index).public_key());
         Authenticator {
             versions,
-            ..Authenticator::new(&identity, public_keys.into()).unwrap()
+            ..Authenticator::new(&identity).unwrap()
         }
     }
 
@@ -205,12 +201,23 @@ mod tests {
         let dial = async {
             let mut socket = TcpStream::connect(port.local_addr()?).await?;
             dialer
-                .authenticate_as_dialer(&mut socket, NodeId(1), Lane::Control)
+                .authenticate_as_dialer(
+                    &mut socket,
+                    NodeId(1),
+                    create_key(1).public_key(),
+                    Lane::Control,
+                )
                 .await
         };
         let accept = async {
             let (mut socket, _) = port.accept().await?;
-            io::Result::Ok(listener.authenticate_as_listener(&mut socket).await?.1)
+            let find_peer = |_| Some((create_key(0).public_key(), ()));
+            io::Result::Ok(
+                listener
+                    .authenticate_as_listener(&mut socket, find_peer)
+                    .await?
+                    .2,
+            )
         };
         <[_; 2]>::from(tokio::join!(dial, accept)).map(|keys| Some(keys.ok()?.version))
     }

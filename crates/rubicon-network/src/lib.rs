@@ -9,6 +9,7 @@ mod channel;
 mod connection;
 mod delay_line;
 mod delivery;
+mod early_messages;
 mod endpoint;
 mod frame;
 #[doc(hidden)]
@@ -33,7 +34,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rubicon_runtime::Runtime;
-use rubicon_types::{NodeId, Topology};
+use rubicon_types::{Genesis, Membership, NodeId, Topology};
+use tokio::sync::watch;
 
 pub use channel::{
     ChannelPolicy, EpochScope, Lane, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES, RequestError,
@@ -44,7 +46,6 @@ use frame::{Frame, FrameKind};
 pub use gate::MUTE_DURATION_MS;
 pub use identity::Identity;
 pub use inbox::{Inbox, Receiver, Requests, Responder};
-use link::LinkHost;
 pub use table::Channel;
 
 /// One process's handle to its peers. Cloning is cheap.
@@ -87,6 +88,26 @@ impl Network {
     /// Returns the local process's id.
     pub fn local_id(&self) -> NodeId {
         self.endpoint.identity.local_id
+    }
+
+    /// Returns the processes that may connect now.
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.endpoint.topology.borrow().clone()
+    }
+
+    /// Subscribes to [`Self::get_topology`].
+    pub fn watch_topology(&self) -> watch::Receiver<Arc<Topology>> {
+        self.endpoint.topology.subscribe()
+    }
+
+    /// Applies `membership` to the topology, unless that has an equal or a later one. Retired peers
+    /// are disconnected, and cannot connect again.
+    pub fn update_membership(&self, genesis: &Genesis, membership: &Membership) {
+        self.endpoint.update_topology(|topology| {
+            (topology.get_membership())
+                .is_none_or(|known| membership.supersedes(known))
+                .then(|| topology.apply_membership(genesis, membership))
+        });
     }
 
     /// Starts receiving `channel`'s messages, replacing any earlier inbox. Messages that arrive
@@ -146,7 +167,8 @@ impl Network {
         async move { response.await.unwrap_or(Err(RequestError::Timeout)) }
     }
 
-    /// Sets the epoch that this process runs. See [`EpochScope`].
+    /// Sets the epoch that this process runs. See [`EpochScope`]. It delivers that epoch's messages
+    /// of the last second, so register their inboxes first.
     pub fn set_epoch(&self, epoch: u32) {
         self.endpoint.set_epoch(epoch);
     }

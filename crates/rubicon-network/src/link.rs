@@ -5,14 +5,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
-use rubicon_types::{NodeId, PublicKey};
+use rubicon_types::NodeId;
 use tokio::sync::oneshot;
 
 use crate::channel::count_dropped_message;
@@ -23,7 +23,7 @@ use crate::frame::Frame;
 use crate::gate::Rejection;
 use crate::incarnations::Incarnations;
 use crate::reassembly::ReassemblyBudget;
-use crate::transport::{Dialer, RecordStream};
+use crate::transport::{Dialer, PeerAddress, RecordStream};
 use crate::{Lane, RequestError};
 
 const DIAL_INTERVAL_US: u64 = 200_000;
@@ -45,33 +45,43 @@ pub(crate) trait LinkHost: Send + Sync + 'static {
     fn incarnation(&self) -> u64;
     fn dialer(&self) -> &dyn Dialer;
     fn reassembly(&self) -> &ReassemblyBudget;
-    fn get_peer(&self, id: NodeId) -> Option<&Peer>;
     fn is_partitioned(&self) -> bool;
     /// Dispatches a frame from the authenticated peer `sender`.
     fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) -> Result<(), Rejection>;
 }
 
 pub(crate) struct Peer {
-    pub(crate) public_key: PublicKey,
+    pub(crate) address: PeerAddress,
     links: [Arc<Link>; 2],
     unreachable_until_us: AtomicU64,
     incarnations: Mutex<Incarnations>,
 }
 
 impl Peer {
-    pub(crate) fn new(id: NodeId, public_key: PublicKey) -> Self {
-        let create_link = |lane| {
-            Arc::new(Link {
-                peer_id: id,
-                lane,
-                state: Mutex::default(),
-            })
-        };
-        Self {
-            public_key,
-            links: [Lane::Control, Lane::Bulk].map(create_link),
+    pub(crate) fn new(address: PeerAddress) -> Arc<Self> {
+        Arc::new_cyclic(|peer| Self {
+            links: [Lane::Control, Lane::Bulk].map(|lane| {
+                Arc::new(Link {
+                    peer: peer.clone(),
+                    lane,
+                    state: Mutex::default(),
+                })
+            }),
+            address,
             unreachable_until_us: AtomicU64::new(0),
             incarnations: Mutex::default(),
+        })
+    }
+
+    /// Closes the connections, fails the pending requests, and refuses any further connection.
+    pub(crate) fn close_links(&self) {
+        for link in &self.links {
+            let mut state = link.state.lock();
+            state.close_connections(|_| true);
+            *state = LinkState {
+                is_closed: true,
+                ..LinkState::default()
+            };
         }
     }
 
@@ -95,7 +105,7 @@ impl Peer {
     /// Closes the connections to any incarnation of this peer other than `incarnation`.
     pub(crate) fn close_other_incarnations(&self, incarnation: u64) {
         if self.incarnations.lock().detect_duplicate(incarnation) {
-            let (peer, public_key) = (self.links[0].peer_id, self.public_key);
+            let (peer, public_key) = (self.address.id, self.address.public_key);
             tracing::error!(%peer, ?public_key, "two processes use the key of one peer");
             metrics::counter!("rubicon_network_duplicate_identities_total").increment(1);
         }
@@ -107,7 +117,7 @@ impl Peer {
 }
 
 pub(crate) struct Link {
-    pub(crate) peer_id: NodeId,
+    peer: Weak<Peer>,
     pub(crate) lane: Lane,
     state: Mutex<LinkState>,
 }
@@ -122,6 +132,8 @@ struct LinkState {
     /// By request id, with their start times.
     pending_requests: BTreeMap<u64, (u64, ResponseSender)>,
     is_dialing: bool,
+    /// Whether the peer has been removed from the topology.
+    is_closed: bool,
     next_dial_at_us: u64,
 }
 
@@ -163,12 +175,6 @@ impl LinkState {
 }
 
 impl Link {
-    pub(crate) fn get_peer<'a>(&self, endpoint: &'a Arc<impl LinkHost>) -> &'a Peer {
-        endpoint
-            .get_peer(self.peer_id)
-            .expect("a link belongs to a peer")
-    }
-
     pub(crate) fn is_connected(&self) -> bool {
         !self.state.lock().connections.is_empty()
     }
@@ -216,17 +222,20 @@ impl Link {
     /// Starts dialing unless the link is connected or dialing already.
     pub(crate) fn connect(self: &Arc<Self>, endpoint: &Arc<impl LinkHost>) {
         let mut state = self.state.lock();
-        if state.is_dialing || !state.connections.is_empty() {
+        if state.is_dialing || state.is_closed || !state.connections.is_empty() {
             return;
         }
+        let Some(peer) = self.peer.upgrade() else {
+            return;
+        };
         state.is_dialing = true;
         drop(state);
-        let task = Arc::clone(self).run_dialer(Arc::clone(endpoint));
+        let task = Arc::clone(self).run_dialer(Arc::clone(endpoint), peer);
         endpoint.runtime().spawn("network_dialer", task);
     }
 
     /// Dials until the link is connected or nothing waits for it.
-    async fn run_dialer(self: Arc<Self>, endpoint: Arc<impl LinkHost>) {
+    async fn run_dialer(self: Arc<Self>, endpoint: Arc<impl LinkHost>, peer: Arc<Peer>) {
         let runtime = endpoint.runtime();
         loop {
             let next_dial_at_us = self.state.lock().next_dial_at_us;
@@ -236,11 +245,10 @@ impl Link {
             let dialed_at_us = runtime.monotonic_us();
             self.state.lock().next_dial_at_us = dialed_at_us + DIAL_INTERVAL_US;
             if !self.is_connected() && !endpoint.is_partitioned() {
-                let has_failed =
-                    next_dial_at_us > 0 || !self.get_peer(&endpoint).is_reachable(dialed_at_us);
+                let has_failed = next_dial_at_us > 0 || !peer.is_reachable(dialed_at_us);
                 tokio::select! {
                     biased;
-                    () = self.dial(&endpoint) => {}
+                    () = self.dial(&endpoint, &peer.address) => {}
                     never = self.run_redial_watchdog(&endpoint), if has_failed => match never {},
                 }
             }
@@ -280,14 +288,19 @@ impl Link {
         state: &mut LinkState,
         cutoff_us: u64,
     ) {
-        self.get_peer(endpoint)
-            .mark_unreachable(endpoint.runtime().monotonic_us());
+        self.mark_unreachable(endpoint);
         (state.pending_requests).retain(|_, (started_at_us, _)| *started_at_us > cutoff_us);
     }
 
-    async fn dial(self: &Arc<Self>, endpoint: &Arc<impl LinkHost>) {
-        let (peer, lane) = (self.peer_id, self.lane);
-        let attempt = endpoint.dialer().dial(peer, lane);
+    fn mark_unreachable(&self, endpoint: &Arc<impl LinkHost>) {
+        if let Some(peer) = self.peer.upgrade() {
+            peer.mark_unreachable(endpoint.runtime().monotonic_us());
+        }
+    }
+
+    async fn dial(self: &Arc<Self>, endpoint: &Arc<impl LinkHost>, address: &PeerAddress) {
+        let (peer, lane) = (address.id, self.lane);
+        let attempt = endpoint.dialer().dial(address, lane);
         match endpoint.runtime().timeout(DIAL_TIMEOUT, attempt).await {
             Some(Ok(stream)) => self.add_connection(endpoint, Direction::Dialed, stream),
             Some(Err(error)) => tracing::debug!(%peer, ?lane, %error, "dial failed"),
@@ -304,10 +317,13 @@ impl Link {
     ) {
         let connection = Connection::new(direction);
         let mut state = self.state.lock();
+        let Some(peer) = self.peer.upgrade().filter(|_| !state.is_closed) else {
+            return;
+        };
         state.close_connections(|other| other.direction == direction);
         state.connections.push(Arc::clone(&connection));
         drop(state);
-        self.get_peer(endpoint).mark_reachable();
+        peer.mark_reachable();
         metrics::counter!("rubicon_network_connections_total").increment(1);
 
         let (link, task_endpoint) = (Arc::clone(self), Arc::clone(endpoint));
@@ -320,10 +336,11 @@ impl Link {
                 owner: &HostedLink {
                     endpoint: &task_endpoint,
                     link: &link,
+ peer: &peer,
                 },
             };
             let error = connection.run(&context, stream).await;
-            tracing::debug!(peer = %link.peer_id, lane = ?link.lane, %error, "connection closed");
+            tracing::debug!(peer = %peer.address.id, lane = ?link.lane, %error, "connection closed");
             link.remove_connection(&task_endpoint, &connection);
         });
     }
@@ -339,8 +356,7 @@ impl Link {
         let has_frames = !state.queue.is_empty();
         drop(state);
         if was_last {
-            self.get_peer(endpoint)
-                .mark_unreachable(endpoint.runtime().monotonic_us());
+            self.mark_unreachable(endpoint);
         }
         if has_frames {
             self.connect(endpoint);
@@ -352,6 +368,7 @@ impl Link {
 struct HostedLink<'a, H> {
     endpoint: &'a Arc<H>,
     link: &'a Link,
+    peer: &'a Peer,
 }
 
 impl<H: LinkHost> ConnectionOwner for HostedLink<'_, H> {
@@ -364,18 +381,17 @@ impl<H: LinkHost> ConnectionOwner for HostedLink<'_, H> {
     }
 
     fn handle_record(&self, incarnation: Option<u64>) {
-        let peer = self.link.get_peer(self.endpoint);
-        peer.mark_reachable();
+        self.peer.mark_reachable();
         if let Some(incarnation) = incarnation {
-            peer.close_other_incarnations(incarnation);
+            self.peer.close_other_incarnations(incarnation);
         }
     }
 
     fn handle_frame(&self, frame: Frame) -> Result<(), Rejection> {
-        self.endpoint.handle_frame(self.link.peer_id, frame)
+        self.endpoint.handle_frame(self.peer.address.id, frame)
     }
 
     fn handle_silence(&self, now_us: u64) {
-        self.link.get_peer(self.endpoint).mark_unreachable(now_us);
+        self.peer.mark_unreachable(now_us);
     }
 }

@@ -14,14 +14,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use rubicon_types::{Hash, NodeId, Signature};
+use rubicon_types::{Hash, MAX_JOINED_PROCESSES, NodeId, Signature};
 
 use crate::channel::count_dropped_message;
 use crate::endpoint::Endpoint;
 use crate::frame::{Frame, FrameKind};
 use crate::gate::Rejection;
 use crate::inbox::Responder;
-use crate::link::LinkHost;
 use crate::relays::{GroupLatencies, MAX_CLOCK_DIFFERENCE_US};
 use crate::{Channel, Lane, Routing};
 
@@ -255,13 +254,11 @@ fn verify_frame(
     let is_well_formed = channel.get_policy().routing == Routing::Relayed
         && is_forwarded == (sender != origin)
         && envelope.recipients.is_sorted_by(|left, right| left < right)
-        && envelope
-            .recipients
-            .last()
-            .is_some_and(|id| endpoint.get_peer(*id).is_some())
+        // The origin may know of processes that have just joined.
+        && envelope.recipients.len() <= endpoint.count_peers() + MAX_JOINED_PROCESSES
         && envelope.recipients.contains(&endpoint.identity.local_id);
     let peer = endpoint.get_peer(origin).filter(|_| is_well_formed);
-    let public_key = peer.ok_or(Rejection::InvalidMulticast)?.public_key;
+    let public_key = peer.ok_or(Rejection::InvalidMulticast)?.address.public_key;
 
     let now_us = endpoint.runtime.monotonic_us();
     let drop_reason = match endpoint

@@ -44,7 +44,6 @@ mod tests {
     use super::*;
     use crate::connection::Direction;
     use crate::frame::{Frame, FrameEncoder, FrameKind};
-    use crate::link::LinkHost;
     use crate::simulated::Fabric;
     use crate::transport::{MAX_RECORD_BYTES, RecordReader, RecordStream, RecordWriter};
     use crate::{Channel, Lane, Network};
@@ -80,7 +79,7 @@ mod tests {
     /// Returns a function that tells whether the new connection is still open.
     fn connect_peer(network: &Network, peer: u16, sent_mib: usize) -> impl Fn() -> bool {
         let endpoint = &network.endpoint;
-        let link = (endpoint.get_peer(NodeId(peer)).unwrap()).get_link(Lane::Bulk);
+        let peer = endpoint.get_peer(NodeId(peer)).unwrap();
         let stream = RecordStream {
             reader: Box::new(StalledPeer {
                 record_count: (sent_mib << 20) / MAX_RECORD_BYTES,
@@ -88,8 +87,9 @@ mod tests {
             }),
             writer: Box::new(StalledPeer::default()),
         };
-        link.add_connection(endpoint, Direction::Accepted, stream);
-        || link.is_connected()
+        peer.get_link(Lane::Bulk)
+            .add_connection(endpoint, Direction::Accepted, stream);
+        move || peer.get_link(Lane::Bulk).is_connected()
     }
 
     #[test]

@@ -30,15 +30,16 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
-use rubicon_types::{Hash, NodeId, PublicKey, Role, SecretKey, Topology};
+use rubicon_types::{Hash, NodeEntry, NodeId, PublicKey, Role, SecretKey, Topology};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::connection::Direction;
 pub use crate::delivery::{Delivery, DeliveryKind};
 use crate::endpoint::Endpoint;
+use crate::gate::Gate;
 use crate::link::LinkHost;
 use crate::multicast;
-use crate::transport::{Dialer, RecordReader, RecordStream, RecordWriter};
+use crate::transport::{Dialer, PeerAddress, RecordReader, RecordStream, RecordWriter};
 use crate::{Identity, Lane, Network};
 
 const RETRANSMISSION_DELAY_US: u64 = 200_000;
@@ -72,13 +73,17 @@ type DialRequest = (NodeId, Lane, RecordStream, oneshot::Sender<()>);
 /// The simulated network between a set of nodes. Cloning is cheap.
 #[derive(Clone)]
 pub struct Fabric {
-    members: Arc<[(PublicKey, Option<Role>)]>,
+    /// The topology with which each node starts.
+    topology: Arc<Topology>,
+    create_gate: fn() -> Gate,
     state: Arc<Mutex<FabricState>>,
 }
 
 #[derive(Default)]
 struct FabricState {
     listeners: BTreeMap<NodeId, (Runtime, mpsc::UnboundedSender<DialRequest>)>,
+    /// Derived once, because every node needs every other's.
+    public_keys: BTreeMap<NodeId, PublicKey>,
     default_conditions: LinkConditions,
     link_conditions: BTreeMap<(NodeId, NodeId), LinkConditions>,
     blocked_links: BTreeSet<(NodeId, NodeId)>,
@@ -98,18 +103,17 @@ struct Uplink {
 impl Fabric {
     /// Creates a fabric for the nodes `0..node_count`, each of which may send on every channel.
     pub fn new(node_count: usize) -> Self {
-        Self::with_roles(std::iter::repeat_n(None, node_count))
+        Self {
+            create_gate: Gate::without_role_checks,
+            ..Self::for_topology(&create_topology(node_count))
+        }
     }
 
     /// Creates a fabric with the roles of `topology`. It derives the network keys itself.
     pub fn for_topology(topology: &Topology) -> Self {
-        Self::with_roles(topology.nodes.iter().map(|node| Some(node.role)))
-    }
-
-    fn with_roles(roles: impl Iterator<Item = Option<Role>>) -> Self {
-        let public_keys = (0..).map(|id| derive_node_key(NodeId(id)).public_key());
         Self {
-            members: public_keys.zip(roles).collect(),
+            topology: Arc::new(topology.clone()),
+            create_gate: Gate::default,
             state: Arc::default(),
         }
     }
@@ -131,7 +135,8 @@ impl Fabric {
         let endpoint = Endpoint::new(
             runtime,
             identity,
-            &self.members,
+            Topology::clone(&self.topology),
+            (self.create_gate)(),
             dialer,
             multicast::handle_frame,
             Some(filter),
@@ -199,8 +204,9 @@ impl Fabric {
 
     /// Blocks the traffic between `side` and all other nodes, in addition to earlier partitions.
     pub fn partition(&self, side: &[NodeId]) {
-        let others = (0..self.members.len() as u16).map(NodeId);
-        for other in others.filter(|id| !side.contains(id)) {
+        let mut others: BTreeSet<_> = self.state.lock().listeners.keys().copied().collect();
+        others.extend(self.topology.iter_all().map(|(id, ..)| id));
+        for other in others.into_iter().filter(|id| !side.contains(id)) {
             for member in side {
                 self.set_link_blocked(*member, other, true);
                 self.set_link_blocked(other, *member, true);
@@ -227,6 +233,19 @@ impl Fabric {
             None => Some(delivery.payload),
         }
     }
+}
+
+/// A topology of `node_count` processes whose roles, keys and addresses are not used.
+pub(crate) fn create_topology(node_count: usize) -> Topology {
+    let entry = NodeEntry {
+        name: String::new(),
+        role: Role::Gateway,
+        public_key: PublicKey([0; 32]),
+        peer_address: String::new(),
+        admin_address: String::new(),
+        api_url: None,
+    };
+    Topology::new(vec![entry; node_count])
 }
 
 fn derive_node_key(id: NodeId) -> SecretKey {
@@ -311,7 +330,19 @@ struct FabricDialer {
 }
 
 impl Dialer for FabricDialer {
-    fn dial(&self, peer: NodeId, lane: Lane) -> BoxFuture<'_, io::Result<RecordStream>> {
+    fn get_public_key(&self, id: NodeId, _entry: &NodeEntry) -> PublicKey {
+        let keys = &mut self.fabric.state.lock().public_keys;
+        *keys
+            .entry(id)
+            .or_insert_with(|| derive_node_key(id).public_key())
+    }
+
+    fn dial<'a>(
+        &'a self,
+        peer: &'a PeerAddress,
+        lane: Lane,
+    ) -> BoxFuture<'a, io::Result<RecordStream>> {
+        let peer = peer.id;
         let [outbound, inbound] =
             [(self.local_id, peer), (peer, self.local_id)].map(|(sender, recipient)| Path {
                 fabric: self.fabric.clone(),

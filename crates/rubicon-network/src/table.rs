@@ -7,7 +7,9 @@ use crate::channel::{
     EpochScope::{AnyEpoch, SameEpoch},
     Lane::{self, Bulk, Control},
     Routing::{Direct, Relayed},
-    Senders::{All, Archivers, Collators, Indexers, Readers, Replicas, Validators, Verifiers},
+    Senders::{
+        All, Archivers, Collators, Holders, Indexers, Readers, Replicas, Validators, Verifiers,
+    },
 };
 
 const KIB: usize = 1 << 10;
@@ -99,9 +101,9 @@ declare_channels! {
     /// A standby's requests for failover votes, and the verifiers' votes.
     Failover: Replicas, Control, Direct, SameEpoch, KIB, 20, 2, 30;
     /// A verifier's report on its disk and its unarchived blocks, to the other replicas.
-    Storage: Verifiers, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
+    Storage: Holders, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
     /// Requests for batches, final shard blocks, slices and snapshots.
-    ShardData: Replicas, Bulk, Direct, AnyEpoch, 64 * KIB, 20, 1, 500;
+    ShardData: Holders, Bulk, Direct, AnyEpoch, 64 * KIB, 20, 1, 500;
     /// Requests for final data, to a replica.
     History: Readers, Bulk, Direct, AnyEpoch, KIB, 20, 1, 500;
     /// What an archiver has stored, to the replicas.
@@ -110,4 +112,6 @@ declare_channels! {
     ArchiverReport: Indexers, Control, Direct, AnyEpoch, KIB, 10, 1, 100;
     /// Requests for archive objects, and the history of a 0.3.0 indexer, to an archiver.
     ArchiveObject: Indexers, Bulk, Direct, AnyEpoch, 64 * MIB, 50, 1, 500;
+    /// A replica's statement that it is ready for the next epoch, to the leader.
+    SyncStatement: Holders, Control, Direct, SameEpoch, KIB, 50, 2, 10;
 }

@@ -12,7 +12,7 @@ use bytes::Buf;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rubicon_runtime::Runtime;
-use rubicon_types::{NodeId, Topology};
+use rubicon_types::Topology;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -20,12 +20,13 @@ use tokio::task::JoinHandle;
 
 use crate::connection::Direction;
 use crate::endpoint::Endpoint;
+use crate::gate::Gate;
 use crate::handshake::{Authenticator, SessionKeys};
 use crate::link::LinkHost;
 use crate::multicast;
 use crate::transport::{
-    Dialer, MAX_RECORD_BYTES, RECORD_TRAILER_BYTES, RecordReader, RecordStream, RecordWriter,
-    create_invalid_data_error,
+    Dialer, MAX_RECORD_BYTES, PeerAddress, RECORD_TRAILER_BYTES, RecordReader, RecordStream,
+    RecordWriter, create_invalid_data_error,
 };
 use crate::{Identity, Lane};
 
@@ -56,24 +57,19 @@ pub(crate) fn start_endpoint(
     topology: &Topology,
     listener: TcpListener,
 ) -> io::Result<Arc<Endpoint>> {
-    let public_keys: Vec<_> = topology.nodes.iter().map(|node| node.public_key).collect();
+    let (local_id, public_key) = (identity.local_id, identity.secret_key.public_key());
+    if topology.get_node(local_id).map(|entry| entry.public_key) != Some(public_key) {
+        let message = format!("the secret key does not match node {local_id} of the topology");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
     let transport = Arc::new(TcpTransport {
-        authenticator: Authenticator::new(&identity, public_keys)?,
-        addresses: topology
-            .nodes
-            .iter()
-            .map(|node| node.peer_address.clone())
-            .collect(),
+        authenticator: Authenticator::new(&identity)?,
     });
-    let members: Vec<_> = topology
-        .nodes
-        .iter()
-        .map(|node| (node.public_key, Some(node.role)))
-        .collect();
     let endpoint = Endpoint::new(
         runtime,
         identity,
-        &members,
+        topology.clone(),
+        Gate::default(),
         transport.clone(),
         multicast::handle_frame,
         None,
@@ -87,17 +83,20 @@ pub(crate) fn start_endpoint(
 
 struct TcpTransport {
     authenticator: Authenticator,
-    addresses: Vec<String>,
 }
 
 impl Dialer for TcpTransport {
-    fn dial(&self, peer: NodeId, lane: Lane) -> BoxFuture<'_, io::Result<RecordStream>> {
+    fn dial<'a>(
+        &'a self,
+        peer: &'a PeerAddress,
+        lane: Lane,
+    ) -> BoxFuture<'a, io::Result<RecordStream>> {
         async move {
-            let mut socket = connect_socket(&self.addresses[peer.index()]).await?;
+            let mut socket = connect_socket(&peer.host_and_port).await?;
             configure_socket(&socket)?;
             let keys = self
                 .authenticator
-                .authenticate_as_dialer(&mut socket, peer, lane)
+                .authenticate_as_dialer(&mut socket, peer.id, peer.public_key, lane)
                 .await?;
             Ok(create_stream(socket, keys))
         }
@@ -190,15 +189,17 @@ async fn accept_connection(
     mut socket: TcpStream,
 ) -> io::Result<()> {
     configure_socket(&socket)?;
+    let find_peer = |id| {
+        endpoint
+            .get_peer(id)
+            .map(|peer| (peer.address.public_key, peer))
+    };
     let handshake = transport
         .authenticator
-        .authenticate_as_listener(&mut socket);
-    let (hello, keys) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    if let Some(peer) = endpoint.get_peer(hello.dialer) {
-        let stream = create_stream(socket, keys);
-        peer.get_link(hello.lane)
-            .add_connection(endpoint, Direction::Accepted, stream);
-    }
+        .authenticate_as_listener(&mut socket, find_peer);
+    let (peer, lane, keys) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    peer.get_link(lane)
+        .add_connection(endpoint, Direction::Accepted, create_stream(socket, keys));
     Ok(())
 }
 

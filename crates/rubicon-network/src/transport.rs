@@ -3,7 +3,7 @@
 use std::io;
 
 use futures::future::BoxFuture;
-use rubicon_types::NodeId;
+use rubicon_types::{NodeEntry, NodeId, PublicKey};
 
 use crate::Lane;
 
@@ -13,9 +13,26 @@ pub(crate) const MAX_RECORD_BYTES: usize = 128 << 10;
 /// Spare capacity that lets a transport append to a record without reallocating.
 pub(crate) const RECORD_TRAILER_BYTES: usize = 16;
 
+/// How to reach and authenticate one peer.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct PeerAddress {
+    pub(crate) id: NodeId,
+    pub(crate) public_key: PublicKey,
+    pub(crate) host_and_port: String,
+}
+
 /// Opens authenticated connections.
 pub(crate) trait Dialer: Send + Sync {
-    fn dial(&self, peer: NodeId, lane: Lane) -> BoxFuture<'_, io::Result<RecordStream>>;
+    fn dial<'a>(
+        &'a self,
+        peer: &'a PeerAddress,
+        lane: Lane,
+    ) -> BoxFuture<'a, io::Result<RecordStream>>;
+
+    /// The key with which process `id` signs on this transport.
+    fn get_public_key(&self, _id: NodeId, entry: &NodeEntry) -> PublicKey {
+        entry.public_key
+    }
 }
 
 /// A reliable, ordered, authenticated stream of records in each direction.

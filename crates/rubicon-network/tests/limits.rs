@@ -28,13 +28,12 @@ fn run_test(test: impl AsyncFnOnce(Runtime, Vec<Network>)) {
         admin_address: String::new(),
         api_url: None,
     };
-    let topology = Topology {
-        format_version: Topology::FORMAT_VERSION,
-        nodes: validators
+    let topology = Topology::new(
+        validators
             .chain([Role::Gateway])
             .map(create_entry)
             .collect(),
-    };
+    );
     simulate(1, |context| async move {
         let runtime = SimulatedProcess::start(&context).runtime();
         let fabric = Fabric::for_topology(&topology);
@@ -145,6 +144,22 @@ fn messages_of_another_epoch_pass_only_on_channels_for_any_epoch() {
             }
             assert_eq!(take_origins(&mut inbox), expected);
         }
+    });
+}
+
+#[test]
+fn recent_messages_of_the_next_epoch_are_delivered_when_it_starts() {
+    run_test(async |runtime, networks| {
+        let mut inbox = networks[0].register(Channel::Consensus);
+        networks[0].set_epoch(1);
+        for (sender, epoch, delay) in [(1, 2, SECOND), (2, 2, SECOND / 4), (3, 3, SECOND / 4)] {
+            networks[sender].set_epoch(epoch);
+            networks[sender].send(NodeId(0), Channel::Consensus, Bytes::new());
+            runtime.sleep(delay).await;
+        }
+        assert!(inbox.try_recv().is_none());
+        networks[0].set_epoch(2);
+        assert_eq!(take_origins(&mut inbox), [2]);
     });
 }
 

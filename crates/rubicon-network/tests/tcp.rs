@@ -5,7 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rubicon_network::{Channel, Identity, MAX_MESSAGE_BYTES, Network, RequestError};
 use rubicon_runtime::Runtime;
-use rubicon_types::{Hash, NodeEntry, NodeId, Role, SecretKey, Topology};
+use rubicon_types::{
+    EpochConfig, Genesis, Hash, MemberProcess, Membership, NodeEntry, NodeId, Role, SecretKey,
+    Topology,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -21,8 +24,8 @@ fn create_identity(index: u8) -> Identity {
     }
 }
 
-/// Starts node 1, which responds with 64 copies of each request. Returns the topology and node 0's listener.
-async fn start_server(runtime: &Runtime) -> (Topology, TcpListener) {
+/// Returns two collators and their listeners.
+async fn create_topology() -> (Topology, [TcpListener; 2]) {
     let client_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let server_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let nodes = (0..)
@@ -37,10 +40,15 @@ async fn start_server(runtime: &Runtime) -> (Topology, TcpListener) {
             admin_address: String::new(),
             api_url: None,
         });
-    let topology = Topology {
-        format_version: Topology::FORMAT_VERSION,
-        nodes: nodes.collect(),
-    };
+    (
+        Topology::new(nodes.collect()),
+        [client_listener, server_listener],
+    )
+}
+
+/// Starts node 1, which responds with 64 copies of each request. Returns the topology and node 0's listener.
+async fn start_server(runtime: &Runtime) -> (Topology, TcpListener) {
+    let (topology, [client_listener, server_listener]) = create_topology().await;
     let server = Network::from_listener(runtime, create_identity(1), &topology, server_listener);
     let mut requests = server.unwrap().serve(BULK);
     runtime.spawn("echo", async move {
@@ -112,4 +120,95 @@ async fn malformed_handshakes_are_closed_and_do_not_block_peers() {
             .await
             .is_ok()
     );
+}
+
+/// Node 0 serves. Node 1 is replaced by a process with a new key and address.
+#[tokio::test]
+async fn access_follows_the_membership_without_a_restart() {
+    const CHANNELS: [Channel; 2] = [Channel::ShardData, Channel::Batch];
+    let runtime = Runtime::for_tokio(1);
+    let (topology, [server_listener, leaver_listener]) = create_topology().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let identity = Identity {
+        local_id: NodeId::FIRST_JOINED,
+        ..create_identity(2)
+    };
+    let key = identity.secret_key.public_key();
+    let process = MemberProcess {
+        name: "newcomer".into(),
+        member_key: key,
+        public_key: key,
+        peer_address: listener.local_addr().unwrap().to_string(),
+        admin_address: "127.0.0.1:0".into(),
+        api_url: Some("http://127.0.0.1:0".into()),
+    };
+    let config = EpochConfig {
+        collators: topology.iter().map(|(_, entry)| entry.public_key).collect(),
+        ..EpochConfig::new(1)
+    };
+    let (mut membership, mut next) = (Membership::new(&config), config.clone());
+    next.collators[1] = key;
+    (membership
+        .joined
+        .admit_processes(&config, &next, &[process]))
+    .unwrap();
+    membership.next = Some((&next).into());
+    let genesis = Genesis {
+        name: String::new(),
+        is_test_chain: true,
+        config,
+        shards: Vec::new(),
+    };
+    let start_network = |identity, topology: &Topology, listener| {
+        Network::from_listener(&runtime, identity, topology, listener).unwrap()
+    };
+    let server = start_network(create_identity(0), &topology, server_listener);
+    let leaver = start_network(create_identity(1), &topology, leaver_listener);
+    let newcomer = start_network(
+        identity,
+        &topology.apply_membership(&genesis, &membership),
+        listener,
+    );
+    for mut requests in CHANNELS.map(|channel| server.serve(channel)) {
+        runtime.spawn("echo", async move {
+            while let Some((_, payload, responder)) = requests.recv().await {
+                responder.respond(payload);
+            }
+        });
+    }
+    let list_errors = async |client: &Network| {
+        let send_request = |channel| client.request(NodeId(0), channel, Bytes::new(), TIMEOUT);
+        [
+            send_request(CHANNELS[0]).await.err(),
+            send_request(CHANNELS[1]).await.err(),
+        ]
+    };
+    let (active, read_only) = ([None; 2], [None, Some(RequestError::Refused)]);
+    let disconnected = [Some(RequestError::Unreachable); 2];
+    assert_eq!(list_errors(&newcomer).await, disconnected);
+
+    let activated = Membership {
+        master_height: 1,
+        current: (&next).into(),
+        next: None,
+        previous: Some(membership.current.clone()),
+        ..membership.clone()
+    };
+    let retired = Membership {
+        master_height: 2,
+        previous: None,
+        ..activated.clone()
+    };
+    for (membership, expected) in [
+        (&membership, [active, read_only]),
+        (&activated, [read_only, active]),
+        (&retired, [disconnected, active]),
+        (&membership, [disconnected, active]),
+    ] {
+        server.update_membership(&genesis, membership);
+        assert_eq!(
+            [list_errors(&leaver).await, list_errors(&newcomer).await],
+            expected
+        );
+    }
 }

@@ -39,8 +39,9 @@ pub fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<()> {
         "format_version is {version}; expected {expected_version}"
     );
     ensure!(
-        topology.nodes.len() < usize::from(u16::MAX),
-        "nodes has over 65,534 entries"
+        topology.nodes.len() <= NodeId::FIRST_JOINED.index(),
+        "nodes has over {} entries",
+        NodeId::FIRST_JOINED
     );
     let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
     let mut consensus_counts = vec![0; genesis.config.validators.len()];

@@ -282,12 +282,11 @@ fn create_topology(genesis: &Genesis, parameters: &ChainParameters) -> Topology 
         admin_address: String::new(),
         api_url: None,
     };
-    Topology {
-        format_version: Topology::FORMAT_VERSION,
-        nodes: collators
+    Topology::new(
+        collators
             .chain(verifiers)
             .chain(history_nodes)
             .map(create_entry)
             .collect(),
-    }
+    )
 }

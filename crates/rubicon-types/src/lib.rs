@@ -18,6 +18,7 @@ mod hash;
 mod header;
 mod keys;
 mod limits;
+mod membership;
 pub mod merkle;
 mod money;
 mod outcome_leaf;
@@ -53,6 +54,7 @@ pub use keys::{
     verify_signatures_with_library,
 };
 pub use limits::{CREDIT_WORK, DEBIT_WORK, Limits};
+pub use membership::{JoinedProcesses, MAX_JOINED_PROCESSES, MemberProcess, MemberSet, Membership};
 pub use money::{Currency, Issuer, MoneyConfig, format_amount};
 pub use outcome_leaf::{
     Charge, OutcomeLeaf, build_outcome_tree, hash_outcome_leaves, verify_outcomes,
@@ -67,7 +69,7 @@ pub use settlement::{
 };
 pub use shard::{MAX_SHARDS, ShardId, ShardSet};
 pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};
-pub use topology::{NodeEntry, NodeId, Role, Topology};
+pub use topology::{MemberStatus, NodeEntry, NodeId, Placement, Role, Topology};
 pub use trace::{BlockTrace, TraceEvent, TraceReader, TraceWriter, TracedMessage, TracedSource};
 
 /// The block interval. Ticks are the multiples of this value on the wall clock.

@@ -134,10 +134,7 @@ fn create_topology(validator_count: usize) -> Topology {
         admin_address: String::new(),
         api_url: None,
     };
-    Topology {
-        format_version: Topology::FORMAT_VERSION,
-        nodes: roles.enumerate().map(create_entry).collect(),
-    }
+    Topology::new(roles.enumerate().map(create_entry).collect())
 }
 
 impl Cluster {

@@ -185,10 +185,7 @@ impl Cluster {
                 listener,
             ));
         }
-        let topology = Arc::new(Topology {
-            format_version: Topology::FORMAT_VERSION,
-            nodes,
-        });
+        let topology = Arc::new(Topology::new(nodes));
         let [replica_network, archiver_network, indexer_network] = std::array::from_fn(|_| {
             let (identity, listener) = endpoints.remove(0);
             Network::from_listener(&runtime, identity, &topology, listener).unwrap()

@@ -10,7 +10,7 @@ use rubicon_ledger::PaymentsApplication;
 use rubicon_network::{Channel, Senders};
 use rubicon_node::Node;
 use rubicon_runtime::Runtime;
-use rubicon_types::{Hash, Role, SecretKey, TICK_MS, Topology};
+use rubicon_types::{Hash, MemberStatus, Role, SecretKey, TICK_MS, Topology};
 
 const SEND_INTERVAL_MS: u64 = 10;
 
@@ -83,7 +83,12 @@ impl Flood {
     pub fn list_for_role(role: Role) -> Vec<Self> {
         let floods = <Self as clap::ValueEnum>::value_variants().iter().copied();
         floods
-            .filter(|flood| flood.get_route().senders.contains(role))
+            .filter(|flood| {
+                flood
+                    .get_route()
+                    .senders
+                    .contains(role, MemberStatus::Active)
+            })
             .collect()
     }
 
@@ -157,7 +162,8 @@ impl TestPeer {
         let (route, network) = (flood.get_route(), &self.node.network);
         let recipients: Vec<_> = (self.topology.iter())
             .filter(|(id, entry)| {
-                *id != network.local_id() && route.recipients.contains(entry.role)
+                *id != network.local_id()
+                    && route.recipients.contains(entry.role, MemberStatus::Active)
             })
             .map(|(id, _)| id)
             .collect();

@@ -100,10 +100,7 @@ fn create_chain(validator_count: u16) -> (Genesis, Topology) {
         admin_address: String::new(),
         api_url: None,
     };
-    let topology = Topology {
-        format_version: Topology::FORMAT_VERSION,
-        nodes: (0..).zip(roles).map(create_entry).collect(),
-    };
+    let topology = Topology::new((0..).zip(roles).map(create_entry).collect());
     (genesis, topology)
 }
 

@@ -1,0 +1,269 @@
+//! Which processes run a chain, and where. Unlike the genesis, this can change.
+//!
+//! `topology.json` lists the processes of the genesis. [`Topology::apply_membership`] adds those
+//! that joined later, and derives every replica's role from its member's key.
+
+mod placement;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, fmt};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+pub use self::placement::{MemberStatus, Placement};
+use crate::{EpochConfig, Genesis, Membership, PublicKey, ShardId, ShardSet};
+
+/// A process's index in [`Topology::nodes`], or the identifier that the chain assigned when it joined.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct NodeId(pub u16);
+
+impl NodeId {
+    /// The identifier of the first process that joins a running chain.
+    pub const FIRST_JOINED: Self = Self(0x8000);
+
+    /// The index into [`Topology::nodes`].
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// What a process does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Role {
+    /// Owns or stands by for the shards that the configuration assigns to it.
+    Collator {
+        /// The index into [`EpochConfig::collators`].
+        index: u16,
+    },
+    /// Re-executes and signs blocks for a validator.
+    Verifier {
+        /// The index into [`EpochConfig::validators`].
+        validator: u16,
+        /// This process's part of the validator's shards.
+        shards: ShardSet,
+        /// Whether this is the validator's one process in master consensus.
+        runs_consensus: bool,
+    },
+    /// Serves the client API for all shards.
+    Gateway,
+    /// Answers questions about the history.
+    Indexer {
+        /// The indexed shards. `None` is all of them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        shards: Option<ShardSet>,
+    },
+    /// Copies final blocks to the archive.
+    Archiver {
+        /// The archived shards. `None` is all of them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        shards: Option<ShardSet>,
+    },
+}
+
+/// One process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeEntry {
+    /// A unique label, such as `collator-3`.
+    pub name: String,
+    /// The role.
+    pub role: Role,
+    /// Authenticates the process's peer connections.
+    pub public_key: PublicKey,
+    /// The `host:port` that peers dial.
+    pub peer_address: String,
+    /// The `host:port` of the status and metrics endpoints.
+    pub admin_address: String,
+    /// The URL of the client API. Verifiers have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api_url: Option<String>,
+}
+
+/// Every process of a deployment. Stored as JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    /// [`Topology::FORMAT_VERSION`].
+    pub format_version: u32,
+    /// The processes of the file, indexed by [`NodeId`], with their roles in the genesis.
+    pub nodes: Vec<NodeEntry>,
+    /// If set, it replaces the collators and verifiers in `nodes`.
+    #[serde(skip)]
+    membership: Option<Membership>,
+    /// The collators and verifiers of `membership`.
+    #[serde(skip)]
+    placements: BTreeMap<NodeId, Placement>,
+}
+
+impl Topology {
+    /// The version of the topology format.
+    pub const FORMAT_VERSION: u32 = 1;
+
+    /// The topology of a genesis.
+    pub fn new(nodes: Vec<NodeEntry>) -> Self {
+        Self {
+            format_version: Self::FORMAT_VERSION,
+            nodes,
+            membership: None,
+            placements: BTreeMap::new(),
+        }
+    }
+
+    /// This topology with the collators and verifiers of `membership`.
+    #[must_use]
+    pub fn apply_membership(&self, genesis: &Genesis, membership: &Membership) -> Self {
+        Self {
+            membership: Some(membership.clone()),
+            placements: placement::compute_placements(&self.nodes, &genesis.config, membership),
+            ..Self::new(self.nodes.clone())
+        }
+    }
+
+    /// This topology with the members of `config` as the active ones. It lacks the processes of
+    /// members that are unknown, or that joined and have been retired.
+    #[must_use]
+    pub fn select_members(&self, genesis: &Genesis, config: &EpochConfig) -> Self {
+        let mut membership = (self.membership.clone()).unwrap_or_else(|| Membership::new(config));
+        membership.current = config.into();
+        self.apply_membership(genesis, &membership)
+    }
+
+    /// The argument of the last [`Self::apply_membership`].
+    pub fn get_membership(&self) -> Option<&Membership> {
+        self.membership.as_ref()
+    }
+
+    /// The collators and verifiers of [`Self::get_membership`], except the retired ones.
+    pub fn get_placements(&self) -> &BTreeMap<NodeId, Placement> {
+        &self.placements
+    }
+
+    /// Every process that may connect, including those that are joining or leaving.
+    pub fn iter_all(&self) -> impl Iterator<Item = (NodeId, &NodeEntry, MemberStatus)> {
+        let joined = self.placements.range(NodeId::FIRST_JOINED..);
+        ((0..self.nodes.len() as u16).map(NodeId))
+            .chain(joined.map(|(id, _)| *id))
+            .filter_map(|id| {
+                self.find_entry(id)
+                    .map(|(entry, status)| (id, entry, status))
+            })
+    }
+
+    /// The active processes with their identifiers.
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &NodeEntry)> {
+        (self.iter_all()).filter_map(|(id, entry, status)| {
+            (status == MemberStatus::Active).then_some((id, entry))
+        })
+    }
+
+    /// The entry of `node`, unless it is unknown or retired.
+    pub fn get_node(&self, node: NodeId) -> Option<&NodeEntry> {
+        Some(self.find_entry(node)?.0)
+    }
+
+    /// The role of `node`, unless it is unknown or retired.
+    pub fn get_role(&self, node: NodeId) -> Option<Role> {
+        Some(self.get_node(node)?.role)
+    }
+
+    /// The status of `node`, unless it is unknown or retired.
+    pub fn get_status(&self, node: NodeId) -> Option<MemberStatus> {
+        Some(self.find_entry(node)?.1)
+    }
+
+    /// Whether the chain no longer needs `node`, which was one of its processes.
+    pub fn is_released(&self, node: NodeId) -> bool {
+        let is_previous_released =
+            (self.membership.as_ref()).is_some_and(|membership| membership.is_previous_released);
+        (self.get_status(node))
+            .is_none_or(|status| status == MemberStatus::Leaving && is_previous_released)
+    }
+
+    fn find_entry(&self, node: NodeId) -> Option<(&NodeEntry, MemberStatus)> {
+        if let Some(placement) = self.placements.get(&node) {
+            return Some((&placement.entry, placement.status));
+        }
+        let entry = self.nodes.get(node.index())?;
+        let is_replica = matches!(entry.role, Role::Collator { .. } | Role::Verifier { .. });
+        (self.membership.is_none() || !is_replica).then_some((entry, MemberStatus::Active))
+    }
+
+    /// The process of collator `index`.
+    pub fn find_collator(&self, index: u16) -> Option<NodeId> {
+        self.iter()
+            .find(|(_, node)| node.role == Role::Collator { index })
+            .map(|(id, _)| id)
+    }
+
+    /// The process through which `validator` takes part in master consensus.
+    pub fn find_consensus_node(&self, validator: u16) -> Option<NodeId> {
+        self.iter()
+            .find(|(_, node)| matches!(node.role, Role::Verifier { validator: index, runs_consensus: true, .. } if index == validator))
+            .map(|(id, _)| id)
+    }
+
+    /// The verifier processes of `shard`, each with its validator index.
+    pub fn list_verifiers(&self, shard: ShardId) -> Vec<(NodeId, u16)> {
+        let select = |(id, node): (NodeId, &NodeEntry)| match node.role {
+            Role::Verifier {
+                validator, shards, ..
+            } if shards.contains(shard) => Some((id, validator)),
+            _ => None,
+        };
+        self.iter().filter_map(select).collect()
+    }
+
+    /// The shards whose state `node` holds.
+    pub fn list_shards(&self, config: &EpochConfig, node: NodeId) -> ShardSet {
+        match self.get_role(node) {
+            Some(Role::Collator { index }) => config.list_collator_shards(index),
+            Some(Role::Verifier { shards, .. }) => shards,
+            _ => ShardSet::default(),
+        }
+    }
+
+    /// The shards that `node` indexes, of a chain with `shard_count` shards.
+    pub fn list_indexed_shards(&self, node: NodeId, shard_count: u8) -> ShardSet {
+        match self.get_role(node) {
+            Some(Role::Indexer { shards }) => shards.unwrap_or(ShardSet::all(shard_count)),
+            _ => ShardSet::default(),
+        }
+    }
+
+    /// The shards that `node` archives, of a chain with `shard_count` shards.
+    pub fn list_archived_shards(&self, node: NodeId, shard_count: u8) -> ShardSet {
+        match self.get_role(node) {
+            Some(Role::Archiver { shards }) => shards.unwrap_or(ShardSet::all(shard_count)),
+            _ => ShardSet::default(),
+        }
+    }
+
+    /// The archiver processes.
+    pub fn list_archivers(&self) -> Vec<NodeId> {
+        let archivers =
+            (self.iter()).filter(|(_, node)| matches!(node.role, Role::Archiver { .. }));
+        archivers.map(|(id, _)| id).collect()
+    }
+}

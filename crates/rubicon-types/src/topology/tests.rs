@@ -1,0 +1,167 @@
+use super::*;
+use crate::{MemberProcess, ShardAssignment, ValidatorKeys};
+
+const FIRST: u16 = NodeId::FIRST_JOINED.0;
+
+fn create_validator(key: u8) -> ValidatorKeys {
+    ValidatorKeys {
+        signing_key: PublicKey([key; 32]),
+        bls_key: [0; 96],
+        bls_proof: [0; 48],
+    }
+}
+
+/// Two shards. Nodes 0 and 1 are validators, 2 is a collator and 3 a gateway. Each key repeats its node's id.
+fn create_chain() -> (Genesis, Topology) {
+    let assignment = ShardAssignment {
+        collators: vec![0],
+        committee: vec![0, 1],
+    };
+    let config = EpochConfig {
+        validators: [0, 1].map(create_validator).into(),
+        collators: vec![PublicKey([2; 32])],
+        shards: vec![assignment; 2],
+        ..EpochConfig::new(2)
+    };
+    let create_verifier = |validator| Role::Verifier {
+        validator,
+        shards: ShardSet::all(2),
+        runs_consensus: true,
+    };
+    let roles = [
+        create_verifier(0),
+        create_verifier(1),
+        Role::Collator { index: 0 },
+        Role::Gateway,
+    ];
+    let nodes = (0..).zip(roles).map(|(key, role)| NodeEntry {
+        name: format!("process-{key}"),
+        role,
+        public_key: PublicKey([key; 32]),
+        peer_address: String::new(),
+        admin_address: String::new(),
+        api_url: None,
+    });
+    let genesis = Genesis {
+        name: String::new(),
+        is_test_chain: true,
+        config,
+        shards: Vec::new(),
+    };
+    (genesis, Topology::new(nodes.collect()))
+}
+
+fn create_process(member_key: u8, key: u8) -> MemberProcess {
+    MemberProcess {
+        name: format!("process-{key}"),
+        member_key: PublicKey([member_key; 32]),
+        public_key: PublicKey([key; 32]),
+        peer_address: "127.0.0.1:1".into(),
+        admin_address: "127.0.0.1:2".into(),
+        api_url: None,
+    }
+}
+
+#[test]
+fn replaced_validator_leaves_after_its_successor_has_joined() {
+    let (genesis, file) = create_chain();
+    let (mut membership, mut next) = (Membership::new(&genesis.config), genesis.config.clone());
+    assert!(
+        file.apply_membership(&genesis, &membership)
+            .iter()
+            .eq(file.iter())
+    );
+    next.validators[0] = create_validator(7);
+    let processes = [create_process(7, 8), create_process(7, 7)];
+    (membership
+        .joined
+        .admit_processes(&genesis.config, &next, &processes))
+    .unwrap();
+    membership.next = Some((&next).into());
+    let pending = file.apply_membership(&genesis, &membership);
+    assert!(pending.iter().eq(file.iter()));
+    assert_eq!(
+        pending.get_status(NodeId(FIRST)),
+        Some(MemberStatus::Joining)
+    );
+
+    membership.previous = Some(std::mem::replace(
+        &mut membership.current,
+        membership.next.take().unwrap(),
+    ));
+    let active = file.apply_membership(&genesis, &membership);
+    assert!(
+        active
+            .iter()
+            .eq(pending.select_members(&genesis, &next).iter())
+    );
+    assert_eq!(active.find_consensus_node(0), Some(NodeId(FIRST + 1)));
+    for shard in 0..2 {
+        let expected = [(NodeId(1), 1), (NodeId(FIRST + u16::from(shard)), 0)];
+        assert_eq!(active.list_verifiers(ShardId(shard)), expected);
+    }
+    assert_eq!(active.get_status(NodeId(0)), Some(MemberStatus::Leaving));
+    assert!(!active.is_released(NodeId(0)));
+
+    membership.previous = None;
+    let retired = file.apply_membership(&genesis, &membership);
+    let ids = Vec::from_iter(retired.iter_all().map(|(id, ..)| id.0));
+    assert_eq!(ids, [1, 2, 3, FIRST, FIRST + 1]);
+    assert!(retired.is_released(NodeId(0)));
+}
+
+#[test]
+fn roles_follow_the_keys_when_validators_are_renumbered() {
+    let (genesis, file) = create_chain();
+    let mut config = genesis.config.clone();
+    config.validators.remove(0);
+    (config.shards[0].committee, config.shards[1].committee) = (vec![], vec![0]);
+    let topology = file.select_members(&genesis, &config);
+    assert_eq!(topology.find_consensus_node(0), Some(NodeId(1)));
+    assert_eq!(topology.list_shards(&config, NodeId(1)), ShardSet(0b10));
+}
+
+#[test]
+fn only_the_processes_of_new_members_are_admitted() {
+    let current = create_chain().0.config;
+    let mut next = current.clone();
+    next.validators[0] = create_validator(7);
+    let valid = create_process(7, 7);
+    let alter = |update: fn(&mut MemberProcess)| {
+        let mut process = valid.clone();
+        update(&mut process);
+        vec![process]
+    };
+    let mut joined = Membership::new(&current).joined;
+    for (processes, expected) in [
+        (vec![create_process(7, 8)], "has no process with its key"),
+        (
+            vec![valid.clone(), create_process(1, 8)],
+            "belongs to no new member",
+        ),
+        (vec![valid.clone(); 2], "has the public_key of another"),
+        (alter(|process| process.name = "../key".into()), "name is"),
+        (
+            alter(|process| process.peer_address = "host".into()),
+            "peer_address is",
+        ),
+        (
+            alter(|process| process.api_url = Some("http://host".into())),
+            "a verifier has none",
+        ),
+    ] {
+        let error = joined
+            .admit_processes(&current, &next, &processes)
+            .unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+    }
+    let mut admit_processes = |next: &EpochConfig, processes: &[MemberProcess]| {
+        joined.admit_processes(&current, next, processes).unwrap();
+        Vec::from_iter(joined.iter().map(|(id, _)| id.0))
+    };
+    let processes = [valid];
+    assert_eq!(admit_processes(&next, &processes), [FIRST]);
+    assert_eq!(admit_processes(&next, &processes), [FIRST]);
+    assert!(admit_processes(&current, &[]).is_empty());
+    assert_eq!(admit_processes(&next, &processes), [FIRST + 1]);
+}
