@@ -138,3 +138,4 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Rated load](rated-load.md) | 150,000 payments/s on 150 validators |
 | [Triple load](triple-load.md) | 450,000 payments/s on 150 validators |
 | [Scale-out](scale-out.md) | 2 million payments/s with committees |
+| [Five million](five-million.md) | A quarter of `scale_5m.toml`, and a failed run on 972 machines |
