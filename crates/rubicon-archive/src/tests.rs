@@ -147,7 +147,7 @@ async fn recovery_onto_another_branch_hides_the_archived_one() {
     };
     let approvals = vec![start.approve(0, &create_key())];
     verifier
-        .add_epoch_starts(&[ApprovedEpochStart { start, approvals }])
+        .add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])
         .unwrap();
     reader.write_epoch_starts().await.unwrap();
     let progress = reader.merge_markers(ShardSet::all(1)).await.unwrap();

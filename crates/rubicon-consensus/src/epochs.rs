@@ -75,7 +75,8 @@ pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochS
     if let Some(approved) = starts
         .iter()
         .find(|approved| approved.start.previous_id == latest.id)
-        && approved.requires_upgrade(latest)
+        && approved.start.config.protocol_version > PROTOCOL_VERSION
+        && node.known_epochs.is_signed_successor(approved)
     {
         let config = &approved.start.config;
         node.upgrade_reason.send_replace(Some(format!(

@@ -22,6 +22,7 @@ mod tests {
     fn record_of_release_0_3_0_has_the_state_of_its_block() {
         let config = EpochConfig {
             epoch: 0,
+            protocol_version: 1,
             ..EpochConfig::new(2)
         };
         let record = include_bytes!("golden_v1_checkpoint.bin");

@@ -3,9 +3,13 @@
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{Hash, Header, ShardId, SignedConfigChange, merkle, v1};
+use rubicon_types::{EpochConfig, Hash, Header, ShardId, SignedConfigChange, merkle, v1};
 
-use crate::{CertifiedHeader, Readiness, TickVoteBundle};
+use crate::{CertifiedHeader, EpochEnd, Readiness, TickVoteBundle};
+
+/// Flags in the byte that follows a block's tick votes. Each says that its field follows.
+const HAS_CONFIG_CHANGE: u8 = 1;
+const HAS_EPOCH_END: u8 = 2;
 
 /// Lists newly certified shard blocks. Finalizing it makes them final.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,6 +33,8 @@ pub struct MasterBlock {
     pub tick_votes: TickVoteBundle,
     /// The change that this block makes the chain's next revision. Epoch 0 has none.
     pub config_change: Option<Arc<SignedConfigChange>>,
+    /// Present if this is the last block of its epoch. Protocol versions 1 and 2 have none.
+    pub epoch_end: Option<Arc<EpochEnd>>,
 }
 
 impl BorshSerialize for MasterBlock {
@@ -43,13 +49,18 @@ impl BorshSerialize for MasterBlock {
             state_hash,
             tick_votes,
             config_change,
+            epoch_end,
         } = self;
         (epoch, height, parent_hash, time_ms).serialize(writer)?;
         (headers, readiness, state_hash).serialize(writer)?;
-        match *epoch {
-            v1::EPOCH => Ok(()),
-            _ => (tick_votes, config_change).serialize(writer),
+        if *epoch == v1::EPOCH {
+            return Ok(());
         }
+        let flags = config_change.as_ref().map_or(0, |_| HAS_CONFIG_CHANGE)
+            | epoch_end.as_ref().map_or(0, |_| HAS_EPOCH_END);
+        (tick_votes, flags).serialize(writer)?;
+        (config_change.iter()).try_for_each(|change| change.serialize(writer))?;
+        epoch_end.iter().try_for_each(|end| end.serialize(writer))
     }
 }
 
@@ -57,10 +68,14 @@ impl BorshDeserialize for MasterBlock {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (epoch, height, parent_hash, time_ms) = BorshDeserialize::deserialize_reader(reader)?;
         let (headers, readiness, state_hash) = BorshDeserialize::deserialize_reader(reader)?;
-        let (tick_votes, config_change) = match epoch {
+        let (tick_votes, flags): (_, u8) = match epoch {
             v1::EPOCH => Default::default(),
             _ => BorshDeserialize::deserialize_reader(reader)?,
         };
+        if flags > HAS_CONFIG_CHANGE | HAS_EPOCH_END {
+            let reason = format!("master block has the unknown flags {flags}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
         Ok(Self {
             epoch,
             height,
@@ -70,7 +85,12 @@ impl BorshDeserialize for MasterBlock {
             readiness,
             state_hash,
             tick_votes,
-            config_change,
+            config_change: (flags & HAS_CONFIG_CHANGE != 0)
+                .then(|| Arc::deserialize_reader(reader))
+                .transpose()?,
+            epoch_end: (flags & HAS_EPOCH_END != 0)
+                .then(|| Arc::deserialize_reader(reader))
+                .transpose()?,
         })
     }
 }
@@ -91,7 +111,7 @@ pub struct BlockSummary {
     /// The Merkle root of the headers' hashes.
     pub headers_root: Hash,
     /// The hash of the certificates, their times, the readiness statements, the tick votes and
-    /// any configuration change.
+    /// any configuration change or epoch end.
     pub evidence_hash: Hash,
     /// [`MasterBlock::state_hash`].
     pub state_hash: Hash,
@@ -170,6 +190,12 @@ impl MasterBlock {
     }
 
     fn hash_evidence(&self) -> Hash {
+        let hash = self.hash_signatures();
+        (self.epoch_end.as_ref()).map_or(hash, |end| hash_epoch_end(hash, &end.config))
+    }
+
+    /// Hashes all evidence but the configuration of `epoch_end`.
+    pub(crate) fn hash_signatures(&self) -> Hash {
         const DOMAIN: &str = "rubicon/master-evidence";
         let certificates: Vec<_> = self
             .headers
@@ -177,11 +203,14 @@ impl MasterBlock {
             .map(|entry| (&entry.certificate, entry.certified_at_ms))
             .collect();
         let evidence = (certificates, &self.readiness);
-        match (self.epoch, &self.config_change) {
+        let hash = match (self.epoch, &self.config_change) {
             (v1::EPOCH, _) => Hash::of_value(DOMAIN, &evidence),
             (_, None) => Hash::of_value(DOMAIN, &(evidence, &self.tick_votes)),
             (_, Some(change)) => Hash::of_value(DOMAIN, &(evidence, &self.tick_votes, change)),
-        }
+        };
+        (self.epoch_end.as_ref()).map_or(hash, |end| {
+            Hash::of_value("rubicon/sync-statements", &(hash, &end.statements))
+        })
     }
 
     fn summarize_with_tree(&self, tree: &merkle::Tree) -> BlockSummary {
@@ -196,6 +225,11 @@ impl MasterBlock {
             state_hash: self.state_hash,
         }
     }
+}
+
+/// The `evidence_hash` of a block that ends its epoch for one with `config`.
+pub(crate) fn hash_epoch_end(signatures_hash: Hash, config: &EpochConfig) -> Hash {
+    Hash::of_value("rubicon/epoch-end", &(signatures_hash, config))
 }
 
 /// Consensus's evidence that a master block is final.

@@ -10,12 +10,13 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{
-    ApprovedEpochStart, DecodeError, Epoch, EpochError, Genesis, Hash, SecretKey, decode, encode,
+    ApprovedEpochStart, DecodeError, Epoch, EpochError, EpochStart, Genesis, Hash, SecretKey,
+    StartReason, compute_quorum, decode, encode,
 };
 
 use crate::{
     BlockSummary, ConsensusVerifier, FinalMasterBlock, FinalityProof, Proposal, QuorumCertificate,
-    VoteSubject,
+    VoteSubject, epoch_end_proof::verify_start_signatures,
 };
 
 /// The first byte of a proof that holds a [`Finality`].
@@ -168,7 +169,9 @@ impl FinalityVerifier {
             if (previous.next.get()).is_some_and(|(known, _)| known.start == approved.start) {
                 continue;
             }
-            let node = Box::new(EpochNode::new(approved.verify(&previous.epoch)?));
+            verify_start_signatures(approved, &previous.epoch)?;
+            approved.start.validate(&previous.epoch)?;
+            let node = Box::new(EpochNode::new(approved.start.to_epoch()));
             let (known, node) = previous.next.get_or_init(|| (approved.clone(), node));
             if known.start != approved.start {
                 return fail(format!(
@@ -180,17 +183,36 @@ impl FinalityVerifier {
         Ok(())
     }
 
+    /// Whether a quorum of the latest epoch has ended it with `approved`, which may have a protocol
+    /// version that this program cannot validate.
+    pub fn is_signed_successor(&self, approved: &ApprovedEpochStart) -> bool {
+        let latest = self.latest_epoch();
+        approved.start.previous_id == latest.id && verify_start_signatures(approved, latest).is_ok()
+    }
+
     /// Whether a known epoch start excludes the block from the chain: the block is past the end of
     /// its epoch, before its beginning, or listed as part of an abandoned fork.
     pub fn is_dropped(&self, summary: &BlockSummary) -> bool {
+        (self.iter_starts()).any(|approved| drops_block(&approved.start, summary))
+    }
+
+    /// Whether operators have dropped the block. A reconfiguration drops no block that was final.
+    pub(crate) fn is_abandoned(&self, summary: &BlockSummary) -> bool {
         self.iter_starts().any(|ApprovedEpochStart { start, .. }| {
-            if summary.epoch >= start.config.epoch {
-                return summary.height <= start.parent_height;
-            }
-            summary.height > start.parent_height
-                || (summary.height == start.parent_height && summary.hash() != start.parent_hash)
-                || start.dropped_blocks.binary_search(&summary.hash()).is_ok()
+            start.reason != StartReason::Reconfiguration && drops_block(start, summary)
         })
+    }
+
+    /// Whether fewer than a quorum of the validators of `epoch` are still members. The fault model
+    /// does not cover the keys of the others.
+    pub(crate) fn is_retired(&self, epoch: u32) -> bool {
+        let latest = self.latest_epoch();
+        epoch != latest.number()
+            && self.get_epoch(epoch).is_some_and(|Epoch { config, .. }| {
+                let remaining = (config.validators.iter())
+                    .filter(|keys| latest.config.validators.contains(keys));
+                remaining.count() < compute_quorum(config.validators.len())
+            })
     }
 
     /// Checks that `final_block.proof` proves `final_block.block`.
@@ -267,7 +289,7 @@ impl FinalityVerifier {
         iter::successors(Some(&*self.0), |node| Some(&*node.next.get()?.1))
     }
 
-    fn iter_starts(&self) -> impl Iterator<Item = &ApprovedEpochStart> {
+    pub(crate) fn iter_starts(&self) -> impl Iterator<Item = &ApprovedEpochStart> {
         self.iter_nodes()
             .filter_map(|node| Some(&node.next.get()?.0))
     }
@@ -277,12 +299,26 @@ impl FinalityVerifier {
     }
 }
 
+fn drops_block(start: &EpochStart, summary: &BlockSummary) -> bool {
+    if summary.epoch >= start.config.epoch {
+        return summary.height <= start.parent_height;
+    }
+    summary.height > start.parent_height
+        || (summary.height == start.parent_height && summary.hash() != start.parent_hash)
+        || (!start.dropped_blocks.is_empty()
+            && start.dropped_blocks.binary_search(&summary.hash()).is_ok())
+}
+
 /// The last block of the hash chain from `summary` through `descendants`, unless it is broken.
 fn find_tip<'a>(
     summary: &'a BlockSummary,
     descendants: &'a [BlockSummary],
 ) -> Option<&'a BlockSummary> {
     descendants.iter().try_fold(summary, |parent, child| {
-        (child.parent_hash == parent.hash()).then_some(child)
+        // An earlier epoch at the tip would let retired keys finalize the blocks of a later one.
+        let is_linked = child.parent_hash == parent.hash()
+            && child.epoch >= parent.epoch
+            && child.height.checked_sub(1) == Some(parent.height);
+        is_linked.then_some(child)
     })
 }

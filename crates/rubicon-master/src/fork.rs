@@ -43,14 +43,15 @@ impl ProvenBlock {
             && verifier.verify_proof(&self.summary, &self.finality).is_ok()
     }
 
-    /// Whether the block is below the parent of a recovery. It may then be from a branch that the
-    /// recovery abandoned, even if the start of that epoch does not list it.
-    fn precedes_recovery(&self, verifier: &FinalityVerifier) -> bool {
-        self.summary.epoch < verifier.latest_epoch().number()
-            && verifier.list_epoch_starts().iter().any(|approved| {
-                approved.start.reason == StartReason::Recovery
-                    && self.summary.height < approved.start.parent_height
-            })
+    /// Whether the block can be off the chain without a new fault: retired keys may have forged it, or it
+    /// is below the parent of a recovery, whose start need not list every abandoned block.
+    fn may_be_off_chain(&self, verifier: &FinalityVerifier) -> bool {
+        verifier.is_retired(self.summary.epoch)
+            || (self.summary.epoch < verifier.latest_epoch().number()
+                && verifier.iter_starts().any(|approved| {
+                    approved.start.reason == StartReason::Recovery
+                        && self.summary.height < approved.start.parent_height
+                }))
     }
 
     /// Whether the two blocks cannot be on one chain.
@@ -120,11 +121,11 @@ impl ForkEvidence {
             && self.conflicting.is_valid(verifier)
     }
 
-    /// Whether a recovery has already chosen between the two branches.
+    /// Whether a recovery has already chosen between the two branches, or retired keys signed one.
     pub fn is_resolved(&self, verifier: &FinalityVerifier) -> bool {
         [&self.known, &self.conflicting]
             .iter()
-            .any(|block| verifier.is_dropped(&block.summary) || block.precedes_recovery(verifier))
+            .any(|block| verifier.is_abandoned(&block.summary) || block.may_be_off_chain(verifier))
     }
 }
 
@@ -217,13 +218,28 @@ impl ForkDetector {
         // An abandoned block that was once observed must not exclude the recovered chain.
         candidates.into_iter().flatten().find(|known| {
             known.conflicts_with(block)
-                && (!known.precedes_recovery(verifier) || block.precedes_recovery(verifier))
+                && (!known.may_be_off_chain(verifier) || block.may_be_off_chain(verifier))
         })
+    }
+
+    /// A reconfiguration that excludes a known final block is the other branch of a fork.
+    fn find_conflicting_start(&self, verifier: &FinalityVerifier) -> Option<ForkEvidence> {
+        let known = (self.blocks.values()).find(|block| verifier.is_dropped(&block.summary))?;
+        let approved = (verifier.iter_starts())
+            .find(|approved| approved.start.config.epoch > known.summary.epoch)?;
+        let evidence = ForkEvidence {
+            known: known.clone(),
+            conflicting: ProvenBlock::from_epoch_start(approved)?,
+        };
+        (!evidence.is_resolved(verifier)).then_some(evidence)
     }
 
     fn remove_dropped_blocks(&mut self, verifier: &FinalityVerifier) {
         let epoch = verifier.latest_epoch().number();
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            if let Some(evidence) = self.find_conflicting_start(verifier) {
+                self.evidence = Some(Arc::new(evidence));
+            }
             (self.blocks).retain(|_, block| !verifier.is_dropped(&block.summary));
             (self.newest_state).take_if(|block| verifier.is_dropped(&block.summary));
         }

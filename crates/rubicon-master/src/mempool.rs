@@ -9,8 +9,8 @@ use rubicon_types::{
 
 use crate::{
     BlockHashes, Certificate, CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState,
-    Readiness, ReadinessEffect, ShardEntry, SignerSet, TickVote, state::check_extension,
-    tick_vote_pool::TickVotePool,
+    Readiness, ReadinessEffect, ShardEntry, SignerSet, SyncStatement, TickVote,
+    state::check_extension, statement_pool::StatementPool, tick_vote_pool::TickVotePool,
 };
 
 /// How long after a tick the leader proposes if it has too few shards to tell who is late.
@@ -28,6 +28,12 @@ const FOLLOW_UP_INTERVAL_MS: u64 = 80;
 /// The minimum time between any two blocks.
 const MIN_BLOCK_INTERVAL_MS: u64 = 20;
 
+/// How long the end of an epoch waits for the statements of the members that it does not need.
+const EPOCH_END_DELAY_MS: u64 = TICK_MS;
+
+/// How long it waits at most for a master block that leaves no shard block unfinalized.
+const EPOCH_END_TIMEOUT_MS: u64 = 8 * TICK_MS;
+
 /// The limit on one shard's pending certificates. Those at the lowest heights are kept.
 const MAX_PENDING_PER_SHARD: usize = 32;
 
@@ -41,6 +47,7 @@ pub struct Mempool {
     shards: Vec<PendingShard>,
     tick_votes: TickVotePool,
     config_change: Option<Arc<SignedConfigChange>>,
+    statements: StatementPool,
 }
 
 #[derive(Clone, Debug)]
@@ -79,6 +86,7 @@ impl Mempool {
             shards: shards.iter().map(create_shard).collect(),
             tick_votes: TickVotePool::default(),
             config_change: None,
+            statements: StatementPool::default(),
         }
     }
 
@@ -195,8 +203,19 @@ impl Mempool {
         self.config_change = Some(signed);
     }
 
+    /// Whether `statement` is newer than its process's held one, and so is worth verifying.
+    pub fn needs_sync_statement(&self, statement: &SyncStatement) -> bool {
+        self.statements.needs_statement(statement)
+    }
+
+    /// Adds a verified statement that [the state accepts](MasterState::accepts_statement).
+    pub fn insert_sync_statement(&mut self, statement: SyncStatement) {
+        self.statements.insert_statement(statement);
+    }
+
     /// Drops what `final_state` has made obsolete.
     pub fn prune(&mut self, final_state: &MasterState) {
+        self.statements.prune(final_state);
         (self.config_change)
             .take_if(|signed| signed.change.revision <= final_state.revisions.count());
         for (shard, entry) in self.shards.iter_mut().zip(&final_state.shards) {
@@ -255,7 +274,7 @@ impl Mempool {
             .max(parent.time_ms + MIN_BLOCK_INTERVAL_MS)
     }
 
-    /// Builds the child of `parent`, and the state after it.
+    /// Builds the child of `parent`, and the state after it. `parent` must not have ended the epoch.
     pub fn build_block(
         &self,
         config: &Arc<EpochConfig>,
@@ -284,15 +303,42 @@ impl Mempool {
                 *signers = bundle.list_signers(shard, &config.shards[shard.index()].committee);
             }
         }
-        let config_change = (self.config_change.clone()).filter(|signed| {
-            signed
-                .change
-                .validate_after(config, &parent.revisions)
-                .is_ok()
-        });
-        parent
-            .build_block_with_votes(config, now_ms, headers, readiness, bundle, config_change)
+        let config_change = (self.config_change.clone())
+            .filter(|signed| parent.prepare_handover(config, &signed.change).is_ok());
+        let epoch_end = (self.statements.create_epoch_end(config, parent))
+            .filter(|_| config_change.is_none() && self.is_epoch_end_due(parent, &headers, now_ms));
+        let content = MasterBlock {
+            headers,
+            readiness,
+            tick_votes: bundle,
+            config_change,
+            epoch_end,
+            ..MasterBlock::default()
+        };
+        (parent.complete_block(config, now_ms, content))
             .expect("select_chain applies the transition's checks")
+    }
+
+    /// Shard blocks that are not final when their epoch ends must be built again. So the end waits for
+    /// a block whose `headers` complete the tick, early enough to be final before the next one.
+    fn is_epoch_end_due(
+        &self,
+        parent: &MasterState,
+        headers: &[CertifiedHeader],
+        now_ms: u64,
+    ) -> bool {
+        let tick_ms = now_ms - now_ms % TICK_MS;
+        let elapsed_ms = (self.statements.sufficient_since_ms)
+            .map_or(0, |since_ms| now_ms.saturating_sub(since_ms));
+        let is_awaited = |entry: &ShardEntry| {
+            let last = (headers.iter()).rfind(|last| last.header.shard == entry.header.shard);
+            let tip = last.map_or(&entry.header, |last| &last.header);
+            (tick_ms.saturating_sub(2 * TICK_MS)..tick_ms).contains(&tip.chain_time_ms)
+        };
+        elapsed_ms >= EPOCH_END_TIMEOUT_MS
+            || (elapsed_ms >= EPOCH_END_DELAY_MS
+                && now_ms <= tick_ms + MAX_PROPOSAL_DEADLINE_MS
+                && !parent.shards.iter().any(is_awaited))
     }
 
     /// The shards that `block` omits although a certificate that extends them has been held since

@@ -326,6 +326,29 @@ impl ShardEntry {
         }
     }
 
+    /// Converts the collator indexes to those of the next epoch. `renumber` returns `None` for a
+    /// collator that no longer serves the shard. If that is the owner, `successor` takes over.
+    pub(crate) fn renumber_collators(
+        &mut self,
+        renumber: impl Fn(u16) -> Option<u16>,
+        successor: u16,
+        now_ms: u64,
+    ) {
+        self.failover.claim = self.failover.claim.take().and_then(|claim| {
+            Some(Claim {
+                collator: renumber(claim.collator)?,
+                ..claim
+            })
+        });
+        if let Some(owner) = renumber(self.owner) {
+            self.owner = owner;
+        } else {
+            (self.owner, self.term) = (successor, self.term + 1);
+            self.failover = Failover::default();
+            self.start_term(successor, now_ms);
+        }
+    }
+
     fn apply_readiness(&mut self, context: &OwnershipContext, readiness: &Readiness) {
         let Readiness {
             collator,

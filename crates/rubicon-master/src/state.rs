@@ -1,16 +1,14 @@
 //! The master state and its transition function.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{
-    Address, EpochConfig, Genesis, Hash, Header, Revisions, ShardId, ShardSet, SignedConfigChange,
-    TICK_MS,
+    Address, EpochConfig, Genesis, Hash, Header, Revisions, ShardId, ShardSet, TICK_MS,
 };
 
 use crate::{
-    CertifiedHeader, Failover, LiveClock, MasterBlock, Outages, Readiness, TickVoteBundle,
-    congestion,
+    CertifiedHeader, Failover, Handover, LiveClock, MasterBlock, Outages, Readiness, congestion,
     outages::MIN_OUTAGE_MS,
     ownership::{OUTAGE_GAP_MS, OwnershipContext, ReadinessEffect},
 };
@@ -36,7 +34,7 @@ pub struct ShardEntry {
 }
 
 /// The result of applying the master blocks up to `height`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MasterState {
     /// The last block's height.
     pub height: u64,
@@ -52,10 +50,45 @@ pub struct MasterState {
     pub congested_forwarders: BTreeMap<Address, Address>,
     /// The chain's latest interruptions. Empty in epoch 0.
     pub outages: Outages,
-    /// The configuration of the last block's epoch.
+    /// The configuration of the last block's epoch, or of the next one if that block ended its epoch.
     pub config: Arc<EpochConfig>,
     /// The later changes of `fee`, `limits` and `money` in that configuration.
     pub revisions: Revisions,
+    /// The members that join and leave. Before protocol version 3 it is empty, and not encoded.
+    pub handover: Arc<Handover>,
+}
+
+/// Implements Borsh for the fields of every version, followed by `handover`.
+macro_rules! implement_encoding {
+    ($($field:ident)*) => {
+        impl BorshSerialize for MasterState {
+            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                let Self { $($field,)* handover } = self;
+                $($field.serialize(writer)?;)*
+                match self.config.has_v3_rules() {
+                    true => handover.serialize(writer),
+                    false => Ok(()),
+                }
+            }
+        }
+
+        impl BorshDeserialize for MasterState {
+            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+                let mut state = Self {
+                    $($field: BorshDeserialize::deserialize_reader(reader)?,)*
+                    handover: Arc::default(),
+                };
+                if state.config.has_v3_rules() {
+                    state.handover = BorshDeserialize::deserialize_reader(reader)?;
+                }
+                Ok(state)
+            }
+        }
+    };
+}
+
+implement_encoding! {
+    height block_hash time_ms clock shards congested_forwarders outages config revisions
 }
 
 /// A master block does not follow from a state.
@@ -108,6 +141,7 @@ impl MasterState {
             outages: Outages::default(),
             config: Arc::new(genesis.config.clone()),
             revisions: Revisions::default(),
+            handover: Arc::default(),
         }
     }
 
@@ -124,9 +158,14 @@ impl MasterState {
             outages,
             config,
             revisions,
+            handover,
         } = self;
         let fields = (height, time_ms, clock, shards, congested_forwarders);
         match config.epoch {
+            _ if **handover != Handover::default() => Hash::of_value(
+                "rubicon/master-state",
+                &(fields, outages, config, revisions, handover),
+            ),
             _ if revisions.count() > 0 => Hash::of_value(
                 "rubicon/master-state",
                 &(fields, outages, config, revisions),
@@ -167,7 +206,7 @@ impl MasterState {
 
     /// Returns the state after `block`, whose epoch has `config`. It verifies no signature and reads
     /// no clock: a voter also checks the signatures with
-    /// [`Committees`](crate::Committees) and [`SignedConfigChange::verify`], and `time_ms`.
+    /// [`Committees`](crate::Committees) and [`verify_change`](Self::verify_change), and `time_ms`.
     pub fn apply(
         &self,
         config: &Arc<EpochConfig>,
@@ -193,35 +232,27 @@ impl MasterState {
         headers: Vec<CertifiedHeader>,
         readiness: Vec<Readiness>,
     ) -> Result<(MasterBlock, Self), TransitionError> {
-        self.build_block_with_votes(
-            config,
-            now_ms,
+        let content = MasterBlock {
             headers,
             readiness,
-            TickVoteBundle::default(),
-            None,
-        )
+            ..MasterBlock::default()
+        };
+        self.complete_block(config, now_ms, content)
     }
 
-    pub(crate) fn build_block_with_votes(
+    /// Like [`build_block`](Self::build_block), with the headers and all evidence of `content`.
+    pub fn complete_block(
         &self,
         config: &Arc<EpochConfig>,
         now_ms: u64,
-        headers: Vec<CertifiedHeader>,
-        readiness: Vec<Readiness>,
-        tick_votes: TickVoteBundle,
-        config_change: Option<Arc<SignedConfigChange>>,
+        content: MasterBlock,
     ) -> Result<(MasterBlock, Self), TransitionError> {
         let mut block = MasterBlock {
             epoch: config.epoch,
             height: self.height + 1,
             parent_hash: self.block_hash,
             time_ms: now_ms.max(self.time_ms.saturating_add(1)),
-            headers,
-            readiness,
-            state_hash: Hash::ZERO,
-            tick_votes,
-            config_change,
+            ..content
         };
         let mut next = self.compute_transition(config, &block)?;
         block.state_hash = next.hash();
@@ -266,11 +297,11 @@ impl MasterState {
         config: &Arc<EpochConfig>,
         block: &MasterBlock,
     ) -> Result<Self, TransitionError> {
-        self.check_block(config, block)
-            .map_err(|reason| TransitionError::InvalidBlock {
-                height: block.height,
-                reason,
-            })?;
+        let create_error = |reason| TransitionError::InvalidBlock {
+            height: block.height,
+            reason,
+        };
+        self.check_block(config, block).map_err(create_error)?;
         let gap_ms = block.time_ms - self.time_ms;
         let mut next = Self {
             height: block.height,
@@ -280,7 +311,12 @@ impl MasterState {
         };
         next.clock.advance(block.height, gap_ms);
         if let Some(signed) = &block.config_change {
+            let handover = self.prepare_handover(config, &signed.change);
+            next.handover = Arc::new(handover.map_err(|error| create_error(error.0))?);
             next.revisions.record_change(block.height, &signed.change);
+        } else if config.epoch != self.config.epoch {
+            // A recovery cancels the prepared epoch, whose number it has taken.
+            Arc::make_mut(&mut next.handover).pending = None;
         }
         if gap_ms >= MIN_OUTAGE_MS && config.protocol_version >= 2 {
             next.outages.record_resumption(block.height, block.time_ms);
@@ -317,6 +353,9 @@ impl MasterState {
             });
             entry.update_owner(&context, readiness);
         }
+        if let Some(end) = &block.epoch_end {
+            next.activate_epoch(end);
+        }
         next.congested_forwarders = congestion::find_congested_forwarders(&next);
         Ok(next)
     }
@@ -345,8 +384,11 @@ impl MasterState {
                 self.time_ms
             ));
         }
-        if let Some(signed) = &block.config_change {
-            (signed.change.validate_after(config, &self.revisions)).map_err(|error| error.0)?;
+        if let Some(end) = &block.epoch_end {
+            if block.config_change.is_some() {
+                return Err("it has both a configuration change and an epoch end".into());
+            }
+            self.check_epoch_end(config, end)?;
         }
         if let Some(entry) = headers.iter().find(|entry| entry.header.epoch != *epoch) {
             return Err(format!(

@@ -52,6 +52,9 @@ impl StateProof {
             return Err(FinalityError::WrongState { block_hash });
         }
         verifier.verify_proof(&self.summary, &self.finality)?;
+        // The state after an epoch's last block has the next epoch's configuration.
+        let epoch = self.state.config.epoch;
+        (verifier.get_epoch(epoch)).ok_or(FinalityError::UnknownEpoch { epoch })?;
         if !self.state.has_epoch_config(verifier) {
             return Err(FinalityError::WrongState { block_hash });
         }

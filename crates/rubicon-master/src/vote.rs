@@ -140,6 +140,11 @@ impl VoteSigner {
         }
     }
 
+    /// The signer of the same validator in `epoch`.
+    pub fn for_epoch(&self, epoch: &Epoch) -> Self {
+        Self::new(epoch, &self.key)
+    }
+
     /// Votes for `header`. The caller must have re-executed the block and stored it durably.
     pub fn sign(&self, header: &Header) -> Vote {
         self.sign_hash(&header.hash())

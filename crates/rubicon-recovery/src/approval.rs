@@ -157,10 +157,7 @@ impl Plan {
             self.quorum()
         );
         let mut starts = self.earlier_starts.clone();
-        starts.push(ApprovedEpochStart {
-            start: self.start.clone(),
-            approvals,
-        });
+        starts.push(ApprovedEpochStart::new(self.start.clone(), approvals));
         Ok(starts)
     }
 

@@ -93,7 +93,7 @@ impl Corpus {
             .collect();
         self.write_seed(
             "master_data",
-            &encode(&ApprovedEpochStart { start, approvals }),
+            &encode(&ApprovedEpochStart::new(start, approvals)),
         );
     }
 

@@ -3,12 +3,12 @@
 //! An [`EpochStart`] names the id of the epoch before it, and the first epoch's id is the chain id.
 //! An approval is therefore valid for one position in the history of one chain.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{EpochConfig, Hash, PROTOCOL_VERSION, SecretKey, Signature};
+use crate::{EpochConfig, Hash, SecretKey, Signature};
 
 const APPROVAL_NAMESPACE: &[u8] = b"rubicon/epoch-approval";
 
@@ -50,6 +50,8 @@ pub enum StartReason {
     Migration,
     /// Operators chose the parent after a disaster. Nodes use no data from before that choice.
     Recovery,
+    /// Consensus ended the previous epoch with the parent, to apply an approved change. Nodes keep running.
+    Reconfiguration,
 }
 
 /// Ends an epoch at a master block, and defines the next epoch.
@@ -83,14 +85,39 @@ pub struct Approval {
     pub signature: Signature,
 }
 
-/// An [`EpochStart`] with the approvals of a quorum.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// An [`EpochStart`] with the signatures of a quorum.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ApprovedEpochStart {
     /// What was approved.
     pub start: EpochStart,
-    /// The approvals, in strictly ascending validator order.
+    /// The approvals, in strictly ascending validator order. A reconfiguration has none.
     pub approvals: Vec<Approval>,
+    /// Only in a reconfiguration: the proof that the parent is final and names `start.config`. The
+    /// `FinalityVerifier` of `rubicon-master` checks it.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub finality: Vec<u8>,
+}
+
+impl BorshSerialize for ApprovedEpochStart {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        borsh::to_writer(&mut *writer, &(&self.start, &self.approvals))?;
+        match self.start.reason {
+            StartReason::Reconfiguration => borsh::to_writer(writer, &self.finality),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl BorshDeserialize for ApprovedEpochStart {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (start, approvals) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut approved = Self::new(start, approvals);
+        if approved.start.reason == StartReason::Reconfiguration {
+            approved.finality = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(approved)
+    }
 }
 
 /// An [`EpochStart`] cannot follow the epoch before it.
@@ -182,7 +209,8 @@ impl EpochStart {
         self.config.validate().or_else(|error| fail(error.0))
     }
 
-    fn create_error(&self, reason: String) -> EpochError {
+    /// Names this start and the failed check.
+    pub fn create_error(&self, reason: String) -> EpochError {
         EpochError {
             epoch: self.config.epoch,
             reason,
@@ -191,6 +219,15 @@ impl EpochStart {
 }
 
 impl ApprovedEpochStart {
+    /// A migration or a recovery.
+    pub fn new(start: EpochStart, approvals: Vec<Approval>) -> Self {
+        Self {
+            start,
+            approvals,
+            finality: Vec::new(),
+        }
+    }
+
     /// Returns the new epoch if it may follow `previous` and a quorum of that epoch approved it.
     pub fn verify(&self, previous: &Epoch) -> Result<Epoch, EpochError> {
         self.verify_approvals(previous)?;
@@ -198,17 +235,14 @@ impl ApprovedEpochStart {
         Ok(self.start.to_epoch())
     }
 
-    /// Whether a quorum of `previous` has ended it for a protocol version that this program lacks.
-    pub fn requires_upgrade(&self, previous: &Epoch) -> bool {
-        self.start.config.protocol_version > PROTOCOL_VERSION
-            && self.start.previous_id == previous.id
-            && self.verify_approvals(previous).is_ok()
-    }
-
-    fn verify_approvals(&self, previous: &Epoch) -> Result<(), EpochError> {
-        let Self { start, approvals } = self;
+    /// Checks that a quorum of `previous` has approved this migration or recovery.
+    pub fn verify_approvals(&self, previous: &Epoch) -> Result<(), EpochError> {
+        let Self {
+            start, approvals, ..
+        } = self;
         let quorum = compute_quorum(previous.config.validators.len());
-        if approvals.len() < quorum
+        if start.reason == StartReason::Reconfiguration
+            || approvals.len() < quorum
             || !approvals.is_sorted_by(|left, right| left.validator < right.validator)
             || !(approvals.iter()).all(|approval| start.verify_approval(previous, approval))
         {

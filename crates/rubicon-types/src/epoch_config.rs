@@ -10,6 +10,9 @@ use crate::{Limits, MAX_SHARDS, MoneyConfig, PublicKey, ShardSet, block_size};
 /// The latest protocol version, in which a new chain starts.
 pub const PROTOCOL_VERSION: u32 = 3;
 
+/// A version with the rules of [`PROTOCOL_VERSION`], with which a test chain rehearses an upgrade.
+pub const TEST_PROTOCOL_VERSION: u32 = 1_000_000;
+
 /// The signature scheme of shard votes and certificates.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -153,7 +156,8 @@ impl EpochConfig {
             0 => 1..=1,
             _ => 2..=PROTOCOL_VERSION,
         };
-        if !versions.contains(&self.protocol_version) {
+        let is_test_version = self.epoch > 1 && self.protocol_version == TEST_PROTOCOL_VERSION;
+        if !versions.contains(&self.protocol_version) && !is_test_version {
             return fail(format!(
                 "epoch {} has protocol_version {}; this program supports {} to {}",
                 self.epoch,

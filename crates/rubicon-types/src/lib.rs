@@ -11,6 +11,7 @@ mod block_size;
 mod bounce;
 mod encoding;
 mod epoch;
+mod epoch_change;
 mod epoch_config;
 pub mod exact_u64;
 mod genesis;
@@ -43,8 +44,10 @@ pub use epoch::{
     Approval, ApprovedEpochStart, Epoch, EpochError, EpochStart, MAX_DROPPED_BLOCKS, StartReason,
     compute_quorum,
 };
+pub use epoch_change::compute_max_turnover;
 pub use epoch_config::{
-    ConfigError, EpochConfig, PROTOCOL_VERSION, ShardAssignment, ValidatorKeys, VoteScheme,
+    ConfigError, EpochConfig, PROTOCOL_VERSION, ShardAssignment, TEST_PROTOCOL_VERSION,
+    ValidatorKeys, VoteScheme,
 };
 pub use genesis::{GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard};
 pub use hash::Hash;

@@ -1,8 +1,11 @@
-//! Changes of the fee, the block limits, the opening rule and the monetary configuration within an epoch.
+//! Changes of a running chain's configuration.
 //!
 //! A quorum approves a [`ConfigChange`], a master block includes it, and the master state keeps it
 //! as a [`Revision`]. A shard block uses the last revision at or below its parent's `master_ref`.
 //! The parent thus fixes the rules before the block starts, and no change invalidates a built block.
+//!
+//! A revision sets the fee, the block limits, the opening rule and the monetary configuration. A change
+//! of the members or the protocol version also prepares the next epoch.
 
 use std::io;
 
@@ -10,8 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Approval, ConfigError, Epoch, EpochConfig, Genesis, Hash, Limits, MoneyConfig, SecretKey,
-    compute_quorum,
+    Approval, ConfigError, Epoch, EpochConfig, Genesis, Hash, Limits, MemberProcess, MoneyConfig,
+    PROTOCOL_VERSION, SecretKey, TEST_PROTOCOL_VERSION, compute_quorum, epoch_change,
 };
 
 const APPROVAL_NAMESPACE: &[u8] = b"rubicon/config-change-approval";
@@ -114,7 +117,7 @@ impl Revisions {
 }
 
 /// What validators sign to change the configuration of a running chain.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ConfigChange {
     /// The [`Epoch::id`] of the only epoch that can include the change.
@@ -123,8 +126,39 @@ pub struct ConfigChange {
     pub revision: u32,
     /// The configuration in force. The chain checks it, so an offline signer can trust the difference.
     pub previous: EpochConfig,
-    /// The configuration that replaces it.
+    /// The configuration that replaces it. Its `epoch` is one higher if the change starts an epoch.
     pub next: EpochConfig,
+    /// The processes of the members that join. Encoded only if the change starts an epoch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub processes: Vec<MemberProcess>,
+}
+
+impl BorshSerialize for ConfigChange {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = (self.epoch_id, self.revision, &self.previous, &self.next);
+        borsh::to_writer(&mut *writer, &fields)?;
+        match self.starts_epoch() {
+            true => borsh::to_writer(writer, &self.processes),
+            false => Ok(()),
+        }
+    }
+}
+
+impl BorshDeserialize for ConfigChange {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch_id, revision, previous, next) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut change = Self {
+            epoch_id,
+            revision,
+            previous,
+            next,
+            processes: Vec::new(),
+        };
+        if change.starts_epoch() {
+            change.processes = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(change)
+    }
 }
 
 impl ConfigChange {
@@ -136,6 +170,36 @@ impl ConfigChange {
             revision: revisions.count() + 1,
             next: previous.clone(),
             previous,
+            processes: Vec::new(),
+        }
+    }
+
+    /// Whether the change prepares the next epoch. Only such a change can set the members, the vote
+    /// scheme or the protocol version.
+    pub fn starts_epoch(&self) -> bool {
+        self.next.epoch != self.previous.epoch
+    }
+
+    /// `config` with those fields of `next` that only a new epoch can set.
+    pub fn create_epoch_config(&self, config: &EpochConfig) -> EpochConfig {
+        let next = self.next.clone();
+        EpochConfig {
+            epoch: next.epoch,
+            protocol_version: next.protocol_version,
+            vote_scheme: next.vote_scheme,
+            validators: next.validators,
+            collators: next.collators,
+            shards: next.shards,
+            ..config.clone()
+        }
+    }
+
+    /// `next` under the newest rules that this program has. A program that is too old for the next
+    /// epoch still follows the current one to its end.
+    fn create_checkable_config(&self) -> EpochConfig {
+        EpochConfig {
+            protocol_version: self.next.protocol_version.min(PROTOCOL_VERSION),
+            ..self.next.clone()
         }
     }
 
@@ -158,7 +222,7 @@ impl ConfigChange {
 
     /// Checks that `next` is valid as a genesis would be, and that a running chain can adopt it.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        self.next.validate()?;
+        self.create_checkable_config().validate()?;
         let (previous, next) = (&self.previous, &self.next);
         next.money.validate_change(&previous.money)?;
         let mut supported = EpochConfig {
@@ -167,6 +231,16 @@ impl ConfigChange {
             money: next.money.clone(),
             ..previous.clone()
         };
+        if self.starts_epoch() {
+            epoch_change::check_successor(previous, next)?;
+            supported = self.create_epoch_config(&supported);
+        } else if self.create_epoch_config(previous) != *previous || !self.processes.is_empty() {
+            return Err(ConfigError(format!(
+                "next.epoch is {}; expected {} in a change of validators, collators, shards, committees, vote_scheme or protocol_version",
+                next.epoch,
+                u64::from(next.epoch) + 1
+            )));
+        }
         if next.has_v3_rules() {
             next.limits.check_payment_fits(next.execution_rounds)?;
             supported.free_account_count = next.free_account_count;
@@ -176,9 +250,6 @@ impl ConfigChange {
         supported.limits.max_group_slots = previous.limits.max_group_slots;
         supported.limits.max_slot_work = previous.limits.max_slot_work;
         let differences = [
-            ("validators", next.validators != previous.validators),
-            ("collators", next.collators != previous.collators),
-            ("shards or committees", next.shards != previous.shards),
             (
                 "max_group_slots or max_slot_work",
                 next.limits != supported.limits,
@@ -189,7 +260,7 @@ impl ConfigChange {
                     || next.min_opening_amount != supported.min_opening_amount,
             ),
             (
-                "any field but fee, limits, money and the opening rule",
+                "max_payment_lifetime_ms or execution_rounds",
                 *next != supported,
             ),
         ];
@@ -225,7 +296,7 @@ impl ConfigChange {
         }
         self.validate()?;
         // Ranges that opened under a higher limit stay in the commit record until they close.
-        let mut bound = self.next.clone();
+        let mut bound = self.create_checkable_config();
         let range_count = revisions.find_max_limit(&config.limits, |limits| limits.max_open_ranges);
         bound.limits.max_open_ranges = range_count.max(bound.limits.max_open_ranges);
         bound
@@ -321,6 +392,11 @@ impl SignedConfigChange {
             return Err(ConfigError(format!(
                 "money.issuer.genesis_supply is {}; expected {supply}",
                 issuer.genesis_supply
+            )));
+        }
+        if self.change.next.protocol_version == TEST_PROTOCOL_VERSION && !genesis.is_test_chain {
+            return Err(ConfigError(format!(
+                "protocol_version {TEST_PROTOCOL_VERSION} is only for test chains"
             )));
         }
         let (approval_count, quorum) = (self.approvals.len(), self.quorum());

@@ -262,10 +262,8 @@ impl Agreement {
             .filter_map(|peer| peer.approval.filter(|(approved, _)| *approved == tip))
             .map(|(_, approval)| approval)
             .collect();
-        (approvals.len() >= self.verifier.quorum()).then(|| ApprovedEpochStart {
-            start: self.create_start(tip),
-            approvals,
-        })
+        (approvals.len() >= self.verifier.quorum())
+            .then(|| ApprovedEpochStart::new(self.create_start(tip), approvals))
     }
 
     fn choose_candidate(&self) -> Option<&Candidate> {

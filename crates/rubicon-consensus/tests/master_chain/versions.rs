@@ -36,7 +36,7 @@ fn only_a_quorum_can_tell_a_process_that_it_is_too_old() {
             let approvals = (0..approval_count)
                 .map(|index| start.approve(index, &derive_key(index.into())))
                 .collect();
-            let response = encode(&vec![ApprovedEpochStart { start, approvals }]);
+            let response = encode(&vec![ApprovedEpochStart::new(start, approvals)]);
 
             cluster.crash_node(3);
             let network = cluster.fabric.start_node(&cluster.runtime, NodeId(3));

@@ -173,7 +173,7 @@ fn recover_onto(chain: &MockChain, kept: &MockChain, dropped_blocks: Vec<Hash>) 
     let approvals = vec![start.approve(0, &get_key(VALIDATOR_KEY_INDEX))];
     recovered
         .epoch_starts
-        .push(ApprovedEpochStart { start, approvals });
+        .push(ApprovedEpochStart::new(start, approvals));
     *chain.cluster.replica.lock().unwrap() = recovered;
 }
 

@@ -40,10 +40,8 @@ fn create_start(previous: &Epoch) -> EpochStart {
 
 fn approve_start(start: EpochStart, validators: &[u16]) -> ApprovedEpochStart {
     let approve = |&index: &u16| start.approve(index, &create_validator_key(index));
-    ApprovedEpochStart {
-        approvals: validators.iter().map(approve).collect(),
-        start,
-    }
+    let approvals = validators.iter().map(approve).collect();
+    ApprovedEpochStart::new(start, approvals)
 }
 
 fn change_config(mut start: EpochStart, change: impl FnOnce(&mut EpochConfig)) -> EpochStart {

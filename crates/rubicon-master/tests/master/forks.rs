@@ -52,7 +52,7 @@ fn recover_chain(verifier: &FinalityVerifier, parent: &ProvenBlock) {
         dropped_blocks: Vec::new(),
     };
     let approvals = vec![start.approve(0, &create_validator_key(0))];
-    (verifier.add_epoch_starts(&[ApprovedEpochStart { start, approvals }])).unwrap();
+    (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();
 }
 
 fn remove_state(block: &ProvenBlock) -> ProvenBlock {

@@ -6,6 +6,7 @@ mod encoding;
 mod epochs;
 mod fixture;
 mod forks;
+mod handover;
 mod mempool;
 mod ownership;
 mod revisions;

@@ -78,9 +78,9 @@ fn invalid_and_unsupported_changes_are_refused_with_the_reason() {
     type Edit = fn(&mut EpochConfig);
     let cases: [(Edit, &str); 8] = [
         (|config| config.limits.max_block_work *= 2, "a slice of"),
-        (|config| config.protocol_version += 1, "protocol_version 4"),
-        (|config| config.validators.swap(0, 1), "change validators"),
-        (|config| config.collators.swap(0, 1), "change collators"),
+        (|config| config.protocol_version += 1, "next.epoch is 1"),
+        (|config| config.validators.swap(0, 1), "next.epoch is 1"),
+        (|config| config.collators.swap(0, 1), "next.epoch is 1"),
         (
             |config| config.shards[0].committee.truncate(3),
             "committees",
@@ -90,7 +90,7 @@ fn invalid_and_unsupported_changes_are_refused_with_the_reason() {
             |config| config.limits.max_group_slots = 1,
             "max_group_slots",
         ),
-        (|config| config.execution_rounds = 1, "any field but"),
+        (|config| config.execution_rounds = 1, "execution_rounds"),
     ];
     for (edit_config, expected) in cases {
         let mut change = ConfigChange::new(&create_epoch(), &Revisions::default());

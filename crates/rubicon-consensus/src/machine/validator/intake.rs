@@ -165,7 +165,7 @@ impl Intake {
             Arc::clone(&context.head.state),
         );
         context.start_job(Priority::Background, move || {
-            let result = (signed.verify(&members.genesis, &members.epoch, &state.revisions))
+            let result = (state.verify_change(&members.genesis, &members.epoch, &signed))
                 // A resubmission often arrives after the change has become final.
                 .inspect_err(|error| tracing::debug!(%error, "configuration change refused"));
             ConsensusEvent::ConfigChangeChecked(result.is_ok().then_some(signed))

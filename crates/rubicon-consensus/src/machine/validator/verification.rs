@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rubicon_master::{MasterBlock, MasterState};
+use rubicon_master::{MasterBlock, MasterState, SyncStatement};
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, ShardId, TICK_MS};
 
@@ -199,8 +199,13 @@ impl Transition {
         let (parent, block) = (Arc::clone(&self.parent), Arc::clone(&self.block));
         let verify_block = move || {
             if let Some(signed) = &block.config_change {
-                (signed.verify(&members.genesis, &members.epoch, &parent.revisions))
+                (parent.verify_change(&members.genesis, &members.epoch, signed))
                     .map_err(|error| error.0)?;
+            }
+            if let Some(end) = &block.epoch_end
+                && !SyncStatement::verify_batch(&members.epoch.id, &end.statements)
+            {
+                return Err("a sync statement has an invalid signature".into());
             }
             let mut statements = block.readiness.iter();
             (committees.verify_bundle(&block))

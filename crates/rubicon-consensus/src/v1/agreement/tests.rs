@@ -76,6 +76,7 @@ impl Cluster {
             congested_forwarders: BTreeMap::new(),
             outages: Default::default(),
             revisions: Default::default(),
+            handover: Default::default(),
             config,
         };
         let mut cluster = Self {
