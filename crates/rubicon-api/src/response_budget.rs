@@ -24,6 +24,9 @@ use crate::MessageParser;
 pub trait ResponseBudget: Send + Sync {
     /// Makes room for a message of `byte_count` bytes, until the request ends.
     fn charge_message(&self, byte_count: usize) -> Result<(), Status>;
+
+    /// Whether a charge has failed. That distinguishes this budget's refusal from a server's.
+    fn is_exceeded(&self) -> bool;
 }
 
 /// `None` sets no limit.

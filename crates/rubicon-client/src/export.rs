@@ -151,12 +151,18 @@ impl BlockFollower {
             let Err(error) = self.read_from_server(server, max_block_count).await else {
                 return Ok(());
             };
-            if error.code == Code::ResourceExhausted && get_current_budget().is_some() {
-                self.fatal_error = Some(error);
-                return Ok(());
-            }
             tracing::debug!(shard = %self.shard, url = server.url, %error, "export stream failed");
             errors.push(error);
+            // A gateway passes a refusal on to its client: its own at once, and a collator's once no
+            // other collator serves the export. Retrying would only add load.
+            let has_no_collator = index == owner_index && self.request.from_height == start_height;
+            if get_current_budget().is_some_and(|budget| budget.is_exceeded() || has_no_collator)
+                && let Some(index) =
+                    (errors.iter()).rposition(|error| error.code == Code::ResourceExhausted)
+            {
+                self.fatal_error = Some(errors.swap_remove(index));
+                return Ok(());
+            }
         }
         let reasons = std::iter::zip(&servers, &errors)
             .map(|(server, error)| format!("{}: {error}", server.url));

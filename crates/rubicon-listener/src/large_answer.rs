@@ -3,7 +3,10 @@
 //! It is apart from the budget for requests and payments, so that one block can have all of it, and
 //! so that readers of large answers can only evict each other.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use parking_lot::Mutex;
 use rubicon_api::response_budget::ResponseBudget;
@@ -21,7 +24,10 @@ pub(crate) const MIN_LARGE_BYTES: usize = 128 << 10;
 
 /// One request's charge, which follows its largest message. It lasts until the request ends, because
 /// a gRPC encoder or decoder keeps its buffer for that long.
-pub(crate) struct LargeAnswer(Mutex<Permit>);
+pub(crate) struct LargeAnswer {
+    permit: Mutex<Permit>,
+    is_exceeded: AtomicBool,
+}
 
 impl LargeAnswer {
     pub fn create_limit(max_mib: usize) -> Limit {
@@ -35,11 +41,12 @@ impl LargeAnswer {
     /// Equal readers do not evict each other while they make progress, or none would finish.
     pub fn new(caller: &Caller) -> Arc<Self> {
         let limit = &caller.connection.port.large_answers;
-        Arc::new(Self(
-            limit
+        Arc::new(Self {
+            permit: limit
                 .create_empty_permit(caller, Priority::Subscription)
                 .into(),
-        ))
+            is_exceeded: AtomicBool::new(false),
+        })
     }
 }
 
@@ -47,7 +54,12 @@ impl ResponseBudget for LargeAnswer {
     fn charge_message(&self, byte_count: usize) -> Result<(), Status> {
         match byte_count {
             ..MIN_LARGE_BYTES => Ok(()),
-            _ => self.0.lock().grow_to(COPY_COUNT * byte_count),
+            _ => (self.permit.lock().grow_to(COPY_COUNT * byte_count))
+                .inspect_err(|_| self.is_exceeded.store(true, Ordering::Relaxed)),
         }
+    }
+
+    fn is_exceeded(&self) -> bool {
+        self.is_exceeded.load(Ordering::Relaxed)
     }
 }

@@ -75,3 +75,34 @@ async fn upstream_windows_and_buffered_blocks_are_charged_to_their_budgets() {
     let refusal = wait_for(second_export.message()).await.unwrap_err();
     assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
 }
+
+#[tokio::test]
+async fn export_is_refused_only_if_the_owner_refuses_it_too() {
+    let (chain_info, [owner, standby]) = start_collators();
+    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    let mut stub = RubiconClient::connect(format!("http://{address}"))
+        .await
+        .unwrap();
+    let refusal = tonic::Status::resource_exhausted("max_exports");
+    let block = mock::evidence::prove_child_block(1000, Default::default(), &Default::default());
+    for (owner_response, expected) in [
+        (Ok(block), Ok(1000)),
+        (Err(refusal.clone()), Err(Code::ResourceExhausted)),
+    ] {
+        let mut export = stub
+            .export_blocks(ExportBlocksRequest {
+                to_height: Some(1000),
+                ..create_request()
+            })
+            .await
+            .unwrap()
+            .into_inner();
+        for (collator, response) in [(&standby, Err(refusal.clone())), (&owner, owner_response)] {
+            let (_, responder) = collator.exports.accept_call().await;
+            responder.send(response).unwrap();
+        }
+        let outcome = wait_for(export.message()).await;
+        let outcome = outcome.map(|block| block.unwrap().height);
+        assert_eq!(outcome.map_err(|status| status.code()), expected);
+    }
+}
