@@ -49,8 +49,8 @@ pub struct Admission<A: Application> {
 }
 
 impl<A: Application> Admission<A> {
-    /// Starts the actor, which runs until the process ends.
-    pub fn start(
+    /// Starts the actor, which runs until the replica stops.
+    pub(crate) fn start(
         runtime: Runtime,
         genesis: Arc<Genesis>,
         shard: ShardHandle<A>,
@@ -65,7 +65,7 @@ impl<A: Application> Admission<A> {
             shard,
             master,
         });
-        (context.runtime).spawn("admission", Actor::new(context.clone()).run(mailbox));
+        (context.shard).spawn_task("admission", Actor::new(context.clone()).run(mailbox));
         Self {
             context,
             outcome_cache: Arc::default(),

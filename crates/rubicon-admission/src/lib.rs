@@ -17,6 +17,7 @@
 
 mod account_proofs;
 mod actor;
+mod admissions;
 mod check;
 mod context;
 mod dispatcher;
@@ -39,6 +40,7 @@ mod submitter;
 #[cfg(test)]
 mod test_payments;
 
+pub use admissions::Admissions;
 pub use error::{AdmissionError, EvidenceError};
 pub use evidence_request::EvidenceRequest;
 pub use handle::{Admission, PaymentQuery};

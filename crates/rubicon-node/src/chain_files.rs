@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rubicon_types::{Genesis, NodeId, Role, ShardId, ShardSet, Topology};
 
-use crate::files;
+use crate::{files, members_file::MembersFile};
 
 /// The file, beside a test chain's genesis, that lists its funded accounts.
 pub const OPENING_FILE: &str = "opening.json";
@@ -24,11 +24,14 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
         .with_context(|| path.display().to_string())
 }
 
-/// Reads a topology file, and checks it against `genesis`.
+/// Reads a topology file, checks it against `genesis`, and applies the `members.json` beside it.
 pub fn read_topology(path: &Path, genesis: &Genesis) -> Result<Topology> {
-    let topology = files::read_json(path)?;
+    let topology: Topology = files::read_json(path)?;
     check_topology(&topology, genesis).with_context(|| format!("{} is invalid", path.display()))?;
-    Ok(topology)
+    Ok(match MembersFile::new(path, genesis).read_membership()? {
+        Some(membership) => topology.apply_membership(genesis, &membership),
+        None => topology,
+    })
 }
 
 /// Checks that each role in `genesis` has exactly one process, since two could sign conflicting votes.

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rubicon_api::{is_key_file_exposed, read_key_file};
 use rubicon_archive::{ArchiveConfig, OpeningStateLoader};
 use rubicon_types::{
@@ -200,7 +200,7 @@ pub struct NodeSetup {
     pub genesis: Genesis,
     /// The topology.
     pub topology: Topology,
-    /// This process's index in `topology`.
+    /// This process's identifier in `topology`.
     pub node_id: NodeId,
     /// The network identity, and a collator's signing key.
     pub key: SecretKey,
@@ -223,7 +223,9 @@ impl NodeSetup {
 
     /// This process's entry in the topology.
     pub fn entry(&self) -> &NodeEntry {
-        &self.topology.nodes[self.node_id.index()]
+        self.topology
+            .get_node(self.node_id)
+            .expect("node_id is in the topology")
     }
 
     /// Reads the `opening.json` beside a test chain's genesis. Empty if there is none.
@@ -244,9 +246,12 @@ impl NodeSetup {
         let topology =
             chain_files::read_topology(&config.topology_file, &genesis).context("topology_file")?;
         let name = &config.name;
-        let Some((node_id, entry)) = topology.iter().find(|(_, entry)| entry.name == *name) else {
-            bail!("name: the topology has no process {name:?}");
-        };
+        let (node_id, entry) = topology.find_named_node(name).with_context(|| {
+            match topology.nodes.iter().any(|entry| entry.name == *name) {
+                true => format!("name: {name} has left the chain"),
+                false => format!("name: the topology has no process {name:?}"),
+            }
+        })?;
         let topology_role = RoleKind::from(entry.role);
         ensure!(
             config.role == role && topology_role == role,
@@ -268,7 +273,10 @@ impl NodeSetup {
                     .validator_key_file
                     .as_ref()
                     .unwrap_or(&config.key_file);
-                let public_key = &genesis.config.validators[usize::from(validator)].signing_key;
+                let public_key = match topology.get_placements().get(&node_id) {
+                    Some(placement) => &placement.member_key,
+                    None => &genesis.config.validators[usize::from(validator)].signing_key,
+                };
                 Some(read_node_key(path, public_key).context("validator_key_file")?)
             }
             _ => None,

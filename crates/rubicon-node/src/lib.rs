@@ -14,6 +14,7 @@ mod confirmation;
 mod disk_space;
 pub mod files;
 mod lifecycle;
+mod members_file;
 mod memory;
 mod node;
 mod node_control;
@@ -34,6 +35,7 @@ pub use confirmation::{
     FIRST_START_FILE, read_stored_heights, write_confirmation, write_first_start_expiry,
 };
 pub use lifecycle::Service;
+pub use members_file::{MEMBERS_FILE, MembersFile};
 pub use node::{EpochEnded, Node, NodeParts};
 pub use replay::replay_block;
 pub use rubicon_store::Confirmation;

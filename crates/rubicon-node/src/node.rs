@@ -1,17 +1,20 @@
 //! A collator or verifier: store, master chain, shard replicas and admission, wired together.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
-use anyhow::{Result, anyhow, bail, ensure};
-use rubicon_admission::Admission;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rubicon_admission::Admissions;
 use rubicon_consensus::{APPROVAL_MARKER_FILE, MasterChain};
 use rubicon_engine::Application;
-use rubicon_master::{Committees, VoteSigner};
+use rubicon_master::Committees;
 use rubicon_network::Network;
 use rubicon_replica::{GenesisStateLoader, ReplicaConfig, ReplicaRole, Replicas};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Confirmation, Disk, Location, RecordKey, Store, StoreConfig};
-use rubicon_types::{Genesis, Role, SecretKey, Topology, VoteScheme};
+use rubicon_types::{Genesis, Role, SecretKey, VoteScheme};
 
 /// What a [`Node`] runs on.
 pub struct NodeParts {
@@ -25,9 +28,7 @@ pub struct NodeParts {
     pub store_config: StoreConfig,
     /// The chain's parameters.
     pub genesis: Arc<Genesis>,
-    /// The chain's processes.
-    pub topology: Arc<Topology>,
-    /// The collator's or validator's key from the genesis.
+    /// The collator's or validator's key.
     pub signing_key: SecretKey,
     /// Provides the opening states that this machine has.
     pub load_genesis_state: GenesisStateLoader,
@@ -53,8 +54,10 @@ pub struct Node<A: Application> {
     pub master: MasterChain,
     /// The shard replicas.
     pub replicas: Replicas<A>,
-    /// On a collator, the admission of each replica, in the same order.
-    pub admissions: Vec<Admission<A>>,
+    /// On a collator, the admission of each replica.
+    pub admissions: Admissions<A>,
+    /// While set, the node does not state that it is ready for the next epoch.
+    pub(crate) is_warming_up: Arc<AtomicBool>,
     disk: Arc<dyn Disk>,
 }
 
@@ -65,11 +68,13 @@ impl<A: Application> Node<A> {
             runtime,
             network,
             genesis,
-            topology,
             signing_key,
             ..
         } = parts;
-        let role = topology.nodes[network.local_id().index()].role;
+        let topology = network.get_topology();
+        let role = topology
+            .get_role(network.local_id())
+            .context("this process is not a member of the chain")?;
         let (store, records) =
             open_store(&runtime, parts.disk.clone(), &genesis, parts.store_config).await?;
         if !topology.list_archivers().is_empty() {
@@ -105,50 +110,38 @@ impl<A: Application> Node<A> {
             )
             .await
         };
+        network.update_membership(&genesis, &master.get_state().get_membership());
         let replica_role = match role {
-            Role::Collator { index } => ReplicaRole::Collator {
-                index,
-                key: Box::new(signing_key.clone()),
-            },
-            Role::Verifier { .. } => ReplicaRole::Verifier {
-                signer: VoteSigner::new(master.epoch(), &signing_key),
-            },
+            Role::Collator { .. } => ReplicaRole::Collator,
+            Role::Verifier { .. } => ReplicaRole::Verifier,
             _ => bail!("the role {role:?} holds no shards"),
         };
         let config = ReplicaConfig {
-            epoch: master.epoch().clone(),
             runtime: runtime.clone(),
             network: network.clone(),
             store: store.clone(),
             master: master.clone(),
             genesis: genesis.clone(),
-            topology,
             role: replica_role,
+            member_key: signing_key.clone(),
             load_genesis_state: parts.load_genesis_state,
             slot_pool: parts.slot_pool,
             inbound_cache_bytes: parts.inbound_cache_bytes,
         };
         let replicas = Replicas::start(application, config, &records, pruner);
-        let admitted_shards = replicas
-            .handles()
-            .iter()
-            .filter(|_| matches!(role, Role::Collator { .. }));
-        let admissions = admitted_shards
-            .map(|shard| {
-                Admission::start(
-                    runtime.clone(),
-                    genesis.clone(),
-                    shard.clone(),
-                    master.clone(),
-                )
-            })
-            .collect();
+        let admissions = match replica_role {
+            ReplicaRole::Collator => {
+                Admissions::start(&runtime, genesis, &replicas, master.clone())
+            }
+            ReplicaRole::Verifier => Admissions::default(),
+        };
         Ok(Self {
             network,
             store,
             master,
             replicas,
             admissions,
+            is_warming_up: Arc::default(),
             disk: parts.disk,
         })
     }
@@ -157,6 +150,22 @@ impl<A: Application> Node<A> {
     pub fn check_readiness(&self) -> Result<(), String> {
         self.master.check_readiness()?;
         self.replicas.check_readiness()
+    }
+
+    /// Fails while the process is warming up.
+    pub(crate) fn check_warm_up(&self) -> Result<(), String> {
+        match self.is_warming_up.load(Ordering::Relaxed) {
+            true => Err("the process is warming up".into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns once this process has left the chain, and no shard needs its data.
+    pub async fn wait_for_release(&self) {
+        let mut topology = self.network.watch_topology();
+        let _ = topology
+            .wait_for(|topology| topology.is_released(self.network.local_id()))
+            .await;
     }
 
     /// Whether [`check_readiness`](Self::check_readiness) succeeds.

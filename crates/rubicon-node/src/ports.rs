@@ -12,10 +12,15 @@ use rubicon_runtime::Runtime;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 
-use crate::NodeSetup;
+use crate::{MembersFile, NodeSetup};
 
 impl NodeSetup {
-    /// Opens the peer port.
+    /// The `members.json` of this process's deployment directory.
+    pub fn create_members_file(&self) -> MembersFile {
+        MembersFile::new(&self.config.topology_file, &self.genesis)
+    }
+
+    /// Opens the peer port, and saves each later membership of the network.
     pub fn bind_network(&self, runtime: &Runtime) -> Result<Network> {
         let identity = Identity {
             chain_id: self.genesis.compute_chain_id(),
@@ -23,8 +28,19 @@ impl NodeSetup {
             secret_key: self.key.clone(),
         };
         let peer_address = self.peer_listen_address;
-        Network::bind(runtime, identity, &self.topology, peer_address)
-            .with_context(|| format!("peer_listen_address: cannot listen on {peer_address}"))
+        let network = Network::bind(runtime, identity, &self.topology, peer_address)
+            .with_context(|| format!("peer_listen_address: cannot listen on {peer_address}"))?;
+        let (mut topologies, file) = (network.watch_topology(), self.create_members_file());
+        let task_runtime = runtime.clone();
+        runtime.spawn("members_file", async move {
+            while topologies.changed().await.is_ok() {
+                let (topology, file) = (topologies.borrow().clone(), file.clone());
+                task_runtime
+                    .run_blocking(move || file.save_topology(&topology))
+                    .await;
+            }
+        });
+        Ok(network)
     }
 
     /// The description of the deployment that the API port serves.

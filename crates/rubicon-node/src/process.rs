@@ -1,6 +1,9 @@
 //! Runs one role from its configuration file until a signal or a failure.
 
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{
+    num::NonZeroUsize,
+    sync::{Arc, atomic::Ordering},
+};
 
 use anyhow::{Context, Result};
 use futures::future::OptionFuture;
@@ -54,7 +57,7 @@ pub(crate) fn run_process(
 impl NodeSetup {
     /// Opens the data directory and the peer port of a collator or verifier.
     pub fn open_node_parts(&self, runtime: &Runtime) -> Result<NodeParts> {
-        let (config, genesis, topology) = (&self.config, &self.genesis, &self.topology);
+        let (config, genesis) = (&self.config, &self.genesis);
         let disk = FileDisk::open(&config.data_directory)?;
         let network = self.bind_network(runtime)?;
         Ok(NodeParts {
@@ -66,7 +69,6 @@ impl NodeSetup {
                 ..StoreConfig::default()
             },
             genesis: Arc::new(genesis.clone()),
-            topology: Arc::new(topology.clone()),
             signing_key: self.validator_key.as_ref().unwrap_or(&self.key).clone(),
             load_genesis_state: config.create_genesis_loader(),
             inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
@@ -84,26 +86,19 @@ pub(crate) async fn start_node(
     setup: &NodeSetup,
 ) -> Result<Service> {
     let NodeSetup {
-        config,
-        genesis,
-        topology,
-        ..
+        config, genesis, ..
     } = setup;
     let parts = setup.open_node_parts(runtime)?;
     let node = Node::start(application, parts)
         .await
         .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
-    let warm_up = tokio::spawn(warm_up(
-        runtime.clone(),
-        node.clone(),
-        config.role,
-        Arc::new(topology.clone()),
-    ));
+    node.is_warming_up.store(true, Ordering::Relaxed);
+    tokio::spawn(warm_up(runtime.clone(), node.clone(), config.role));
     let (api, api_task) = match config.role {
         RoleKind::Collator => {
             let service = CollatorService::new(
                 genesis,
-                topology,
+                node.network.watch_topology(),
                 node.master.clone(),
                 node.admissions.clone(),
             )
@@ -113,18 +108,21 @@ pub(crate) async fn start_node(
         _ => (None, None),
     };
     let (ready_node, task_node) = (node.clone(), node.clone());
+    let members_file = setup.create_members_file();
     let task = async move {
         tokio::select! {
             error = task_node.wait_for_failure() => Err(error),
+            () = task_node.wait_for_release() => {
+                members_file.save_topology(&task_node.network.get_topology());
+                tracing::info!("this process has left the chain, and no shard needs its data; its machine can be switched off");
+                Ok(())
+            }
             Some(result) = OptionFuture::from(api_task) => result,
         }
     };
     let mut service = Service::new(task, move || {
         ready_node.check_readiness()?;
-        match warm_up.is_finished() {
-            true => Ok(()),
-            false => Err("the process is warming up".into()),
-        }
+        ready_node.check_warm_up()
     });
     service.node = Some(Arc::new(node));
     service.api = api;

@@ -1,11 +1,10 @@
 //! Pays the one-time costs of a process's first burst before it reports ready.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::atomic::Ordering, time::Duration};
 
 use rubicon_engine::Application;
 use rubicon_network::Lane;
 use rubicon_runtime::{Priority, Runtime};
-use rubicon_types::Topology;
 
 use crate::{Node, RoleKind};
 
@@ -14,12 +13,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const ACCOUNTS_PER_JOB: usize = 1 << 14;
 
 /// A collator dials its verifiers, and a verifier fills the key cache.
-pub(crate) async fn warm_up(
-    runtime: Runtime,
-    node: Node<impl Application>,
-    role: RoleKind,
-    topology: Arc<Topology>,
-) {
+pub(crate) async fn warm_up(runtime: Runtime, node: Node<impl Application>, role: RoleKind) {
     if role == RoleKind::Verifier {
         let (state, handles) = (node.master.get_state(), node.replicas.handles());
         let shards = (handles.iter()).map(|handle| &state.shards[handle.shard().index()]);
@@ -32,13 +26,15 @@ pub(crate) async fn warm_up(
         runtime.sleep(POLL_INTERVAL).await;
     }
     match role {
-        RoleKind::Collator => dial_verifiers(&node, &topology),
+        RoleKind::Collator => dial_verifiers(&node),
         _ => fill_key_cache(&runtime, &node).await,
     }
+    node.is_warming_up.store(false, Ordering::Relaxed);
 }
 
 /// An idle shard sends no batch, so its first one would otherwise wait for the handshakes.
-fn dial_verifiers(node: &Node<impl Application>, topology: &Topology) {
+fn dial_verifiers(node: &Node<impl Application>) {
+    let topology = node.network.get_topology();
     for handle in node.replicas.handles() {
         for (verifier, _) in topology.list_verifiers(handle.shard()) {
             node.network.connect(verifier, Lane::Bulk);

@@ -4,7 +4,10 @@
 //! record. A process that went on trying would starve its own catch-up, so it only applies records
 //! until nearly all of its shards are current.
 
+use std::collections::BTreeSet;
+
 use parking_lot::Mutex;
+use rubicon_types::{ShardId, ShardSet};
 use tokio::sync::watch;
 
 /// A process starts to catch up when more than one in this many of its shards are behind.
@@ -12,34 +15,46 @@ const START_DIVISOR: usize = 3;
 /// It goes on while more than one in this many are.
 const END_DIVISOR: usize = 16;
 
+#[derive(Default)]
 pub(crate) struct Backlog {
-    shard_count: usize,
-    behind_count: Mutex<usize>,
+    shards: Mutex<Shards>,
     is_catching_up: watch::Sender<bool>,
 }
 
+#[derive(Default)]
+struct Shards {
+    /// The shards in whose committees the process is. It only copies any others.
+    assigned: ShardSet,
+    behind: BTreeSet<ShardId>,
+}
+
 impl Backlog {
-    pub fn new(shard_count: usize) -> Self {
-        Self {
-            shard_count,
-            behind_count: Mutex::new(0),
-            is_catching_up: watch::Sender::new(false),
-        }
+    pub fn set_assigned_shards(&self, assigned: ShardSet) {
+        self.update_shards(|shards| shards.assigned = assigned);
     }
 
-    /// Records that one shard has fallen behind, or no longer is.
-    pub fn record_change(&self, is_behind: bool) {
-        let mut behind_count = self.behind_count.lock();
-        match is_behind {
-            true => *behind_count += 1,
-            false => *behind_count -= 1,
-        }
+    /// Records that `shard` has fallen behind, or no longer is.
+    pub fn record_change(&self, shard: ShardId, is_behind: bool) {
+        self.update_shards(|shards| {
+            match is_behind {
+                true => shards.behind.insert(shard),
+                false => shards.behind.remove(&shard),
+            };
+        });
+    }
+
+    fn update_shards(&self, update: impl FnOnce(&mut Shards)) {
+        let mut shards = self.shards.lock();
+        update(&mut shards);
+        let behind_count = (shards.behind.iter())
+            .filter(|shard| shards.assigned.contains(**shard))
+            .count();
         self.is_catching_up.send_if_modified(|is_catching_up| {
             let divisor = match is_catching_up {
                 true => END_DIVISOR,
                 false => START_DIVISOR,
             };
-            let new_value = *behind_count * divisor > self.shard_count;
+            let new_value = behind_count * divisor > shards.assigned.len();
             metrics::gauge!("rubicon_catching_up").set(u8::from(new_value));
             std::mem::replace(is_catching_up, new_value) != new_value
         });
@@ -60,13 +75,14 @@ mod tests {
 
     #[test]
     fn catch_up_starts_at_22_of_64_shards_and_ends_at_4() {
-        let backlog = Backlog::new(64);
+        let backlog = Backlog::default();
+        backlog.set_assigned_shards(ShardSet::all(64));
         for behind_count in 1..=64 {
-            backlog.record_change(true);
+            backlog.record_change(ShardId(behind_count - 1), true);
             assert_eq!(backlog.is_catching_up(), behind_count >= 22);
         }
         for behind_count in (0..64).rev() {
-            backlog.record_change(false);
+            backlog.record_change(ShardId(behind_count), false);
             assert_eq!(backlog.is_catching_up(), behind_count > 4);
         }
     }

@@ -3,7 +3,7 @@
 //! A verifier that votes sends its grant at most once per tick. While its shards exceed its capacity,
 //! it also sends each change at once, so that the change applies to the blocks that are being filled.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -11,12 +11,9 @@ use parking_lot::Mutex;
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::{Priority, Runtime};
 use rubicon_shard::window::{Allocator, Grant, GrantTable, Meter, Size};
-use rubicon_types::{NodeId, ShardId, TICK_MS, decode, encode};
+use rubicon_types::{NodeId, Placement, Role, ShardId, TICK_MS, decode, encode};
 
-use crate::{
-    config::{ReplicaConfig, ReplicaRole},
-    peers::Peers,
-};
+use crate::config::ReplicaConfig;
 
 /// How often the grant is recomputed, besides at each batch.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,8 +25,7 @@ const REFRESH_INTERVAL_MS: u64 = 2_000;
 pub(crate) struct Capacity {
     runtime: Runtime,
     network: Network,
-    /// The collators of the shards that this process verifies.
-    recipients: BTreeSet<NodeId>,
+    is_verifier: bool,
     meter: Mutex<Meter>,
     allocation: Mutex<Allocation>,
     /// On a collator: the grants of the verifiers.
@@ -47,13 +43,9 @@ struct Allocation {
 }
 
 impl Capacity {
-    pub fn start(config: &ReplicaConfig, peers: &Peers) -> Arc<Self> {
+    pub fn start(config: &ReplicaConfig) -> Arc<Self> {
         let runtime = &config.runtime;
-        let is_verifier = matches!(config.role, ReplicaRole::Verifier { .. });
-        let shards = (config.topology).list_shards(&config.epoch.config, config.network.local_id());
-        let collators = shards
-            .iter()
-            .flat_map(|shard| &peers.get_holders(shard).collators);
+        let is_verifier = config.is_verifier();
         // A host's verifiers are all busy at once, but usually only some of its collators.
         let thread_count = match is_verifier {
             true => runtime.thread_count(),
@@ -62,10 +54,7 @@ impl Capacity {
         let capacity = Arc::new(Self {
             runtime: runtime.clone(),
             network: config.network.clone(),
-            recipients: collators
-                .map(|(node, _)| *node)
-                .filter(|_| is_verifier)
-                .collect(),
+            is_verifier,
             meter: Mutex::new(Meter::new(
                 thread_count,
                 thread_count as u64 * runtime.nominal_work_per_ms(),
@@ -126,9 +115,23 @@ impl Capacity {
     fn send_grant(&self, allocation: &mut Allocation) {
         allocation.last_message = Some((allocation.grant, self.runtime.monotonic_us() / 1000));
         let message = Bytes::from(encode(&allocation.grant.to_bits()));
-        for recipient in &self.recipients {
-            self.network
-                .send(*recipient, Channel::Grant, message.clone());
+        let topology = self.network.get_topology();
+        let placements = topology.get_placements();
+        let Some(local) = placements
+            .get(&self.network.local_id())
+            .filter(|_| self.is_verifier)
+        else {
+            return;
+        };
+        // A collator that is joining needs the grants for its first block.
+        let get_shard_bits =
+            |placement: &Placement| placement.current_shards.0 | placement.next_shards.0;
+        for (node, placement) in placements {
+            if matches!(placement.entry.role, Role::Collator { .. })
+                && get_shard_bits(placement) & local.current_shards.0 != 0
+            {
+                self.network.send(*node, Channel::Grant, message.clone());
+            }
         }
     }
 

@@ -2,6 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::{
+    FutureExt,
+    future::{AbortHandle, abortable},
+};
 use parking_lot::Mutex;
 use rubicon_master::{MasterState, ShardEntry};
 use rubicon_runtime::Priority;
@@ -9,10 +13,12 @@ use rubicon_types::ShardId;
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
 
-use crate::{intake::BatchQuota, peers::ShardPeers, process::Process};
+use crate::{holders::ShardPeers, intake::BatchQuota, process::Process};
 
 /// One value for each shard of the process.
 pub(crate) type ShardMap<T> = Arc<BTreeMap<ShardId, Arc<T>>>;
+/// The latest [`ShardMap`]. It changes when the process gains or loses a shard.
+pub(crate) type ShardMapWatch<T> = watch::Receiver<ShardMap<T>>;
 
 /// A replica's progress.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -33,6 +39,8 @@ pub struct ShardStatus {
     pub is_storage_full: bool,
     /// Whether this verifier may lack unarchived blocks that its peers keep. It votes meanwhile.
     pub lacks_history: bool,
+    /// Whether the replica has, since its last sync, obtained every outgoing slice that is still needed.
+    pub has_outgoing_slices: bool,
     /// The height of the last block that this verifier voted for since it started.
     pub voted_height: u64,
 }
@@ -44,6 +52,8 @@ pub(crate) struct ShardContext {
     /// Wakes waiters in FIFO order. `status` wakes those of one task in an order that no seed controls.
     pub height_advanced: Notify,
     pub batch_quota: Mutex<BatchQuota>,
+    /// `None` once the replica has stopped.
+    tasks: Mutex<Option<Vec<AbortHandle>>>,
 }
 
 impl ShardContext {
@@ -54,10 +64,26 @@ impl ShardContext {
             status: watch::Sender::default(),
             height_advanced: Notify::new(),
             batch_quota: Mutex::default(),
+            tasks: Mutex::new(Some(Vec::new())),
         }
     }
 
-    pub fn get_holders(&self) -> &ShardPeers {
+    /// Runs `task` until the replica stops.
+    pub fn spawn_task(&self, name: &'static str, task: impl Future<Output = ()> + Send + 'static) {
+        let (task, handle) = abortable(task);
+        if let Some(tasks) = &mut *self.tasks.lock() {
+            tasks.push(handle);
+            self.process.runtime.spawn(name, task.map(drop));
+        }
+    }
+
+    /// Stops the replica for good.
+    pub fn stop_tasks(&self) {
+        (self.tasks.lock().take().iter().flatten()).for_each(AbortHandle::abort);
+        (self.status).send_modify(|status| (status.is_synced, status.owner_term) = (false, None));
+    }
+
+    pub fn get_holders(&self) -> Arc<ShardPeers> {
         self.process.peers.get_holders(self.id)
     }
 

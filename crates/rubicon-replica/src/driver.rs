@@ -13,8 +13,7 @@ use rubicon_engine::Application;
 use rubicon_master::{MasterState, OwnerEvent, OwnerFault, Readiness, Vote};
 use rubicon_network::Channel;
 use rubicon_shard::{
-    Action, BatchUse, Event, InboundView, MachineStatus, Proposal, ShardConfig, ShardMachine,
-    window::Size,
+    Action, BatchUse, Event, InboundView, MachineStatus, Proposal, ShardMachine, window::Size,
 };
 use rubicon_types::{Hash, Header, NodeId, encode};
 use tokio::sync::{mpsc, watch};
@@ -22,9 +21,9 @@ use tokio::sync::{mpsc, watch};
 use crate::{
     batch::{Batch, MAX_BATCH_BYTES},
     chain::SharedChain,
-    config::ReplicaRole,
     failover::{self, FailoverVotes},
     fetch,
+    holders::create_shard_config,
     mempool::SharedMempool,
     process::Process,
     protocol::Probe,
@@ -60,6 +59,8 @@ pub(crate) enum VotePath {
 
 pub(crate) struct Driver<A: Application> {
     machine: ShardMachine<Batch<A>>,
+    /// The epoch of the machine's configuration.
+    epoch: u32,
     process: Arc<Process>,
     snapshots: Arc<Snapshots<A>>,
     checks: Arc<SignatureChecks<A>>,
@@ -84,17 +85,13 @@ impl<A: Application> Driver<A> {
         vote_path: VotePath,
     ) -> (Self, mpsc::Sender<Message>) {
         let shard = snapshots.chain.blocks.clone();
-        let (process, holders) = (shard.process.clone(), shard.get_holders());
-        let config = ShardConfig {
-            shard: shard.id,
-            local_id: process.network.local_id(),
-            collators: holders.collators.clone(),
-            verifiers: holders.verifiers.clone(),
-            limits: process.epoch.config.limits.clone(),
-        };
+        let process = shard.process.clone();
+        let state = process.master.get_state();
+        let config = create_shard_config(&process, &state.config, shard.id);
         let (sender, mailbox) = mpsc::channel(MAILBOX_CAPACITY);
         let driver = Self {
-            machine: ShardMachine::new(config, process.master.get_state()),
+            epoch: state.config.epoch,
+            machine: ShardMachine::new(config, state),
             master_state: process.master.watch_state(),
             inbound_view: snapshots.chain.inbound.watch_view(),
             catch_up: process.backlog.watch_catch_up(),
@@ -126,7 +123,9 @@ impl<A: Application> Driver<A> {
                 mempool.record_certificate(status.certified_tick_ms);
             }
             if previous.is_behind != status.is_behind {
-                self.process.backlog.record_change(status.is_behind);
+                self.process
+                    .backlog
+                    .record_change(self.snapshots.chain.blocks.id, status.is_behind);
             }
             if previous != status {
                 self.publish_status(status);
@@ -164,31 +163,39 @@ impl<A: Application> Driver<A> {
         );
         let timer = OptionFuture::from(self.timer.as_mut().map(|(_, sleep)| sleep));
         tokio::select! {
-            biased;
-            Ok(()) = self.master_state.changed() => {
-                let is_synced = self.process.master.is_synced();
-                let state = self.master_state.borrow().clone();
-                self.handle_event(Event::MasterChanged { state, is_synced });
-            }
-            Ok(()) = self.catch_up.changed() => {
-                let is_catching_up = *self.catch_up.borrow();
-                self.handle_event(Event::CatchUpChanged(is_catching_up));
-            }
-            Some(event) = self.jobs.next() => self.handle_event(event),
-            Some(message) = self.mailbox.recv() => self.handle_message(message),
-            Ok(()) = self.inbound_view.changed(), if self.machine.is_waiting_for_inbound() => self.inbound_view.mark_changed(),
-            Some(()) = flush_request => self.handle_event(Event::ExternalsReady),
-            Some(()) = timer => {
-                self.timer = None;
-                self.handle_event(Event::Timeout);
-            }
-            // The process is ending.
-            else => std::future::pending().await,
-        }
+                    biased;
+        Ok(()) = self.master_state.changed() => self.handle_master_state(),
+                    Ok(()) = self.catch_up.changed() => {
+                        let is_catching_up = *self.catch_up.borrow();
+                        self.handle_event(Event::CatchUpChanged(is_catching_up));
+                    }
+                    Some(event) = self.jobs.next() => self.handle_event(event),
+                    Some(message) = self.mailbox.recv() => self.handle_message(message),
+                    Ok(()) = self.inbound_view.changed(), if self.machine.is_waiting_for_inbound() => self.inbound_view.mark_changed(),
+                    Some(()) = flush_request => self.handle_event(Event::ExternalsReady),
+                    Some(()) = timer => {
+                        self.timer = None;
+                        self.handle_event(Event::Timeout);
+                    }
+                    // The process is ending.
+                    else => std::future::pending().await,
+                }
     }
 
     fn handle_event(&mut self, event: Event<Batch<A>>) {
         self.machine.handle_event(self.process.read_clocks(), event);
+    }
+
+    fn handle_master_state(&mut self) {
+        let is_synced = self.process.master.is_synced();
+        let state = self.master_state.borrow().clone();
+        if std::mem::replace(&mut self.epoch, state.config.epoch) != state.config.epoch {
+            let config =
+                create_shard_config(&self.process, &state.config, self.snapshots.chain.blocks.id);
+            self.failover_votes = FailoverVotes::default();
+            self.handle_event(Event::ConfigChanged(config));
+        }
+        self.handle_event(Event::MasterChanged { state, is_synced });
     }
 
     fn handle_message(&mut self, message: Message) {
@@ -336,9 +343,9 @@ impl<A: Application> Driver<A> {
                 let batches = fetch::fetch_batches(&chain.blocks, owner, &hashes).await;
                 Event::BatchesFetched(id, batches.unwrap_or_default())
             }),
-            Action::SyncLog(id) => self.start_job(|chain| async move {
+            Action::SyncLog(id, epoch) => self.start_job(|chain| async move {
                 fetch::sync_log(&chain.blocks).await;
-                Event::LogSynced(id)
+                Event::LogSynced(id, epoch)
             }),
             Action::CheckLastPlan => self.start_job(async |chain| {
                 if let Err(reason) = recovery::check_last_plan(&chain.inbound).await {
@@ -382,7 +389,7 @@ impl<A: Application> Driver<A> {
             }
             Action::MulticastBatch(proposal, batch) => {
                 (process.network).multicast_with_attachment(
-                    &shard.get_holders().providers,
+                    &shard.get_holders().replicas,
                     Channel::Batch,
                     &encode(&proposal),
                     &batch.bytes,
@@ -413,11 +420,13 @@ impl<A: Application> Driver<A> {
                 complete_master_height,
                 certificate,
             } => {
-                if let ReplicaRole::Collator { index, key } = &process.role {
+                let (epoch, key) = (&process.get_epoch_keys().epoch, &process.member_key);
+                let mut collators = epoch.config.collators.iter();
+                if let Some(index) = collators.position(|collator| *collator == key.public_key()) {
                     let readiness = Readiness::sign(
-                        &process.epoch.id,
+                        &epoch.id,
                         key,
-                        *index,
+                        index as u16,
                         shard.id,
                         term,
                         height,

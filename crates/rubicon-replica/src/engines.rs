@@ -1,12 +1,16 @@
-//! Selects the engine for a block, by the revision that is in force for it.
+//! Selects the engine for a block, by the epoch and the revision that are in force for it.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Engine, EngineOf};
-use rubicon_types::{Revisions, ShardId};
+use rubicon_master::MasterState;
+use rubicon_types::ShardId;
 
 use crate::process::Process;
+
+/// An epoch, and the master height of a revision.
+type EngineKey = (u32, Option<u64>);
 
 pub(crate) struct EngineSelector<A: Application> {
     application: A,
@@ -14,13 +18,13 @@ pub(crate) struct EngineSelector<A: Application> {
     shard: ShardId,
     /// Decodes and applies commit records, which depends on no revision.
     pub record_engine: Arc<EngineOf<A>>,
-    /// The last engine that was used, with the master height of its revision.
-    cached_engine: Mutex<(Option<u64>, Arc<EngineOf<A>>)>,
+    /// The last engine that was used, with its key.
+    cached_engine: Mutex<(EngineKey, Arc<EngineOf<A>>)>,
 }
 
 impl<A: Application> EngineSelector<A> {
     pub fn new(application: &A, process: Arc<Process>, shard: ShardId) -> Self {
-        let config = &process.epoch.config;
+        let config = &process.master.get_state().config;
         let engine = Arc::new(Engine::new(
             application.create_executor(config),
             shard,
@@ -31,7 +35,7 @@ impl<A: Application> EngineSelector<A> {
             process,
             shard,
             record_engine: engine.clone(),
-            cached_engine: Mutex::new((None, engine)),
+            cached_engine: Mutex::new(((config.epoch, None), engine)),
         }
     }
 
@@ -39,20 +43,25 @@ impl<A: Application> EngineSelector<A> {
     /// while the local master chain is below that height, because a revision may be unknown.
     pub fn get_engine(&self, parent_master_ref: u64) -> Option<Arc<EngineOf<A>>> {
         let master = self.process.master.get_state();
-        (parent_master_ref <= master.height)
-            .then(|| self.select_engine(&master.revisions, parent_master_ref))
+        (parent_master_ref <= master.height).then(|| self.select_engine(&master, parent_master_ref))
     }
 
     /// The engine of the latest known revision.
     pub fn get_latest_engine(&self) -> Arc<EngineOf<A>> {
-        self.select_engine(&self.process.master.get_state().revisions, u64::MAX)
+        self.select_engine(&self.process.master.get_state(), u64::MAX)
     }
 
-    fn select_engine(&self, revisions: &Revisions, master_height: u64) -> Arc<EngineOf<A>> {
-        let key = (revisions.find_revision(master_height)).map(|revision| revision.master_height);
+    fn select_engine(&self, master: &MasterState, master_height: u64) -> Arc<EngineOf<A>> {
+        let revision = master.revisions.find_revision(master_height);
+        let key = (
+            master.config.epoch,
+            revision.map(|revision| revision.master_height),
+        );
         let mut cached = self.cached_engine.lock();
         if cached.0 != key {
-            let config = revisions.revise_config(&self.process.epoch.config, master_height);
+            let config = master
+                .revisions
+                .revise_config(&master.config, master_height);
             let executor = self.application.create_executor(&config);
             *cached = (key, Arc::new(Engine::new(executor, self.shard, &config)));
         }

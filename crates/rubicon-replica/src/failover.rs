@@ -5,7 +5,7 @@ use rubicon_master::{Certificate, OwnerFault, Vote, VoteCollector};
 use rubicon_network::Channel;
 use rubicon_types::{NodeId, encode};
 
-use crate::{config::ReplicaRole, process::Process, protocol::FailoverMessage};
+use crate::{process::Process, protocol::FailoverMessage};
 
 /// The votes for the last requested subject.
 #[derive(Default)]
@@ -15,7 +15,8 @@ impl FailoverVotes {
     /// Asks the shard's verifiers. A repeated request keeps the votes so far.
     pub fn request_votes(&mut self, process: &Process, fault: OwnerFault) {
         if self.0.as_ref().is_none_or(|(subject, _)| *subject != fault) {
-            let collector = VoteCollector::for_owner_fault(&process.committees, &fault);
+            let collector =
+                VoteCollector::for_owner_fault(&process.get_epoch_keys().committees, &fault);
             self.0 = Some((fault, collector));
         }
         let request = Bytes::from(encode(&FailoverMessage { fault, vote: None }));
@@ -38,9 +39,7 @@ impl FailoverVotes {
 
 /// Sends this verifier's vote for `fault` to `standby`.
 pub(crate) fn send_vote(process: &Process, standby: NodeId, fault: OwnerFault) {
-    if let ReplicaRole::Verifier { signer } = &process.role {
-        let vote = Some(signer.sign_owner_fault(&fault));
-        let message = encode(&FailoverMessage { fault, vote });
-        (process.network).send(standby, Channel::Failover, message.into());
-    }
+    let vote = Some(process.get_epoch_keys().signer.sign_owner_fault(&fault));
+    let message = encode(&FailoverMessage { fault, vote });
+    (process.network).send(standby, Channel::Failover, message.into());
 }

@@ -43,6 +43,16 @@ impl<A: Application> ShardHandle<A> {
         self.chain.blocks.id
     }
 
+    /// Runs `task` for as long as this process holds the shard.
+    pub fn spawn_task(&self, name: &'static str, task: impl Future<Output = ()> + Send + 'static) {
+        self.chain.blocks.spawn_task(name, task);
+    }
+
+    /// Whether both handles are of one replica. A process that loses a shard and gains it again has a new one.
+    pub fn is_same_replica(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.chain, &other.chain)
+    }
+
     /// The status, updated after the state has changed.
     pub fn watch_status(&self) -> watch::Receiver<ShardStatus> {
         self.chain.blocks.status.subscribe()

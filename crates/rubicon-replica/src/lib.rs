@@ -32,6 +32,7 @@ mod failover;
 mod faults;
 mod fetch;
 mod handle;
+mod holders;
 mod inbound;
 mod intake;
 mod mempool;

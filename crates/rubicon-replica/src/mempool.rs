@@ -9,7 +9,7 @@ use rubicon_shard::{
     mempool::Mempool,
     window::{BindingLimit, Size},
 };
-use rubicon_types::{NodeId, TICK_MS};
+use rubicon_types::TICK_MS;
 use tokio::sync::Notify;
 
 use crate::{
@@ -21,7 +21,6 @@ use crate::{
 pub struct SharedMempool<A: Application> {
     pub(crate) term: u64,
     chain: Arc<SharedChain<A>>,
-    verifiers: Vec<NodeId>,
     mempool: Mutex<Mempool<ExternalOf<A>>>,
     pub(crate) flush_requested: Notify,
 }
@@ -29,27 +28,16 @@ pub struct SharedMempool<A: Application> {
 impl<A: Application> SharedMempool<A> {
     pub(crate) fn new(chain: Arc<SharedChain<A>>, term: u64) -> Self {
         let process = &chain.blocks.process;
-        let (config, master, now) = (
-            &process.epoch.config,
-            process.master.get_state(),
-            process.read_clocks(),
-        );
+        let (master, now) = (process.master.get_state(), process.read_clocks());
         let stalled_shard_count = (master.shards.iter())
             .filter(|entry| is_stalled(now, entry.header.chain_time_ms))
             .count();
         Self {
             term,
-            verifiers: chain
-                .blocks
-                .get_holders()
-                .verifiers
-                .keys()
-                .copied()
-                .collect(),
             mempool: Mutex::new(Mempool::new(
                 now,
                 chain.blocks.engines.get_latest_engine().limits(),
-                config.shard_count(),
+                master.config.shard_count(),
                 stalled_shard_count,
             )),
             flush_requested: Notify::new(),
@@ -61,7 +49,8 @@ impl<A: Application> SharedMempool<A> {
     /// the owner's flushes, so hold it briefly.
     pub fn lock(&self) -> (MutexGuard<'_, Mempool<ExternalOf<A>>>, Now) {
         let process = &self.chain.blocks.process;
-        let quorum_grant = process.capacity.get_quorum_grant(&self.verifiers);
+        let verifiers = Vec::from_iter(self.chain.blocks.get_holders().verifiers.keys().copied());
+        let quorum_grant = process.capacity.get_quorum_grant(&verifiers);
         let mut mempool = self.mempool.lock();
         mempool
             .window

@@ -1,6 +1,6 @@
 //! Choosing the peers to fetch from, and hedged requests to them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -8,10 +8,11 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rubicon_network::{Channel, Network, RequestError};
 use rubicon_runtime::Runtime;
-use rubicon_types::{Hash, NodeId, Role, ShardId, ShardSet, decode, encode};
+use rubicon_types::{NodeId, ShardId, ShardSet, Topology, decode, encode};
 
 use crate::{
     config::ReplicaConfig,
+    holders::ShardPeers,
     protocol::{Request, Response},
 };
 
@@ -29,8 +30,6 @@ const ACCEPTABLE_LATENCY_MS: u64 = 30;
 /// Otherwise the quickest of this many is chosen. Each one tried costs a connection.
 const MAX_COMPARED_PROVIDERS: usize = 4;
 const LATENCY_LIFETIME_MS: u64 = 60_000;
-/// A process spreads its shards' requests for blocks and snapshots over this many validators.
-const BLOCK_PROVIDER_COUNT: usize = 8;
 
 /// Why a peer did not deliver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,71 +40,22 @@ pub(crate) enum FetchError {
     Failed,
 }
 
-/// The processes that hold one shard.
-pub(crate) struct ShardPeers {
-    /// The collator processes with their genesis indexes.
-    pub collators: Vec<(NodeId, u16)>,
-    /// The validator of each verifier process.
-    pub verifiers: BTreeMap<NodeId, u16>,
-    /// Every holder but this process, in the order in which to ask them.
-    pub providers: Vec<NodeId>,
-    /// The same, in the order in which to ask for blocks and snapshots.
-    pub block_providers: Vec<NodeId>,
-}
-
-impl ShardPeers {
-    fn new(process: &ReplicaConfig, shard: ShardId) -> Self {
-        let (topology, local_id) = (&process.topology, process.network.local_id());
-        let find_collator = |&index: &u16| Some((topology.find_collator(index)?, index));
-        let collators: Vec<_> = process.epoch.config.shards[shard.index()]
-            .collators
-            .iter()
-            .filter_map(find_collator)
-            .collect();
-        let mut verifiers = topology.list_verifiers(shard);
-        // Rendezvous order by validator: a process asks the same few validators for every source
-        // shard, which keeps its connections and requests few. Its own validator comes first.
-        let local_role = topology.nodes[local_id.index()].role;
-        verifiers.sort_by_cached_key(|&(_, index)| {
-            let is_own =
-                matches!(local_role, Role::Verifier { validator, .. } if validator == index);
-            (
-                !is_own,
-                Hash::of_value("rubicon/provider", &(local_id, index)),
-            )
-        });
-        let providers: Vec<_> = verifiers
-            .iter()
-            .chain(&collators)
-            .map(|(node, _)| *node)
-            .filter(|node| *node != local_id)
-            .collect();
-        let other_verifiers = verifiers.iter().filter(|(node, _)| *node != local_id);
-        let spread_count = other_verifiers.take(BLOCK_PROVIDER_COUNT).count();
-        let mut block_providers = providers.clone();
-        block_providers[..spread_count].rotate_left(shard.index() % spread_count.max(1));
-        Self {
-            block_providers,
-            collators,
-            verifiers: verifiers.into_iter().collect(),
-            providers,
-        }
-    }
-
-    pub fn is_collator(&self, node: NodeId) -> bool {
-        self.collators.iter().any(|(collator, _)| *collator == node)
-    }
-}
-
 /// The holders of every shard, and how they have answered this process.
 pub(crate) struct Peers {
     runtime: Runtime,
     network: Network,
-    /// Indexed by shard.
-    shards: Vec<ShardPeers>,
+    shard_count: u8,
+    holders: Mutex<HolderCache>,
     /// Peers that recently failed to deliver in time.
     suspects: Mutex<BTreeMap<NodeId, Suspicion>>,
     slice_latencies: Mutex<BTreeMap<NodeId, Latency>>,
+}
+
+#[derive(Default)]
+struct HolderCache {
+    source: Option<Arc<Topology>>,
+    /// Indexed by shard.
+    holders: Vec<Arc<ShardPeers>>,
 }
 
 #[derive(Clone, Copy)]
@@ -122,21 +72,33 @@ struct Suspicion {
 
 impl Peers {
     pub fn new(config: &ReplicaConfig) -> Self {
-        let shards = ShardSet::all(config.genesis.shard_count());
         Self {
             runtime: config.runtime.clone(),
             network: config.network.clone(),
-            shards: shards
-                .iter()
-                .map(|shard| ShardPeers::new(config, shard))
-                .collect(),
+            shard_count: config.genesis.shard_count(),
+            holders: Mutex::default(),
             suspects: Mutex::default(),
             slice_latencies: Mutex::default(),
         }
     }
 
-    pub fn get_holders(&self, shard: ShardId) -> &ShardPeers {
-        &self.shards[shard.index()]
+    /// The holders of `shard` in the network's current topology.
+    pub fn get_holders(&self, shard: ShardId) -> Arc<ShardPeers> {
+        let HolderCache { source, holders } = &mut *self.holders.lock();
+        let topology = self.network.get_topology();
+        if !source
+            .as_ref()
+            .is_some_and(|source| Arc::ptr_eq(source, &topology))
+        {
+            let create_holders =
+                |shard| Arc::new(ShardPeers::new(&topology, self.network.local_id(), shard));
+            *holders = ShardSet::all(self.shard_count)
+                .iter()
+                .map(create_holders)
+                .collect();
+            *source = Some(topology);
+        }
+        holders[shard.index()].clone()
     }
 
     /// Moves `peer` to the end of the provider order for a while.

@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, atomic::AtomicBool};
 
-use rubicon_master::Committees;
+use parking_lot::Mutex;
+use rubicon_master::{Committees, VoteSigner};
 use rubicon_shard::Now;
-use rubicon_types::{Hash, Role};
+use rubicon_types::{Epoch, Hash, Placement};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
@@ -14,12 +15,31 @@ use crate::{
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 
+/// Signs and verifies in one epoch.
+pub(crate) struct EpochKeys {
+    pub epoch: Epoch,
+    pub committees: Committees,
+    pub signer: VoteSigner,
+}
+
+impl EpochKeys {
+    fn new(config: &ReplicaConfig) -> Self {
+        let epoch = config.master.epoch().clone();
+        Self {
+            committees: Committees::new(&epoch),
+            signer: VoteSigner::new(&epoch, &config.member_key),
+            epoch,
+        }
+    }
+}
+
 pub(crate) struct Process {
     pub config: ReplicaConfig,
     pub chain_id: Hash,
     pub peers: Peers,
-    pub committees: Committees,
+    epoch_keys: Mutex<Arc<EpochKeys>>,
     pub capacity: Arc<Capacity>,
+    pub has_archive: bool,
     /// Whether this is a verifier of a chain with an archive.
     pub keeps_history: bool,
     pub backlog: Backlog,
@@ -35,24 +55,41 @@ pub(crate) struct Process {
 impl Process {
     pub fn new(config: ReplicaConfig) -> Self {
         let peers = Peers::new(&config);
-        let topology = &config.topology;
-        let shards = topology.list_shards(&config.epoch.config, config.network.local_id());
-        let archiver_flags =
-            (topology.nodes.iter()).map(|node| matches!(node.role, Role::Archiver { .. }));
+        let archivers = config.network.get_topology().list_archivers();
         Self {
-            keeps_history: config.is_verifier() && !topology.list_archivers().is_empty(),
-            backlog: Backlog::new(shards.iter().count()),
-            service: ServiceQueue::new(config.runtime.clone(), archiver_flags),
-            capacity: Capacity::start(&config, &peers),
+            has_archive: !archivers.is_empty(),
+            keeps_history: config.is_verifier() && !archivers.is_empty(),
+            backlog: Backlog::default(),
+            service: ServiceQueue::new(config.runtime.clone(), archivers),
+            capacity: Capacity::start(&config),
             chain_id: config.genesis.compute_chain_id(),
             peers,
-            committees: Committees::new(&config.epoch),
+            epoch_keys: Mutex::new(Arc::new(EpochKeys::new(&config))),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             slice_faults: SliceFaults::default(),
             ignores_back_pressure: AtomicBool::new(false),
             failure: watch::Sender::new(None),
             config,
         }
+    }
+
+    /// The keys of the epoch that the network stamps on this process's messages.
+    pub fn get_epoch_keys(&self) -> Arc<EpochKeys> {
+        let mut keys = self.epoch_keys.lock();
+        if keys.epoch.id != self.master.epoch().id {
+            *keys = Arc::new(EpochKeys::new(self));
+        }
+        keys.clone()
+    }
+
+    /// This process's shards, unless it is retired.
+    pub fn get_placement(&self) -> Option<Placement> {
+        (self
+            .network
+            .get_topology()
+            .get_placements()
+            .get(&self.network.local_id()))
+        .cloned()
     }
 
     pub fn read_clocks(&self) -> Now {

@@ -1,9 +1,12 @@
-//! Starts the replicas of one process.
+//! Runs one replica for each shard that the topology gives this process.
 
 use std::sync::{Arc, atomic::Ordering};
 
 use rubicon_engine::Application;
+use rubicon_shard::MAX_CURRENT_LAG_BLOCKS;
 use rubicon_store::{Location, Pruner, RecordKey};
+use rubicon_types::{ShardId, ShardSet};
+use tokio::sync::{mpsc, watch};
 
 use crate::{
     archival,
@@ -11,7 +14,7 @@ use crate::{
     chain::SharedChain,
     config::{ReplicaConfig, ReplicaRole},
     context::{ShardMap, ShardStatus},
-    driver::{Driver, VotePath},
+    driver::{Driver, Message, VotePath},
     faults::SliceFault,
     handle::ShardHandle,
     inbound::Inbound,
@@ -22,23 +25,33 @@ use crate::{
     snapshot::Snapshots,
 };
 
-/// The running replicas of one process.
+/// The running replicas of one process. Cloning is cheap.
+#[derive(Clone)]
 pub struct Replicas<A: Application> {
+    application: A,
     process: Arc<Process>,
-    handles: Vec<ShardHandle<A>>,
+    checks: Arc<SignatureChecks<A>>,
+    vote_path: VotePath,
+    stores: watch::Sender<ShardMap<BlockStore<A>>>,
+    snapshots: watch::Sender<ShardMap<Snapshots<A>>>,
+    mailboxes: watch::Sender<ShardMap<mpsc::Sender<Message>>>,
+    /// In shard order.
+    handles: watch::Sender<Vec<ShardHandle<A>>>,
 }
 
-impl<A: Application> Clone for Replicas<A> {
-    fn clone(&self) -> Self {
-        Self {
-            process: self.process.clone(),
-            handles: self.handles.clone(),
-        }
-    }
+/// Sets or removes the entry of `shard`.
+fn set_entry<T>(map: &watch::Sender<ShardMap<T>>, shard: ShardId, value: Option<Arc<T>>) {
+    map.send_modify(|map| {
+        match value {
+            Some(value) => Arc::make_mut(map).insert(shard, value),
+            None => Arc::make_mut(map).remove(&shard),
+        };
+    });
 }
 
 impl<A: Application> Replicas<A> {
-    /// Starts every replica. `records` is what opening the store returned.
+    /// Starts every replica. `records` is what opening the store returned. The network's topology
+    /// must have a membership.
     pub fn start(
         application: &A,
         config: ReplicaConfig,
@@ -46,66 +59,148 @@ impl<A: Application> Replicas<A> {
         pruner: Pruner,
     ) -> Self {
         let process = Arc::new(Process::new(config));
-        let shards =
-            (process.topology).list_shards(&process.epoch.config, process.network.local_id());
-        let create_store = |id| {
-            (
-                id,
-                Arc::new(BlockStore::new(application, process.clone(), id, records)),
-            )
-        };
-        let stores: ShardMap<_> = Arc::new(shards.iter().map(create_store).collect());
-        let create_snapshots = |id| {
-            let inbound = Arc::new(Inbound::new(SliceLoader::new(id, stores.clone())));
-            (
-                id,
-                Arc::new(Snapshots::new(Arc::new(SharedChain::new(inbound)))),
-            )
-        };
-        let snapshots: ShardMap<_> = Arc::new(shards.iter().map(create_snapshots).collect());
-        server::start(&process, &snapshots);
-        archival::start(&process, &stores, &snapshots, records);
-        let runtime = &process.runtime;
-        let (vote_path, owner_events) = match &process.role {
-            ReplicaRole::Verifier { signer } => (
-                VotePath::Verifier(process.master.start_voter(signer.clone())),
-                None,
-            ),
-            ReplicaRole::Collator { .. } => {
+        let (vote_path, owner_events) = match process.role {
+            ReplicaRole::Verifier => {
+                let signer = process.get_epoch_keys().signer.clone();
+                (VotePath::Verifier(process.master.start_voter(signer)), None)
+            }
+            ReplicaRole::Collator => {
                 let (certifier, events) = process.master.start_certifier();
                 (VotePath::Collator(certifier), Some(events))
             }
         };
-        let checks = Arc::new(SignatureChecks::new(process.capacity.clone()));
-        let start_replica = |id| {
-            let snapshots = &snapshots[&id];
-            let (driver, mailbox) =
-                Driver::new(snapshots.clone(), checks.clone(), vote_path.clone());
-            let handle = ShardHandle {
-                chain: snapshots.chain.clone(),
-                mempool: driver.mempool.subscribe(),
-            };
-            runtime.spawn("replica", driver.run());
-            runtime.spawn("inbound", snapshots.chain.inbound.clone().run());
-            runtime.spawn("retention", retention::run(snapshots.clone()));
-            (handle, (id, mailbox))
+        let replicas = Self {
+            application: application.clone(),
+            checks: Arc::new(SignatureChecks::new(process.capacity.clone())),
+            process: process.clone(),
+            vote_path,
+            stores: watch::Sender::default(),
+            snapshots: watch::Sender::default(),
+            mailboxes: watch::Sender::default(),
+            handles: watch::Sender::default(),
         };
-        let (handles, mailboxes) = shards.iter().map(start_replica).unzip();
-        router::start(&process, mailboxes, owner_events);
-        runtime.spawn("pruner", retention::run_pruner(pruner, snapshots));
-        Self { process, handles }
+        let (follower, mut topology) = (replicas.clone(), process.network.watch_topology());
+        replicas.update_shards(records);
+        let snapshots = replicas.snapshots.subscribe();
+        server::start(&process, snapshots.clone());
+        archival::start(
+            &process,
+            replicas.stores.subscribe(),
+            snapshots.clone(),
+            records,
+        );
+        router::start(&process, replicas.mailboxes.subscribe(), owner_events);
+        (process.runtime).spawn("pruner", retention::run_pruner(pruner, snapshots));
+        process.runtime.spawn("placement", async move {
+            while topology.changed().await.is_ok() {
+                follower.update_shards(&[]);
+            }
+        });
+        replicas
+    }
+
+    /// Starts and stops replicas to match the topology.
+    fn update_shards(&self, records: &[(RecordKey, Location)]) {
+        let (assigned, held) = (self.process.get_placement())
+            .map(|placement| (placement.current_shards, placement.list_held_shards()))
+            .unwrap_or_default();
+        self.process.backlog.set_assigned_shards(assigned);
+        let handles = self.handles();
+        let running: ShardSet = handles.iter().map(ShardHandle::shard).collect();
+        for handle in handles
+            .iter()
+            .filter(|handle| !held.contains(handle.shard()))
+        {
+            self.stop_replica(handle);
+        }
+        for shard in held.iter().filter(|shard| !running.contains(*shard)) {
+            self.start_replica(shard, records);
+        }
+    }
+
+    fn start_replica(&self, id: ShardId, records: &[(RecordKey, Location)]) {
+        let shard = Arc::new(BlockStore::new(
+            &self.application,
+            self.process.clone(),
+            id,
+            records,
+        ));
+        archival::track_shard(&shard);
+        self.process.backlog.record_change(id, false);
+        let inbound = Arc::new(Inbound::new(SliceLoader::new(
+            shard.clone(),
+            self.stores.subscribe(),
+        )));
+        let snapshots = Arc::new(Snapshots::new(Arc::new(SharedChain::new(inbound.clone()))));
+        let (driver, mailbox) = Driver::new(
+            snapshots.clone(),
+            self.checks.clone(),
+            self.vote_path.clone(),
+        );
+        let handle = ShardHandle {
+            chain: snapshots.chain.clone(),
+            mempool: driver.mempool.subscribe(),
+        };
+        set_entry(&self.stores, id, Some(shard.clone()));
+        set_entry(&self.snapshots, id, Some(snapshots.clone()));
+        set_entry(&self.mailboxes, id, Some(Arc::new(mailbox)));
+        shard.spawn_task("replica", driver.run());
+        shard.spawn_task("inbound", inbound.run());
+        shard.spawn_task("retention", retention::run(snapshots));
+        self.handles.send_modify(|handles| {
+            handles.push(handle);
+            handles.sort_by_key(ShardHandle::shard);
+        });
+    }
+
+    fn stop_replica(&self, handle: &ShardHandle<A>) {
+        let id = handle.shard();
+        tracing::info!(shard = id.0, "this process no longer holds the shard");
+        (self.handles).send_modify(|handles| handles.retain(|other| other.shard() != id));
+        set_entry(&self.mailboxes, id, None);
+        set_entry(&self.snapshots, id, None);
+        set_entry(&self.stores, id, None);
+        handle.chain.blocks.stop_tasks();
+        // A pruning pass may be waiting for the recovery.
+        handle.chain.is_recovered.send_replace(true);
     }
 
     /// The replicas in shard order.
-    pub fn handles(&self) -> &[ShardHandle<A>] {
-        &self.handles
+    pub fn handles(&self) -> Vec<ShardHandle<A>> {
+        self.handles.borrow().clone()
+    }
+
+    /// Subscribes to [`Self::handles`].
+    pub fn watch_handles(&self) -> watch::Receiver<Vec<ShardHandle<A>>> {
+        self.handles.subscribe()
+    }
+
+    /// This process's shards in the next epoch that it could serve now. A shard that it gains also
+    /// needs its outgoing slices and its unarchived blocks, so that the leaving members can stop.
+    pub fn list_prepared_shards(&self) -> ShardSet {
+        let Some(placement) = self.process.get_placement() else {
+            return ShardSet::default();
+        };
+        let is_prepared = |handle: &&ShardHandle<A>| {
+            let (shard, status) = (handle.shard(), handle.watch_status().borrow().clone());
+            let has_all_data = status.has_outgoing_slices && !status.lacks_history;
+            placement.next_shards.contains(shard)
+                && status.is_synced
+                && handle.chain.blocks.compute_lag() <= MAX_CURRENT_LAG_BLOCKS
+                && (has_all_data || placement.current_shards.contains(shard))
+        };
+        self.handles()
+            .iter()
+            .filter(is_prepared)
+            .map(ShardHandle::shard)
+            .collect()
     }
 
     /// Fails, with the reason, until every shard has caught up and has its unarchived blocks.
     pub fn check_readiness(&self) -> Result<(), String> {
         let find_shard = |condition: fn(&ShardStatus) -> bool| {
             let is_match = |handle: &&ShardHandle<A>| condition(&handle.watch_status().borrow());
-            self.handles.iter().find(is_match).map(ShardHandle::shard)
+            self.handles().iter().find(is_match).map(ShardHandle::shard)
         };
         if let Some(shard) = find_shard(|status| !status.is_synced) {
             return Err(format!("catching up with shard {shard}"));

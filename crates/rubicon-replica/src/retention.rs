@@ -11,6 +11,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use rubicon_engine::Application;
 use rubicon_runtime::Priority;
 use rubicon_store::{Pruner, StoreError};
@@ -19,7 +20,7 @@ use tokio::sync::OnceCell;
 
 use crate::{
     blocks::{BlockStore, HISTORY_TIMEOUT},
-    context::ShardMap,
+    context::ShardMapWatch,
     peers::RETRY_DELAY,
     protocol::ProvenSlice,
     slices::fetch_slice,
@@ -61,7 +62,14 @@ async fn repair_outbox(snapshots: &Snapshots<impl Application>) -> Result<(), St
         let wait = async { drop(catch_up.wait_for(|is_catching_up| !is_catching_up).await) };
         shard.process.runtime.timeout(MAX_REPAIR_DELAY, wait).await;
         keep_outgoing_slices(snapshots, MissingSlicePolicy::Fetch).await;
-        snapshots.outbox_repair.notified().await;
+        let publish_completion = |is_complete| {
+            (shard.status).send_modify(|status| status.has_outgoing_slices = is_complete)
+        };
+        if snapshots.outbox_repair.notified().now_or_never().is_none() {
+            publish_completion(true);
+            snapshots.outbox_repair.notified().await;
+            publish_completion(false);
+        }
         // A synced state is on no local disk yet.
         write_snapshot(snapshots).await?;
     }
@@ -84,9 +92,13 @@ async fn take_snapshots(snapshots: &Snapshots<impl Application>) -> Result<(), S
 }
 
 /// Releases log segments when the store asks. Shards take turns, which spreads the snapshot writes.
-pub(crate) async fn run_pruner(mut pruner: Pruner, shards: ShardMap<Snapshots<impl Application>>) {
+pub(crate) async fn run_pruner(
+    mut pruner: Pruner,
+    shard_watch: ShardMapWatch<Snapshots<impl Application>>,
+) {
     loop {
         let segment = pruner.wait_for_request().await;
+        let shards = shard_watch.borrow().clone();
         for snapshots in shards.values() {
             if prepare_pruning(snapshots, segment).await.is_err() {
                 return;

@@ -1,6 +1,6 @@
 //! Delivers proposals, batches and the support for an owner's blocks to the drivers of their shards.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -10,15 +10,16 @@ use rubicon_types::{NodeId, ShardId, decode};
 use tokio::sync::mpsc;
 
 use crate::{
+    context::ShardMapWatch,
     driver::Message,
-    peers::ShardPeers,
+    holders::ShardPeers,
     process::Process,
     protocol::{FailoverMessage, Probe, Proposal},
 };
 
 struct Router {
     process: Arc<Process>,
-    mailboxes: BTreeMap<ShardId, mpsc::Sender<Message>>,
+    mailboxes: ShardMapWatch<mpsc::Sender<Message>>,
 }
 
 /// Returns `None` for a message that is malformed, or not from a process that may send it.
@@ -26,7 +27,7 @@ type Parser = fn(&Router, NodeId, Bytes) -> Option<(ShardId, Message)>;
 
 pub(crate) fn start(
     process: &Arc<Process>,
-    mailboxes: BTreeMap<ShardId, mpsc::Sender<Message>>,
+    mailboxes: ShardMapWatch<mpsc::Sender<Message>>,
     owner_events: Option<mpsc::Receiver<OwnerEvent>>,
 ) {
     let router = Arc::new(Router {
@@ -40,7 +41,7 @@ pub(crate) fn start(
     if let Some(mut events) = owner_events {
         process.runtime.spawn("router", async move {
             while let Some(event) = events.recv().await {
-                if let Some(mailbox) = router.mailboxes.get(&event.get_block().0) {
+                if let Some(mailbox) = router.find_mailbox(event.get_block().0) {
                     let _ = mailbox.send(Message::Support(event)).await;
                 }
             }
@@ -56,7 +57,8 @@ impl Router {
         self.process.runtime.spawn("router", async move {
             while let Some((origin, bytes)) = inbox.recv().await {
                 if let Some((shard, message)) = parse(&router, origin, bytes)
-                    && router.mailboxes[&shard].try_send(message).is_ok()
+                    && let Some(mailbox) = router.find_mailbox(shard)
+                    && mailbox.try_send(message).is_ok()
                 {
                     continue;
                 }
@@ -66,9 +68,14 @@ impl Router {
         });
     }
 
+    fn find_mailbox(&self, shard: ShardId) -> Option<Arc<mpsc::Sender<Message>>> {
+        self.mailboxes.borrow().get(&shard).cloned()
+    }
+
     /// The holders of `shard`, if this process is among them.
-    fn find_holders(&self, shard: ShardId) -> Option<&ShardPeers> {
-        (self.mailboxes.contains_key(&shard)).then(|| self.process.peers.get_holders(shard))
+    fn find_holders(&self, shard: ShardId) -> Option<Arc<ShardPeers>> {
+        self.find_mailbox(shard)
+            .map(|_| self.process.peers.get_holders(shard))
     }
 
     fn parse_probe(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {

@@ -3,7 +3,7 @@
 //! What a current replica needs for its next block is answered at once, within the peer's live
 //! allowance. The rest takes a slot of the [service queue](crate::service).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
 use rubicon_engine::Application;
@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
     blocks::BlockStore,
-    context::ShardMap,
+    context::{ShardMap, ShardMapWatch},
     process::Process,
     protocol::{
         BlockResponse, CompactSlice, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Request, Response,
@@ -44,27 +44,26 @@ struct PeerPermits {
     slice_bytes: Semaphore,
 }
 
-pub(crate) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl Application>>) {
-    let shards = shards.clone();
+pub(crate) fn start(process: &Arc<Process>, shards: ShardMapWatch<Snapshots<impl Application>>) {
     let (mut requests, process) = (process.network.serve(Channel::ShardData), process.clone());
-    let create_permits = |_| {
+    let create_permits = || {
         Arc::new(PeerPermits {
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_PER_PEER)),
             block_reads: Semaphore::new(MAX_BLOCK_READS_PER_PEER),
             slice_bytes: Semaphore::new(MAX_SLICE_BYTES_PER_PEER),
         })
     };
-    let permits: Vec<_> = process.topology.nodes.iter().map(create_permits).collect();
+    let mut permits = BTreeMap::new();
     process.runtime.clone().spawn("server", async move {
         while let Some((peer, bytes, responder)) = requests.recv().await {
-            let permits = permits[peer.index()].clone();
+            let permits = permits.entry(peer).or_insert_with(create_permits).clone();
             let (Ok(request), Ok(permit)) =
                 (decode(&bytes), permits.requests.clone().try_acquire_owned())
             else {
                 // Dropping the responder refuses the request, which differs from lacking the data.
                 continue;
             };
-            let (task_process, shards) = (process.clone(), shards.clone());
+            let (task_process, shards) = (process.clone(), shards.borrow().clone());
             process.runtime.spawn("request", async move {
                 let handler = RequestHandler {
                     process: &task_process,

@@ -7,12 +7,12 @@
 //! Recent data needs no slot while the peer stays within its *live allowance*. That bounds a peer
 //! that asks for the same recent data again and again.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
 use rubicon_types::NodeId;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 const SHARED_SLOTS: usize = 8;
 const SLOTS_PER_PEER: usize = 2;
@@ -32,15 +32,15 @@ pub(crate) const RETRY_AFTER_MS: u16 = 100;
 
 pub(crate) struct ServiceQueue {
     runtime: Runtime,
-    /// Indexed by node.
-    peers: Vec<PeerSlots>,
+    archivers: Vec<NodeId>,
+    peers: Mutex<BTreeMap<NodeId, Arc<PeerSlots>>>,
     shared_slots: Semaphore,
     /// The monotonic time at which all responses so far are paid for.
     paid_at_us: Mutex<u64>,
 }
 
 struct PeerSlots {
-    slots: Semaphore,
+    slots: Arc<Semaphore>,
     is_archiver: bool,
     /// The monotonic time at which the peer's live reads so far are paid for.
     live_paid_at_us: Mutex<u64>,
@@ -52,37 +52,48 @@ pub(crate) struct Busy;
 /// The right to answer one request.
 pub(crate) struct ServiceSlot<'a> {
     queue: &'a ServiceQueue,
-    _peer_permit: SemaphorePermit<'a>,
+    _peer_permit: OwnedSemaphorePermit,
     shared_permit: Option<SemaphorePermit<'a>>,
 }
 
 impl ServiceQueue {
-    /// `archiver_flags` says for each node whether it is an archiver.
-    pub fn new(runtime: Runtime, archiver_flags: impl Iterator<Item = bool>) -> Self {
-        let create_slots = |is_archiver| PeerSlots {
-            slots: Semaphore::new(match is_archiver {
-                true => SLOTS_PER_ARCHIVER,
-                false => SLOTS_PER_PEER,
-            }),
-            is_archiver,
-            live_paid_at_us: Mutex::new(0),
-        };
+    pub fn new(runtime: Runtime, archivers: Vec<NodeId>) -> Self {
         Self {
             runtime,
-            peers: archiver_flags.map(create_slots).collect(),
+            archivers,
+            peers: Mutex::default(),
             shared_slots: Semaphore::new(SHARED_SLOTS),
             paid_at_us: Mutex::new(0),
         }
     }
 
+    fn get_slots(&self, peer: NodeId) -> Arc<PeerSlots> {
+        let is_archiver = self.archivers.contains(&peer);
+        let create_slots = || {
+            Arc::new(PeerSlots {
+                slots: Arc::new(Semaphore::new(match is_archiver {
+                    true => SLOTS_PER_ARCHIVER,
+                    false => SLOTS_PER_PEER,
+                })),
+                is_archiver,
+                live_paid_at_us: Mutex::new(0),
+            })
+        };
+        self.peers
+            .lock()
+            .entry(peer)
+            .or_insert_with(create_slots)
+            .clone()
+    }
+
     /// Whether `peer` may read recent data without a slot.
     pub fn has_live_allowance(&self, peer: NodeId) -> bool {
-        let paid_at_us = *self.peers[peer.index()].live_paid_at_us.lock();
+        let paid_at_us = *self.get_slots(peer).live_paid_at_us.lock();
         paid_at_us <= self.runtime.monotonic_us() + LIVE_BURST_US
     }
 
     pub fn charge_live_bytes(&self, peer: NodeId, byte_count: usize) {
-        let paid_at_us = &self.peers[peer.index()].live_paid_at_us;
+        let paid_at_us = &self.get_slots(peer).live_paid_at_us;
         self.add_debt(paid_at_us, byte_count, LIVE_BYTES_PER_S_PER_PEER);
     }
 
@@ -94,11 +105,11 @@ impl ServiceQueue {
     }
 
     pub async fn acquire_slot(&self, peer: NodeId) -> Result<ServiceSlot<'_>, Busy> {
-        let peer = &self.peers[peer.index()];
+        let peer = self.get_slots(peer);
         let acquire = async {
             Some(ServiceSlot {
                 queue: self,
-                _peer_permit: peer.slots.acquire().await.ok()?,
+                _peer_permit: peer.slots.clone().acquire_owned().await.ok()?,
                 shared_permit: match peer.is_archiver {
                     true => None,
                     false => self.shared_slots.acquire().await.ok(),
@@ -147,7 +158,7 @@ mod tests {
     fn count_answers<const N: usize>(request_counts: [usize; N]) -> [(u64, u64); N] {
         simulate(1, |context| async move {
             let runtime = SimulatedProcess::start(&context).runtime();
-            let queue = ServiceQueue::new(runtime.clone(), (0..N).map(|index| index == 0));
+            let queue = ServiceQueue::new(runtime.clone(), vec![NodeId(0)]);
             let counts = [(); N].map(|()| Cell::new((0, 0)));
             let send_requests = async |index: usize| {
                 loop {

@@ -13,7 +13,7 @@ use rubicon_types::{Header, NodeId, ShardId, Slice};
 
 use crate::{
     blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT},
-    context::ShardMap,
+    context::{ShardMap, ShardMapWatch},
     peers::{HEDGE_DELAY, RETRY_DELAY},
     protocol::{CompactSlice, MAX_REQUESTED_SLICES, ProvenSlice, Request},
     segments::{Selection, list_sources},
@@ -29,13 +29,13 @@ pub(crate) struct SliceLoader<A: Application> {
     /// The destination.
     pub shard: Arc<BlockStore<A>>,
     /// The shards that this process holds.
-    local_sources: ShardMap<BlockStore<A>>,
+    local_sources: ShardMapWatch<BlockStore<A>>,
 }
 
 impl<A: Application> SliceLoader<A> {
-    pub fn new(destination: ShardId, local_sources: ShardMap<BlockStore<A>>) -> Self {
+    pub fn new(shard: Arc<BlockStore<A>>, local_sources: ShardMapWatch<BlockStore<A>>) -> Self {
         Self {
-            shard: local_sources[&destination].clone(),
+            shard,
             local_sources,
         }
     }
@@ -68,6 +68,7 @@ pub(crate) async fn load_segment<A: Application>(
     let headers: Vec<&Header> = sources()
         .filter_map(|(index, header)| selection.contains(index).then_some(header))
         .collect();
+    let local_sources = &ShardMap::clone(&local_sources.borrow());
     let mut load = SegmentLoad {
         shard,
         local_sources,
@@ -127,7 +128,8 @@ pub(crate) async fn check_segment<A: Application>(
         .fetch_block(master_height, HISTORY_TIMEOUT)
         .await?;
     for header in list_sources(&master_block, shard.id) {
-        if let Some(source) = local_sources.get(&header.shard)
+        let local_source = local_sources.borrow().get(&header.shard).cloned();
+        if let Some(source) = local_source
             && source
                 .read_outgoing_slice(header.height, shard.id)
                 .await
@@ -214,12 +216,8 @@ impl<'a, A: Application> SegmentLoad<'a, A> {
                     continue;
                 }
             }
-            let providers = process
-                .peers
-                .get_holders(header.shard)
-                .providers
-                .iter()
-                .copied();
+            let holders = process.peers.get_holders(header.shard);
+            let providers = holders.providers.iter().copied();
             if let Some(peer) = process
                 .peers
                 .choose_provider(providers.filter(|peer| !self.busy_peers.contains(peer)))

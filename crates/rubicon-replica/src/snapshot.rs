@@ -64,9 +64,8 @@ pub(crate) struct Snapshots<A: Application> {
     pub outbox_repair: Notify,
     served: tokio::sync::Mutex<Option<ServedSnapshot>>,
     write_lock: tokio::sync::Mutex<()>,
-    /// Rotated past each peer that served one, because a Byzantine peer could otherwise serve one
-    /// outdated snapshot after another, or false batches during every download.
-    providers: Mutex<Vec<NodeId>>,
+    /// The provider of the last snapshot. The next download starts with the one after it.
+    last_provider: Mutex<Option<NodeId>>,
     /// Multiplies the time that a download may take.
     download_time_factor: Mutex<u64>,
 }
@@ -79,9 +78,19 @@ impl<A: Application> Snapshots<A> {
             download_time_factor: Mutex::new(1),
             served: Default::default(),
             write_lock: Default::default(),
-            providers: Mutex::new(chain.blocks.get_holders().block_providers.clone()),
+            last_provider: Mutex::default(),
             chain,
         }
+    }
+
+    fn rank_providers(&self) -> Vec<NodeId> {
+        let (shard, last_provider) = (&self.chain.blocks, *self.last_provider.lock());
+        let mut providers = shard.get_holders().block_providers.clone();
+        let index = providers
+            .iter()
+            .position(|provider| Some(*provider) == last_provider);
+        providers.rotate_left(index.map_or(0, |index| index + 1));
+        shard.process.peers.rank_providers(&providers)
     }
 }
 
@@ -241,7 +250,7 @@ async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible
             .wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)
             .await;
         let peers = &shard.process.peers;
-        let providers = peers.rank_providers(&snapshots.providers.lock());
+        let providers = snapshots.rank_providers();
         let fetch = |peer| fetch_encoded_block(shard, peer, height);
         if let Some((hash, body, batches)) = peers
             .fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch)
@@ -256,7 +265,7 @@ async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible
 async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
     let shard = &snapshots.chain.blocks;
     let process = &shard.process;
-    let ranked = process.peers.rank_providers(&snapshots.providers.lock());
+    let ranked = snapshots.rank_providers();
     let mut attempts: VecDeque<_> = (ranked.into_iter())
         .map(|peer| (peer, MAX_PREFERRED_AGE_BLOCKS))
         .collect();
@@ -293,9 +302,7 @@ async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<Fin
                 (shard.status).send_modify(|status| status.lacks_history = process.keeps_history);
                 snapshots.outbox_repair.notify_one();
                 *snapshots.download_time_factor.lock() = 1;
-                let mut providers = snapshots.providers.lock();
-                let index = providers.iter().position(|provider| *provider == peer);
-                providers.rotate_left(index.map_or(0, |index| index + 1));
+                *snapshots.last_provider.lock() = Some(peer);
                 return Some(tip);
             }
             Err(error) => {

@@ -53,8 +53,8 @@ pub enum Action<B> {
         /// The missing batches.
         hashes: Vec<Hash>,
     },
-    /// Make the log durable, and with it the block built for this proposal. Completed by `LogSynced`.
-    SyncLog(ProposalId),
+    /// Make the log durable, and with it the block built for this proposal in this epoch. Completed by `LogSynced`.
+    SyncLog(ProposalId, u32),
     /// Vote for a block of this owner. It was built here, its signatures are valid, and it is durable.
     SendVote(NodeId, Arc<Header>),
     /// Take externals from the mempool. Completed by `ExternalsTaken`, before any other event.

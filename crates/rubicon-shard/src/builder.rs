@@ -23,6 +23,7 @@ const MAX_DRAFT_STARTS: u32 = 2;
 const MAX_DRAFT_JOB_STEPS: usize = 4;
 
 struct OpenBlock {
+    epoch: u32,
     parent_hash: Hash,
     chain_time_ms: u64,
     /// The executed inputs, and those of the running job.
@@ -140,8 +141,10 @@ impl Builder {
             ..
         } = candidate.proposal;
         let mut inputs = candidate.proposal.list_inputs();
+        let epoch = context.master.config.epoch;
         let reusable = self.open_block.as_ref().filter(|open| {
-            (open.parent_hash, open.chain_time_ms) == (parent_hash, chain_time_ms)
+            (open.epoch, open.parent_hash, open.chain_time_ms)
+                == (epoch, parent_hash, chain_time_ms)
                 && inputs.starts_with(&open.inputs)
         });
         let executed_count = reusable.map_or(0, |open| open.inputs.len());
@@ -167,6 +170,7 @@ impl Builder {
         self.unfinalized.truncate(depth);
         inputs.truncate(executed_count + steps.len());
         self.open_block = Some(OpenBlock {
+            epoch,
             parent_hash,
             chain_time_ms,
             inputs,
@@ -201,7 +205,7 @@ impl Builder {
             Ok(None) => {}
             Ok(Some(header)) => {
                 candidate.stage = Stage::Built(header.clone());
-                context.push_action(Action::SyncLog(id));
+                context.push_action(Action::SyncLog(id, header.epoch));
             }
             Err(BuildError::Plan(PlanError::Missing(input))) => {
                 candidate.incomplete_inbound_version = Some(inbound_version);

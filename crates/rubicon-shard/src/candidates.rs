@@ -282,6 +282,19 @@ impl<B: BatchSummary> Candidates<B> {
         })
     }
 
+    /// Builds the current owner's lapsed blocks again. Their inputs stay valid in the new epoch.
+    pub fn restart_lapsed_blocks(&mut self, context: &Context<B>) {
+        for entry in self.iter_mut() {
+            if let Stage::Built(header) | Stage::Durable(header) | Stage::Voted(header) =
+                &entry.stage
+                && context.is_lapsed(header)
+                && entry.proposal.term == context.get_entry().term
+            {
+                entry.stage = Stage::Building;
+            }
+        }
+    }
+
     pub fn remove_final(&mut self, final_height: u64) {
         (self.entries).retain(|entry| entry.proposal.height > final_height);
     }

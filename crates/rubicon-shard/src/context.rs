@@ -1,14 +1,11 @@
 //! What every part of the state machine reads, and the queue to which it writes.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use rubicon_master::{MasterState, OwnerFault, ShardEntry};
-use rubicon_types::{Limits, NodeId, ShardId, TICK_MS};
+use rubicon_types::{Header, Limits, NodeId, TICK_MS};
 
-use crate::{action::Action, event::InboundView};
+use crate::{action::Action, config::ShardConfig, event::InboundView};
 
 /// A reading of the process's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,38 +20,6 @@ impl Now {
     /// The last tick.
     pub(crate) fn tick_ms(self) -> u64 {
         self.chain_ms / TICK_MS * TICK_MS
-    }
-}
-
-/// The parameters of one replica for one epoch.
-#[derive(Clone)]
-pub struct ShardConfig {
-    /// The shard.
-    pub shard: ShardId,
-    /// This process. It is among `collators` or `verifiers`.
-    pub local_id: NodeId,
-    /// The shard's collator processes, with their indexes in the epoch.
-    pub collators: Vec<(NodeId, u16)>,
-    /// The validator of each of the shard's verifier processes.
-    pub verifiers: BTreeMap<NodeId, u16>,
-    /// The block limits before the first revision.
-    pub limits: Limits,
-}
-
-impl ShardConfig {
-    pub(crate) fn find_collator_index(&self, node: NodeId) -> Option<u16> {
-        (self.collators.iter()).find_map(|(collator, index)| (*collator == node).then_some(*index))
-    }
-
-    pub(crate) fn is_verifier(&self) -> bool {
-        self.find_collator_index(self.local_id).is_none()
-    }
-
-    /// The other replicas, verifiers first.
-    pub(crate) fn list_peers(&self) -> Vec<NodeId> {
-        let collators = self.collators.iter().map(|(node, _)| node);
-        let nodes = self.verifiers.keys().chain(collators).copied();
-        nodes.filter(|node| *node != self.local_id).collect()
     }
 }
 
@@ -89,6 +54,11 @@ impl<B> Context<B> {
             term: self.get_entry().term,
             height,
         }
+    }
+
+    /// Whether `header` can never become final, because its epoch has ended without it.
+    pub fn is_lapsed(&self, header: &Header) -> bool {
+        header.epoch < self.master.config.epoch && header.height > self.get_entry().header.height
     }
 
     pub fn is_owner(&self, node: NodeId) -> bool {

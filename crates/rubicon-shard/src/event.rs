@@ -8,13 +8,18 @@ use rubicon_master::{Certificate, MasterState, OwnerEvent, OwnerFault};
 use rubicon_types::{Hash, Header, NodeId, ShardId};
 use serde::Serialize;
 
-use crate::proposal::{Proposal, ProposalId};
+use crate::{
+    config::ShardConfig,
+    proposal::{Proposal, ProposalId},
+};
 
 /// An input from the network or the master chain, or the completion of an action.
 #[derive(Debug)]
 pub enum Event<B> {
     /// The timeout has elapsed. It is harmless at any other time.
     Timeout,
+    /// The epoch or its processes have changed. The [`Self::MasterChanged`] of that epoch follows at once.
+    ConfigChanged(ShardConfig),
     /// The final master state has changed.
     MasterChanged {
         /// The new state.
@@ -50,7 +55,7 @@ pub enum Event<B> {
     /// Completes `CheckSignatures`, with whether all are valid.
     SignaturesChecked(ProposalId, bool),
     /// Completes `SyncLog`.
-    LogSynced(ProposalId),
+    LogSynced(ProposalId, u32),
     /// Completes `ListFinalBlocks`. The list is empty after a failure.
     FinalBlocksListed(Vec<FinalBlockId>),
     /// Completes `LoadState`, `InstallSnapshot` and `ApplyBlock`. `None` means that the state is unchanged.

@@ -18,6 +18,7 @@
 mod action;
 mod builder;
 mod candidates;
+mod config;
 mod context;
 mod event;
 mod failover_voter;
@@ -32,7 +33,8 @@ mod verifier;
 pub mod window;
 
 pub use action::{Action, BlockSpace, BlockStart, BuildJob, BuildStep};
-pub use context::{Now, ShardConfig, record_block_phase};
+pub use config::ShardConfig;
+pub use context::{Now, record_block_phase};
 pub use event::{
     BatchSummary, Event, FinalBlockId, FinalTip, Finality, Flush, InboundView, MissingSlice, Probe,
 };

@@ -13,7 +13,8 @@ use crate::{
     action::Action,
     builder::Builder,
     candidates::{Candidates, Stage},
-    context::{Context, Now, ShardConfig},
+    config::ShardConfig,
+    context::{Context, Now},
     event::{BatchSummary, Event, FinalTip, Flush, InboundView, Probe},
     failover_voter::FailoverVoter,
     owner::Owner,
@@ -88,7 +89,7 @@ impl<B: BatchSummary> ShardMachine<B> {
     /// Creates a replica without a state. Its first action is [`Action::LoadState`].
     pub fn new(config: ShardConfig, master: Arc<MasterState>) -> Self {
         let mut machine = Self {
-            role: if config.is_verifier() {
+            role: if config.is_verifier {
                 Role::Verifier(FailoverVoter::default())
             } else {
                 Role::Starting
@@ -121,6 +122,10 @@ impl<B: BatchSummary> ShardMachine<B> {
         match event {
             Event::Timeout => {}
             Event::CatchUpChanged(is_catching_up) => self.is_catching_up = is_catching_up,
+            Event::ConfigChanged(config) => {
+                self.context.config = config;
+                (self.candidates.iter_mut()).for_each(|candidate| candidate.start_count = 0);
+            }
             Event::MasterChanged { state, is_synced } => self.handle_master_state(state, is_synced),
             Event::InboundChanged(view) => {
                 self.context.inbound = view;
@@ -164,7 +169,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                     verifier::handle_signature_result(candidate, are_valid);
                 }
             }
-            Event::LogSynced(id) => self.handle_log_sync(id),
+            Event::LogSynced(id, epoch) => self.handle_log_sync(id, epoch),
             Event::FinalBlocksListed(blocks) => (self.synchronizer).handle_list(
                 now.monotonic_ms,
                 self.builder.final_height(),
@@ -320,14 +325,15 @@ impl<B: BatchSummary> ShardMachine<B> {
         }
     }
 
-    fn handle_log_sync(&mut self, id: ProposalId) {
+    fn handle_log_sync(&mut self, id: ProposalId, epoch: u32) {
         if let Some(candidate) = self.candidates.find_by_id(id)
             && let Stage::Built(header) = &candidate.stage
+            && header.epoch == epoch
         {
             candidate.stage = Stage::Durable(header.clone());
         }
         if let Role::Owner(owner) = &mut self.role {
-            owner.handle_log_sync(id);
+            owner.handle_log_sync(id, epoch);
         }
     }
 
@@ -344,6 +350,10 @@ impl<B: BatchSummary> ShardMachine<B> {
         self.synchronizer
             .update_status(&self.context, &self.builder);
         self.update_role();
+        self.candidates.restart_lapsed_blocks(&self.context);
+        if let Role::Owner(owner) = &mut self.role {
+            owner.restart_lapsed_block(&mut self.context);
+        }
         let is_verifying = !self.is_catching_up || self.poll_overdue_block();
         let Self {
             context,

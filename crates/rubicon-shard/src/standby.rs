@@ -35,6 +35,13 @@ pub(crate) struct Standby {
 impl Standby {
     /// Takes every step that is due. The local final block has `height`.
     pub fn advance<B>(&mut self, context: &mut Context<B>, height: u64) {
+        if context
+            .config
+            .find_collator_index(context.config.local_id)
+            .is_none()
+        {
+            return;
+        }
         let tick_ms = context.now.tick_ms();
         context.poll_chain_time(tick_ms + TICK_MS + ATTESTATION_OFFSET_MS);
         let is_attestation_due = self.attested_tick_ms != tick_ms

@@ -98,7 +98,7 @@ impl Corpus {
     }
 
     async fn write_block_seeds(&self, node: &Node<PaymentsApplication>, height: u64) {
-        let admission = &node.admissions[0];
+        let admission = &node.admissions.list_admissions()[0];
         let (entry, trace) = admission.shard().trace_block(height).await.unwrap();
         let block = &entry.block;
         self.write_seed("master_data", &encode(&block.header));
@@ -160,7 +160,7 @@ impl Corpus {
     }
 
     async fn write_state_seeds(&self, node: &Node<PaymentsApplication>, address: Address) {
-        let replica = node.admissions[0].shard();
+        let replica = &node.replicas.handles()[0];
         let write = replica.read_state(|state, master_height| {
             let mut snapshot = Vec::new();
             state.capture_snapshot().write_to(&mut snapshot).unwrap();

@@ -278,9 +278,7 @@ impl Cluster {
         shard: ShardId,
     ) -> Option<Admission<PaymentsApplication>> {
         let node = self.get_node(self.choose_item(&self.chain.list_collators(shard)))?;
-        node.admissions
-            .into_iter()
-            .find(|admission| admission.shard().shard() == shard)
+        node.admissions.find_admission(shard)
     }
 
     /// Sends the unanswered payments of `shard` in order, and returns when the stream fails.

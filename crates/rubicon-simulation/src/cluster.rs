@@ -176,7 +176,6 @@ impl Cluster {
                 ..StoreConfig::default()
             },
             genesis: self.chain.genesis.clone(),
-            topology: self.chain.topology.clone(),
             signing_key: self.chain.get_signing_key(id),
             load_genesis_state: Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
             slot_pool: None,

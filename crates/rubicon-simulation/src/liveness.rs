@@ -71,7 +71,7 @@ async fn wait_for_catch_up(cluster: &Cluster) {
     let master = cluster.get_master_state();
     let has_new_blocks = |id: NodeId, get_height: fn(&ShardStatus) -> u64| {
         cluster.get_node(id).is_some_and(|node| {
-            let mut replicas = node.replicas.handles().iter();
+            let mut replicas = node.replicas.handles().into_iter();
             node.is_ready()
                 && replicas.all(|replica| {
                     let header = &master.shards[replica.shard().index()].header;

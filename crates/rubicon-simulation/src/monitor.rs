@@ -31,7 +31,7 @@ pub(crate) fn start_monitors(
             monitor_blocks(cluster.clone(), replica.clone()),
         );
     }
-    for admission in &node.admissions {
+    for admission in node.admissions.list_admissions() {
         runtime.spawn(
             "export_monitor",
             monitor_export(cluster.clone(), admission.shard().clone()),

@@ -4,7 +4,7 @@ mod proofs;
 mod streams;
 mod submit;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use rubicon_api::{
     parse_field,
@@ -15,10 +15,10 @@ use rubicon_engine::{Application, Executor};
 use rubicon_listener::Limit;
 use rubicon_replica::ReadError;
 use rubicon_types::{Address, Genesis, Hash, Role, ShardId, Topology};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream};
 
-use crate::{Admission, AdmissionError, OUTCOME_WINDOW_MS, PaymentQuery};
+use crate::{Admission, AdmissionError, Admissions, OUTCOME_WINDOW_MS, PaymentQuery};
 
 /// Concurrent WatchRouting streams.
 const MAX_WATCHERS: usize = 4096;
@@ -35,7 +35,8 @@ pub struct CollatorService<A: Application> {
     shard_count: u8,
     chain_info: proto::ChainInfo,
     master: MasterChain,
-    shards: BTreeMap<ShardId, Admission<A>>,
+    topology: watch::Receiver<Arc<Topology>>,
+    shards: Admissions<A>,
     watchers: Limit,
     exports: Limit,
     running_exports: Arc<Semaphore>,
@@ -44,25 +45,14 @@ pub struct CollatorService<A: Application> {
 
 /// Describes a deployment to clients.
 pub fn describe_chain(genesis: &Genesis, topology: &Topology) -> proto::ChainInfo {
-    let list_urls = |role: Role| {
-        topology
-            .nodes
-            .iter()
-            .filter(move |node| node.role == role)
-            .filter_map(|node| node.api_url.clone())
-    };
-    proto::ChainInfo {
+    let mut chain_info = proto::ChainInfo {
         chain_id: genesis.compute_chain_id().0.to_vec().into(),
         shard_count: genesis.shard_count().into(),
         genesis_json: serde_json::to_string(genesis).expect("a genesis has only string keys"),
-        collator_urls: (0..genesis.config.collators.len() as u16)
-            .map(|index| {
-                list_urls(Role::Collator { index })
-                    .next()
-                    .unwrap_or_default()
-            })
+        gateway_urls: (topology.nodes.iter())
+            .filter(|node| node.role == Role::Gateway)
+            .filter_map(|node| node.api_url.clone())
             .collect(),
-        gateway_urls: list_urls(Role::Gateway).collect(),
         indexer_urls: (topology.nodes.iter())
             .filter(|node| matches!(node.role, Role::Indexer { .. }))
             .filter_map(|node| node.api_url.clone())
@@ -77,7 +67,21 @@ pub fn describe_chain(genesis: &Genesis, topology: &Topology) -> proto::ChainInf
             false => String::new(),
         },
         ..proto::ChainInfo::default()
-    }
+    };
+    describe_collators(&mut chain_info, topology);
+    chain_info
+}
+
+fn describe_collators(chain_info: &mut proto::ChainInfo, topology: &Topology) {
+    (chain_info.collator_urls, chain_info.collator_keys) = (0..=u16::MAX)
+        .map_while(|index| topology.get_node(topology.find_collator(index)?))
+        .map(|node| {
+            (
+                node.api_url.clone().unwrap_or_default(),
+                node.public_key.0.to_vec().into(),
+            )
+        })
+        .unzip();
 }
 
 impl<A: Application> CollatorService<A> {
@@ -90,19 +94,18 @@ impl<A: Application> CollatorService<A> {
     /// Creates the service over the admission actor of each of the collator's shards.
     pub fn new(
         genesis: &Genesis,
-        topology: &Topology,
+        topology: watch::Receiver<Arc<Topology>>,
         master: MasterChain,
-        shards: impl IntoIterator<Item = Admission<A>>,
+        shards: Admissions<A>,
     ) -> Self {
+        let chain_info = describe_chain(genesis, &topology.borrow());
         Self {
             chain_id: genesis.compute_chain_id(),
             shard_count: genesis.shard_count(),
-            chain_info: describe_chain(genesis, topology),
+            chain_info,
+            topology,
             master,
-            shards: shards
-                .into_iter()
-                .map(|admission| (admission.shard().shard(), admission))
-                .collect(),
+            shards,
             watchers: Limit::new("max_subscriptions", MAX_WATCHERS),
             exports: Limit::new("max_exports", MAX_EXPORTS),
             running_exports: Arc::new(Semaphore::new(MAX_RUNNING_EXPORTS)),
@@ -110,20 +113,20 @@ impl<A: Application> CollatorService<A> {
         }
     }
 
-    fn find_shard(&self, shard: u32) -> Result<&Admission<A>, Status> {
+    fn find_shard(&self, shard: u32) -> Result<Admission<A>, Status> {
         if shard >= self.shard_count.into() {
             return Err(Status::invalid_argument(format!(
                 "shard is {shard}; the chain has {} shards",
                 self.shard_count
             )));
         }
-        let admission = self.shards.get(&ShardId(shard as u8));
+        let admission = self.shards.find_admission(ShardId(shard as u8));
         admission.ok_or_else(|| {
             Status::failed_precondition(format!("this collator does not follow shard {shard}"))
         })
     }
 
-    fn find_synced_shard(&self, shard: u32) -> Result<&Admission<A>, Status> {
+    fn find_synced_shard(&self, shard: u32) -> Result<Admission<A>, Status> {
         let admission = self.find_shard(shard)?;
         let is_synced = admission.shard().watch_status().borrow().is_synced;
         match is_synced {
@@ -160,7 +163,7 @@ impl<A: Application> CollatorService<A> {
         };
         let candidates = match shard {
             Some(shard) => vec![self.find_shard(shard)?],
-            None => self.shards.values().collect(),
+            None => self.shards.list_admissions(),
         };
         let mut located = Err(Status::failed_precondition(
             "this collator follows no shard",
@@ -256,7 +259,10 @@ impl<A: Application> Rubicon for CollatorService<A> {
         &self,
         _: Request<proto::GetChainInfoRequest>,
     ) -> Reply<proto::ChainInfo> {
-        Ok(Response::new(self.chain_info.clone()))
+        let mut chain_info = self.chain_info.clone();
+        let topology = self.topology.borrow().clone();
+        describe_collators(&mut chain_info, &topology);
+        Ok(Response::new(chain_info))
     }
 
     async fn get_epoch_starts(

@@ -1,7 +1,5 @@
 //! Runs one node of the local chain inside this process, so that a flood can use its connections.
 
-use std::sync::Arc;
-
 use anyhow::Result;
 use rubicon_admission::CollatorService;
 use rubicon_deploy::{Deployment, RoleKind};
@@ -18,12 +16,12 @@ pub async fn start_peer(deployment: &Deployment, id: NodeId) -> Result<TestPeer>
     let setup = NodeSetup::load(&deployment.get_config_path(id), role)?;
     let runtime = Runtime::for_tokio(COMPUTE_THREAD_COUNT);
     let parts = setup.open_node_parts(&runtime)?;
-    let (topology, signing_key) = (Arc::clone(&parts.topology), parts.signing_key.clone());
+    let (topology, signing_key) = (parts.network.get_topology(), parts.signing_key.clone());
     let node = Node::start(&PaymentsApplication, parts).await?;
     if role == RoleKind::Collator {
         let service = CollatorService::new(
             &setup.genesis,
-            &topology,
+            node.network.watch_topology(),
             node.master.clone(),
             node.admissions.clone(),
         );

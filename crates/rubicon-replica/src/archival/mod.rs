@@ -40,7 +40,7 @@ use rubicon_types::{Hash, NodeId, ShardId, decode, encode};
 
 use crate::{
     blocks::BlockStore,
-    context::{ShardContext, ShardMap},
+    context::{ShardContext, ShardMap, ShardMapWatch},
     process::Process,
     shard_log::RELEASE_KIND,
     snapshot::Snapshots,
@@ -87,22 +87,19 @@ enum StorageState {
 
 pub(crate) fn start<A: Application>(
     process: &Arc<Process>,
-    shards: &ShardMap<BlockStore<A>>,
-    snapshots: &ShardMap<Snapshots<A>>,
+    shard_watch: ShardMapWatch<BlockStore<A>>,
+    snapshots: ShardMapWatch<Snapshots<A>>,
     records: &[(RecordKey, Location)],
 ) {
     server::start(process, snapshots);
-    if !process.topology.list_archivers().is_empty() {
-        for shard in shards.values() {
-            shard.log.track_unarchived_blocks();
-            (shard.status).send_modify(|status| status.lacks_history = process.keeps_history);
-        }
+    if process.has_archive {
         let floor = Floor::from_records(records);
         let releases = records.iter().filter(|(key, _)| key.kind == RELEASE_KIND);
         let released_height = releases.map(|(key, _)| key.height).max().unwrap_or(0);
         let keeper = HistoryKeeper {
             process: process.clone(),
-            shards: shards.clone(),
+            shards: ShardMap::default(),
+            shard_watch,
             policy: RetentionPolicy::new(released_height, floor),
             acknowledgements: BTreeMap::new(),
             reports: BTreeMap::new(),
@@ -121,6 +118,14 @@ pub(crate) fn start<A: Application>(
     }
 }
 
+/// Makes a new replica's log keep its unarchived blocks.
+pub(crate) fn track_shard(shard: &BlockStore<impl Application>) {
+    if shard.process.has_archive {
+        shard.log.track_unarchived_blocks();
+        (shard.status).send_modify(|status| status.lacks_history = shard.process.keeps_history);
+    }
+}
+
 /// Whether `progress` is for the local epoch, and no local master block contradicts it.
 async fn is_on_local_chain(master: &MasterChain, progress: &ArchiveProgress) -> bool {
     let is_reached = progress.master_height <= master.get_state().height;
@@ -135,6 +140,8 @@ async fn is_on_local_chain(master: &MasterChain, progress: &ArchiveProgress) -> 
 
 struct HistoryKeeper<A: Application> {
     process: Arc<Process>,
+    shard_watch: ShardMapWatch<BlockStore<A>>,
+    /// The value of `shard_watch` at the last update.
     shards: ShardMap<BlockStore<A>>,
     policy: RetentionPolicy,
     /// The latest one of each archiver.
@@ -167,18 +174,27 @@ impl<A: Application> HistoryKeeper<A> {
             let repair = OptionFuture::from(self.repair.as_mut().map(|(_, job)| job));
             let floor_job = OptionFuture::from(self.floor_job.as_mut());
             tokio::select! {
-                biased;
-                () = &mut timer => {
-                    let was_synced = self.is_synced();
-                    self.update_retention().await;
-                    self.publish_status(was_synced);
-                    timer = runtime.sleep(UPDATE_INTERVAL);
-                }
-                Some(floor_heights) = repair => self.finish_repair(floor_heights),
-                Some(floor_height) = floor_job => self.lower_floor(floor_height),
-                Some((origin, bytes)) = acknowledgements.recv() => self.handle_acknowledgement(origin, &bytes).await,
-                Some((origin, bytes)) = reports.recv() => self.handle_report(origin, &bytes),
-            }
+                            biased;
+                            () = &mut timer => {
+            self.update_shards();
+                                let was_synced = self.is_synced();
+                                self.update_retention().await;
+                                self.publish_status(was_synced);
+                                timer = runtime.sleep(UPDATE_INTERVAL);
+                            }
+                            Some(floor_heights) = repair => self.finish_repair(floor_heights),
+                            Some(floor_height) = floor_job => self.lower_floor(floor_height),
+                            Some((origin, bytes)) = acknowledgements.recv() => self.handle_acknowledgement(origin, &bytes).await,
+                            Some((origin, bytes)) = reports.recv() => self.handle_report(origin, &bytes),
+                        }
+        }
+    }
+
+    /// Cancels the jobs that cover other shards than the process now holds.
+    fn update_shards(&mut self) {
+        let shards = self.shard_watch.borrow().clone();
+        if !Arc::ptr_eq(&shards, &self.shards) {
+            (self.shards, self.repair, self.floor_job) = (shards, None, None);
         }
     }
 
@@ -186,7 +202,8 @@ impl<A: Application> HistoryKeeper<A> {
     async fn handle_acknowledgement(&mut self, origin: NodeId, bytes: &[u8]) {
         let process = &self.process;
         let shards = process
-            .topology
+            .network
+            .get_topology()
             .list_archived_shards(origin, process.genesis.shard_count());
         if let Ok(mut progress) = decode::<ArchiveProgress>(bytes)
             && !shards.is_empty()

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     blocks::BlockStore,
-    context::ShardMap,
+    context::{ShardMap, ShardMapWatch},
     process::Process,
     server::FINALITY_TIMEOUT_MS,
     service::ServiceSlot,
@@ -29,8 +29,7 @@ const MAX_MASTER_BLOCKS: u64 = 64;
 /// A response takes no further master block once it is this large.
 const MASTER_RESPONSE_BYTES: usize = 2 << 20;
 
-pub(super) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl Application>>) {
-    let shards = shards.clone();
+pub(super) fn start(process: &Arc<Process>, shards: ShardMapWatch<Snapshots<impl Application>>) {
     let (mut requests, process) = (process.network.serve(Channel::History), process.clone());
     let create_permits = |role| {
         let is_reader = matches!(role, Role::Archiver { .. } | Role::Indexer { .. });
@@ -39,7 +38,8 @@ pub(super) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl App
         })
     };
     let permits: Vec<_> = process
-        .topology
+        .network
+        .get_topology()
         .nodes
         .iter()
         .map(|node| create_permits(node.role))
@@ -49,11 +49,12 @@ pub(super) fn start(process: &Arc<Process>, shards: &ShardMap<Snapshots<impl App
     }
     process.runtime.clone().spawn("history_server", async move {
         while let Some((peer, bytes, responder)) = requests.recv().await {
-            if let Some([request_permits, read_permits]) = permits[peer.index()].clone()
+            if let Some([request_permits, read_permits]) =
+                permits.get(peer.index()).cloned().flatten()
                 && let Ok(request) = decode(&bytes)
                 && let Ok(request_permit) = request_permits.try_acquire_owned()
             {
-                let (task_process, shards) = (process.clone(), shards.clone());
+                let (task_process, shards) = (process.clone(), shards.borrow().clone());
                 process.runtime.spawn("history_request", async move {
                     let _permits = (request_permit, read_permits.acquire().await);
                     let mut slot = None;

@@ -47,6 +47,14 @@ impl<B> Attempt<B> {
         }
     }
 
+    /// Forgets the built block and its votes, and sends the proposal to the current verifiers.
+    pub fn restart(&mut self, context: &mut Context<B>) {
+        (self.built, self.certified_at_ms) = (None, None);
+        (self.is_durable, self.is_submitted) = (false, false);
+        self.acknowledging_validators.clear();
+        self.resend_proposal(context);
+    }
+
     pub fn is_certified(&self) -> bool {
         self.certified_at_ms.is_some()
     }

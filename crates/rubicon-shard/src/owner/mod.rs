@@ -154,9 +154,22 @@ impl<B: BatchSummary> Owner<B> {
         }
     }
 
-    pub fn handle_log_sync(&mut self, id: ProposalId) {
+    pub fn handle_log_sync(&mut self, id: ProposalId, epoch: u32) {
         for attempt in &mut self.attempts {
-            attempt.is_durable |= attempt.proposal.id() == id;
+            let is_built =
+                (attempt.built.as_ref()).is_some_and(|(header, _)| header.epoch == epoch);
+            attempt.is_durable |= attempt.proposal.id() == id && is_built;
+        }
+    }
+
+    /// Proposes the oldest lapsed block again. Its hash changes with the epoch, so its descendants are abandoned.
+    pub fn restart_lapsed_block(&mut self, context: &mut Context<B>) {
+        let is_lapsed = |attempt: &Attempt<B>| {
+            (attempt.built.as_ref()).is_some_and(|(header, _)| context.is_lapsed(header))
+        };
+        if let Some(index) = self.attempts.iter().position(is_lapsed) {
+            self.abandon_from(context, index + 1, "epoch_ended");
+            self.attempts[index].restart(context);
         }
     }
 

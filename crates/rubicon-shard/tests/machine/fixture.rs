@@ -108,6 +108,7 @@ impl Replica {
         let config = ShardConfig {
             shard: ShardId(0),
             local_id,
+            is_verifier: local_id == VERIFIER,
             collators: vec![(OWNER, 0), (STANDBY, 1)],
             verifiers: [(VERIFIER, 0)].into(),
             limits: genesis.config.limits.clone(),

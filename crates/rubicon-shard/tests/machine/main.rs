@@ -1,6 +1,7 @@
 //! The state machine's decisions, with scripted events.
 
 mod builds;
+mod epochs;
 mod fixture;
 mod owner;
 mod standby;

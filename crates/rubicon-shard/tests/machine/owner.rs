@@ -7,7 +7,7 @@ use rubicon_types::{Header, TICK_MS};
 
 use crate::fixture::{OWNER, Replica, START_MS, TestBatch, create_header, create_tip};
 
-fn supply_batches(replica: &mut Replica, names: &[u8]) -> String {
+pub fn supply_batches(replica: &mut Replica, names: &[u8]) -> String {
     replica.handle_event(Event::ExternalsTaken(Flush {
         batches: names
             .iter()

@@ -19,7 +19,7 @@ fn vote_waits_for_the_sync_the_signatures_and_the_tick() {
     for first_index in 0..3 {
         let mut replica = build_block(false);
         let actions = [0, 1, 2].map(|index| match (first_index + index) % 3 {
-            0 => replica.handle_event(Event::LogSynced(id)),
+            0 => replica.handle_event(Event::LogSynced(id, 1)),
             1 => replica.handle_event(Event::SignaturesChecked(id, true)),
             _ => replica.advance_to(TICK_MS),
         });
@@ -32,7 +32,7 @@ fn vote_waits_for_the_sync_the_signatures_and_the_tick() {
 fn invalid_signature_prevents_the_vote() {
     let (mut replica, id) = (build_block(true), create_sealed(&[], 0).id());
     replica.handle_event(Event::SignaturesChecked(id, false));
-    assert_eq!(replica.handle_event(Event::LogSynced(id)), "");
+    assert_eq!(replica.handle_event(Event::LogSynced(id, 1)), "");
     assert_eq!(replica.receive_proposal(create_sealed(&[], 0)), "");
 }
 

@@ -34,14 +34,8 @@ pub fn get_admission(cluster: &Cluster) -> Admission<PaymentsApplication> {
 }
 
 pub fn get_shard_admission(cluster: &Cluster, shard: ShardId) -> Admission<PaymentsApplication> {
-    let mut admissions = cluster
-        .get_node(cluster.get_owner(shard))
-        .unwrap()
-        .admissions
-        .into_iter();
-    admissions
-        .find(|admission| admission.shard().shard() == shard)
-        .unwrap()
+    let node = cluster.get_node(cluster.get_owner(shard)).unwrap();
+    node.admissions.find_admission(shard).unwrap()
 }
 
 pub fn create_content(

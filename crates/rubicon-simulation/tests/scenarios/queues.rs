@@ -274,7 +274,8 @@ fn status_flood_during_a_stall_keeps_the_cadence() {
         let admission = cluster
             .get_node(cluster.get_owner(SOURCE))
             .unwrap()
-            .admissions[SOURCE.index()]
+            .admissions
+            .list_admissions()[SOURCE.index()]
         .clone();
         let end_ms = cluster.get_elapsed_ms() + 4_000;
         for _ in 0..200 {

@@ -183,6 +183,15 @@ impl Topology {
         Some(self.find_entry(node)?.0)
     }
 
+    /// The process called `name`, unless it is retired. Of two, it is the one that joined last.
+    pub fn find_named_node(&self, name: &str) -> Option<(NodeId, &NodeEntry)> {
+        let (id, entry, _) = self
+            .iter_all()
+            .filter(|(_, entry, _)| entry.name == name)
+            .last()?;
+        Some((id, entry))
+    }
+
     /// The role of `node`, unless it is unknown or retired.
     pub fn get_role(&self, node: NodeId) -> Option<Role> {
         Some(self.get_node(node)?.role)
