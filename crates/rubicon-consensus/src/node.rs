@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{FinalityVerifier, ProvenBlock};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
-use rubicon_types::{decode, encode};
+use rubicon_types::{MonotonicMs, decode, encode};
 use tokio::sync::watch;
 
 use crate::{
@@ -53,8 +53,8 @@ impl Node {
     }
 
     /// A monotonic clock for timeouts.
-    pub fn monotonic_ms(&self) -> u64 {
-        self.runtime.monotonic_us() / 1000
+    pub fn monotonic_ms(&self) -> MonotonicMs {
+        self.runtime.monotonic_ms()
     }
 
     pub fn read_clocks(&self) -> Now {

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rubicon_master::FinalMasterBlock;
 use rubicon_network::{Channel, Requests, Responder};
-use rubicon_types::{Hash, NodeId, decode, encode};
+use rubicon_types::{Hash, MonotonicMs, NodeId, decode, encode};
 
 use crate::{
     ancestry::read_ancestor,
@@ -21,7 +21,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 struct Provider {
     chain: Arc<Chain>,
     /// When each subscription ends, on the monotonic clock. The topology bounds the size.
-    expiries_ms: Mutex<BTreeMap<NodeId, u64>>,
+    expiries_ms: Mutex<BTreeMap<NodeId, MonotonicMs>>,
 }
 
 pub(crate) fn start_providing(chain: &Arc<Chain>) {

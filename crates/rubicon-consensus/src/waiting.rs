@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::MonotonicMs;
 
 /// How long a follower repeats a validator's reason without hearing it again.
 const REPORT_LIFETIME_MS: u64 = 10_000;
@@ -68,7 +69,7 @@ impl fmt::Display for WaitReason {
 pub(crate) struct WaitReasons {
     own: Option<WaitReason>,
     /// What each validator last claimed, and when, on the monotonic clock.
-    reported: BTreeMap<u16, (WaitReason, u64)>,
+    reported: BTreeMap<u16, (WaitReason, MonotonicMs)>,
 }
 
 impl WaitReasons {
@@ -86,7 +87,12 @@ impl WaitReasons {
         }
     }
 
-    pub fn record_report(&mut self, validator: u16, reason: Option<WaitReason>, now_ms: u64) {
+    pub fn record_report(
+        &mut self,
+        validator: u16,
+        reason: Option<WaitReason>,
+        now_ms: MonotonicMs,
+    ) {
         match reason {
             Some(reason) => self.reported.insert(validator, (reason, now_ms)),
             None => self.reported.remove(&validator),
@@ -94,7 +100,7 @@ impl WaitReasons {
     }
 
     /// One sentence for each reason that validators have recently reported.
-    pub fn describe_reports(&self, now_ms: u64) -> Vec<String> {
+    pub fn describe_reports(&self, now_ms: MonotonicMs) -> Vec<String> {
         let mut validators: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (&validator, &(reason, reported_at_ms)) in &self.reported {
             if now_ms < reported_at_ms + REPORT_LIFETIME_MS {

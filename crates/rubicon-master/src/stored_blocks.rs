@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rubicon_types::{Hash, Header, ShardId, TICK_MS};
+use rubicon_types::{Hash, Header, MonotonicMs, ShardId, TICK_MS};
 
 use crate::{BlockHashes, MasterState};
 
@@ -23,15 +23,15 @@ pub struct StoredBlocks {
 
 #[derive(Debug)]
 struct PendingVote {
-    send_at_ms: u64,
-    deadline_ms: u64,
+    send_at_ms: MonotonicMs,
+    deadline_ms: MonotonicMs,
     has_most_shards: bool,
     is_complete: bool,
 }
 
 impl StoredBlocks {
     /// Replaces the block of the header's shard. `hash` is the header's.
-    pub fn insert_block(&mut self, header: Header, hash: Hash, now_ms: u64) {
+    pub fn insert_block(&mut self, header: Header, hash: Hash, now_ms: MonotonicMs) {
         let tick_ms = header.chain_time_ms;
         let previous = self.blocks.insert(header.shard, (header, hash));
         if previous.is_some_and(|(_, previous_hash)| previous_hash == hash) {
@@ -47,7 +47,7 @@ impl StoredBlocks {
         let running_count = count_shards(tick_ms.saturating_sub(TICK_MS));
         let stored_count = count_shards(tick_ms);
         let vote = self.pending_vote.get_or_insert(PendingVote {
-            send_at_ms: 0,
+            send_at_ms: MonotonicMs::ZERO,
             deadline_ms: now_ms + MAX_VOTE_DELAY_MS,
             has_most_shards: false,
             is_complete: false,
@@ -66,7 +66,7 @@ impl StoredBlocks {
     }
 
     /// When the next vote is due. `None` if the last one listed every block.
-    pub fn get_vote_time_ms(&self) -> Option<u64> {
+    pub fn get_vote_time_ms(&self) -> Option<MonotonicMs> {
         self.pending_vote.as_ref().map(|vote| vote.send_at_ms)
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
+use rubicon_types::MonotonicUs;
 use tokio::sync::Notify;
 
 use crate::channel::{Lane, count_dropped_message};
@@ -55,7 +56,7 @@ struct RecordHeader {
 /// The link that a connection serves.
 pub(crate) trait ConnectionOwner: Sync {
     /// Returns the next frame that `connection` should write.
-    fn dequeue_frame(&self, connection: &Arc<Connection>, now_us: u64) -> Option<Frame>;
+    fn dequeue_frame(&self, connection: &Arc<Connection>, now_us: MonotonicUs) -> Option<Frame>;
     /// Whether input is to be discarded.
     fn is_partitioned(&self) -> bool;
     /// A record has arrived. The first one has the peer's `incarnation`.
@@ -63,7 +64,7 @@ pub(crate) trait ConnectionOwner: Sync {
     /// Returns an error if the peer itself broke a limit of the channel table.
     fn handle_frame(&self, frame: Frame) -> Result<(), Rejection>;
     /// A reply is overdue by [`REPLY_TIMEOUT_US`].
-    fn handle_silence(&self, now_us: u64);
+    fn handle_silence(&self, now_us: MonotonicUs);
 }
 
 /// What a running connection uses of its process and link.
@@ -86,9 +87,9 @@ pub(crate) struct Connection {
 #[derive(Default)]
 struct ConnectionState {
     peer_incarnation: Option<u64>,
-    next_ping_at_us: u64,
+    next_ping_at_us: MonotonicUs,
     /// The send time of the oldest ping since the last received record.
-    unanswered_since_us: Option<u64>,
+    unanswered_since_us: Option<MonotonicUs>,
     is_reply_due: bool,
 }
 
@@ -140,7 +141,7 @@ impl Connection {
     ) -> io::Result<Infallible> {
         let mut decoder = FrameDecoder::new(context.lane);
         let received_bytes = metrics::counter!("rubicon_network_received_bytes_total");
-        let mut frame_started_at_us: Option<u64> = None;
+        let mut frame_started_at_us: Option<MonotonicUs> = None;
         let mut budget = Budget::default();
         loop {
             let record = match frame_started_at_us.zip(decoder.get_unfinished_bytes()) {
@@ -223,7 +224,7 @@ impl Connection {
         owner: &dyn ConnectionOwner,
         encoder: &mut FrameEncoder,
         incarnation: Option<u64>,
-        now_us: u64,
+        now_us: MonotonicUs,
     ) -> Option<Vec<u8>> {
         let header = RecordHeader {
             is_reply_requested: now_us >= self.state.lock().next_ping_at_us,
@@ -278,7 +279,7 @@ async fn pace_reader(runtime: &Runtime, budget: &mut Budget, interval_us: u64) {
 async fn read_record_before(
     runtime: &Runtime,
     reader: &mut dyn RecordReader,
-    deadline_us: u64,
+    deadline_us: MonotonicUs,
 ) -> io::Result<Vec<u8>> {
     let timeout = Duration::from_micros(deadline_us.saturating_sub(runtime.monotonic_us()));
     let record = runtime.timeout(timeout, reader.read_record()).await;

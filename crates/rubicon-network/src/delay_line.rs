@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use rubicon_runtime::Runtime;
+use rubicon_types::MonotonicUs;
 use tokio::sync::mpsc;
 
 /// Passes items on in order, each after the same delay. Dropping it loses none.
 pub(crate) struct DelayLine<T> {
     pub(crate) delay: Duration,
     runtime: Runtime,
-    sender: mpsc::UnboundedSender<(u64, T)>,
+    sender: mpsc::UnboundedSender<(MonotonicUs, T)>,
 }
 
 impl<T: Send + 'static> DelayLine<T> {
@@ -18,7 +19,7 @@ impl<T: Send + 'static> DelayLine<T> {
         delay: Duration,
         release: impl Fn(T) + Send + 'static,
     ) -> Self {
-        let (sender, mut receiver) = mpsc::unbounded_channel::<(u64, T)>();
+        let (sender, mut receiver) = mpsc::unbounded_channel::<(MonotonicUs, T)>();
         let clock = runtime.clone();
         runtime.spawn("network_delay_line", async move {
             while let Some((due_at_us, item)) = receiver.recv().await {

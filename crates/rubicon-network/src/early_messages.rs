@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use rubicon_types::NodeId;
+use rubicon_types::{MonotonicUs, NodeId};
 
 use crate::channel::count_dropped_message;
 use crate::frame::Frame;
@@ -14,13 +14,13 @@ const MAX_MESSAGE_COUNT: usize = 8192;
 /// Messages with their arrival times and origins, oldest first.
 #[derive(Default)]
 pub(crate) struct EarlyMessages {
-    messages: VecDeque<(u64, NodeId, Frame)>,
+    messages: VecDeque<(MonotonicUs, NodeId, Frame)>,
     total_bytes: usize,
 }
 
 impl EarlyMessages {
     /// Adds `frame`, and drops the oldest messages beyond the limits.
-    pub(crate) fn push_message(&mut self, now_us: u64, origin: NodeId, frame: Frame) {
+    pub(crate) fn push_message(&mut self, now_us: MonotonicUs, origin: NodeId, frame: Frame) {
         self.total_bytes += frame.payload.len();
         self.messages.push_back((now_us, origin, frame));
         self.enforce_limits(now_us);
@@ -29,15 +29,15 @@ impl EarlyMessages {
     /// Removes every message, and returns those that have not expired.
     pub(crate) fn take_messages(
         &mut self,
-        now_us: u64,
+        now_us: MonotonicUs,
     ) -> impl Iterator<Item = (NodeId, Frame)> + use<> {
         self.enforce_limits(now_us);
         (std::mem::take(self).messages.into_iter()).map(|(_, origin, frame)| (origin, frame))
     }
 
-    fn enforce_limits(&mut self, now_us: u64) {
+    fn enforce_limits(&mut self, now_us: MonotonicUs) {
         while let Some((arrived_at_us, _, frame)) = self.messages.front()
-            && (arrived_at_us + MAX_AGE_US < now_us
+            && (*arrived_at_us + MAX_AGE_US < now_us
                 || self.total_bytes > MAX_TOTAL_BYTES
                 || self.messages.len() > MAX_MESSAGE_COUNT)
         {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::{Mutex, RwLock};
-use rubicon_types::{MemberStatus, NodeId, Role, Topology};
+use rubicon_types::{MemberStatus, MonotonicUs, NodeId, Role, Topology};
 
 use crate::Channel;
 
@@ -17,17 +17,17 @@ const BURST_US: u64 = 2_000_000;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Budget {
     /// The time at which everything that was charged has been refilled.
-    refilled_at_us: u64,
+    refilled_at_us: MonotonicUs,
 }
 
 impl Budget {
     /// Spends what takes `refill_us` to refill. The budget can become negative.
-    pub(crate) fn charge(&mut self, now_us: u64, refill_us: u64) {
+    pub(crate) fn charge(&mut self, now_us: MonotonicUs, refill_us: u64) {
         self.refilled_at_us = self.refilled_at_us.max(now_us) + refill_us;
     }
 
     /// The time until the budget is no longer negative.
-    pub(crate) fn get_delay_us(self, now_us: u64) -> u64 {
+    pub(crate) fn get_delay_us(self, now_us: MonotonicUs) -> u64 {
         self.refilled_at_us.saturating_sub(now_us + BURST_US)
     }
 }
@@ -57,7 +57,7 @@ impl Rejection {
 #[derive(Clone, Copy, Default)]
 struct ChannelUsage {
     budget: Budget,
-    muted_until_us: u64,
+    muted_until_us: MonotonicUs,
 }
 
 struct Origin {
@@ -103,7 +103,7 @@ impl Gate {
         origin: NodeId,
         channel: Channel,
         payload_bytes: usize,
-        now_us: u64,
+        now_us: MonotonicUs,
     ) -> Result<(), Rejection> {
         let policy = channel.get_policy();
         let is_sender = (self.origins.read().get(&origin)).is_some_and(|origin| {
@@ -121,7 +121,7 @@ impl Gate {
         origin: NodeId,
         channel: Channel,
         payload_bytes: usize,
-        now_us: u64,
+        now_us: MonotonicUs,
     ) -> Result<(), Rejection> {
         let (policy, usage) = (channel.get_policy(), self.get_usage(origin, channel));
         if payload_bytes > policy.max_bytes {
@@ -135,14 +135,20 @@ impl Gate {
         }
     }
 
-    pub(crate) fn charge_cost(&self, origin: NodeId, channel: Channel, cost_us: u64, now_us: u64) {
+    pub(crate) fn charge_cost(
+        &self,
+        origin: NodeId,
+        channel: Channel,
+        cost_us: u64,
+        now_us: MonotonicUs,
+    ) {
         let refill_us = cost_us * 1000 / channel.get_policy().budget_ms_per_s;
         self.update_usage(origin, channel, |usage| {
             usage.budget.charge(now_us, refill_us)
         });
     }
 
-    pub(crate) fn mute(&self, origin: NodeId, channel: Channel, now_us: u64) {
+    pub(crate) fn mute(&self, origin: NodeId, channel: Channel, now_us: MonotonicUs) {
         self.update_usage(origin, channel, |usage| {
             usage.muted_until_us = now_us + MUTE_DURATION_MS * 1000;
         });
@@ -159,7 +165,7 @@ impl Gate {
         }
     }
 
-    pub(crate) fn is_muted(&self, origin: NodeId, channel: Channel, now_us: u64) -> bool {
+    pub(crate) fn is_muted(&self, origin: NodeId, channel: Channel, now_us: MonotonicUs) -> bool {
         now_us < self.get_usage(origin, channel).muted_until_us
     }
 
@@ -181,8 +187,9 @@ mod tests {
         for &channel in Channel::ALL {
             let max_bytes = channel.get_policy().max_bytes;
             assert!(max_bytes <= channel.get_lane().get_max_message_bytes());
-            let results = [max_bytes, max_bytes + 1]
-                .map(|byte_count| gate.check_message(NodeId(0), channel, byte_count, 0));
+            let results = [max_bytes, max_bytes + 1].map(|byte_count| {
+                gate.check_message(NodeId(0), channel, byte_count, MonotonicUs::ZERO)
+            });
             assert_eq!(results, [Ok(()), Err(Rejection::Oversized)]);
         }
     }

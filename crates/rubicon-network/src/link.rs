@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
-use rubicon_types::NodeId;
+use rubicon_types::{MonotonicUs, NodeId};
 use tokio::sync::oneshot;
 
 use crate::channel::count_dropped_message;
@@ -89,17 +89,19 @@ impl Peer {
         &self.links[lane as usize]
     }
 
-    pub(crate) fn is_reachable(&self, now_us: u64) -> bool {
-        now_us >= self.unreachable_until_us.load(Ordering::Relaxed)
+    pub(crate) fn is_reachable(&self, now_us: MonotonicUs) -> bool {
+        now_us >= MonotonicUs::from_origin(self.unreachable_until_us.load(Ordering::Relaxed))
     }
 
     pub(crate) fn mark_reachable(&self) {
         self.unreachable_until_us.store(0, Ordering::Relaxed);
     }
 
-    pub(crate) fn mark_unreachable(&self, now_us: u64) {
-        self.unreachable_until_us
-            .store(now_us + UNREACHABLE_DURATION_US, Ordering::Relaxed);
+    pub(crate) fn mark_unreachable(&self, now_us: MonotonicUs) {
+        self.unreachable_until_us.store(
+            now_us.since_origin() + UNREACHABLE_DURATION_US,
+            Ordering::Relaxed,
+        );
     }
 
     /// Closes the connections to any incarnation of this peer other than `incarnation`.
@@ -125,16 +127,16 @@ pub(crate) struct Link {
 #[derive(Default)]
 struct LinkState {
     /// Frames with their enqueue times.
-    queue: VecDeque<(u64, Frame)>,
+    queue: VecDeque<(MonotonicUs, Frame)>,
     queued_bytes: usize,
     /// Oldest first. The first one drains `queue`.
     connections: Vec<Arc<Connection>>,
     /// By request id, with their start times.
-    pending_requests: BTreeMap<u64, (u64, ResponseSender)>,
+    pending_requests: BTreeMap<u64, (MonotonicUs, ResponseSender)>,
     is_dialing: bool,
     /// Whether the peer has been removed from the topology.
     is_closed: bool,
-    next_dial_at_us: u64,
+    next_dial_at_us: MonotonicUs,
 }
 
 impl LinkState {
@@ -149,11 +151,11 @@ impl LinkState {
         count_dropped_message(reason);
     }
 
-    fn drop_frames_older_than(&mut self, now_us: u64, max_age_us: u64) {
+    fn drop_frames_older_than(&mut self, now_us: MonotonicUs, max_age_us: u64) {
         while self
             .queue
             .front()
-            .is_some_and(|(queued_at_us, _)| queued_at_us + max_age_us < now_us)
+            .is_some_and(|(queued_at_us, _)| *queued_at_us + max_age_us < now_us)
         {
             self.drop_oldest_frame("stale");
         }
@@ -179,7 +181,12 @@ impl Link {
         !self.state.lock().connections.is_empty()
     }
 
-    pub(crate) fn insert_request(&self, request_id: u64, now_us: u64, sender: ResponseSender) {
+    pub(crate) fn insert_request(
+        &self,
+        request_id: u64,
+        now_us: MonotonicUs,
+        sender: ResponseSender,
+    ) {
         self.state
             .lock()
             .pending_requests
@@ -210,7 +217,11 @@ impl Link {
     }
 
     /// Returns the next frame to write, if `connection` is the one that drains the queue.
-    pub(crate) fn dequeue(&self, connection: &Arc<Connection>, now_us: u64) -> Option<Frame> {
+    pub(crate) fn dequeue(
+        &self,
+        connection: &Arc<Connection>,
+        now_us: MonotonicUs,
+    ) -> Option<Frame> {
         let mut state = self.state.lock();
         if !Arc::ptr_eq(state.connections.first()?, connection) {
             return None;
@@ -245,7 +256,8 @@ impl Link {
             let dialed_at_us = runtime.monotonic_us();
             self.state.lock().next_dial_at_us = dialed_at_us + DIAL_INTERVAL_US;
             if !self.is_connected() && !endpoint.is_partitioned() {
-                let has_failed = next_dial_at_us > 0 || !peer.is_reachable(dialed_at_us);
+                let has_failed =
+                    next_dial_at_us > MonotonicUs::ZERO || !peer.is_reachable(dialed_at_us);
                 tokio::select! {
                     biased;
                     () = self.dial(&endpoint, &peer.address) => {}
@@ -286,7 +298,7 @@ impl Link {
         &self,
         endpoint: &Arc<impl LinkHost>,
         state: &mut LinkState,
-        cutoff_us: u64,
+        cutoff_us: MonotonicUs,
     ) {
         self.mark_unreachable(endpoint);
         (state.pending_requests).retain(|_, (started_at_us, _)| *started_at_us > cutoff_us);
@@ -372,7 +384,7 @@ struct HostedLink<'a, H> {
 }
 
 impl<H: LinkHost> ConnectionOwner for HostedLink<'_, H> {
-    fn dequeue_frame(&self, connection: &Arc<Connection>, now_us: u64) -> Option<Frame> {
+    fn dequeue_frame(&self, connection: &Arc<Connection>, now_us: MonotonicUs) -> Option<Frame> {
         self.link.dequeue(connection, now_us)
     }
 
@@ -391,7 +403,7 @@ impl<H: LinkHost> ConnectionOwner for HostedLink<'_, H> {
         self.endpoint.handle_frame(self.peer.address.id, frame)
     }
 
-    fn handle_silence(&self, now_us: u64) {
+    fn handle_silence(&self, now_us: MonotonicUs) {
         self.peer.mark_unreachable(now_us);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use rubicon_types::NodeId;
+use rubicon_types::{MonotonicUs, NodeId};
 
 /// Envelopes whose timestamp differs from the local clock by more than this are dropped.
 pub(crate) const MAX_CLOCK_DIFFERENCE_US: u64 = 30_000_000;
@@ -25,7 +25,7 @@ pub(crate) struct MulticastState {
 #[derive(Clone, Copy)]
 struct Latency {
     average_us: u64,
-    expires_at_us: u64,
+    expires_at_us: MonotonicUs,
 }
 
 /// The latencies of one group's members.
@@ -79,7 +79,7 @@ impl MulticastState {
     }
 
     /// Records that `relay` acknowledged after `latency_us`, or had not by then.
-    pub(crate) fn record_latency(&self, relay: NodeId, latency_us: u64, now_us: u64) {
+    pub(crate) fn record_latency(&self, relay: NodeId, latency_us: u64, now_us: MonotonicUs) {
         let mut latencies = self.latencies.lock();
         let previous = latencies
             .get(&relay)
@@ -97,7 +97,7 @@ impl MulticastState {
         );
     }
 
-    pub(crate) fn get_latencies(&self, group: &[NodeId], now_us: u64) -> GroupLatencies {
+    pub(crate) fn get_latencies(&self, group: &[NodeId], now_us: MonotonicUs) -> GroupLatencies {
         let latencies = self.latencies.lock();
         let get_average = |relay: &NodeId| {
             let latency = latencies

@@ -30,7 +30,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
-use rubicon_types::{Hash, NodeEntry, NodeId, PublicKey, Role, SecretKey, Topology};
+use rubicon_types::{Hash, MonotonicUs, NodeEntry, NodeId, PublicKey, Role, SecretKey, Topology};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::connection::Direction;
@@ -96,7 +96,7 @@ struct FabricState {
 #[derive(Default)]
 struct Uplink {
     bytes_per_second: Option<u64>,
-    busy_until_us: u64,
+    busy_until_us: MonotonicUs,
     sent_bytes: u64,
 }
 
@@ -285,7 +285,7 @@ impl Path {
     }
 
     /// Returns the time at which the sender's uplink has transmitted `byte_count` more bytes.
-    fn reserve_uplink(&self, now_us: u64, byte_count: u64) -> u64 {
+    fn reserve_uplink(&self, now_us: MonotonicUs, byte_count: u64) -> MonotonicUs {
         let mut state = self.fabric.state.lock();
         let uplink = state.uplinks.entry(self.sender).or_default();
         uplink.sent_bytes += byte_count;
@@ -321,7 +321,7 @@ impl Path {
 }
 
 /// A record with its arrival time.
-type TimedRecord = (u64, Vec<u8>);
+type TimedRecord = (MonotonicUs, Vec<u8>);
 
 struct FabricDialer {
     fabric: Fabric,
@@ -402,7 +402,7 @@ struct PipeEnd<C> {
 }
 
 impl<C> PipeEnd<C> {
-    fn sleep_until_us(&self, deadline_us: u64) -> BoxFuture<'static, ()> {
+    fn sleep_until_us(&self, deadline_us: MonotonicUs) -> BoxFuture<'static, ()> {
         match deadline_us.saturating_sub(self.runtime.monotonic_us()) {
             0 => std::future::ready(()).boxed(),
             delay_us => self.runtime.sleep(Duration::from_micros(delay_us)),

@@ -1,7 +1,4 @@
 //! Meters this process's jobs, computes its grant, and exchanges grants with other processes.
-//!
-//! A verifier that votes sends its grant at most once per tick. While its shards exceed its capacity,
-//! it also sends each change at once, so that the change applies to the blocks that are being filled.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +7,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::{Priority, Runtime};
-use rubicon_shard::window::{Allocator, Grant, GrantTable, Meter, Size};
+use rubicon_shard::window::{Allocator, Grant, GrantAnnouncer, GrantTable, Meter, Size};
 use rubicon_types::{NodeId, Placement, Role, ShardId, TICK_MS, decode, encode};
 
 use crate::config::ReplicaConfig;
@@ -19,8 +16,6 @@ use crate::config::ReplicaConfig;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// When in the tick a grant is refreshed: after master consensus, and before the last flushes.
 const REFRESH_OFFSET_MS: u64 = 400;
-/// An unchanged grant is repeated after this long, so that it does not expire at the collators.
-const REFRESH_INTERVAL_MS: u64 = 2_000;
 
 pub(crate) struct Capacity {
     runtime: Runtime,
@@ -32,14 +27,10 @@ pub(crate) struct Capacity {
     received_grants: Mutex<GrantTable>,
 }
 
+#[derive(Default)]
 struct Allocation {
     allocator: Allocator,
-    grant: Grant,
-    is_overloaded: bool,
-    /// The last grant that was sent, with the monotonic time.
-    last_message: Option<(Grant, u64)>,
-    /// Whether the process has voted since the last refresh.
-    has_voted: bool,
+    announcer: GrantAnnouncer,
 }
 
 impl Capacity {
@@ -59,13 +50,7 @@ impl Capacity {
                 thread_count,
                 thread_count as u64 * runtime.nominal_work_per_ms(),
             )),
-            allocation: Mutex::new(Allocation {
-                allocator: Allocator::default(),
-                grant: Grant::MAX,
-                is_overloaded: false,
-                last_message: None,
-                has_voted: false,
-            }),
+            allocation: Mutex::default(),
             received_grants: Mutex::default(),
         });
         let (receiver, updater) = (capacity.clone(), capacity.clone());
@@ -88,9 +73,8 @@ impl Capacity {
         capacity
     }
 
-    /// Records that this process has voted. The grant of one that does not vote must not count.
     pub fn record_vote(&self) {
-        self.allocation.lock().has_voted = true;
+        self.allocation.lock().announcer.record_vote();
     }
 
     async fn refresh_grants(self: Arc<Self>) {
@@ -101,20 +85,18 @@ impl Capacity {
             self.runtime
                 .sleep_until_ms(tick_ms + REFRESH_OFFSET_MS)
                 .await;
-            let (now_ms, mut allocation) =
-                (self.runtime.monotonic_us() / 1000, self.allocation.lock());
-            let is_current = allocation.last_message.is_some_and(|(grant, sent_at_ms)| {
-                allocation.grant.is_close_to(grant) && now_ms < sent_at_ms + REFRESH_INTERVAL_MS
-            });
-            if std::mem::take(&mut allocation.has_voted) && !is_current {
-                self.send_grant(&mut allocation);
+            let mut allocation = self.allocation.lock();
+            if let Some(grant) = allocation
+                .announcer
+                .refresh_grant(self.runtime.monotonic_ms())
+            {
+                self.send_grant(grant);
             }
         }
     }
 
-    fn send_grant(&self, allocation: &mut Allocation) {
-        allocation.last_message = Some((allocation.grant, self.runtime.monotonic_us() / 1000));
-        let message = Bytes::from(encode(&allocation.grant.to_bits()));
+    fn send_grant(&self, grant: Grant) {
+        let message = Bytes::from(encode(&grant.to_bits()));
         let topology = self.network.get_topology();
         let placements = topology.get_placements();
         let Some(local) = placements
@@ -162,28 +144,24 @@ impl Capacity {
 
     /// This process's grant.
     pub fn get_grant(&self) -> Grant {
-        self.allocation.lock().grant
+        self.allocation.lock().announcer.get_grant()
     }
 
     pub fn record_grant(&self, verifier: NodeId, grant: Grant) {
-        (self.received_grants.lock()).record_grant(
-            self.runtime.monotonic_us() / 1000,
-            verifier,
-            grant,
-        );
+        (self.received_grants.lock()).record_grant(self.runtime.monotonic_ms(), verifier, grant);
     }
 
     /// The highest grant that a quorum of `verifiers` allows.
     pub fn get_quorum_grant(&self, verifiers: &[NodeId]) -> Grant {
-        (self.received_grants.lock())
-            .get_quorum_grant(self.runtime.monotonic_us() / 1000, verifiers)
+        (self.received_grants.lock()).get_quorum_grant(self.runtime.monotonic_ms(), verifiers)
     }
 
     /// Applies `update_demand`, and then computes the grant and sends it if due. Returns the capacity.
     fn update_grant(&self, update_demand: impl FnOnce(&mut Allocator)) -> u64 {
         let (now_ms, mut allocation) = (self.runtime.now_ms(), self.allocation.lock());
         let Allocation {
-            allocator, grant, ..
+            allocator,
+            announcer,
         } = &mut *allocation;
         update_demand(allocator);
         let capacity = {
@@ -192,15 +170,13 @@ impl Capacity {
             meter.set_limiting(allocator.is_overloaded(now_ms));
             meter.get_capacity()
         };
-        *grant = allocator.compute_grant(now_ms, capacity);
-        let (is_overloaded, grant) = (allocator.is_overloaded(now_ms), *grant);
-        let has_changed =
-            (allocation.last_message).is_none_or(|(sent, _)| !grant.is_close_to(sent));
-        if std::mem::replace(&mut allocation.is_overloaded, is_overloaded) != is_overloaded
-            || (is_overloaded && has_changed)
+        let grant = allocator.compute_grant(now_ms, capacity);
+        let is_overloaded = allocator.is_overloaded(now_ms);
+        if let Some(grant) =
+            announcer.update_grant(self.runtime.monotonic_ms(), grant, is_overloaded)
         {
             metrics::counter!("rubicon_work_limits_total").increment(1);
-            self.send_grant(&mut allocation);
+            self.send_grant(grant);
         }
         capacity
     }

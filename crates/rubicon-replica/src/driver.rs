@@ -15,7 +15,7 @@ use rubicon_network::Channel;
 use rubicon_shard::{
     Action, BatchUse, Event, InboundView, MachineStatus, Proposal, ShardMachine, window::Size,
 };
-use rubicon_types::{Hash, Header, NodeId, encode};
+use rubicon_types::{Hash, Header, MonotonicMs, NodeId, encode};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -73,7 +73,7 @@ pub(crate) struct Driver<A: Application> {
     /// The outstanding actions.
     jobs: FuturesUnordered<BoxFuture<'static, Event<Batch<A>>>>,
     /// The armed timer, with its monotonic deadline.
-    timer: Option<(u64, BoxFuture<'static, ()>)>,
+    timer: Option<(MonotonicMs, BoxFuture<'static, ()>)>,
     vote_path: VotePath,
     failover_votes: FailoverVotes,
 }
@@ -288,7 +288,7 @@ impl<A: Application> Driver<A> {
                 .is_none_or(|(armed_ms, _)| deadline_ms < *armed_ms)
         {
             let runtime = &self.process.runtime;
-            let delay_us = (deadline_ms * 1000).saturating_sub(runtime.monotonic_us());
+            let delay_us = deadline_ms.to_us().saturating_sub(runtime.monotonic_us());
             self.timer = Some((deadline_ms, runtime.sleep(Duration::from_micros(delay_us))));
         }
     }

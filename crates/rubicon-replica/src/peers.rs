@@ -1,6 +1,6 @@
 //! Choosing the peers to fetch from, and hedged requests to them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -8,11 +8,12 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rubicon_network::{Channel, Network, RequestError};
 use rubicon_runtime::Runtime;
-use rubicon_types::{NodeId, ShardId, ShardSet, Topology, decode, encode};
+use rubicon_types::{MonotonicMs, NodeId, ShardId, ShardSet, Topology, decode, encode};
 
 use crate::{
     config::ReplicaConfig,
     holders::ShardPeers,
+    peer_health::PeerHealth,
     protocol::{Request, Response},
 };
 
@@ -25,11 +26,6 @@ const SUSPECT_DURATION_MS: u64 = 3_000;
 /// Far above [`REQUEST_TIMEOUT`], so that waiting for some silent peers does not outlast the suspicion of others.
 const SILENT_SUSPECT_DURATION_MS: u64 = 60_000;
 const MAX_HEDGED_REQUESTS: usize = 3;
-/// A provider that delivers slices this quickly is kept without trying others.
-const ACCEPTABLE_LATENCY_MS: u64 = 30;
-/// Otherwise the quickest of this many is chosen. Each one tried costs a connection.
-const MAX_COMPARED_PROVIDERS: usize = 4;
-const LATENCY_LIFETIME_MS: u64 = 60_000;
 
 /// Why a peer did not deliver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,9 +42,7 @@ pub(crate) struct Peers {
     network: Network,
     shard_count: u8,
     holders: Mutex<HolderCache>,
-    /// Peers that recently failed to deliver in time.
-    suspects: Mutex<BTreeMap<NodeId, Suspicion>>,
-    slice_latencies: Mutex<BTreeMap<NodeId, Latency>>,
+    health: Mutex<PeerHealth>,
 }
 
 #[derive(Default)]
@@ -58,18 +52,6 @@ struct HolderCache {
     holders: Vec<Arc<ShardPeers>>,
 }
 
-#[derive(Clone, Copy)]
-struct Latency {
-    average_ms: u64,
-    expires_at_ms: u64,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Suspicion {
-    failed_at_ms: u64,
-    expires_at_ms: u64,
-}
-
 impl Peers {
     pub fn new(config: &ReplicaConfig) -> Self {
         Self {
@@ -77,8 +59,7 @@ impl Peers {
             network: config.network.clone(),
             shard_count: config.genesis.shard_count(),
             holders: Mutex::default(),
-            suspects: Mutex::default(),
-            slice_latencies: Mutex::default(),
+            health: Mutex::default(),
         }
     }
 
@@ -107,53 +88,28 @@ impl Peers {
     }
 
     fn suspect_peer_for(&self, peer: NodeId, duration_ms: u64) {
-        let (now_ms, mut suspects) = (self.runtime.now_ms(), self.suspects.lock());
-        let suspicion = suspects.entry(peer).or_default();
-        suspicion.failed_at_ms = now_ms;
-        suspicion.expires_at_ms = suspicion.expires_at_ms.max(now_ms + duration_ms);
+        (self.health.lock()).suspect_peer(self.runtime.monotonic_ms(), peer, duration_ms);
     }
 
-    /// Orders `providers` with the suspects last, the most recent one at the very end.
+    /// Orders `providers` with the suspects and the unreachable ones last.
     pub fn rank_providers(&self, providers: &[NodeId]) -> Vec<NodeId> {
-        let mut ranked = providers.to_vec();
-        ranked.sort_by_cached_key(|peer| self.get_suspicion(*peer));
-        ranked
+        let is_reachable = |peer| self.network.is_reachable(peer);
+        (self.health.lock()).rank_providers(self.runtime.monotonic_ms(), providers, is_reachable)
     }
 
     /// Records that `peer` has just answered a request for slices that was sent at `sent_at_ms`.
-    pub fn record_slice_response(&self, peer: NodeId, sent_at_ms: u64) {
-        let now_ms = self.runtime.now_ms();
-        let sample_ms = now_ms.saturating_sub(sent_at_ms);
-        let latency = Latency {
-            average_ms: (3 * self.get_latency_ms(peer).unwrap_or(sample_ms) + sample_ms) / 4,
-            expires_at_ms: now_ms + LATENCY_LIFETIME_MS,
-        };
-        self.slice_latencies.lock().insert(peer, latency);
+    pub fn record_slice_response(&self, peer: NodeId, sent_at_ms: MonotonicMs) {
+        let now_ms = self.runtime.monotonic_ms();
+        (self.health.lock()).record_latency(now_ms, peer, now_ms - sent_at_ms);
     }
 
-    fn get_latency_ms(&self, peer: NodeId) -> Option<u64> {
-        let latency = *self.slice_latencies.lock().get(&peer)?;
-        (self.runtime.now_ms() < latency.expires_at_ms).then_some(latency.average_ms)
-    }
-
-    /// The provider to ask for slices: the first unsuspected one that is not known to be slow.
+    /// The provider to ask for slices.
     pub fn choose_provider(
         &self,
         providers: impl Iterator<Item = NodeId> + Clone,
     ) -> Option<NodeId> {
-        let trusted = (providers.clone())
-            .filter(|peer| self.get_suspicion(*peer) == (false, None))
-            .take(MAX_COMPARED_PROVIDERS)
-            .min_by_key(|peer| self.get_latency_ms(*peer).max(Some(ACCEPTABLE_LATENCY_MS)));
-        trusted.or_else(|| providers.min_by_key(|peer| self.get_suspicion(*peer)))
-    }
-
-    fn get_suspicion(&self, peer: NodeId) -> (bool, Option<u64>) {
-        let suspicion = self.suspects.lock().get(&peer).copied();
-        let recent_failure_ms = suspicion
-            .filter(|suspicion| self.runtime.now_ms() < suspicion.expires_at_ms)
-            .map(|suspicion| suspicion.failed_at_ms);
-        (!self.network.is_reachable(peer), recent_failure_ms)
+        let is_reachable = |peer| self.network.is_reachable(peer);
+        (self.health.lock()).choose_provider(self.runtime.monotonic_ms(), providers, is_reachable)
     }
 
     /// Sends one request. Returns `None` if the peer fails, lacks the data or sends garbage.

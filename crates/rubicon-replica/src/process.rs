@@ -95,7 +95,7 @@ impl Process {
     pub fn read_clocks(&self) -> Now {
         Now {
             chain_ms: self.runtime.now_ms(),
-            monotonic_ms: self.runtime.monotonic_us() / 1000,
+            monotonic_ms: self.runtime.monotonic_ms(),
         }
     }
 }

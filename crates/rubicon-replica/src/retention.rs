@@ -23,17 +23,11 @@ use crate::{
     context::ShardMapWatch,
     peers::RETRY_DELAY,
     protocol::ProvenSlice,
+    retention_rules::{KeptHeights, compute_max_replay_cost},
     slices::fetch_slice,
     snapshot::{Snapshots, write_snapshot},
 };
 
-/// A snapshot is due when a restart would apply this many messages per account, plus up to half as
-/// many again so that shards and processes do not all write at once.
-const REPLAY_MESSAGES_PER_ACCOUNT: u64 = 6;
-const MIN_REPLAY_COST: u64 = 200_000;
-/// Exceeds the distance from a replica's final block to any block that it has voted for: it votes
-/// only while synced (at most 8 blocks behind), and at most 4 blocks ahead.
-const MAX_VOTE_LEAD_BLOCKS: u64 = 16;
 /// While the process catches up, a repair waits this long. Running destinations consume their slices meanwhile.
 const MAX_REPAIR_DELAY: Duration = Duration::from_millis(4 * TICK_MS);
 /// If this many peers lack a block, it is probably pruned, and they store its slices instead.
@@ -78,10 +72,9 @@ async fn repair_outbox(snapshots: &Snapshots<impl Application>) -> Result<(), St
 async fn take_snapshots(snapshots: &Snapshots<impl Application>) -> Result<(), StoreError> {
     let shard = &snapshots.chain.blocks;
     loop {
-        let percent = 100 + shard.process.runtime.random_u64() % 50;
         let account_count = shard.read_master_entry(|entry| entry.header.account_count);
         let max_replay_cost =
-            MIN_REPLAY_COST.max(account_count * REPLAY_MESSAGES_PER_ACCOUNT) * percent / 100;
+            compute_max_replay_cost(account_count, shard.process.runtime.random_u64());
         while !shard.status.borrow().is_synced
             || *snapshots.chain.replay_cost.lock() <= max_replay_cost
         {
@@ -129,18 +122,14 @@ async fn prepare_pruning(
         Some(&height) if is_final_block_retained(shard, height).await => height,
         _ => write_snapshot(snapshots).await?,
     };
-    // The snapshot that is being downloaded replaces these blocks, which failed attempts logged.
-    let replaced_heights = shard.final_height() + MAX_VOTE_LEAD_BLOCKS
-        ..snapshots.download_start_height.lock().saturating_sub(1);
-    // A block that became final after the request may have been stored before it.
-    let unarchived_height = shard
-        .log
-        .find_unarchived_height(segment)
-        .unwrap_or(u64::MAX);
-    let mut blocks = shard
-        .log
-        .list_blocks_from(unarchived_height.min(snapshot_height.saturating_sub(1)));
-    blocks.retain(|(height, _)| !replaced_heights.contains(height));
+    let kept_heights = KeptHeights {
+        snapshot_height,
+        final_height: shard.final_height(),
+        download_start_height: *snapshots.download_start_height.lock(),
+        unarchived_height: shard.log.find_unarchived_height(segment),
+    };
+    let mut blocks = shard.log.list_blocks_from(kept_heights.get_first_height());
+    blocks.retain(|(height, _)| kept_heights.contains(*height));
     for (height, hash) in blocks {
         let is_final_height = height <= shard.final_height();
         let finality = shard

@@ -241,10 +241,10 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         sources: &[(ShardId, u64)],
     ) -> Result<Vec<Option<CompactSlice>>, Failure> {
         let (runtime, slice_bytes) = (&self.process.runtime, &self.permits.slice_bytes);
-        let deadline_ms = runtime.now_ms() + FINALITY_TIMEOUT_MS;
+        let deadline_ms = runtime.monotonic_ms() + FINALITY_TIMEOUT_MS;
         let (mut slices, mut permits, mut total_bytes) = (Vec::new(), Vec::new(), 0);
         for &(source, height) in sources.iter().take(MAX_REQUESTED_SLICES) {
-            let timeout = Duration::from_millis(deadline_ms.saturating_sub(runtime.now_ms()));
+            let timeout = Duration::from_millis(deadline_ms.saturating_sub(runtime.monotonic_ms()));
             let source = match self.get_shard(source) {
                 Ok(source) if source.wait_if_next(height, timeout).await => Some(source),
                 _ => None,

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rubicon_runtime::Runtime;
-use rubicon_types::NodeId;
+use rubicon_types::{MonotonicUs, NodeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 const SHARED_SLOTS: usize = 8;
@@ -36,14 +36,14 @@ pub(crate) struct ServiceQueue {
     peers: Mutex<BTreeMap<NodeId, Arc<PeerSlots>>>,
     shared_slots: Semaphore,
     /// The monotonic time at which all responses so far are paid for.
-    paid_at_us: Mutex<u64>,
+    paid_at_us: Mutex<MonotonicUs>,
 }
 
 struct PeerSlots {
     slots: Arc<Semaphore>,
     is_archiver: bool,
     /// The monotonic time at which the peer's live reads so far are paid for.
-    live_paid_at_us: Mutex<u64>,
+    live_paid_at_us: Mutex<MonotonicUs>,
 }
 
 /// No slot became free within [`QUEUE_TIMEOUT`].
@@ -63,7 +63,7 @@ impl ServiceQueue {
             archivers,
             peers: Mutex::default(),
             shared_slots: Semaphore::new(SHARED_SLOTS),
-            paid_at_us: Mutex::new(0),
+            paid_at_us: Mutex::new(MonotonicUs::ZERO),
         }
     }
 
@@ -76,7 +76,7 @@ impl ServiceQueue {
                     false => SLOTS_PER_PEER,
                 })),
                 is_archiver,
-                live_paid_at_us: Mutex::new(0),
+                live_paid_at_us: Mutex::new(MonotonicUs::ZERO),
             })
         };
         self.peers
@@ -98,7 +98,12 @@ impl ServiceQueue {
     }
 
     /// Advances `paid_at_us` by `byte_count`, and returns how far it is then ahead of the clock.
-    fn add_debt(&self, paid_at_us: &Mutex<u64>, byte_count: usize, bytes_per_s: u64) -> u64 {
+    fn add_debt(
+        &self,
+        paid_at_us: &Mutex<MonotonicUs>,
+        byte_count: usize,
+        bytes_per_s: u64,
+    ) -> u64 {
         let (now_us, mut paid_at_us) = (self.runtime.monotonic_us(), paid_at_us.lock());
         *paid_at_us = now_us.max(*paid_at_us) + byte_count as u64 * 1_000_000 / bytes_per_s;
         *paid_at_us - now_us

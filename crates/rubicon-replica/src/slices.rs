@@ -238,7 +238,7 @@ impl<'a, A: Application> SegmentLoad<'a, A> {
             self.busy_peers.insert(peer);
             self.events.push(
                 async move {
-                    let sent_at_ms = process.runtime.now_ms();
+                    let sent_at_ms = process.runtime.monotonic_ms();
                     let response = process.peers.request_from(peer, &request).await;
                     if response.is_some() {
                         process.peers.record_slice_response(peer, sent_at_ms);

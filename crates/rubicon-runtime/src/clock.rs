@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rubicon_types::{MonotonicMs, MonotonicUs};
 
 use crate::{Backend, Runtime, production};
 
@@ -60,12 +61,18 @@ impl Runtime {
         }
     }
 
-    /// Returns a monotonic clock in microseconds. Only differences between values are meaningful.
-    pub fn monotonic_us(&self) -> u64 {
-        match &self.backend {
+    /// Returns a monotonic clock in microseconds.
+    pub fn monotonic_us(&self) -> MonotonicUs {
+        let elapsed_us = match &self.backend {
             Backend::Tokio(_) => production::read_monotonic_clock_us(),
             Backend::Simulated(backend) => backend.read_monotonic_clock_us(),
-        }
+        };
+        MonotonicUs::ZERO + elapsed_us
+    }
+
+    /// Returns [`Self::monotonic_us`] in milliseconds.
+    pub fn monotonic_ms(&self) -> MonotonicMs {
+        self.monotonic_us().to_ms()
     }
 
     /// Returns a future that completes once [`Self::now_ms`] is at least `deadline_ms`.

@@ -84,7 +84,7 @@ fn simulated_jobs_take_time_by_their_work_and_queue_for_cores() {
             runtime
                 .compute_work(Priority::Critical, move || ((), work), drop)
                 .await;
-            runtime.monotonic_us() / 1000
+            runtime.monotonic_ms().since_origin()
         });
         assert_eq!(futures::future::join_all(jobs).await, [300, 100, 150]);
     });

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, NodeId};
+use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, MonotonicMs, NodeId};
 
 use crate::{
     action::Action,
@@ -36,9 +36,9 @@ pub(crate) struct Candidate<B> {
     pub start_count: u32,
     /// The version of the inbound view in which its build lacked a slice.
     pub incomplete_inbound_version: Option<u64>,
-    accepted_at_ms: u64,
+    accepted_at_ms: MonotonicMs,
     /// When to fetch the missing batches. `None` during a fetch.
-    fetch_at_ms: Option<u64>,
+    fetch_at_ms: Option<MonotonicMs>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,7 +63,7 @@ impl<B: BatchSummary> Candidate<B> {
         proposal: Proposal,
         owner: NodeId,
         mut batches: BTreeMap<Hash, Arc<B>>,
-        now_ms: u64,
+        now_ms: MonotonicMs,
     ) -> Self {
         batches.retain(|hash, _| proposal.batch_hashes.contains(hash));
         Self {
@@ -121,13 +121,13 @@ impl<B: BatchSummary> Candidate<B> {
         true
     }
 
-    fn postpone_fetch(&mut self, now_ms: u64) {
+    fn postpone_fetch(&mut self, now_ms: MonotonicMs) {
         if self.fetch_at_ms.is_some() {
             self.schedule_fetch(now_ms);
         }
     }
 
-    pub fn schedule_fetch(&mut self, now_ms: u64) {
+    pub fn schedule_fetch(&mut self, now_ms: MonotonicMs) {
         self.fetch_at_ms = Some(now_ms + BATCH_ARRIVAL_TIMEOUT_MS);
     }
 
@@ -212,7 +212,7 @@ impl<B: BatchSummary> Candidates<B> {
     }
 
     /// Updates the draft of the accepted `proposal`, or replaces it.
-    fn merge_proposal(&mut self, owner: NodeId, proposal: Proposal, now_ms: u64) {
+    fn merge_proposal(&mut self, owner: NodeId, proposal: Proposal, now_ms: MonotonicMs) {
         let draft_index = (self.entries.iter())
             .position(|entry| !entry.proposal.is_sealed && entry.proposal.id() >= proposal.id());
         // The next tick's drafts can overtake this proposal.
@@ -269,7 +269,7 @@ impl<B: BatchSummary> Candidates<B> {
     }
 
     /// When the oldest sealed proposal above `final_height` was accepted.
-    pub fn find_oldest_seal_ms(&self, final_height: u64) -> Option<u64> {
+    pub fn find_oldest_seal_ms(&self, final_height: u64) -> Option<MonotonicMs> {
         (self.entries.iter())
             .find(|entry| entry.proposal.is_sealed && entry.proposal.height > final_height)
             .map(|entry| entry.accepted_at_ms)

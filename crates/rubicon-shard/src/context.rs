@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use rubicon_master::{MasterState, OwnerFault, ShardEntry};
-use rubicon_types::{Header, Limits, NodeId, TICK_MS};
+use rubicon_types::{Header, Limits, MonotonicMs, NodeId, TICK_MS};
 
 use crate::{action::Action, config::ShardConfig, event::InboundView};
 
@@ -13,7 +13,7 @@ pub struct Now {
     /// The chain clock, which defines ticks. It can step.
     pub chain_ms: u64,
     /// The clock of timeouts.
-    pub monotonic_ms: u64,
+    pub monotonic_ms: MonotonicMs,
 }
 
 impl Now {
@@ -32,7 +32,7 @@ pub(crate) struct Context<B> {
     pub inbound_version: u64,
     pub actions: VecDeque<Action<B>>,
     /// The earliest monotonic time that a pending decision waits for.
-    pub deadline_ms: Option<u64>,
+    pub deadline_ms: Option<MonotonicMs>,
 }
 
 impl<B> Context<B> {
@@ -70,10 +70,10 @@ impl<B> Context<B> {
     }
 
     /// Returns whether the monotonic clock has reached `deadline_ms`. If not, requests a timeout then.
-    pub fn poll_deadline(&mut self, deadline_ms: u64) -> bool {
+    pub fn poll_deadline(&mut self, deadline_ms: MonotonicMs) -> bool {
         let is_reached = self.now.monotonic_ms >= deadline_ms;
         if !is_reached {
-            self.deadline_ms = Some(deadline_ms.min(self.deadline_ms.unwrap_or(u64::MAX)));
+            self.deadline_ms = Some(deadline_ms.min(self.deadline_ms.unwrap_or(MonotonicMs::MAX)));
         }
         is_reached
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_engine::{BuildError, InboundQueue};
 use rubicon_master::{Certificate, MasterState, OwnerEvent, OwnerFault};
-use rubicon_types::{Hash, Header, NodeId, ShardId};
+use rubicon_types::{Hash, Header, MonotonicMs, NodeId, ShardId};
 use serde::Serialize;
 
 use crate::{
@@ -153,7 +153,7 @@ pub struct Probe {
     /// The shard.
     pub shard: ShardId,
     /// The prober's monotonic clock, which the reply repeats.
-    pub sent_at_ms: u64,
+    pub sent_at_ms: MonotonicMs,
     /// Whether the owner sends it.
     pub is_reply: bool,
 }

@@ -7,7 +7,7 @@ use std::{
 
 use rubicon_engine::BuildError;
 use rubicon_master::MasterState;
-use rubicon_types::{Hash, Header, NodeId, TICK_MS};
+use rubicon_types::{Hash, Header, MonotonicMs, NodeId, TICK_MS};
 
 use crate::{
     action::Action,
@@ -200,7 +200,7 @@ impl<B: BatchSummary> ShardMachine<B> {
     }
 
     /// The monotonic time at which the machine needs [`Event::Timeout`].
-    pub fn get_deadline_ms(&self) -> Option<u64> {
+    pub fn get_deadline_ms(&self) -> Option<MonotonicMs> {
         self.context.deadline_ms
     }
 

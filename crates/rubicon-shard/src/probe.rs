@@ -1,5 +1,7 @@
 //! How a standby or a verifier learns whether the owner is alive.
 
+use rubicon_types::MonotonicMs;
+
 use crate::{action::Action, context::Context, event::Probe};
 
 /// The time between probes while the owner does not answer.
@@ -10,7 +12,7 @@ pub(crate) const SILENCE_TIMEOUT_MS: u64 = 225;
 #[derive(Default)]
 pub(crate) struct Prober {
     /// When the next probe is due.
-    pub probe_at_ms: u64,
+    pub probe_at_ms: MonotonicMs,
     /// The planned intervals since the first unanswered probe. A pause of this process adds nothing.
     pub silence_ms: u64,
 }

@@ -1,7 +1,7 @@
 //! When a collator that does not own the shard asks for it.
 
 use rubicon_master::{Certificate, OwnerFault, ReadinessEffect};
-use rubicon_types::TICK_MS;
+use rubicon_types::{MonotonicMs, TICK_MS};
 
 use crate::{
     action::Action,
@@ -27,7 +27,7 @@ pub(crate) struct Standby {
     /// Whether the silence has outlasted its timeout.
     is_owner_silent: bool,
     /// When a report of silence may be sent again, since it goes to one leader only.
-    report_at_ms: u64,
+    report_at_ms: MonotonicMs,
     certified_fault: Option<(OwnerFault, Certificate)>,
     has_new_certificate: bool,
 }
@@ -107,7 +107,7 @@ impl Standby {
         silence_ms > VOTE_REQUEST_ROUND_TRIPS * self.round_trip_ms
     }
 
-    pub fn handle_reply(&mut self, now_ms: u64, reply: Probe) {
+    pub fn handle_reply(&mut self, now_ms: MonotonicMs, reply: Probe) {
         self.end_silence();
         self.round_trip_ms = now_ms.saturating_sub(reply.sent_at_ms);
     }
@@ -118,7 +118,7 @@ impl Standby {
 
     fn end_silence(&mut self) {
         (self.prober.silence_ms, self.is_owner_silent) = (0, false);
-        self.report_at_ms = 0;
+        self.report_at_ms = MonotonicMs::ZERO;
     }
 }
 

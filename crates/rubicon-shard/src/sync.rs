@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use rubicon_types::MonotonicMs;
+
 use crate::{
     action::Action,
     builder::Builder,
@@ -36,13 +38,13 @@ pub(crate) struct Synchronizer {
     pub is_synced: bool,
     /// The next final blocks, from one master block.
     blocks: VecDeque<FinalBlockId>,
-    listed_at_ms: u64,
+    listed_at_ms: MonotonicMs,
     outstanding: Option<Request>,
     /// The last request, if it failed.
     failed: Option<Request>,
     /// The time of the first request since the final block advanced.
-    waiting_since_ms: Option<u64>,
-    retry_at_ms: u64,
+    waiting_since_ms: Option<MonotonicMs>,
+    retry_at_ms: MonotonicMs,
 }
 
 /// The number of final blocks that the local state lacks.
@@ -149,7 +151,12 @@ impl Synchronizer {
             .get_or_insert(context.now.monotonic_ms);
     }
 
-    pub fn handle_list(&mut self, now_ms: u64, final_height: u64, blocks: Vec<FinalBlockId>) {
+    pub fn handle_list(
+        &mut self,
+        now_ms: MonotonicMs,
+        final_height: u64,
+        blocks: Vec<FinalBlockId>,
+    ) {
         match blocks
             .first()
             .is_some_and(|block| block.height == final_height + 1)
@@ -167,7 +174,7 @@ impl Synchronizer {
         (self.outstanding, self.failed, self.waiting_since_ms) = (None, None, None);
     }
 
-    pub fn handle_failure(&mut self, now_ms: u64) {
+    pub fn handle_failure(&mut self, now_ms: MonotonicMs) {
         self.blocks.clear();
         self.failed = self.outstanding.take();
         self.retry_at_ms = now_ms + RETRY_DELAY_MS;

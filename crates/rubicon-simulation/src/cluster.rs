@@ -124,7 +124,7 @@ impl Cluster {
         } = &delivery;
         tracing::trace!(?kind, %origin, ?channel, length = payload.len(), hash = ?Hash::of(payload), "delivery");
         self.history
-            .record_delivery(self.runtime.monotonic_us(), &delivery);
+            .record_delivery(self.runtime.monotonic_us().since_origin(), &delivery);
         match &mut *self.filter.lock() {
             Some(filter) => filter(delivery),
             None => Some(delivery.payload),
@@ -296,7 +296,7 @@ impl Cluster {
 
     /// Returns the simulated time since the start.
     pub fn get_elapsed_ms(&self) -> u64 {
-        self.runtime.monotonic_us() / 1000
+        self.runtime.monotonic_ms().since_origin()
     }
 
     /// Lets `duration_ms` of simulated time pass.

@@ -80,6 +80,10 @@ struct SimulatedTime(Runtime);
 
 impl FormatTime for SimulatedTime {
     fn format_time(&self, writer: &mut Writer<'_>) -> fmt::Result {
-        write!(writer, "{:8.3}", self.0.monotonic_us() as f64 / 1e6)
+        write!(
+            writer,
+            "{:8.3}",
+            self.0.monotonic_us().since_origin() as f64 / 1e6
+        )
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rubicon_runtime::Runtime;
-use rubicon_types::Hash;
+use rubicon_types::{Hash, MonotonicUs};
 
 use crate::{
     Disk, DiskFile, Location, RecordKey, Result,
@@ -36,7 +36,7 @@ pub(crate) struct SegmentWriter {
     written_bytes: u64,
     writeback_bytes: u64,
     /// The monotonic time until which steps collect.
-    collect_until_us: u64,
+    collect_until_us: MonotonicUs,
 }
 
 impl SegmentWriter {
@@ -49,7 +49,7 @@ impl SegmentWriter {
             buffer: Vec::new(),
             written_bytes: length_bytes,
             writeback_bytes: length_bytes,
-            collect_until_us: 0,
+            collect_until_us: MonotonicUs::ZERO,
         }
     }
 
@@ -161,7 +161,7 @@ impl SegmentWriter {
         Ok(())
     }
 
-    fn start_writeback(&mut self, now_us: u64) -> Result<()> {
+    fn start_writeback(&mut self, now_us: MonotonicUs) -> Result<()> {
         let end = self.written_bytes / WRITEBACK_STEP_BYTES * WRITEBACK_STEP_BYTES;
         let min_bytes = match now_us < self.collect_until_us {
             true => MAX_COLLECTED_BYTES,

@@ -22,6 +22,7 @@ mod limits;
 mod membership;
 pub mod merkle;
 mod money;
+mod monotonic;
 mod outcome_leaf;
 mod position;
 mod revision;
@@ -59,6 +60,7 @@ pub use keys::{
 pub use limits::{CREDIT_WORK, DEBIT_WORK, Limits};
 pub use membership::{JoinedProcesses, MAX_JOINED_PROCESSES, MemberProcess, MemberSet, Membership};
 pub use money::{Currency, Issuer, MoneyConfig, format_amount};
+pub use monotonic::{Monotonic, MonotonicMs, MonotonicUs};
 pub use outcome_leaf::{
     Charge, OutcomeLeaf, build_outcome_tree, hash_outcome_leaves, verify_outcomes,
 };

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use rubicon_master::{BlockSummary, MasterState};
-use rubicon_types::{Header, ShardId};
+use rubicon_types::{Header, MonotonicUs, ShardId};
 
 use crate::{
     ArchiveError, ArchivedMasterBlock, Result, is_idle, master_blocks::FullEntry,
@@ -38,13 +38,13 @@ pub(super) struct Buffer {
     pub shard_entries: BTreeMap<ShardId, Vec<(u64, Bytes)>>,
     master_block_count: u64,
     byte_count: usize,
-    deadline_us: Option<u64>,
+    deadline_us: Option<MonotonicUs>,
 }
 
 impl Buffer {
     /// Creates an empty buffer after `progress`. It is due soon, even if the chain is idle, if a
     /// shard lacks a snapshot or the archiver `is_unready`.
-    pub fn new(progress: ArchiveProgress, is_unready: bool, now_us: u64) -> Self {
+    pub fn new(progress: ArchiveProgress, is_unready: bool, now_us: MonotonicUs) -> Self {
         let lacks_snapshot = progress
             .shards
             .values()
@@ -76,7 +76,7 @@ impl Buffer {
     }
 
     /// Adds the next master block that is not lost, unless it conflicts with the last one.
-    pub fn push_blocks(&mut self, fetched: FetchedBlocks, now_us: u64) -> Result<()> {
+    pub fn push_blocks(&mut self, fetched: FetchedBlocks, now_us: MonotonicUs) -> Result<()> {
         let FetchedBlocks {
             master_block,
             shard_blocks,
@@ -134,7 +134,7 @@ impl Buffer {
         }
     }
 
-    pub fn is_due(&self, now_us: u64) -> bool {
+    pub fn is_due(&self, now_us: MonotonicUs) -> bool {
         self.byte_count >= MAX_BUFFERED_BYTES
             || self.master_block_count >= MAX_MASTER_BLOCKS
             || (self.master_block_count > 0
@@ -159,7 +159,7 @@ impl Buffer {
     }
 
     /// Makes a snapshot of `shard` due soon.
-    pub fn request_snapshot(&mut self, shard: ShardId, now_us: u64) {
+    pub fn request_snapshot(&mut self, shard: ShardId, now_us: MonotonicUs) {
         let progress = self.progress.shards.entry(shard).or_default();
         progress.replay_message_count = None;
         self.deadline_us.get_or_insert(now_us + MAX_DELAY_US);

@@ -7,7 +7,9 @@ use parking_lot::Mutex;
 use rubicon_master::{FinalityVerifier, compute_quorum};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
-use rubicon_types::{ApprovedEpochStart, Hash, NodeId, ShardId, Topology, decode, encode};
+use rubicon_types::{
+    ApprovedEpochStart, Hash, MonotonicUs, NodeId, ShardId, Topology, decode, encode,
+};
 
 use crate::protocol::{Answer, ArchiverReport, HistoryRequest, HistoryResponse};
 
@@ -29,9 +31,9 @@ pub(super) struct ReplicaSet {
 #[derive(Clone, Copy, Default)]
 struct PeerHealth {
     /// When the peer last failed or was slow.
-    demoted_at_us: u64,
+    demoted_at_us: MonotonicUs,
     /// When the current run of failures began.
-    failing_since_us: Option<u64>,
+    failing_since_us: Option<MonotonicUs>,
 }
 
 pub(super) struct Peers {
@@ -87,7 +89,11 @@ impl Peers {
         });
         nodes.extend(&voters);
         let health = self.health.lock();
-        nodes.sort_by_key(|node| health.get(node).map_or(0, |health| health.demoted_at_us));
+        nodes.sort_by_key(|node| {
+            health
+                .get(node)
+                .map_or(MonotonicUs::ZERO, |health| health.demoted_at_us)
+        });
         ReplicaSet { nodes, voters }
     }
 

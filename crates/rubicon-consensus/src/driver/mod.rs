@@ -21,7 +21,7 @@ use futures::{
 use rubicon_master::OwnerEvent;
 use rubicon_network::{Channel, Receiver, Responder};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
-use rubicon_types::{NodeId, SecretKey};
+use rubicon_types::{MonotonicMs, NodeId, SecretKey};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -58,7 +58,7 @@ pub(crate) struct Driver {
     /// What the machine was last told, and when the reachability was sampled.
     is_log_complete: bool,
     unreachable_validators: BTreeSet<u16>,
-    sampled_at_ms: u64,
+    sampled_at_ms: MonotonicMs,
 }
 
 enum Delivery {
@@ -94,7 +94,7 @@ impl Driver {
             consensus: None,
             is_log_complete: false,
             unreachable_validators: BTreeSet::new(),
-            sampled_at_ms: 0,
+            sampled_at_ms: MonotonicMs::ZERO,
         };
         driver.register_channel(Channel::Fork);
         if members.local_validator.is_none() {
@@ -161,7 +161,8 @@ impl Driver {
             Some(_) => MAX_VALIDATOR_SAMPLE_INTERVAL_MS,
             None => MAX_SAMPLE_INTERVAL_MS,
         };
-        let delay_ms = (deadline_ms.unwrap_or(u64::MAX)).saturating_sub(node.monotonic_ms());
+        let delay_ms =
+            (deadline_ms.unwrap_or(MonotonicMs::MAX)).saturating_sub(node.monotonic_ms());
         (node.runtime).sleep(Duration::from_millis(delay_ms.min(max_delay_ms)))
     }
 

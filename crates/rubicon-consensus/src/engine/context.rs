@@ -106,7 +106,7 @@ impl Metrics for EngineContext {
 /// The engine uses time only for timeouts, so this is the monotonic clock.
 impl Clock for EngineContext {
     fn current(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_micros(self.runtime.monotonic_us())
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.runtime.monotonic_us().since_origin())
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {

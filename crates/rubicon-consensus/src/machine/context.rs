@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use rubicon_master::MasterBlock;
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
-use rubicon_types::{NodeId, TICK_MS, encode};
+use rubicon_types::{MonotonicMs, NodeId, TICK_MS, encode};
 
 use super::{
     action::Action,
@@ -33,7 +33,7 @@ pub(super) struct Context {
     pub thread_count: usize,
     pub actions: VecDeque<Action>,
     /// The earliest monotonic time that a pending decision waits for.
-    pub deadline_ms: Option<u64>,
+    pub deadline_ms: Option<MonotonicMs>,
     random: StdRng,
 }
 
@@ -95,7 +95,7 @@ impl Context {
     }
 
     /// Returns whether the monotonic clock has reached `deadline_ms`. If not, requests a timeout then.
-    pub fn poll_deadline(&mut self, deadline_ms: u64) -> bool {
+    pub fn poll_deadline(&mut self, deadline_ms: MonotonicMs) -> bool {
         let is_pending = self.now.monotonic_ms < deadline_ms;
         if is_pending && self.deadline_ms.is_none_or(|next_ms| deadline_ms < next_ms) {
             self.deadline_ms = Some(deadline_ms);
@@ -104,7 +104,7 @@ impl Context {
     }
 
     /// Requests a timeout after `delay_ms`, and returns its monotonic time.
-    pub fn schedule_timeout(&mut self, delay_ms: u64) -> u64 {
+    pub fn schedule_timeout(&mut self, delay_ms: u64) -> MonotonicMs {
         let deadline_ms = self.now.monotonic_ms + delay_ms;
         self.poll_deadline(deadline_ms);
         deadline_ms

@@ -8,7 +8,7 @@ use rubicon_master::{
     QuorumCertificate, Readiness, VoteCollector, VoteSigner, VoteSubject,
 };
 use rubicon_network::Channel;
-use rubicon_types::{Hash, Header, NodeId, SecretKey, ShardId, SignedConfigChange};
+use rubicon_types::{Hash, Header, MonotonicMs, NodeId, SecretKey, ShardId, SignedConfigChange};
 
 use super::rejoin::{Recovery, RecoveryQuery};
 use crate::message::{Checkpoint, Update};
@@ -19,7 +19,7 @@ pub(crate) struct Now {
     /// The chain clock, which defines ticks. It can step.
     pub chain_ms: u64,
     /// The clock of timeouts.
-    pub monotonic_ms: u64,
+    pub monotonic_ms: MonotonicMs,
 }
 
 pub(crate) enum Event {

@@ -11,7 +11,7 @@ use std::{
 use rubicon_master::{FinalMasterBlock, Finality, MasterBlock, QuorumCertificate, VoteSubject};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
-use rubicon_types::{Hash, NodeId, decode};
+use rubicon_types::{Hash, MonotonicMs, NodeId, decode};
 
 use super::{
     catch_up::request_update,
@@ -32,7 +32,7 @@ pub(super) struct Follower {
     /// The channels with a block in a job.
     verifying_channels: BTreeSet<Channel>,
     /// Until then, or until the update that fills a gap has ended, the provider's later blocks wait.
-    gap_deadline_ms: Option<u64>,
+    gap_deadline_ms: Option<MonotonicMs>,
 }
 
 impl Follower {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rubicon_master::ForkEvidence;
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
+use rubicon_types::MonotonicMs;
 
 use super::{action::Action, context::Context, event::Event};
 
@@ -14,7 +15,7 @@ pub(super) struct ForkExchange {
     /// Whether a job checks a peer's evidence.
     pub is_verifying: bool,
     /// `None` until the evidence has gone to all validators.
-    announce_at_ms: Option<u64>,
+    announce_at_ms: Option<MonotonicMs>,
 }
 
 impl ForkExchange {

@@ -35,7 +35,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rubicon_network::Channel;
-use rubicon_types::{NodeId, Role};
+use rubicon_types::{MonotonicMs, NodeId, Role};
 
 use crate::{head::Head, members::Members, message::Submission};
 pub(crate) use action::{Action, ConsensusAction, JournalRecord, Reply};
@@ -216,7 +216,7 @@ impl MasterMachine {
     }
 
     /// The monotonic time at which the machine needs [`Event::Timeout`].
-    pub fn get_deadline_ms(&self) -> Option<u64> {
+    pub fn get_deadline_ms(&self) -> Option<MonotonicMs> {
         self.context.deadline_ms
     }
 

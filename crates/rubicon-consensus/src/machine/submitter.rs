@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rubicon_master::CertifiedHeader;
 use rubicon_network::Channel;
-use rubicon_types::TICK_MS;
+use rubicon_types::{MonotonicMs, TICK_MS};
 
 use super::{context::Context, event::Now};
 use crate::message::Submission;
@@ -22,13 +22,13 @@ struct PendingCertificate {
     /// The last leader to which it was sent.
     leader: Option<u16>,
     /// When it goes to the leader, on the monotonic clock. A tick later it goes to all validators.
-    send_at_ms: u64,
+    send_at_ms: MonotonicMs,
     /// When it last went to all validators.
-    broadcast_at_ms: Option<u64>,
+    broadcast_at_ms: Option<MonotonicMs>,
 }
 
 impl PendingCertificate {
-    fn get_broadcast_time_ms(&self) -> u64 {
+    fn get_broadcast_time_ms(&self) -> MonotonicMs {
         self.broadcast_at_ms.unwrap_or(self.send_at_ms) + TICK_MS
     }
 }
@@ -40,7 +40,7 @@ impl Submitter {
         self.insert_certificate(certified, now.monotonic_ms + TICK_MS.saturating_sub(age_ms));
     }
 
-    pub fn insert_certificate(&mut self, certified: CertifiedHeader, send_at_ms: u64) {
+    pub fn insert_certificate(&mut self, certified: CertifiedHeader, send_at_ms: MonotonicMs) {
         if (self.pending.iter()).any(|entry| entry.certified == certified) {
             return;
         }

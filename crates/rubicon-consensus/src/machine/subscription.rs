@@ -1,6 +1,6 @@
 //! Which validator a follower subscribes to: its preferred provider, or a substitute while that one fails.
 
-use rubicon_types::{Hash, Role, TICK_MS};
+use rubicon_types::{Hash, MonotonicMs, Role, TICK_MS};
 
 use super::{
     catch_up::request_update, context::Context, event::UpdatePurpose, final_chain::FinalChain,
@@ -24,12 +24,12 @@ pub(super) struct Subscription {
     last_asked: u16,
     /// The head's height at the last check, and the first check that found it.
     height: u64,
-    progress_at_ms: u64,
-    renew_at_ms: u64,
+    progress_at_ms: MonotonicMs,
+    renew_at_ms: MonotonicMs,
     /// A new provider is kept until then, even without a block.
-    switch_at_ms: u64,
+    switch_at_ms: MonotonicMs,
     /// When `attempt` fails, or without one, when the next check is due.
-    deadline_ms: u64,
+    deadline_ms: MonotonicMs,
     attempt: Option<Attempt>,
     attempt_count: u64,
 }
@@ -59,9 +59,9 @@ impl Subscription {
             last_asked: provider,
             height: 0,
             progress_at_ms: context.now.monotonic_ms,
-            renew_at_ms: 0,
-            switch_at_ms: 0,
-            deadline_ms: 0,
+            renew_at_ms: MonotonicMs::ZERO,
+            switch_at_ms: MonotonicMs::ZERO,
+            deadline_ms: MonotonicMs::ZERO,
             attempt: None,
             attempt_count: 0,
         }
@@ -104,7 +104,7 @@ impl Subscription {
                 self.provider = candidate;
                 self.switch_at_ms = context.now.monotonic_ms + PROVIDER_TIMEOUT_MS / 2;
             }
-            (Attempt::Substitution(_), false) => self.renew_at_ms = 0,
+            (Attempt::Substitution(_), false) => self.renew_at_ms = MonotonicMs::ZERO,
         }
     }
 

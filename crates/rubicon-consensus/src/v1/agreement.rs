@@ -16,8 +16,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{ConsensusVerifier, MasterState};
 use rubicon_types::{
-    Approval, ApprovedEpochStart, Epoch, EpochStart, Hash, SecretKey, Signature, StartReason,
-    encode,
+    Approval, ApprovedEpochStart, Epoch, EpochStart, Hash, MonotonicMs, SecretKey, Signature,
+    StartReason, encode,
 };
 
 use super::branch::{Branch, Candidate, Tip};
@@ -103,7 +103,7 @@ pub(super) struct Agreement {
     candidate: Option<Candidate>,
     peers: BTreeMap<u16, Peer>,
     /// When this validator votes in the next round.
-    deadline_ms: Option<u64>,
+    deadline_ms: Option<MonotonicMs>,
     approval: Option<Approval>,
 }
 
@@ -236,7 +236,7 @@ impl Agreement {
     }
 
     /// Approves, locks and votes as far as the statuses so far allow.
-    pub fn advance(&mut self, now_ms: u64) {
+    pub fn advance(&mut self, now_ms: MonotonicMs) {
         if let Some(lock) = &self.state.lock
             && self.approval.is_none()
             && self.has_quorum(|peer| peer.committed_round == Some(lock.round))
@@ -290,7 +290,7 @@ impl Agreement {
 
     /// The round to vote in now: one that an honest validator has reached, or the next one after
     /// a timeout. That starts only once a quorum is in this round, so nobody runs ahead alone.
-    fn poll_next_round(&mut self, now_ms: u64) -> Option<u32> {
+    fn poll_next_round(&mut self, now_ms: MonotonicMs) -> Option<u32> {
         let (own_round, validator_count) = (
             self.state.get_vote_round(),
             self.epoch.config.validators.len(),

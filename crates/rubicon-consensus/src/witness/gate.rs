@@ -7,7 +7,7 @@ use rubicon_master::ProvenBlock;
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::Store;
-use rubicon_types::{NodeId, Role, decode, encode};
+use rubicon_types::{MonotonicMs, NodeId, Role, decode, encode};
 
 use super::{
     message::WitnessReport,
@@ -22,7 +22,7 @@ const MAX_RECENT_HEAD_AGE_MS: u64 = 60_000;
 /// Asks each witness until it has reported, or the validator has resumed.
 pub(crate) struct StartGate {
     chain: Arc<Chain>,
-    started_at_ms: u64,
+    started_at_ms: MonotonicMs,
     reports: Mutex<Reports>,
 }
 

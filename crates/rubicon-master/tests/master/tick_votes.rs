@@ -3,7 +3,7 @@
 use rubicon_master::{
     BlockHashes, Certificate, Committees, MasterBlock, SignerSet, StoredBlocks, VoteSigner,
 };
-use rubicon_types::{Hash, Header, ShardId, TICK_MS, VoteScheme, encode};
+use rubicon_types::{Hash, Header, MonotonicMs, ShardId, TICK_MS, VoteScheme, encode};
 
 use crate::fixture::{Chain, START_MS, create_child, create_genesis, create_validator_key};
 
@@ -165,9 +165,9 @@ fn process_votes_at_once_with_all_shards_and_shortly_after_most() {
     let store_shards = |stored: &mut StoredBlocks, tick: u64, shards: std::ops::Range<usize>| {
         for shard in shards {
             let header = create_child(&state.shards[shard].header, tick * TICK_MS, 0);
-            stored.insert_block(header.clone(), header.hash(), 0);
+            stored.insert_block(header.clone(), header.hash(), MonotonicMs::ZERO);
         }
-        stored.get_vote_time_ms()
+        stored.get_vote_time_ms().map(MonotonicMs::since_origin)
     };
     store_shards(&mut stored, 1, 0..4);
     assert_eq!(stored.take_vote(&state).len(), 4);

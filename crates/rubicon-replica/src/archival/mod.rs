@@ -36,7 +36,7 @@ use rubicon_engine::Application;
 use rubicon_master::compute_quorum;
 use rubicon_network::Channel;
 use rubicon_store::{Location, RecordKey};
-use rubicon_types::{Hash, NodeId, ShardId, decode, encode};
+use rubicon_types::{Hash, MonotonicUs, NodeId, ShardId, decode, encode};
 
 use crate::{
     blocks::BlockStore,
@@ -73,7 +73,7 @@ struct StorageReport {
 struct ReceivedReport {
     report: StorageReport,
     state: StorageState,
-    expires_at_us: u64,
+    expires_at_us: MonotonicUs,
 }
 
 type RepairJob = BoxFuture<'static, Option<BTreeMap<ShardId, u64>>>;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use derive_where::derive_where;
 use rubicon_engine::ExternalSummary;
+use rubicon_types::MonotonicMs;
 
 use crate::window::Size;
 
@@ -88,7 +89,7 @@ pub struct Candidate<X> {
     /// It skips no sequence number below this one, even if it allows gaps.
     pub min_next_sequence: u64,
     /// When it was queued, on the monotonic clock.
-    pub arrived_ms: u64,
+    pub arrived_ms: MonotonicMs,
     /// The number of externals that were queued before it.
     pub arrival_index: u64,
     /// How its signature is to be checked. It is set when the candidate leaves the queue.
@@ -114,7 +115,7 @@ impl<X> Candidate<X> {
             submission,
             connection: 0,
             min_next_sequence: 0,
-            arrived_ms: 0,
+            arrived_ms: MonotonicMs::ZERO,
             arrival_index: 0,
             batching: Batching::Shared,
             is_gap_wait_over: false,

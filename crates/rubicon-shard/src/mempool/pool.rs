@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rubicon_engine::{ExternalSummary, OutcomeClass};
-use rubicon_types::{Address, Hash, Limits};
+use rubicon_types::{Address, Hash, Limits, MonotonicMs};
 
 use super::{
     candidate::{Candidate, Chunk, ConnectionId, Rejection, SubmissionId},
@@ -58,11 +58,11 @@ pub struct Mempool<X> {
     ready: VecDeque<ReadyExternal<X>>,
     schedule: FlushSchedule,
     full_batch: Size,
-    started_ms: u64,
+    started_ms: MonotonicMs,
     /// Externals that arrived up to this monotonic time are due, even in a small batch.
-    due_ms: u64,
+    due_ms: MonotonicMs,
     /// The monotonic time since which a full batch has been queued.
-    full_since_ms: Option<u64>,
+    full_since_ms: Option<MonotonicMs>,
     checking_size: Size,
     ready_size: Size,
     /// The externals of the unfinished block, and its chain time.
@@ -89,7 +89,7 @@ impl<X> Mempool<X> {
                 ..Size::MAX
             },
             started_ms: now.monotonic_ms,
-            due_ms: 0,
+            due_ms: MonotonicMs::ZERO,
             full_since_ms: None,
             checking_size: Size::default(),
             ready_size: Size::default(),
@@ -232,11 +232,11 @@ impl<X> Mempool<X> {
     }
 
     /// Externals that arrived before this monotonic time no longer wait for a gap to be filled.
-    fn compute_gap_barrier_ms(&self, now: Now) -> u64 {
+    fn compute_gap_barrier_ms(&self, now: Now) -> MonotonicMs {
         if now.monotonic_ms < self.started_ms + RECONNECT_WAIT_MS {
-            return 0;
+            return MonotonicMs::ZERO;
         }
-        (now.monotonic_ms + 1).saturating_sub(self.schedule.get_gap_wait_ms(now.chain_ms))
+        (now.monotonic_ms + 1).subtract_duration(self.schedule.get_gap_wait_ms(now.chain_ms))
     }
 
     fn start_step(&mut self, now: Now, step: Step) {

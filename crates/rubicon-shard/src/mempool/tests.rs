@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use rubicon_engine::Debit;
-use rubicon_types::{Limits, TICK_MS};
+use rubicon_types::{Limits, MonotonicMs, TICK_MS};
 
 use super::{candidate::create_candidate, *};
 use crate::{
@@ -22,7 +22,7 @@ struct Owner {
 fn read_clocks(now_ms: u64) -> Now {
     Now {
         chain_ms: now_ms,
-        monotonic_ms: now_ms,
+        monotonic_ms: MonotonicMs::from_origin(now_ms),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rubicon_master::OwnerEvent;
-use rubicon_types::{Hash, Header};
+use rubicon_types::{Hash, Header, MonotonicMs};
 
 use super::draft::Draft;
 use crate::{
@@ -29,11 +29,11 @@ pub(super) struct Attempt<B> {
     binding_limit: &'static str,
     is_submitted: bool,
     acknowledging_validators: BTreeSet<u16>,
-    resend_at_ms: u64,
+    resend_at_ms: MonotonicMs,
 }
 
 impl<B> Attempt<B> {
-    pub fn new(draft: Draft<B>, now_ms: u64) -> Self {
+    pub fn new(draft: Draft<B>, now_ms: MonotonicMs) -> Self {
         Self {
             proposal: draft.proposal,
             batches: draft.batches,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rubicon_master::compute_quorum;
-use rubicon_types::NodeId;
+use rubicon_types::{MonotonicMs, NodeId};
 
 /// A process that has been silent for this long no longer counts: neither its grant nor its demand.
 pub(super) const SILENCE_TIMEOUT_MS: u64 = 5_000;
@@ -48,21 +48,21 @@ impl Grant {
 
 /// The last grant of each verifier, with the monotonic time of its arrival.
 #[derive(Default)]
-pub struct GrantTable(BTreeMap<NodeId, (Grant, u64)>);
+pub struct GrantTable(BTreeMap<NodeId, (Grant, MonotonicMs)>);
 
 impl GrantTable {
     /// Replaces the grant of `verifier`.
-    pub fn record_grant(&mut self, now_ms: u64, verifier: NodeId, grant: Grant) {
+    pub fn record_grant(&mut self, now_ms: MonotonicMs, verifier: NodeId, grant: Grant) {
         self.0.insert(verifier, (grant, now_ms));
     }
 
     /// The highest grant that a quorum of `members` allows. Silent members do not count toward it,
     /// so if too few are left, all of those must allow it.
-    pub fn get_quorum_grant(&self, now_ms: u64, members: &[NodeId]) -> Grant {
+    pub fn get_quorum_grant(&self, now_ms: MonotonicMs, members: &[NodeId]) -> Grant {
         let select_work = |get_work: fn(&Grant) -> u32| {
             let mut works: Vec<u32> = (members.iter())
                 .filter_map(|verifier| self.0.get(verifier))
-                .filter(|(_, received_at_ms)| now_ms < received_at_ms + SILENCE_TIMEOUT_MS)
+                .filter(|(_, received_at_ms)| now_ms < *received_at_ms + SILENCE_TIMEOUT_MS)
                 .map(|(grant, _)| get_work(grant))
                 .collect();
             works.sort_unstable();
@@ -84,17 +84,21 @@ mod tests {
     fn one_low_grant_binds_only_when_the_quorum_needs_its_verifier() {
         let mut table = GrantTable::default();
         assert_eq!(
-            table.get_quorum_grant(0, &[0, 1, 2, 3].map(NodeId)),
+            table.get_quorum_grant(MonotonicMs::ZERO, &[0, 1, 2, 3].map(NodeId)),
             Grant::MAX
         );
         for (verifier, work, at_ms) in
             [(0, 10, 1), (1, 200, 1), (2, 300, 1), (3, 400, 0), (9, 0, 1)]
         {
-            table.record_grant(at_ms, NodeId(verifier), Grant::from_bits(work << 32));
+            table.record_grant(
+                MonotonicMs::ZERO + at_ms,
+                NodeId(verifier),
+                Grant::from_bits(work << 32),
+            );
         }
         let works = [1, SILENCE_TIMEOUT_MS].map(|now_ms| {
             table
-                .get_quorum_grant(now_ms, &[0, 1, 2, 3].map(NodeId))
+                .get_quorum_grant(MonotonicMs::ZERO + now_ms, &[0, 1, 2, 3].map(NodeId))
                 .external_work
         });
         assert_eq!(works, [200, 10]);

@@ -4,7 +4,7 @@
 //! completed work over busy time. It therefore falls when other load takes the cores, but not when
 //! one long job leaves threads idle.
 
-use rubicon_types::TICK_MS;
+use rubicon_types::{MonotonicUs, TICK_MS};
 
 /// The part of a tick that is granted. The rest drains what a late tick has left.
 const TARGET_UTILIZATION: f64 = 0.9;
@@ -23,7 +23,7 @@ pub struct Meter {
     thread_count: usize,
     nominal_work_per_us: f64,
     job_count: usize,
-    updated_at_us: u64,
+    updated_at_us: MonotonicUs,
     utilization: f64,
     /// Whether the estimate limits any block. It is then tested at any utilization.
     is_limiting: bool,
@@ -38,7 +38,7 @@ impl Meter {
             thread_count,
             nominal_work_per_us: nominal_work_per_ms as f64 / 1000.0,
             job_count: 0,
-            updated_at_us: 0,
+            updated_at_us: MonotonicUs::ZERO,
             utilization: 0.0,
             is_limiting: false,
             work: 0.0,
@@ -59,13 +59,13 @@ impl Meter {
     }
 
     /// Records the submission of a job.
-    pub fn start_job(&mut self, now_us: u64) {
+    pub fn start_job(&mut self, now_us: MonotonicUs) {
         self.advance_time(now_us);
         self.job_count += 1;
     }
 
     /// Records the end of a job that did `work`.
-    pub fn finish_job(&mut self, now_us: u64, work: u64) {
+    pub fn finish_job(&mut self, now_us: MonotonicUs, work: u64) {
         self.advance_time(now_us);
         self.job_count -= 1;
         if self.is_measuring() {
@@ -74,7 +74,7 @@ impl Meter {
     }
 
     /// Accounts for the time up to `now_us`.
-    pub fn advance_time(&mut self, now_us: u64) {
+    pub fn advance_time(&mut self, now_us: MonotonicUs) {
         let elapsed_us = now_us.saturating_sub(self.updated_at_us);
         self.updated_at_us += elapsed_us;
         // A process that made no call for a whole tick was suspended, which says nothing about its speed.
@@ -142,8 +142,8 @@ mod tests {
     #[test]
     fn suspension_keeps_the_estimate() {
         let mut meter = create_meter();
-        (0..THREAD_COUNT).for_each(|_| meter.start_job(0));
-        meter.advance_time(5_000_000);
+        (0..THREAD_COUNT).for_each(|_| meter.start_job(MonotonicUs::ZERO));
+        meter.advance_time(MonotonicUs::from_origin(5_000_000));
         assert_eq!(meter.get_capacity(), NOMINAL_CAPACITY);
     }
 

@@ -5,19 +5,21 @@
 //!
 //! 1. Each process measures the work that it can do per tick ([`Meter`]).
 //! 2. It divides that capacity max-min fairly among its shards ([`Allocator`]). The result is one
-//!    [`Grant`], which applies to each of them.
+//!    [`Grant`], which applies to each of them. [`GrantAnnouncer`] decides when it is sent.
 //! 3. An owner takes the highest grant that its own process and a quorum allow ([`GrantTable`]).
 //! 4. Its [`Window`] turns that grant into the limits of a block, and names the [`BindingLimit`].
 //!
 //! `journal/one-window.md` records the alternatives.
 
 mod allocator;
+mod announcer;
 mod controller;
 mod grant;
 mod meter;
 mod size;
 
 pub use allocator::Allocator;
+pub use announcer::GrantAnnouncer;
 pub use controller::{BindingLimit, InboundUsage, Window};
 pub use grant::{Grant, GrantTable};
 pub use meter::Meter;

@@ -9,8 +9,8 @@ use rubicon_shard::{
     Proposal, QueueAnnouncement, ShardConfig, ShardMachine,
 };
 use rubicon_types::{
-    EpochConfig, Genesis, GenesisShard, Hash, Header, NodeId, SecretKey, ShardAssignment, ShardId,
-    TICK_MS,
+    EpochConfig, Genesis, GenesisShard, Hash, Header, MonotonicMs, NodeId, SecretKey,
+    ShardAssignment, ShardId, TICK_MS,
 };
 
 pub const OWNER: NodeId = NodeId(0);
@@ -133,7 +133,7 @@ impl Replica {
     pub fn handle_event(&mut self, event: Event<TestBatch>) -> String {
         let now = Now {
             chain_ms: START_MS + self.elapsed_ms,
-            monotonic_ms: self.elapsed_ms,
+            monotonic_ms: MonotonicMs::from_origin(self.elapsed_ms),
         };
         self.machine.handle_event(now, event);
         let mut descriptions = Vec::new();
@@ -155,9 +155,9 @@ impl Replica {
         while let Some(deadline_ms) = self
             .machine
             .get_deadline_ms()
-            .filter(|at_ms| *at_ms <= elapsed_ms)
+            .filter(|at_ms| *at_ms <= MonotonicMs::from_origin(elapsed_ms))
         {
-            self.elapsed_ms = deadline_ms;
+            self.elapsed_ms = deadline_ms.since_origin();
             descriptions.push(self.handle_event(Event::Timeout));
         }
         self.elapsed_ms = elapsed_ms;

@@ -2,7 +2,7 @@
 
 use rubicon_master::{Certificate, OwnerFault, SignerSet};
 use rubicon_shard::{Event, Probe};
-use rubicon_types::ShardId;
+use rubicon_types::{MonotonicMs, ShardId};
 
 use crate::fixture::{OWNER, Replica, STANDBY, VERIFIER, create_sealed};
 
@@ -36,7 +36,7 @@ fn receive_reply(replica: &mut Replica, sent_at_ms: u64) {
         OWNER,
         Probe {
             shard: ShardId(0),
-            sent_at_ms,
+            sent_at_ms: MonotonicMs::from_origin(sent_at_ms),
             is_reply: true,
         },
     ));

@@ -14,7 +14,8 @@ use rubicon_replica::protocol::{
     FailoverMessage, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Probe, Proposal, Request,
 };
 use rubicon_types::{
-    Address, Hash, Header, OpenRange, QueueKey, Role, ShardId, TICK_MS, derive_account_key, encode,
+    Address, Hash, Header, MonotonicMs, OpenRange, QueueKey, Role, ShardId, TICK_MS,
+    derive_account_key, encode,
 };
 
 use super::{Flood, TestPeer};
@@ -85,7 +86,7 @@ impl TestPeer {
             Flood::Probes => encode_per_shard(&|header| {
                 encode(&Probe {
                     shard: header.shard,
-                    sent_at_ms: 0,
+                    sent_at_ms: MonotonicMs::ZERO,
                     is_reply: false,
                 })
             }),

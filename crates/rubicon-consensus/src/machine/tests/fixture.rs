@@ -10,8 +10,9 @@ use rubicon_master::{
 };
 use rubicon_network::Channel;
 use rubicon_types::{
-    EpochConfig, Genesis, GenesisShard, Hash, Header, MAX_SHARDS, NodeEntry, NodeId, Role,
-    SecretKey, ShardAssignment, ShardId, ShardSet, TICK_MS, Topology, VoteScheme, decode, encode,
+    EpochConfig, Genesis, GenesisShard, Hash, Header, MAX_SHARDS, MonotonicMs, NodeEntry, NodeId,
+    Role, SecretKey, ShardAssignment, ShardId, ShardSet, TICK_MS, Topology, VoteScheme, decode,
+    encode,
 };
 
 use crate::{
@@ -259,13 +260,13 @@ impl Fixture {
         while let Some(deadline_ms) = self
             .machine
             .get_deadline_ms()
-            .filter(|ms| *ms <= elapsed_ms)
+            .filter(|ms| *ms <= MonotonicMs::from_origin(elapsed_ms))
         {
             assert!(
-                deadline_ms > self.elapsed_ms,
-                "deadline {deadline_ms} has passed"
+                deadline_ms > MonotonicMs::from_origin(self.elapsed_ms),
+                "deadline {deadline_ms:?} has passed"
             );
-            self.elapsed_ms = deadline_ms;
+            self.elapsed_ms = deadline_ms.since_origin();
             self.handle_event(Event::Timeout);
         }
         self.elapsed_ms = elapsed_ms;
@@ -279,8 +280,15 @@ impl Fixture {
             if !values.is_empty() {
                 return (self.elapsed_ms, values);
             }
-            let deadline_ms = self.machine.get_deadline_ms().filter(|ms| *ms < end_ms);
-            self.advance_to(deadline_ms.expect("the expected action is due within 20 s"));
+            let deadline_ms = self
+                .machine
+                .get_deadline_ms()
+                .filter(|ms| *ms < MonotonicMs::from_origin(end_ms));
+            self.advance_to(
+                deadline_ms
+                    .expect("the expected action is due within 20 s")
+                    .since_origin(),
+            );
         }
     }
 
@@ -481,7 +489,7 @@ impl Fixture {
 fn convert_time(elapsed_ms: u64) -> Now {
     Now {
         chain_ms: START_MS + elapsed_ms,
-        monotonic_ms: elapsed_ms,
+        monotonic_ms: MonotonicMs::from_origin(elapsed_ms),
     }
 }
 

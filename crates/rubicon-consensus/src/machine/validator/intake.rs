@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use rubicon_master::{CertifiedHeader, Committees, MasterBlock, MasterState, Mempool, Readiness};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
-use rubicon_types::{Hash, NodeId, Role, ShardSet, SignedConfigChange, decode};
+use rubicon_types::{Hash, MonotonicMs, NodeId, Role, ShardSet, SignedConfigChange, decode};
 
 use super::shard_certificates::verify_certificates;
 use crate::{
@@ -25,7 +25,7 @@ pub(super) struct Intake {
     /// The height of the state with which the mempool was last pruned.
     pruned_height: Option<u64>,
     /// The leader to which the mempool was last forwarded, and when, on the monotonic clock.
-    supplied_leader: (u16, u64),
+    supplied_leader: (u16, MonotonicMs),
 }
 
 #[derive(Default)]

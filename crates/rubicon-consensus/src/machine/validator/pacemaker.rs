@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rubicon_master::PROPOSAL_DEADLINE_MS;
-use rubicon_types::TICK_MS;
+use rubicon_types::{MonotonicMs, TICK_MS};
 
 use crate::schedule::compute_term_start;
 
@@ -43,22 +43,22 @@ pub(super) enum Routing {
 pub(super) struct Pacemaker {
     view: u64,
     finalized_view: u64,
-    finalized_at_ms: u64,
+    finalized_at_ms: MonotonicMs,
     /// The last finalization, nullification or start of voting.
-    progress_at_ms: u64,
+    progress_at_ms: MonotonicMs,
     /// The arrival time of each unfinalized view's proposal.
-    proposed_at_ms: BTreeMap<u64, u64>,
+    proposed_at_ms: BTreeMap<u64, MonotonicMs>,
     /// The view that is abandoned without waiting.
     abandoned_view: u64,
     /// The terms nullified since the last finalization, and those among them whose leader was not suspected.
     nullified_term_count: u64,
     slow_term_count: u64,
     attempt_count: u64,
-    retry_at_ms: u64,
+    retry_at_ms: MonotonicMs,
 }
 
 impl Pacemaker {
-    pub fn new(now_ms: u64) -> Self {
+    pub fn new(now_ms: MonotonicMs) -> Self {
         Self {
             view: 1,
             finalized_view: 0,
@@ -69,7 +69,7 @@ impl Pacemaker {
             nullified_term_count: 0,
             slow_term_count: 0,
             attempt_count: 0,
-            retry_at_ms: 0,
+            retry_at_ms: MonotonicMs::ZERO,
         }
     }
 
@@ -77,33 +77,33 @@ impl Pacemaker {
         self.view
     }
 
-    pub fn get_stalled_ms(&self, now_ms: u64) -> u64 {
+    pub fn get_stalled_ms(&self, now_ms: MonotonicMs) -> u64 {
         now_ms - self.finalized_at_ms
     }
 
     pub fn enter_view(&mut self, view: u64) {
-        (self.view, self.attempt_count, self.retry_at_ms) = (view, 0, 0);
+        (self.view, self.attempt_count, self.retry_at_ms) = (view, 0, MonotonicMs::ZERO);
     }
 
-    pub fn restart_timeout(&mut self, now_ms: u64) {
+    pub fn restart_timeout(&mut self, now_ms: MonotonicMs) {
         self.progress_at_ms = now_ms;
     }
 
-    pub fn handle_finalization(&mut self, view: u64, now_ms: u64) {
+    pub fn handle_finalization(&mut self, view: u64, now_ms: MonotonicMs) {
         self.finalized_view = view;
         (self.finalized_at_ms, self.progress_at_ms) = (now_ms, now_ms);
         (self.nullified_term_count, self.slow_term_count) = (0, 0);
         self.proposed_at_ms = self.proposed_at_ms.split_off(&(view + 1));
     }
 
-    pub fn handle_nullification(&mut self, was_leader_suspected: bool, now_ms: u64) {
+    pub fn handle_nullification(&mut self, was_leader_suspected: bool, now_ms: MonotonicMs) {
         self.progress_at_ms = now_ms;
         self.nullified_term_count += 1;
         self.slow_term_count += u64::from(!was_leader_suspected);
     }
 
     /// Returns whether this is the first proposal of `view`.
-    pub fn handle_proposal(&mut self, view: u64, now_ms: u64) -> bool {
+    pub fn handle_proposal(&mut self, view: u64, now_ms: MonotonicMs) -> bool {
         let is_first = view > self.finalized_view && !self.proposed_at_ms.contains_key(&view);
         if is_first {
             self.proposed_at_ms.insert(view, now_ms);
@@ -118,7 +118,7 @@ impl Pacemaker {
     }
 
     /// When the next nullify vote for the current view is due.
-    pub fn get_deadline_ms(&self, conditions: Conditions) -> u64 {
+    pub fn get_deadline_ms(&self, conditions: Conditions) -> MonotonicMs {
         if self.abandoned_view == self.view || self.attempt_count > 0 {
             return self.retry_at_ms;
         }
@@ -139,7 +139,7 @@ impl Pacemaker {
     }
 
     /// Returns how to send a nullify vote for the current view, if one is due.
-    pub fn poll_nullify(&mut self, conditions: Conditions, now_ms: u64) -> Option<Routing> {
+    pub fn poll_nullify(&mut self, conditions: Conditions, now_ms: MonotonicMs) -> Option<Routing> {
         if now_ms < self.get_deadline_ms(conditions) {
             return None;
         }

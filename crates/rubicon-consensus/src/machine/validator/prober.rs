@@ -3,6 +3,8 @@
 
 use std::collections::BTreeSet;
 
+use rubicon_types::MonotonicMs;
+
 use crate::machine::{
     action::ConsensusAction,
     catch_up::request_update,
@@ -25,10 +27,10 @@ pub(super) struct Prober {
     suspects: BTreeSet<u16>,
     slack_ms: u64,
     is_probing: bool,
-    probe_at_ms: u64,
+    probe_at_ms: MonotonicMs,
     /// The head's height at the start of the current comparison interval, and the interval's end.
     compared_height: Option<u64>,
-    compare_at_ms: u64,
+    compare_at_ms: MonotonicMs,
 }
 
 impl Prober {

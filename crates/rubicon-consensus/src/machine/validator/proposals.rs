@@ -9,7 +9,7 @@ use std::{
 use rubicon_master::{
     FinalMasterBlock, Finality, MasterBlock, MasterState, Proposal, QuorumCertificate, VoteSubject,
 };
-use rubicon_types::Hash;
+use rubicon_types::{Hash, MonotonicMs};
 
 use crate::{
     machine::{
@@ -30,7 +30,7 @@ pub(super) struct Proposals {
     /// The blocks for which [`Self::poll_state`] has waited since [`Self::fetch_missing_blocks`].
     missing_hashes: BTreeSet<Hash>,
     /// When each missing block is requested next, on the monotonic clock.
-    fetch_times_ms: BTreeMap<Hash, u64>,
+    fetch_times_ms: BTreeMap<Hash, MonotonicMs>,
     /// The finalization whose block becomes the head next. A later one does not replace it, so a
     /// validator that fetches slowly still advances.
     target: Option<(Proposal, Arc<QuorumCertificate>)>,
@@ -121,7 +121,9 @@ impl Proposals {
                     && block.hash() == hash =>
             {
                 // If its parent is missing too, that is no longer in transit.
-                self.fetch_times_ms.entry(block.parent_hash).or_insert(0);
+                self.fetch_times_ms
+                    .entry(block.parent_hash)
+                    .or_insert(MonotonicMs::ZERO);
                 self.insert(hash, block, None);
             }
             Some(None) => request_update(context, peer, UpdatePurpose::MissingProposal(hash)),

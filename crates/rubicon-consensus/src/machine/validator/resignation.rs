@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use rubicon_types::MonotonicMs;
+
 /// The number of blocks whose median latency is the reference.
 const SAMPLE_COUNT: usize = 33;
 /// A leader resigns once a block exceeds that median by this much, and by half.
@@ -16,16 +18,16 @@ const MIN_INTERVAL_MS: u64 = 5_000;
 #[derive(Default)]
 pub(super) struct Resignation {
     latencies_ms: VecDeque<u64>,
-    blocked_until_ms: u64,
+    blocked_until_ms: MonotonicMs,
 }
 
 impl Resignation {
-    pub fn handle_nullification(&mut self, now_ms: u64) {
+    pub fn handle_nullification(&mut self, now_ms: MonotonicMs) {
         self.blocked_until_ms = now_ms + MIN_INTERVAL_MS;
     }
 
     /// Records a block's time from its tick to finality. Returns whether its leader should resign.
-    pub fn record_latency(&mut self, latency_ms: u64, now_ms: u64) -> bool {
+    pub fn record_latency(&mut self, latency_ms: u64, now_ms: MonotonicMs) -> bool {
         self.latencies_ms.push_front(latency_ms);
         self.latencies_ms.truncate(SAMPLE_COUNT);
         let mut sorted_ms = Vec::from(self.latencies_ms.clone());
@@ -44,11 +46,14 @@ mod tests {
     #[test]
     fn leader_resigns_when_slow_but_not_repeatedly_when_all_are() {
         let mut resignation = Resignation::default();
-        assert!((0..40).all(|index| !resignation.record_latency(150 + index % 2 * 90, 0)));
+        assert!(
+            (0..40)
+                .all(|index| !resignation.record_latency(150 + index % 2 * 90, MonotonicMs::ZERO))
+        );
         let mut times_ms = Vec::new();
         for now_ms in (0..60_000).step_by(600) {
-            if resignation.record_latency(450, now_ms) {
-                resignation.handle_nullification(now_ms);
+            if resignation.record_latency(450, MonotonicMs::from_origin(now_ms)) {
+                resignation.handle_nullification(MonotonicMs::from_origin(now_ms));
                 times_ms.push(now_ms);
             }
         }

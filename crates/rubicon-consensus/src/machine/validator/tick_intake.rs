@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use rubicon_master::{Mempool, TickVote};
 use rubicon_network::Channel;
-use rubicon_types::{NodeId, Role, decode};
+use rubicon_types::{MonotonicMs, NodeId, Role, decode};
 
 use super::intake::Intake;
 use crate::{
@@ -28,7 +28,7 @@ pub(super) struct TickIntake {
     /// The number of messages since the last batch, headers included.
     message_count: usize,
     /// When the next batch may be read, on the monotonic clock.
-    resume_at_ms: Option<u64>,
+    resume_at_ms: Option<MonotonicMs>,
 }
 
 impl TickIntake {

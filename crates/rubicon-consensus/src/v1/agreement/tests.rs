@@ -1,6 +1,6 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rubicon_master::{MasterBlock, Proposal, QuorumCertificate, VoteSubject};
-use rubicon_types::{EpochConfig, ValidatorKeys};
+use rubicon_types::{EpochConfig, MonotonicMs, ValidatorKeys};
 
 use super::*;
 
@@ -17,7 +17,7 @@ struct Cluster {
     /// Every vote and approval that an honest validator has published.
     votes: Vec<(u16, Vote)>,
     approved_tips: Vec<Tip>,
-    now_ms: u64,
+    now_ms: MonotonicMs,
 }
 
 fn create_key(index: u16) -> SecretKey {
@@ -86,7 +86,7 @@ impl Cluster {
             validators: Vec::new(),
             votes: Vec::new(),
             approved_tips: Vec::new(),
-            now_ms: 0,
+            now_ms: MonotonicMs::ZERO,
         };
         let start = |(index, view)| cluster.start_validator(index, view, DurableState::default());
         cluster.validators = (0..).zip(views).map(start).collect();

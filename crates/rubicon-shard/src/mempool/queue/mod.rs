@@ -17,6 +17,7 @@ use std::{
 
 use derive_where::derive_where;
 use foldhash::HashMap;
+use rubicon_types::MonotonicMs;
 
 use self::schedule::{Schedule, Turn, TurnMeter, get_client};
 use super::candidate::{Batching, Candidate, Chunk, ConnectionId, SessionId, SubmissionId};
@@ -74,8 +75,8 @@ struct Connection<X> {
     sessions: VecDeque<(SessionId, VecDeque<Chunk<X>>)>,
     byte_count: usize,
     bad_share: f32,
-    overloading_until_ms: u64,
-    last_arrival_ms: u64,
+    overloading_until_ms: MonotonicMs,
+    last_arrival_ms: MonotonicMs,
     external_count: usize,
     is_full: FullFlag,
     /// The externals taken in this tick, and the slowly decaying maximum over earlier ticks.
@@ -88,7 +89,7 @@ struct Connection<X> {
 }
 
 impl<X> Connection<X> {
-    fn update_full_flag(&mut self, now_ms: u64) {
+    fn update_full_flag(&mut self, now_ms: MonotonicMs) {
         let limit = self.peak_taken_count.max(MIN_OVERLOAD_EXTERNALS);
         let is_overloading = now_ms < self.overloading_until_ms;
         let is_full = match is_overloading {
@@ -185,12 +186,12 @@ struct Totals {
     size: Size,
     byte_count: usize,
     /// The number of chunks by arrival time.
-    arrivals: BTreeMap<u64, usize>,
+    arrivals: BTreeMap<MonotonicMs, usize>,
 }
 
 impl Totals {
     /// Subtracts `chunk` with the candidates that are left in it.
-    fn remove_chunk<X>(&mut self, chunk: &Chunk<X>, arrived_ms: u64) {
+    fn remove_chunk<X>(&mut self, chunk: &Chunk<X>, arrived_ms: MonotonicMs) {
         self.byte_count -= chunk.byte_count;
         self.size -= chunk
             .candidates
@@ -289,7 +290,7 @@ impl<X> Queue<X> {
     }
 
     /// The arrival time of the oldest external.
-    pub fn get_oldest_arrival_ms(&self) -> Option<u64> {
+    pub fn get_oldest_arrival_ms(&self) -> Option<MonotonicMs> {
         self.totals.arrivals.keys().next().copied()
     }
 
@@ -299,7 +300,7 @@ impl<X> Queue<X> {
         &mut self,
         id: ConnectionId,
         mut chunk: Chunk<X>,
-        now_ms: u64,
+        now_ms: MonotonicMs,
     ) -> Vec<SubmissionId> {
         let mut shed = Vec::new();
         while let Some(run) = chunk.split_first_run() {
@@ -322,7 +323,7 @@ impl<X> Queue<X> {
         shed
     }
 
-    fn push_run(&mut self, id: ConnectionId, mut chunk: Chunk<X>, now_ms: u64) {
+    fn push_run(&mut self, id: ConnectionId, mut chunk: Chunk<X>, now_ms: MonotonicMs) {
         let session = chunk.candidates[0].submission.session;
         for candidate in &mut chunk.candidates {
             (candidate.connection, candidate.arrived_ms) = (id, now_ms);
@@ -364,7 +365,7 @@ impl<X> Queue<X> {
     }
 
     /// Removes and returns the externals that have waited too long.
-    pub fn shed_overdue(&mut self, now_ms: u64) -> Vec<SubmissionId> {
+    pub fn shed_overdue(&mut self, now_ms: MonotonicMs) -> Vec<SubmissionId> {
         let mut shed = Vec::new();
         let queued = self
             .connections
@@ -391,7 +392,7 @@ impl<X> Queue<X> {
     fn shed_chunks(
         &mut self,
         id: ConnectionId,
-        now_ms: u64,
+        now_ms: MonotonicMs,
         shed: &mut Vec<SubmissionId>,
         mut is_shed: impl FnMut(&Candidate<X>) -> bool,
     ) {
@@ -421,7 +422,7 @@ impl<X> Queue<X> {
         &mut self,
         max_cost: u64,
         allowance: Allowance,
-        now_ms: u64,
+        now_ms: MonotonicMs,
     ) -> Vec<Candidate<X>> {
         let mut batch = Batch {
             candidates: Vec::with_capacity(max_cost.min(self.totals.size.count) as usize),

@@ -1,5 +1,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
+use rubicon_types::MonotonicMs;
+
 use super::*;
 use crate::mempool::candidate::create_candidate;
 
@@ -51,12 +53,15 @@ fn list_submission_indexes(
 fn many_sessions_on_one_connection_get_one_share() {
     let mut queue = create_queue();
     for session in 1..=20 {
-        queue.push_chunk(1, create_chunk(session, 0..1000, 1), 0);
+        queue.push_chunk(1, create_chunk(session, 0..1000, 1), MonotonicMs::ZERO);
     }
-    queue.push_chunk(2, create_chunk(0, 0..300, 1), 0);
-    queue.push_chunk(2, create_chunk(0, 300..1000, 1), 0);
+    queue.push_chunk(2, create_chunk(0, 0..300, 1), MonotonicMs::ZERO);
+    queue.push_chunk(2, create_chunk(0, 300..1000, 1), MonotonicMs::ZERO);
     assert_eq!(
-        list_indexes(&queue.take_batch(1024, allow_work(u64::MAX), 0), 0),
+        list_indexes(
+            &queue.take_batch(1024, allow_work(u64::MAX), MonotonicMs::ZERO),
+            0
+        ),
         Vec::from_iter(0..512)
     );
 }
@@ -72,10 +77,10 @@ fn resend_waits_for_the_queued_original() {
                 candidates: candidates.collect(),
                 byte_count: 1,
             },
-            session,
+            MonotonicMs::from_origin(session),
         );
     }
-    let batch = queue.take_batch(1024, allow_work(u64::MAX), 0);
+    let batch = queue.take_batch(1024, allow_work(u64::MAX), MonotonicMs::ZERO);
     assert!(batch.len() == 602 && batch.is_sorted_by_key(|candidate| candidate.summary.sequence));
     assert!(queue.totals.first_copies.0.is_empty());
 }
@@ -83,10 +88,10 @@ fn resend_waits_for_the_queued_original() {
 #[test]
 fn forging_connection_pays_for_its_single_checks() {
     let mut queue = create_queue();
-    queue.push_chunk(1, create_chunk(1, 0..2000, 1), 0);
-    queue.push_chunk(2, create_chunk(2, 0..2000, 1), 0);
+    queue.push_chunk(1, create_chunk(1, 0..2000, 1), MonotonicMs::ZERO);
+    queue.push_chunk(2, create_chunk(2, 0..2000, 1), MonotonicMs::ZERO);
     queue.record_signatures(1, 500, 500);
-    let batch = queue.take_batch(1024, allow_work(u64::MAX), 0);
+    let batch = queue.take_batch(1024, allow_work(u64::MAX), MonotonicMs::ZERO);
     assert_eq!(
         (list_indexes(&batch, 1).len(), list_indexes(&batch, 2).len()),
         (128, 512)
@@ -97,18 +102,42 @@ fn forging_connection_pays_for_its_single_checks() {
 fn burst_waits_and_sustained_overload_is_shed() {
     let mut queue = create_queue();
     for second in 0..8 {
-        queue.push_chunk(1, create_chunk(1, second..second + 1, 1), second * 1_000);
-        assert!(queue.shed_overdue(second * 1_000).is_empty());
+        queue.push_chunk(
+            1,
+            create_chunk(1, second..second + 1, 1),
+            MonotonicMs::from_origin(second * 1_000),
+        );
+        assert!(
+            queue
+                .shed_overdue(MonotonicMs::from_origin(second * 1_000))
+                .is_empty()
+        );
     }
-    queue.push_chunk(2, create_chunk(2, 0..1, 1), 5_000);
-    assert_eq!(list_submission_indexes(queue.shed_overdue(7_100), 1), [0]);
+    queue.push_chunk(2, create_chunk(2, 0..1, 1), MonotonicMs::from_origin(5_000));
     assert_eq!(
-        list_submission_indexes(queue.shed_overdue(7_200), 1),
+        list_submission_indexes(queue.shed_overdue(MonotonicMs::from_origin(7_100)), 1),
+        [0]
+    );
+    assert_eq!(
+        list_submission_indexes(queue.shed_overdue(MonotonicMs::from_origin(7_200)), 1),
         [1, 2, 3, 4, 5, 6]
     );
-    assert_eq!(queue.take_batch(10, allow_work(10), 7_200).len(), 2);
-    queue.push_chunk(1, create_chunk(1, 8..9, 1), 11_000);
-    assert!(queue.shed_overdue(16_000).is_empty());
+    assert_eq!(
+        queue
+            .take_batch(10, allow_work(10), MonotonicMs::from_origin(7_200))
+            .len(),
+        2
+    );
+    queue.push_chunk(
+        1,
+        create_chunk(1, 8..9, 1),
+        MonotonicMs::from_origin(11_000),
+    );
+    assert!(
+        queue
+            .shed_overdue(MonotonicMs::from_origin(16_000))
+            .is_empty()
+    );
 }
 
 #[test]
@@ -118,10 +147,18 @@ fn queue_that_cannot_drain_in_time_is_flagged_until_the_load_falls() {
     let mut run_tick = |tick: u64, offered_count| {
         let was_full = is_full.load(Ordering::Relaxed);
         if !was_full {
-            queue.push_chunk(1, create_chunk(1, 0..offered_count, 1), tick * 600);
+            queue.push_chunk(
+                1,
+                create_chunk(1, 0..offered_count, 1),
+                MonotonicMs::from_origin(tick * 600),
+            );
         }
-        queue.take_batch(2048, allow_work(u64::MAX), tick * 600);
-        queue.shed_overdue(tick * 600);
+        queue.take_batch(
+            2048,
+            allow_work(u64::MAX),
+            MonotonicMs::from_origin(tick * 600),
+        );
+        queue.shed_overdue(MonotonicMs::from_origin(tick * 600));
         queue.start_tick();
         was_full
     };
@@ -137,10 +174,14 @@ fn queue_that_cannot_drain_in_time_is_flagged_until_the_load_falls() {
 #[test]
 fn flood_is_bounded_at_the_cost_of_the_largest_connection() {
     let mut queue = create_queue();
-    queue.push_chunk(2, create_chunk(2, 0..1, 1 << 20), 0);
+    queue.push_chunk(2, create_chunk(2, 0..1, 1 << 20), MonotonicMs::ZERO);
     let mut shed = Vec::new();
     for index in 0..4_000 {
-        shed.extend(queue.push_chunk(1, create_chunk(1, index..index + 1, 1 << 20), 0));
+        shed.extend(queue.push_chunk(
+            1,
+            create_chunk(1, index..index + 1, 1 << 20),
+            MonotonicMs::ZERO,
+        ));
         assert!(queue.totals.byte_count <= TOTAL_QUEUED_BYTES);
     }
     assert!(shed.iter().all(|submission| submission.session != 2));
@@ -160,10 +201,10 @@ fn create_mixed_chunk(session: SessionId, count: u64) -> Chunk<u64> {
 fn one_sender_on_many_connections_gets_one_share_and_each_connection_a_turn() {
     let mut queue = create_queue();
     for connection in 1..=100 {
-        queue.push_chunk(connection, create_chunk(1, 0..1000, 1), 0);
+        queue.push_chunk(connection, create_chunk(1, 0..1000, 1), MonotonicMs::ZERO);
     }
-    queue.push_chunk(101, create_chunk(2, 0..2000, 1), 0);
-    let batch = queue.take_batch(2048, allow_work(u64::MAX), 0);
+    queue.push_chunk(101, create_chunk(2, 0..2000, 1), MonotonicMs::ZERO);
+    let batch = queue.take_batch(2048, allow_work(u64::MAX), MonotonicMs::ZERO);
     assert_eq!(list_indexes(&batch, 2), Vec::from_iter(0..1024));
     let connections: BTreeSet<_> = batch.iter().map(|candidate| candidate.connection).collect();
     assert_eq!(Vec::from_iter(connections), [1, 2, 3, 4, 101]);
@@ -173,10 +214,14 @@ fn one_sender_on_many_connections_gets_one_share_and_each_connection_a_turn() {
 fn many_connections_and_senders_of_one_client_get_one_share() {
     let mut queue = create_queue();
     for connection in 1..=20 {
-        queue.push_chunk(connection, create_chunk(connection, 0..1000, 1), 0);
+        queue.push_chunk(
+            connection,
+            create_chunk(connection, 0..1000, 1),
+            MonotonicMs::ZERO,
+        );
     }
-    queue.push_chunk(1 << 32, create_chunk(0, 0..1000, 1), 0);
-    let batch = queue.take_batch(1024, allow_work(u64::MAX), 0);
+    queue.push_chunk(1 << 32, create_chunk(0, 0..1000, 1), MonotonicMs::ZERO);
+    let batch = queue.take_batch(1024, allow_work(u64::MAX), MonotonicMs::ZERO);
     assert_eq!(list_indexes(&batch, 0), Vec::from_iter(0..512));
 }
 
@@ -187,8 +232,8 @@ fn client_behind_a_gateway_does_not_wait_for_another_on_the_same_stream() {
     for candidate in &mut chunk.candidates {
         candidate.connection = (1 + candidate.submission.index / 600) << 32;
     }
-    queue.push_chunk(1, chunk, 0);
-    let batches = [(); 2].map(|()| queue.take_batch(1024, allow_work(3), 0));
+    queue.push_chunk(1, chunk, MonotonicMs::ZERO);
+    let batches = [(); 2].map(|()| queue.take_batch(1024, allow_work(3), MonotonicMs::ZERO));
     assert_eq!(
         batches.map(|batch| list_indexes(&batch, 1)),
         [[0, 1, 2], [600, 3, 4]]
@@ -200,8 +245,8 @@ fn external_that_does_not_fit_leaves_the_space_to_smaller_ones() {
     let mut queue = create_queue();
     let mut large = create_chunk(1, 0..2, 1);
     large.candidates[0].size.declared_work = 50;
-    queue.push_chunk(1, large, 0);
-    queue.push_chunk(2, create_chunk(2, 0..9, 1), 0);
+    queue.push_chunk(1, large, MonotonicMs::ZERO);
+    queue.push_chunk(2, create_chunk(2, 0..9, 1), MonotonicMs::ZERO);
     let mut allowance = Allowance {
         max_space: Size {
             declared_work: 10,
@@ -210,9 +255,9 @@ fn external_that_does_not_fit_leaves_the_space_to_smaller_ones() {
         },
         ..allow_work(u64::MAX)
     };
-    let batch = queue.take_batch(1024, allowance, 0);
+    let batch = queue.take_batch(1024, allowance, MonotonicMs::ZERO);
     assert_eq!((batch.len(), list_indexes(&batch, 2)), (3, vec![0, 1, 2]));
     allowance.is_block_empty = true;
-    let batch = queue.take_batch(1024, allowance, 0);
+    let batch = queue.take_batch(1024, allowance, MonotonicMs::ZERO);
     assert_eq!((batch.len(), list_indexes(&batch, 1)), (1, vec![0]));
 }

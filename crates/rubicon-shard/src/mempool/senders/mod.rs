@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map::Entry};
 use derive_where::derive_where;
 use foldhash::HashMap;
 use rubicon_engine::{Debit, ExternalSummary, OutcomeClass};
-use rubicon_types::{Address, Hash};
+use rubicon_types::{Address, Hash, MonotonicMs};
 
 use super::{
     candidate::{Candidate, Rejection, SubmissionId},
@@ -94,9 +94,9 @@ pub(super) struct Senders<X> {
     pub max_sender_work: u64,
     senders: HashMap<Address, Sender<X>>,
     /// The senders of externals that were held for a gap, by arrival time.
-    gaps: BTreeMap<u64, Vec<Address>>,
+    gaps: BTreeMap<MonotonicMs, Vec<Address>>,
     /// Externals that arrived before this time no longer wait for a gap to be filled.
-    barrier_ms: u64,
+    barrier_ms: MonotonicMs,
     /// The senders and sequence numbers of replayed externals that have yet to be added or refused.
     expected: BTreeSet<(Address, u64)>,
     /// The senders with [`Wait::NextTick`], and those with [`Wait::BlockSpace`].
@@ -213,11 +213,11 @@ impl<X> Senders<X> {
 
     /// Keeps every gap open until the next [`Self::release_gaps`].
     pub fn hold_gaps(&mut self) {
-        self.barrier_ms = 0;
+        self.barrier_ms = MonotonicMs::ZERO;
     }
 
     /// Stops waiting for the predecessors of externals that arrived before `barrier_ms`.
-    pub fn release_gaps(&mut self, barrier_ms: u64) {
+    pub fn release_gaps(&mut self, barrier_ms: MonotonicMs) {
         self.barrier_ms = self.barrier_ms.max(barrier_ms);
         while let Some(entry) = self.gaps.first_entry()
             && *entry.key() < self.barrier_ms

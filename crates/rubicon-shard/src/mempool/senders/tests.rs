@@ -1,3 +1,5 @@
+use rubicon_types::MonotonicMs;
+
 use super::*;
 use crate::mempool::candidate::create_candidate;
 
@@ -64,7 +66,7 @@ fn unfilled_gap_is_skipped_or_refused_at_the_barrier() {
     add_external(&mut senders, create_external(3));
     add_external(&mut senders, create_strict(5, 0));
     assert!(senders.totals.released.is_empty());
-    senders.release_gaps(1);
+    senders.release_gaps(MonotonicMs::from_origin(1));
     assert_eq!(
         add_debit(&mut senders, create_external(2), FEE),
         Err(Rejection::SequencePending)
@@ -90,7 +92,7 @@ fn external_with_gaps_skips_no_number_below_its_minimum() {
                 ..create_external(9)
             },
         );
-        senders.release_gaps(1);
+        senders.release_gaps(MonotonicMs::from_origin(1));
     };
     add_successor(&mut senders);
     assert_eq!(take_rejections(&mut senders), [(9, Rejection::SequenceGap)]);
@@ -107,7 +109,7 @@ fn gap_stays_open_past_the_barrier_while_a_predecessor_is_expected() {
     }
     add_external(&mut senders, create_external(4));
     add_external(&mut senders, create_external(8));
-    senders.release_gaps(1);
+    senders.release_gaps(MonotonicMs::from_origin(1));
     assert!(senders.totals.released.is_empty());
 
     add_external(&mut senders, create_external(2));
@@ -186,7 +188,7 @@ fn externals_checked_against_replaced_keys_enter_no_block_and_hold_no_number() {
         for sequence in [1, 1 << 62] {
             add_external(&mut senders, create_external(sequence));
         }
-        senders.release_gaps(1);
+        senders.release_gaps(MonotonicMs::from_origin(1));
         assert_eq!(take_sequences(&mut senders), [0]);
         senders.remove_external(&create_external(0).summary, outcome);
         assert_eq!(take_sequences(&mut senders), expected);
