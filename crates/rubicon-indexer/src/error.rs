@@ -11,7 +11,7 @@ use tonic::Status;
 pub enum IndexerError {
     /// The disk refused an operation.
     #[error("cannot use data_directory: {0}")]
-    Io(#[from] io::Error),
+    Io(io::Error),
     /// Another process has the database open.
     #[error("data_directory is locked; stop the other indexer that uses it")]
     Locked,
@@ -52,6 +52,13 @@ impl IndexerError {
 
     pub(crate) fn new_invalid_block(reason: impl ToString) -> Self {
         Self::InvalidBlock(reason.to_string())
+    }
+}
+
+// `#[from]` would also make it the source, and the message would then be printed twice.
+impl From<io::Error> for IndexerError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
     }
 }
 

@@ -51,6 +51,9 @@ pub(crate) struct Database {
 impl Database {
     /// Opens the database in `directory`, or creates it with `empty_tip`.
     pub fn open(directory: &Path, empty_tip: Tip, verifier: FinalityVerifier) -> Result<Self> {
+        for name in ["index", "content"] {
+            check_current_file(&directory.join(name))?;
+        }
         let sequence_numbers = SequenceNumberCounter::default();
         let cache = Arc::new(Cache::with_capacity_bytes(CACHE_BYTES));
         let files = Arc::new(DescriptorTable::new(MAX_OPEN_FILES));
@@ -100,7 +103,7 @@ impl Database {
             sequence_numbers,
             expiry,
         };
-        // A tree that has lost its `current` file opens as an empty one.
+        // A tree that has lost all of its files opens as an empty one.
         database.read(|reader| reader.check_newest_blocks())?;
         Ok(database)
     }
@@ -197,6 +200,20 @@ impl Database {
             }
         }
         Ok(())
+    }
+}
+
+/// Without its `current` file a tree would open as a new one, whose first flush collides with the old tables.
+fn check_current_file(tree_directory: &Path) -> Result<()> {
+    let path = tree_directory.join("current");
+    let has_tables =
+        (tree_directory.join("tables").read_dir()).is_ok_and(|mut tables| tables.next().is_some());
+    match has_tables && !path.try_exists()? {
+        true => Err(IndexerError::Damaged(format!(
+            "{} is missing",
+            path.display()
+        ))),
+        false => Ok(()),
     }
 }
 

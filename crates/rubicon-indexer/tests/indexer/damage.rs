@@ -81,6 +81,8 @@ async fn check_recovery(cluster: &Cluster, directory: &Path, payment: &SignedPay
         }
     });
     assert_eq!(trace.await.entries.len(), 6, "{case}");
+    // Stopping writes a checkpoint, which no leftover file may obstruct.
+    running.stop().await;
 }
 
 #[tokio::test]
