@@ -12,7 +12,9 @@ use rubicon_runtime::Priority;
 use rubicon_store::Store;
 use rubicon_types::{decode, encode};
 
-use crate::{chain::Chain, message::ProviderRequest, record::MASTER_SHARD};
+use crate::{
+    chain::Chain, committed::CommittedChain, message::ProviderRequest, record::MASTER_SHARD,
+};
 
 const FORMAT_VERSION: u8 = 1;
 /// The heights in one file. A validator keeps more recent blocks than this.
@@ -26,15 +28,15 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 type Entries = Vec<(BlockSummary, Option<FinalityProof>)>;
 
 /// Starts writing a file whenever the head has completed one.
-pub(crate) fn start_recording(chain: &Arc<Chain>, store: Store) {
-    let (runtime, chain) = (&chain.node.runtime, Arc::clone(chain));
+pub(crate) fn start_recording(chain: &Arc<CommittedChain>, store: Store) {
+    let (runtime, chain) = (&chain.runtime, Arc::clone(chain));
     runtime.spawn("master_ancestry", async move {
         // The store reports its own failure.
         while write_next_file(&chain, &store).await.is_ok() {}
     });
 }
 
-async fn write_next_file(chain: &Chain, store: &Store) -> rubicon_store::Result<()> {
+async fn write_next_file(chain: &CommittedChain, store: &Store) -> rubicon_store::Result<()> {
     let heights = store.list_snapshots(MASTER_SHARD);
     // A restore in place leaves files above the head, which are then replaced.
     let stored_height = heights
@@ -89,7 +91,7 @@ fn prove_entry(entries: Entries, height: u64) -> Option<ProvenBlock> {
 }
 
 /// This process's final block at `height`, if it still has the block or its summary.
-pub(crate) async fn read_ancestor(chain: &Chain, height: u64) -> Option<ProvenBlock> {
+pub(crate) async fn read_ancestor(chain: &CommittedChain, height: u64) -> Option<ProvenBlock> {
     if let Some(block) = chain.read_block(height).await {
         return Some(ProvenBlock::from(&*block));
     }

@@ -1,18 +1,19 @@
 //! Logging epoch starts, and learning them from peers.
 //!
-//! The service runs in the latest epoch that its log shows. When it learns of a later one, it logs
-//! the start and signals [`MasterChain::wait_for_epoch_end`](crate::MasterChain::wait_for_epoch_end).
-//! Its owner then starts it again.
+//! The service starts in the latest epoch that its log shows, and enters a reconfiguration's epoch
+//! in place. When it learns of a migration or a recovery, it logs the start and signals
+//! [`MasterChain::wait_for_epoch_end`](crate::MasterChain::wait_for_epoch_end). Its owner then starts it again.
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_master::FinalityVerifier;
+use rubicon_master::{FinalityVerifier, ProvenBlock};
 use rubicon_network::{Channel, Requests};
 use rubicon_store::{Location, Pruner, RecordKey, Store};
-use rubicon_types::{ApprovedEpochStart, Genesis, PROTOCOL_VERSION, StartReason, decode, encode};
+use rubicon_types::{ApprovedEpochStart, Genesis, NodeId, Role, StartReason, decode, encode};
 
 use crate::{
     chain::Chain,
+    committed::CommittedChain,
     node::FETCH_TIMEOUT,
     record::{RecordKind, encode_record, read_record},
 };
@@ -20,8 +21,11 @@ use crate::{
 /// In the data directory of a validator that has approved a recovery, until that is applied.
 pub const APPROVAL_MARKER_FILE: &str = "approved_recovery";
 const MAX_STARTS_PER_RESPONSE: usize = 16;
-const SYNCED_POLL_INTERVAL: Duration = Duration::from_secs(1);
-const UNSYNCED_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Applies while the process is not synced, or an epoch is prepared.
+const SHORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a process that has learned a start waits for the block before it.
+const LAST_BLOCK_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The epochs that one log shows.
 pub struct StoredEpochs {
@@ -65,49 +69,73 @@ pub fn append_epoch_starts(
     (key, store.append(key, encode_record(&starts)))
 }
 
-/// Verifies `starts`. If they end the epoch of `chain`, logs them durably and signals that end.
+/// Verifies `starts`, and signals that the process must enter a later epoch, restart or stop.
 pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochStart]) {
-    let node = &chain.node;
-    if let Err(error) = node.known_epochs.add_epoch_starts(starts) {
-        tracing::error!(%error, "epoch start refused");
+    let epochs = &chain.epochs;
+    for approved in starts {
+        if epochs.verified.is_signed_successor(approved)
+            && !(extends_head(chain, approved).await
+                && epochs.require_version(&approved.start.config))
+        {
+            break;
+        }
+        if let Err(error) = epochs
+            .verified
+            .add_epoch_starts(std::slice::from_ref(approved))
+        {
+            tracing::error!(%error, "epoch start refused");
+            break;
+        }
     }
-    let latest = node.known_epochs.latest_epoch();
-    if let Some(approved) = starts
-        .iter()
-        .find(|approved| approved.start.previous_id == latest.id)
-        && approved.start.config.protocol_version > PROTOCOL_VERSION
-        && node.known_epochs.is_signed_successor(approved)
-    {
-        let config = &approved.start.config;
-        node.upgrade_reason.send_replace(Some(format!(
-            "this program is too old: epoch {} uses protocol version {}, and it supports up to \
-             {PROTOCOL_VERSION}; start a newer version on the same data directory",
-            config.epoch, config.protocol_version
-        )));
-    }
-    if latest.id == node.members.epoch.id || *node.has_epoch_ended.borrow() {
+    if !epochs.has_later_epoch() || *epochs.is_restart_due.borrow() {
         return;
+    }
+    if !epochs.needs_restart() {
+        return epochs.new_start.notify_one();
     }
     if let Some(store) = &chain.store
         && !store_known_starts(chain, store).await
     {
         return;
     }
+    let latest = epochs.verified.latest_epoch();
     tracing::info!(
         epoch = latest.number(),
         latest.parent_height,
         "epoch start logged"
     );
-    node.has_epoch_ended.send_replace(true);
+    epochs.is_restart_due.send_replace(true);
 }
 
-pub(crate) fn start_exchanging(chain: &Arc<Chain>) {
-    let (runtime, requests) = (
-        &chain.node.runtime,
-        chain.node.network.serve(Channel::Epoch),
-    );
+/// False if `approved` is a reconfiguration that excludes a final block of this process. The process
+/// then halts, if the two blocks prove the fork. A halted process only looks for a later recovery.
+async fn extends_head(chain: &Chain, approved: &ApprovedEpochStart) -> bool {
+    let parent = ProvenBlock::from_epoch_start(approved)
+        .filter(|_| !chain.is_halted() && !chain.epochs.needs_restart());
+    let Some(parent) = parent else {
+        return true;
+    };
+    let (epoch, height) = (parent.summary.epoch, parent.summary.height);
+    if !chain.node.observe_block(parent).await {
+        return false;
+    }
+    let head = chain.get_head().state;
+    let has_passed_end = head.config.epoch <= epoch && head.height >= height;
+    if has_passed_end {
+        tracing::error!(
+            epoch,
+            height,
+            head.height,
+            "an epoch start ends the epoch below the final height"
+        );
+    }
+    !has_passed_end
+}
+
+/// Starts the tasks that serve the known starts and keep them in the log.
+pub(crate) fn start_serving(chain: &Arc<CommittedChain>) {
+    let (runtime, requests) = (&chain.runtime, chain.network.serve(Channel::Epoch));
     runtime.spawn("epoch_serve", serve_requests(Arc::clone(chain), requests));
-    runtime.spawn("epoch_poll", poll_peers(Arc::clone(chain)));
     if let Some(store) = chain.store.clone() {
         let pruner = store.register_pruner("epoch_starts");
         runtime.spawn(
@@ -117,17 +145,27 @@ pub(crate) fn start_exchanging(chain: &Arc<Chain>) {
     }
 }
 
+/// Starts asking random validators for later starts.
+pub(crate) fn start_polling(chain: &Arc<Chain>) {
+    (chain.node.runtime).spawn("epoch_poll", poll_peers(Arc::clone(chain)));
+}
+
 /// Returns whether the record is durable. The store reports its own failure.
-async fn store_known_starts(chain: &Chain, store: &Store) -> bool {
-    let starts = chain.node.known_epochs.list_epoch_starts();
+async fn store_known_starts(chain: &CommittedChain, store: &Store) -> bool {
+    let epochs = &chain.epochs;
+    let log_epoch = epochs.entered.latest_epoch().number();
+    let starts = match epochs.needs_restart() {
+        true => epochs.verified.list_epoch_starts(),
+        false => epochs.entered.list_epoch_starts(),
+    };
     if starts.is_empty() {
         return true;
     }
-    append_epoch_starts(store, &starts, chain.node.members.epoch.number());
+    append_epoch_starts(store, &starts, log_epoch);
     store.sync().await.is_ok()
 }
 
-async fn run_pruning(chain: Arc<Chain>, store: Store, mut pruner: Pruner) {
+async fn run_pruning(chain: Arc<CommittedChain>, store: Store, mut pruner: Pruner) {
     loop {
         let segment = pruner.wait_for_request().await.min(store.current_segment());
         if !store_known_starts(&chain, &store).await {
@@ -137,13 +175,11 @@ async fn run_pruning(chain: Arc<Chain>, store: Store, mut pruner: Pruner) {
     }
 }
 
-async fn serve_requests(chain: Arc<Chain>, mut requests: Requests) {
+async fn serve_requests(chain: Arc<CommittedChain>, mut requests: Requests) {
     while let Some((_, payload, responder)) = requests.recv().await {
         if let Ok(known_epoch) = decode::<u32>(&payload) {
-            let mut starts = chain.node.known_epochs.list_epoch_starts();
-            starts.retain(|approved| approved.start.config.epoch > known_epoch);
-            starts.truncate(MAX_STARTS_PER_RESPONSE);
-            responder.respond(encode(&starts).into());
+            let starts = chain.epochs.verified.iter_starts_after(known_epoch);
+            responder.respond(encode(&Vec::from_iter(starts.take(MAX_STARTS_PER_RESPONSE))).into());
         }
     }
 }
@@ -151,25 +187,54 @@ async fn serve_requests(chain: Arc<Chain>, mut requests: Requests) {
 async fn poll_peers(chain: Arc<Chain>) {
     let runtime = &chain.node.runtime;
     loop {
-        runtime.spawn("epoch_fetch", fetch_starts(Arc::clone(&chain)));
-        let interval = match chain.is_synced() {
-            true => SYNCED_POLL_INTERVAL,
-            false => UNSYNCED_POLL_INTERVAL,
+        if let Some(peer) = select_peer(&chain) {
+            runtime.spawn("epoch_fetch", fetch_starts(Arc::clone(&chain), peer));
+        }
+        let interval = match chain.is_synced() && chain.get_head().state.handover.pending.is_none()
+        {
+            true => POLL_INTERVAL,
+            false => SHORT_POLL_INTERVAL,
         };
         runtime.sleep(interval).await;
     }
 }
 
-async fn fetch_starts(chain: Arc<Chain>) {
-    let node = &chain.node;
-    let known_epoch = node.known_epochs.latest_epoch().number();
-    let request = node.request::<Vec<_>>(
-        node.select_peer(),
+/// Selects another consensus process, preferring a reachable one. The topology may be of a later
+/// epoch than the log, whose validators may all have left.
+fn select_peer(chain: &CommittedChain) -> Option<NodeId> {
+    let network = &chain.network;
+    let mut peers: Vec<_> = (network.get_topology().iter_all())
+        .filter(|(id, entry, _)| {
+            *id != network.local_id()
+                && matches!(entry.role, Role::Verifier { runs_consensus, .. } if runs_consensus)
+        })
+        .map(|(id, ..)| id)
+        .collect();
+    let first_index = chain.runtime.random_u64().checked_rem(peers.len() as u64)?;
+    peers.rotate_left(first_index as usize);
+    (peers.iter().find(|&&peer| network.is_reachable(peer)))
+        .or(peers.first())
+        .copied()
+}
+
+async fn fetch_starts(chain: Arc<Chain>, peer: NodeId) {
+    let known_epoch = chain.epochs.verified.latest_epoch().number();
+    let response = (chain.network).request(
+        peer,
         Channel::Epoch,
-        known_epoch,
+        encode(&known_epoch).into(),
         FETCH_TIMEOUT,
     );
-    if let Some(starts) = request.await {
-        install_epoch_starts(&chain, &starts).await;
+    let starts: Vec<_> = decode(&response.await.unwrap_or_default()).unwrap_or_default();
+    // With the epoch's last block, a validator can skip the recovery query of the next epoch.
+    if !starts.is_empty()
+        && chain.is_synced()
+        && let Some(validator) = chain.node.members.find_validator(peer)
+    {
+        chain
+            .node
+            .request_update(validator, LAST_BLOCK_TIMEOUT)
+            .await;
     }
+    install_epoch_starts(&chain, &starts).await;
 }

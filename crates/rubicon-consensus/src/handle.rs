@@ -4,15 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use rubicon_master::{
     CertifiedHeader, FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, OwnerEvent,
-    Readiness, StateProof, VoteSigner,
+    Readiness, RunId, StateProof, SyncStatement, VoteSigner,
 };
 use rubicon_network::Channel;
 use rubicon_store::Store;
-use rubicon_types::{ConfigError, Epoch, Header, NodeId, SignedConfigChange, encode};
+use rubicon_types::{
+    ConfigError, Epoch, Header, MemberSet, NodeId, SecretKey, ShardSet, SignedConfigChange, encode,
+};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
     chain::Chain,
+    committed::CommittedChain,
     history,
     machine::Event,
     mailbox::{Input, Mailbox},
@@ -46,44 +49,72 @@ impl Certifier {
     }
 }
 
-/// A handle to the master chain. Cheap to clone.
+/// A handle to the master chain, valid across epochs. Cheap to clone.
 #[derive(Clone)]
 pub struct MasterChain {
-    chain: Arc<Chain>,
+    chain: Arc<CommittedChain>,
+    current: watch::Receiver<Arc<Chain>>,
+    mailbox: Mailbox,
+    run_id: Option<RunId>,
     refresher: Arc<Refresher>,
 }
 
 impl MasterChain {
-    pub(crate) fn new(chain: Arc<Chain>) -> Self {
+    pub(crate) fn new(
+        chain: Arc<CommittedChain>,
+        current: watch::Receiver<Arc<Chain>>,
+        mailbox: Mailbox,
+        run_id: Option<RunId>,
+    ) -> Self {
         Self {
             refresher: Arc::default(),
             chain,
+            current,
+            mailbox,
+            run_id,
         }
     }
 
-    /// The epoch in which this process runs.
-    pub fn epoch(&self) -> &Epoch {
-        &self.chain.node.members.epoch
+    fn get_epoch_chain(&self) -> Arc<Chain> {
+        Arc::clone(&self.current.borrow())
     }
 
-    /// Returns once the log holds the start of a later epoch. The caller then starts the service
-    /// again from that log.
+    /// Runs `operation` with the current epoch's peers, and starts it again if the epoch changes first.
+    async fn run_in_epoch<F: Future>(&self, operation: impl Fn(Arc<Chain>) -> F) -> F::Output {
+        let mut current = self.current.clone();
+        loop {
+            let chain = Arc::clone(&current.borrow_and_update());
+            tokio::select! {
+                biased;
+                output = operation(chain) => return output,
+                Ok(()) = current.changed() => {}
+            }
+        }
+    }
+
+    /// The latest epoch that this process has entered. The final state may still be of an earlier one.
+    pub fn epoch(&self) -> &Epoch {
+        self.finality().latest_epoch()
+    }
+
+    /// Returns once the log holds the start of a migration or a recovery. The caller then starts the
+    /// service again from that log.
     pub async fn wait_for_epoch_end(&self) {
-        let mut receiver = self.chain.node.has_epoch_ended.subscribe();
+        let mut receiver = self.chain.epochs.is_restart_due.subscribe();
         drop(receiver.wait_for(|has_ended| *has_ended).await);
     }
 
     /// Returns the reason once a quorum has started an epoch with a newer protocol version than this
     /// program supports. The caller must stop the process.
     pub async fn wait_for_unsupported_version(&self) -> String {
-        let mut receiver = self.chain.node.upgrade_reason.subscribe();
+        let mut receiver = self.chain.epochs.upgrade_reason.subscribe();
         let reason = receiver.wait_for(Option::is_some).await;
         (reason.expect("self holds the sender").clone()).unwrap_or_default()
     }
 
     /// Knows every epoch up to [`epoch`](Self::epoch).
     pub fn finality(&self) -> &FinalityVerifier {
-        &self.chain.node.members.finality
+        &self.chain.epochs.entered
     }
 
     /// Watches the latest final state. It may skip heights, and also signals a change when
@@ -100,7 +131,8 @@ impl MasterChain {
     /// Returns a final state that is at least as new as a synced validator's at the time of the
     /// call. It takes a round trip, and waits for as long as too few validators answer.
     pub async fn refresh_state(&self) -> Arc<MasterState> {
-        self.refresher.refresh_chain(&self.chain).await;
+        self.run_in_epoch(|chain| async move { self.refresher.refresh_chain(&chain).await })
+            .await;
         self.get_state()
     }
 
@@ -150,12 +182,14 @@ impl MasterChain {
         if self.is_synced() && self.has_recent_head() {
             return Vec::new();
         }
-        (self.chain.wait_reasons.lock()).describe_reports(self.chain.node.monotonic_ms())
+        let now_ms = self.get_epoch_chain().node.monotonic_ms();
+        self.chain.wait_reasons.lock().describe_reports(now_ms)
     }
 
     /// Whether this process is a validator that does not yet vote with a complete log.
     pub fn is_abstaining(&self) -> bool {
-        let (chain, members) = (&self.chain, &self.chain.node.members);
+        let chain = self.get_epoch_chain();
+        let members = &chain.node.members;
         members.local_validator.is_some()
             && !members.is_migrating()
             && (!chain.is_voting() || chain.store.as_ref().is_some_and(Store::is_incomplete))
@@ -183,20 +217,24 @@ impl MasterChain {
         height: u64,
         timeout: Duration,
     ) -> impl Future<Output = Option<Arc<FinalMasterBlock>>> + Send + use<> {
-        let chain = Arc::clone(&self.chain);
-        async move { history::fetch_block(&chain, height, timeout).await }
+        let handle = self.clone();
+        async move {
+            let fetch = handle.run_in_epoch(|chain| history::fetch_block(chain, height));
+            handle.chain.runtime.timeout(timeout, fetch).await?
+        }
     }
 
     /// Starts the votes of a verifier process. Call it once.
     pub fn start_voter(&self, signer: VoteSigner) -> Voter {
-        (self.chain.node.mailbox).send_event(Event::VoterStarted(Box::new(signer)));
-        Voter(self.chain.node.mailbox.clone())
+        self.mailbox
+            .send_input(Input::VoterStarted(Box::new(signer)));
+        Voter(self.mailbox.clone())
     }
 
     /// Starts the certification of a collator's blocks. Call it once, and keep reading the events.
     pub fn start_certifier(&self) -> (Certifier, mpsc::Receiver<OwnerEvent>) {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_OWNER_EVENTS);
-        let mailbox = self.chain.node.mailbox.clone();
+        let mailbox = self.mailbox.clone();
         mailbox.send_input(Input::OwnerSubscribed(sender));
         (Certifier(mailbox), receiver)
     }
@@ -204,22 +242,21 @@ impl MasterChain {
     /// Sends `certified` to each leader, and to all validators if it is overdue, until its shard has a
     /// final block at its height.
     pub fn submit_certificate(&self, certified: CertifiedHeader) {
-        (self.chain.node.mailbox).send_event(Event::CertificateSubmitted(Box::new(certified)));
+        self.mailbox
+            .send_event(Event::CertificateSubmitted(Box::new(certified)));
     }
 
     /// Sends `readiness` to the leader once.
     pub fn submit_readiness(&self, readiness: Readiness) {
-        (self.chain.node.mailbox).send_event(Event::ReadinessSubmitted(readiness));
+        self.mailbox
+            .send_event(Event::ReadinessSubmitted(readiness));
     }
 
     /// Sends `signed` to every validator once, if it is approved and follows the latest final state.
     pub fn submit_config_change(&self, signed: SignedConfigChange) -> Result<(), ConfigError> {
-        signed.verify(
-            &self.chain.node.members.genesis,
-            self.epoch(),
-            &self.get_state().revisions,
-        )?;
-        let (node, payload) = (&self.chain.node, encode(&signed).into());
+        self.get_state()
+            .verify_change(&self.chain.genesis, self.epoch(), &signed)?;
+        let (node, payload) = (&self.get_epoch_chain().node, encode(&signed).into());
         (node.network).multicast(
             &node.members.validator_nodes,
             Channel::ConfigChange,
@@ -228,8 +265,28 @@ impl MasterChain {
         Ok(())
     }
 
+    /// Tells the leader that this process, of the member with `key`, holds `shards` for the prepared
+    /// epoch. It does nothing unless the process is synced, a member of that epoch, and able to run it.
+    pub fn submit_sync_statement(&self, key: &SecretKey, shards: ShardSet) {
+        let (chain, state) = (self.get_epoch_chain(), self.get_state());
+        let (members, Some(next)) = (&chain.node.members, &state.handover.pending) else {
+            return;
+        };
+        let shards = ShardSet(shards.0 & MemberSet::from(&**next).list_shards(&key.public_key()).0);
+        let statement = SyncStatement::sign(&members.epoch.id, key, &state, shards, self.run_id);
+        if chain.is_synced()
+            && chain.epochs.supports_version(next)
+            && state.config.epoch == members.epoch.number()
+            && state.accepts_statement(&statement)
+        {
+            let leader = members.get_node(chain.get_leader());
+            (chain.network).send(leader, Channel::SyncStatement, encode(&statement).into());
+        }
+    }
+
     /// Returns the validator index of the leader after the latest final block, once synced.
     pub fn get_leader(&self) -> Option<u16> {
-        self.is_synced().then(|| self.chain.get_leader())
+        self.is_synced()
+            .then(|| self.get_epoch_chain().get_leader())
     }
 }

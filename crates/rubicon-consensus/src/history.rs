@@ -60,30 +60,23 @@ impl StoredHeights {
     }
 }
 
-pub(crate) async fn fetch_block(
-    chain: &Arc<Chain>,
-    height: u64,
-    timeout: Duration,
-) -> Option<Arc<FinalMasterBlock>> {
+/// Waits for the block, and downloads it if necessary. Returns `None` for height 0.
+pub(crate) async fn fetch_block(chain: Arc<Chain>, height: u64) -> Option<Arc<FinalMasterBlock>> {
     if height == 0 {
         return None;
     }
-    let runtime = &chain.node.runtime;
-    let fetch = async {
-        chain.wait_for_height(height).await;
-        let mut delay = Duration::ZERO;
-        loop {
-            if let Some(block) = chain.read_block(height).await {
-                return block;
-            }
-            if let Some(block) = download_block(chain, height, Priority::Consensus).await {
-                return block;
-            }
-            delay = (delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY);
-            runtime.sleep(delay).await;
+    chain.wait_for_height(height).await;
+    let mut delay = Duration::ZERO;
+    loop {
+        if let Some(block) = chain.read_block(height).await {
+            return Some(block);
         }
-    };
-    runtime.timeout(timeout, fetch).await
+        if let Some(block) = download_block(&chain, height, Priority::Consensus).await {
+            return Some(block);
+        }
+        delay = (delay + RETRY_DELAY_STEP).min(MAX_RETRY_DELAY);
+        chain.runtime.sleep(delay).await;
+    }
 }
 
 /// Requests the block from one random validator, then verifies and stores it. A response after

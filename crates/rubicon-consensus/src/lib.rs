@@ -4,11 +4,13 @@
 //! [`start_follower`] verifies and applies the blocks of one provider. Both return a
 //! [`MasterChain`]. `docs/consensus.md` describes the protocol.
 //!
-//! The decisions are in `machine`, which has no I/O. One task, the `driver`, runs it.
+//! The decisions are in `machine`, which has no I/O. A `driver` runs it, and the `runner` replaces
+//! both at each epoch.
 
 mod ancestry;
 mod chain;
 mod clock;
+mod committed;
 mod driver;
 mod engine;
 mod epochs;
@@ -17,6 +19,8 @@ pub mod fuzzing;
 mod handle;
 mod head;
 mod history;
+mod known_epochs;
+mod last_blocks;
 mod machine;
 mod mailbox;
 mod members;
@@ -26,7 +30,9 @@ mod offline;
 mod provider;
 mod record;
 mod refresh;
+mod runner;
 mod schedule;
+mod subscribers;
 #[doc(hidden)]
 pub mod test_messages;
 mod v1;
@@ -36,23 +42,27 @@ mod witness;
 
 use std::sync::Arc;
 
-use rubicon_master::FinalityVerifier;
+use rubicon_master::{FinalityVerifier, MasterBlock};
 use rubicon_network::Network;
 use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::{Genesis, SecretKey, Topology};
+use rubicon_types::{Genesis, SecretKey};
+use tokio::sync::watch;
 
-use chain::Chain;
-use driver::Driver;
+use committed::CommittedChain;
+use driver::{ReplicaLink, ValidatorParts, run_journal_pruning};
 pub use epochs::{APPROVAL_MARKER_FILE, StoredEpochs, append_epoch_starts, read_epoch_starts};
 pub use handle::{Certifier, MasterChain, Voter};
 pub use history::{StoredHeights, read_stored_blocks};
+use known_epochs::KnownEpochs;
 pub use machine::ACKNOWLEDGEMENT_DELAY_MS;
 use machine::Event;
 use mailbox::Mailbox;
-use members::Members;
-pub use message::{Acknowledgement, decode_tick_vote, decode_vote};
-use node::Node;
+use record::{MASTER_SHARD, RecordKind, read_record};
+use runner::EpochRunner;
+
+pub use message::{Acknowledgement, decode_tick_vote, decode_vote, is_epoch_end_proposal};
+
 pub use offline::{
     append_checkpoint, append_final_block, read_fork_evidence, read_stored_checkpoints,
     read_stored_notarizations,
@@ -60,97 +70,139 @@ pub use offline::{
 pub use schedule::TERM_LENGTH;
 pub use witness::Witness;
 
-/// Recovers the chain from `records`, as listed by [`Store::open`], and follows it.
-///
-/// # Panics
-///
-/// Panics if `topology` lacks the consensus process of a validator in `genesis`.
-pub async fn start_follower(
-    runtime: Runtime,
-    network: Network,
-    store: Option<Store>,
-    records: &[(RecordKey, Location)],
-    genesis: Arc<Genesis>,
-    topology: Arc<Topology>,
-) -> MasterChain {
-    let (chain, driver) =
-        recover_chain(runtime, network, store.clone(), records, genesis, &topology).await;
-    // Without a clock the chain never counts as synced, so no shard builds a block in epoch 0.
-    if !chain.node.members.is_migrating() {
-        clock::start_clock(&chain, store, records).await;
-    }
-    witness::start_reporting(&chain);
-    driver.start();
-    MasterChain::new(chain)
+/// What the service runs on.
+pub struct MasterParts {
+    /// The clock and executors.
+    pub runtime: Runtime,
+    /// The peer network. The service keeps the membership of its topology current.
+    pub network: Network,
+    /// The chain's parameters.
+    pub genesis: Arc<Genesis>,
+    /// Whether this process can run [`TEST_PROTOCOL_VERSION`](rubicon_types::TEST_PROTOCOL_VERSION).
+    pub supports_test_version: bool,
 }
 
-/// Recovers the chain and this validator's votes from `records`, as listed by [`Store::open`],
-/// and joins consensus. `key` is the validator's signing key.
-///
-/// # Panics
-///
-/// Panics if `topology` lacks the consensus process of a validator in `genesis`, or if the local
-/// process is not one of those.
+/// Recovers the chain from `records`, as listed by [`Store::open`], and follows it.
+pub async fn start_follower(
+    parts: MasterParts,
+    store: Option<Store>,
+    records: &[(RecordKey, Location)],
+) -> MasterChain {
+    start_service(parts, store, records, None).await
+}
+
+/// Recovers the chain and this validator's votes from `records`, as listed by [`Store::open`]. The
+/// process takes part in consensus in each epoch that lists `key`, and follows the chain in the others.
 pub async fn start_validator(
-    runtime: Runtime,
-    network: Network,
+    parts: MasterParts,
     store: Store,
     records: &[(RecordKey, Location)],
-    genesis: Arc<Genesis>,
-    topology: Arc<Topology>,
     key: SecretKey,
 ) -> MasterChain {
-    let vote_pruner = store.register_pruner("master_votes");
-    let (chain, mut driver) = recover_chain(
-        runtime,
-        network,
-        Some(store.clone()),
-        records,
-        genesis,
-        &topology,
-    )
-    .await;
-    provider::start_providing(&chain);
-    witness::start_comparing(&chain);
-    if chain.node.members.is_migrating() {
-        v1::start_migration(&chain, store, vote_pruner, records, key).await;
-    } else {
-        let commit = |checkpoint| driver.apply_event(Event::BlockAdopted(checkpoint));
-        v1::commit_last_blocks(&chain, &store, records, commit).await;
-        clock::start_clock(&chain, Some(store.clone()), records).await;
-        history::start_backfill(&chain);
-        ancestry::start_recording(&chain, store.clone());
-        (driver.join_consensus(store, vote_pruner, records, key)).await;
-    }
-    driver.start();
-    MasterChain::new(chain)
+    let [high, low] = [(); 2].map(|()| u128::from(parts.runtime.random_u64()));
+    let validator = ValidatorParts {
+        key,
+        run_id: high << 64 | low,
+        store: store.clone(),
+        journal: Arc::default(),
+        records: (records.iter().copied())
+            .filter(|(key, _)| key.shard == MASTER_SHARD)
+            .collect(),
+    };
+    start_service(parts, Some(store), records, Some(validator)).await
 }
 
-/// Builds the machine of the latest epoch in the log, and starts the tasks of every process.
-async fn recover_chain(
-    runtime: Runtime,
-    network: Network,
+async fn start_service(
+    parts: MasterParts,
     store: Option<Store>,
     records: &[(RecordKey, Location)],
-    genesis: Arc<Genesis>,
-    topology: &Topology,
-) -> (Arc<Chain>, Driver) {
-    let (finality, evidence) = match &store {
-        Some(store) => (
-            read_epoch_starts(store, records, &genesis).await.finality,
-            read_fork_evidence(store, records).await,
-        ),
-        None => (FinalityVerifier::new(&genesis), None),
-    };
-    let members = Members::new(network.local_id(), genesis, finality, topology);
+    validator: Option<ValidatorParts>,
+) -> MasterChain {
+    let mut vote_pruner =
+        (validator.as_ref()).map(|parts| parts.store.register_pruner("master_votes"));
+    let chain = recover_chain(parts, store, records).await;
     let (mailbox, inputs) = Mailbox::new();
-    let node = Node::new(runtime, network, members, mailbox);
-    let chain = Chain::recover(node, store, records).await;
-    let mut driver = Driver::new(&chain, inputs);
-    if let Some(evidence) = evidence {
-        driver.apply_event(Event::ForkProved(Box::new(evidence)));
+    let mut runner = EpochRunner::new(Arc::clone(&chain), ReplicaLink::new(inputs), validator);
+    let epoch_chain = Arc::clone(&runner.driver.chain);
+    let is_migrating = epoch_chain.node.members.is_migrating();
+    if let Some(store) = &chain.store
+        && let Some(evidence) = read_fork_evidence(store, records).await
+    {
+        runner
+            .driver
+            .apply_event(Event::ForkProved(Box::new(evidence)));
     }
+    if let Some(ValidatorParts { store, key, .. }) = &runner.validator {
+        provider::start_providing(&chain);
+        if let Some(pruner) = vote_pruner.take_if(|_| is_migrating) {
+            v1::start_migration(&epoch_chain, store.clone(), pruner, records, key.clone()).await;
+        } else {
+            let commit = |checkpoint| runner.driver.apply_event(Event::BlockAdopted(checkpoint));
+            v1::commit_last_blocks(&epoch_chain, store, records, commit).await;
+            ancestry::start_recording(&chain, store.clone());
+            let blocks = read_notarized_blocks(store, records, chain.get_height()).await;
+            runner.commit_last_blocks(&blocks);
+        }
+    }
+    if !is_migrating {
+        runner.clock_record = clock::rewind_clock(&chain, records).await;
+    }
+    runner.start_tasks().await;
+    if let Some((parts, pruner)) = runner.validator.as_ref().zip(vote_pruner) {
+        let pruning = run_journal_pruning(
+            Arc::clone(&chain),
+            Arc::clone(&parts.journal),
+            parts.store.clone(),
+            pruner,
+        );
+        chain.runtime.spawn("master_vote_pruning", pruning);
+    }
+    let run_id = runner.validator.as_ref().map(|parts| parts.run_id);
+    let (sender, current) = watch::channel(epoch_chain);
+    chain.runtime.spawn("master_machine", runner.run(sender));
+    MasterChain::new(chain, current, mailbox, run_id)
+}
+
+/// Recovers the epochs and the final blocks, and starts the tasks that keep them in the log.
+async fn recover_chain(
+    parts: MasterParts,
+    store: Option<Store>,
+    records: &[(RecordKey, Location)],
+) -> Arc<CommittedChain> {
+    let finality = match &store {
+        Some(store) => {
+            read_epoch_starts(store, records, &parts.genesis)
+                .await
+                .finality
+        }
+        None => FinalityVerifier::new(&parts.genesis),
+    };
+    let epochs = KnownEpochs::new(&parts.genesis, finality, parts.supports_test_version);
+    let chain = CommittedChain::recover(
+        parts.runtime,
+        parts.network,
+        parts.genesis,
+        epochs,
+        store,
+        records,
+    )
+    .await;
     chain.start_pruning();
-    epochs::start_exchanging(&chain);
-    (chain, driver)
+    epochs::start_serving(&chain);
+    chain
+}
+
+/// Reads the notarized blocks above `final_height`, of any epoch.
+async fn read_notarized_blocks(
+    store: &Store,
+    records: &[(RecordKey, Location)],
+    final_height: u64,
+) -> Vec<MasterBlock> {
+    let mut blocks = Vec::new();
+    for (height, location) in RecordKind::Proposal.select_records(records) {
+        if height > final_height {
+            blocks.extend(read_record::<MasterBlock>(store, location).await);
+        }
+    }
+    blocks
 }

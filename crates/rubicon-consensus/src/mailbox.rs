@@ -1,7 +1,7 @@
 //! The queue through which other tasks reach the machine.
 
 use commonware_cryptography::blake3::Digest;
-use rubicon_master::OwnerEvent;
+use rubicon_master::{OwnerEvent, VoteSigner};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::machine::{CallId, Event, Reply};
@@ -14,6 +14,8 @@ pub(crate) enum Input {
     Call(Box<dyn FnOnce(CallId) -> Event + Send>, Caller),
     /// The receiver of this collator's [`OwnerEvent`]s from now on.
     OwnerSubscribed(mpsc::Sender<OwnerEvent>),
+    /// This verifier votes for shard blocks from now on, in each epoch in which it is a member.
+    VoterStarted(Box<VoteSigner>),
 }
 
 /// Waits for a [`Reply`], in the type that the engine needs.
@@ -60,7 +62,7 @@ impl Mailbox {
         self.send_input(Input::Event(event.into()));
     }
 
-    /// Waits for space in the queue. The driver ends only with the process.
+    /// Waits for space in the queue.
     pub async fn deliver_event(&self, event: Event) {
         drop(self.0.send(Input::Event(event)).await);
     }

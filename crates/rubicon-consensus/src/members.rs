@@ -1,6 +1,6 @@
 //! The processes of one epoch, and the verifiers of their signatures.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rubicon_master::{
     ConsensusVerifier, FinalityVerifier, MasterBlock, MasterState, TransitionError,
@@ -9,9 +9,24 @@ use rubicon_types::{Epoch, Genesis, NodeId, Role, Topology};
 
 use crate::schedule::Schedule;
 
+/// Stands for the process of a validator that the topology lacks. It is never reachable.
+const UNKNOWN_NODE: NodeId = NodeId(NodeId::FIRST_JOINED.0 - 1);
+
+/// Returns the state after `block`, which may belong to any epoch of `finality`.
+pub(crate) fn apply_block(
+    finality: &FinalityVerifier,
+    parent: &MasterState,
+    block: &MasterBlock,
+) -> Result<MasterState, TransitionError> {
+    let epoch = (finality.get_epoch(block.epoch)).unwrap_or_else(|| finality.latest_epoch());
+    parent.apply(&epoch.config, block)
+}
+
 /// Constant throughout an epoch.
 pub(crate) struct Members {
     pub local_id: NodeId,
+    /// Whether the topology has every member. If not, the process follows until a state names them.
+    pub is_complete: bool,
     /// The validator index of the local process, if it runs consensus.
     pub local_validator: Option<u16>,
     pub genesis: Arc<Genesis>,
@@ -24,8 +39,7 @@ pub(crate) struct Members {
     /// The consensus process of each validator, by validator index.
     pub validator_nodes: Vec<NodeId>,
     pub collator_nodes: Vec<NodeId>,
-    /// Indexed by [`NodeId`].
-    roles: Vec<Role>,
+    pub roles: BTreeMap<NodeId, Role>,
 }
 
 impl Members {
@@ -36,26 +50,32 @@ impl Members {
         finality: FinalityVerifier,
         topology: &Topology,
     ) -> Self {
-        let find_node = |index| {
-            topology
-                .find_consensus_node(index)
-                .unwrap_or_else(|| panic!("validator {index} has no consensus process"))
-        };
         let epoch = finality.latest_epoch().clone();
+        let topology = topology.select_members(&genesis, &epoch.config);
+        let find_node = |index| topology.find_consensus_node(index).unwrap_or(UNKNOWN_NODE);
         let validator_count = epoch.config.validators.len();
         let validator_nodes: Vec<_> = (0..).take(validator_count).map(find_node).collect();
+        let collator_nodes: Vec<_> = (topology.iter())
+            .filter(|(_, entry)| matches!(entry.role, Role::Collator { .. }))
+            .map(|(id, _)| id)
+            .collect();
+        let is_complete = !validator_nodes.contains(&UNKNOWN_NODE)
+            && collator_nodes.len() == epoch.config.collators.len();
         Self {
             local_id,
-            local_validator: (validator_nodes.iter().position(|id| *id == local_id))
-                .map(|index| index as u16),
+            is_complete,
+            local_validator: (validator_nodes
+                .iter()
+                .position(|id| *id == local_id && is_complete))
+            .map(|index| index as u16),
             verifier: ConsensusVerifier::new(&epoch),
             schedule: Schedule::new(epoch.id, validator_count),
             validator_nodes,
-            collator_nodes: (topology.iter())
-                .filter(|(_, entry)| matches!(entry.role, Role::Collator { .. }))
-                .map(|(id, _)| id)
+            collator_nodes,
+            roles: topology
+                .iter()
+                .map(|(id, entry)| (id, entry.role))
                 .collect(),
-            roles: topology.nodes.iter().map(|entry| entry.role).collect(),
             genesis,
             epoch,
             finality,
@@ -68,8 +88,7 @@ impl Members {
         parent: &MasterState,
         block: &MasterBlock,
     ) -> Result<MasterState, TransitionError> {
-        let epoch = self.finality.get_epoch(block.epoch).unwrap_or(&self.epoch);
-        parent.apply(&epoch.config, block)
+        apply_block(&self.finality, parent, block)
     }
 
     /// # Panics
@@ -95,7 +114,7 @@ impl Members {
     }
 
     pub fn get_role(&self, node: NodeId) -> Option<Role> {
-        self.roles.get(node.index()).copied()
+        self.roles.get(&node).copied()
     }
 
     /// The validator index of `node`, if it is a consensus process.

@@ -74,6 +74,11 @@ pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
     }
 }
 
+/// Whether a payload of `Channel::Consensus` proposes the last block of an epoch, for tests.
+pub fn is_epoch_end_proposal(payload: &[u8]) -> bool {
+    matches!(decode(payload), Ok(ConsensusMessage::Proposal(_, block)) if block.epoch_end.is_some())
+}
+
 /// Returns the vote in a payload of `Channel::Tick`, for monitors and tests.
 pub fn decode_tick_vote(payload: &[u8]) -> Option<TickVote> {
     match decode(payload).ok()? {

@@ -1,13 +1,12 @@
-//! What every task of the service needs: the runtime, the network and the validator set.
+//! What every task of one epoch needs: the runtime, the network and the validator set.
 
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_master::{FinalityVerifier, ProvenBlock};
+use rubicon_master::ProvenBlock;
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{MonotonicMs, decode, encode};
-use tokio::sync::watch;
 
 use crate::{
     machine::{Event, Now},
@@ -22,36 +21,14 @@ const SIGNATURE_COST_US: u64 = 22;
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Node {
+    /// Its tasks end with the epoch.
     pub runtime: Runtime,
     pub network: Network,
     pub members: Arc<Members>,
     pub mailbox: Mailbox,
-    /// Also holds the epochs after that of `members`, whose blocks this process does not accept.
-    pub known_epochs: FinalityVerifier,
-    /// Set once the start of a later epoch is durable.
-    pub has_epoch_ended: watch::Sender<bool>,
-    /// Why this program cannot run the next epoch, once a quorum has approved such a one.
-    pub upgrade_reason: watch::Sender<Option<String>>,
 }
 
 impl Node {
-    pub fn new(runtime: Runtime, network: Network, members: Members, mailbox: Mailbox) -> Self {
-        let known_epochs = FinalityVerifier::new(&members.genesis);
-        known_epochs
-            .add_epoch_starts(&members.finality.list_epoch_starts())
-            .expect("finality has verified these starts");
-        network.set_epoch(members.epoch.number());
-        Self {
-            runtime,
-            network,
-            members: Arc::new(members),
-            mailbox,
-            known_epochs,
-            has_epoch_ended: watch::Sender::new(false),
-            upgrade_reason: watch::Sender::new(None),
-        }
-    }
-
     /// A monotonic clock for timeouts.
     pub fn monotonic_ms(&self) -> MonotonicMs {
         self.runtime.monotonic_ms()
@@ -70,12 +47,6 @@ impl Node {
 
     pub async fn sleep_ms(&self, duration_ms: u64) {
         self.runtime.sleep(Duration::from_millis(duration_ms)).await;
-    }
-
-    /// Records that `step` of the path from the tick at `tick_ms` to finality is done.
-    pub fn record_step(&self, step: &'static str, tick_ms: u64) {
-        metrics::histogram!("rubicon_tick_step_seconds", "step" => step)
-            .record(self.runtime.now_ms().saturating_sub(tick_ms) as f64 / 1e3);
     }
 
     pub fn is_reachable(&self, validator: u16) -> bool {

@@ -1,17 +1,16 @@
-//! A validator's service to followers and lagging peers: pushing and serving final blocks.
+//! A validator's service to followers and lagging peers: subscriptions and final blocks.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use rubicon_master::FinalMasterBlock;
 use rubicon_network::{Channel, Requests, Responder};
-use rubicon_types::{Hash, MonotonicMs, NodeId, decode, encode};
+use rubicon_types::{Hash, NodeId, decode, encode};
 
 use crate::{
     ancestry::read_ancestor,
-    chain::Chain,
-    message::{ProviderRequest, SUBSCRIPTION_DURATION_MS, Update},
+    committed::CommittedChain,
+    message::{ProviderRequest, Update},
 };
 
 /// An update ends before the block that would exceed this size, unless that is its first.
@@ -19,48 +18,21 @@ const MAX_UPDATE_BYTES: usize = 2 << 20;
 const MAX_CONCURRENT_REQUESTS: usize = 32;
 
 struct Provider {
-    chain: Arc<Chain>,
-    /// When each subscription ends, on the monotonic clock. The topology bounds the size.
-    expiries_ms: Mutex<BTreeMap<NodeId, MonotonicMs>>,
+    chain: Arc<CommittedChain>,
 }
 
-pub(crate) fn start_providing(chain: &Arc<Chain>) {
-    let provider = Arc::new(Provider {
+pub(crate) fn start_providing(chain: &Arc<CommittedChain>) {
+    let provider = Provider {
         chain: Arc::clone(chain),
-        expiries_ms: Mutex::default(),
-    });
-    let requests = chain.node.network.serve(Channel::Provider);
-    let runtime = &chain.node.runtime;
-    runtime.spawn("master_push", Arc::clone(&provider).push_blocks());
-    runtime.spawn("master_serve", provider.serve_requests(requests));
+    };
+    let requests = chain.network.serve(Channel::Provider);
+    chain
+        .runtime
+        .spawn("master_serve", provider.serve_requests(requests));
 }
 
 impl Provider {
-    async fn push_blocks(self: Arc<Self>) {
-        let (chain, node) = (&self.chain, &self.chain.node);
-        let mut pushed_height = chain.get_height();
-        loop {
-            let height = chain.wait_for_height(pushed_height + 1).await.state.height;
-            let first_height = pushed_height.max(height.saturating_sub(Update::MAX_BLOCKS)) + 1;
-            pushed_height = height;
-            let now_ms = node.monotonic_ms();
-            let mut expiries_ms = self.expiries_ms.lock();
-            expiries_ms.retain(|_, expiry_ms| *expiry_ms > now_ms);
-            if expiries_ms.is_empty() {
-                continue;
-            }
-            for block in (first_height..=height).filter_map(|height| chain.get_cached_block(height))
-            {
-                let payload = bytes::Bytes::from(encode(&block));
-                for &subscriber in expiries_ms.keys() {
-                    node.network
-                        .send(subscriber, Channel::FinalBlock, payload.clone());
-                }
-            }
-        }
-    }
-
-    async fn serve_requests(self: Arc<Self>, mut requests: Requests) {
+    async fn serve_requests(self, mut requests: Requests) {
         let requests = stream::unfold(&mut requests, |requests| async {
             Some((requests.recv().await?, requests))
         });
@@ -78,7 +50,7 @@ impl Provider {
         responder: Responder,
     ) {
         if let Some(evidence) = self.chain.get_fork_evidence() {
-            return (self.chain.node.network).send(origin, Channel::Fork, evidence.encode().into());
+            return (self.chain.network).send(origin, Channel::Fork, evidence.encode().into());
         }
         let response = match request {
             Some(ProviderRequest::Update {
@@ -87,8 +59,9 @@ impl Provider {
                 is_subscribing,
             }) => {
                 if is_subscribing {
-                    let expiry_ms = self.chain.node.monotonic_ms() + SUBSCRIPTION_DURATION_MS;
-                    self.expiries_ms.lock().insert(origin, expiry_ms);
+                    self.chain
+                        .subscribers
+                        .renew_subscription(&self.chain.runtime, origin);
                 }
                 encode(&self.create_update(height, block_hash).await)
             }

@@ -62,6 +62,11 @@ pub(crate) fn encode_record(value: &impl BorshSerialize) -> Bytes {
     encode(&(FORMAT_VERSION, value)).into()
 }
 
+/// The inverse of [`encode_record`].
+pub(crate) fn decode_record<T: BorshDeserialize>(payload: &[u8]) -> Option<T> {
+    decode(payload.strip_prefix(&[FORMAT_VERSION])?).ok()
+}
+
 /// Returns `None`, and logs why, if the record is damaged, pruned or of another format version.
 pub(crate) async fn read_record<T: BorshDeserialize>(
     store: &Store,

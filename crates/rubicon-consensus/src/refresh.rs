@@ -12,7 +12,7 @@ use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use rubicon_types::{TICK_MS, compute_quorum};
 use tokio::sync::Mutex;
 
-use crate::chain::Chain;
+use crate::{chain::Chain, committed::CommittedChain};
 
 /// How long to wait for one validator before asking all.
 const SINGLE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -52,8 +52,8 @@ async fn confirm_with_one(chain: &Arc<Chain>) -> bool {
         && has_recent_head(chain)
 }
 
-pub(crate) fn has_recent_head(chain: &Chain) -> bool {
-    chain.node.runtime.now_ms() <= chain.get_head().state.time_ms + MAX_HEAD_AGE_MS
+pub(crate) fn has_recent_head(chain: &CommittedChain) -> bool {
+    chain.runtime.now_ms() <= chain.get_head().state.time_ms + MAX_HEAD_AGE_MS
 }
 
 /// Whether so many validators confirm the head that every quorum includes one of them.

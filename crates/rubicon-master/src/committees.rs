@@ -178,15 +178,13 @@ impl Committees {
             height,
             ..
         } = *readiness;
-        let Epoch { id, config, .. } = &self.0.epoch;
-        let key = config.collators.get(usize::from(collator));
-        if !key.is_some_and(|key| readiness.verify(id, key)) {
+        if !readiness.is_signed_in(&self.0.epoch) {
             return Err(CertificateError::InvalidReadiness { shard, collator });
         }
         let Some(certificate) = &readiness.certificate else {
             return Ok(());
         };
-        if config.protocol_version < FAILOVER_VOTE_VERSION {
+        if self.0.epoch.config.protocol_version < FAILOVER_VOTE_VERSION {
             return Err(CertificateError::Malformed {
                 shard,
                 height,

@@ -150,6 +150,11 @@ impl FinalityVerifier {
         self.iter_starts().cloned().collect()
     }
 
+    /// The start of each known epoch above `epoch`, oldest first.
+    pub fn iter_starts_after(&self, epoch: u32) -> impl Iterator<Item = &ApprovedEpochStart> {
+        (self.iter_starts()).filter(move |approved| approved.start.config.epoch > epoch)
+    }
+
     /// Verifies and adds `starts`, which are in ascending order. Known ones are skipped.
     ///
     /// # Errors
@@ -203,15 +208,18 @@ impl FinalityVerifier {
         })
     }
 
-    /// Whether fewer than a quorum of the validators of `epoch` are still members. The fault model
-    /// does not cover the keys of the others.
+    /// Whether the fault model no longer excludes a faulty quorum of `epoch`: its validators that have
+    /// left, and as many as may be faulty in the latest epoch.
     pub(crate) fn is_retired(&self, epoch: u32) -> bool {
         let latest = self.latest_epoch();
         epoch != latest.number()
             && self.get_epoch(epoch).is_some_and(|Epoch { config, .. }| {
                 let remaining = (config.validators.iter())
                     .filter(|keys| latest.config.validators.contains(keys));
-                remaining.count() < compute_quorum(config.validators.len())
+                let [count, latest_count] =
+                    [config, &latest.config].map(|config| config.validators.len());
+                count - remaining.count() + latest_count - compute_quorum(latest_count)
+                    >= compute_quorum(count)
             })
     }
 

@@ -132,7 +132,8 @@ impl MasterState {
     ) -> Result<Handover, ConfigError> {
         change.validate_after(config, &self.revisions)?;
         let mut handover = Handover::clone(&self.handover);
-        (handover.joined).admit_processes(config, &change.next, &change.processes)?;
+        let leaving = self.get_membership().previous.unwrap_or_default();
+        (handover.joined).admit_processes(&leaving, config, &change.next, &change.processes)?;
         handover.pending =
             (change.starts_epoch()).then(|| Arc::new(change.create_epoch_config(config)));
         Ok(handover)

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{Hash, PublicKey, SecretKey, ShardId, Signature, encode};
+use rubicon_types::{Epoch, Hash, SecretKey, ShardId, Signature, encode};
 
 use crate::Certificate;
 
@@ -115,12 +115,11 @@ impl Readiness {
         }
     }
 
-    pub(crate) fn verify(&self, epoch_id: &Hash, key: &PublicKey) -> bool {
-        key.verify(
-            READINESS_NAMESPACE,
-            &self.encode_message(epoch_id),
-            &self.signature,
-        )
+    /// Whether the collator that the statement names has signed it in `epoch`.
+    pub fn is_signed_in(&self, epoch: &Epoch) -> bool {
+        let message = self.encode_message(&epoch.id);
+        (epoch.config.collators.get(usize::from(self.collator)))
+            .is_some_and(|key| key.verify(READINESS_NAMESPACE, &message, &self.signature))
     }
 
     fn encode_message(&self, epoch_id: &Hash) -> Vec<u8> {

@@ -25,6 +25,8 @@ pub struct Delivery {
     pub origin: NodeId,
     /// The receiving node.
     pub recipient: NodeId,
+    /// The epoch that the recipient runs.
+    pub epoch: u32,
     /// The channel.
     pub channel: Channel,
     /// The payload.

@@ -149,7 +149,11 @@ impl Endpoint {
 
     pub(crate) fn set_epoch(&self, epoch: u32) {
         let mut early_messages = self.early_messages.lock();
-        self.epoch.store(epoch, Ordering::Relaxed);
+        if self.epoch.swap(epoch, Ordering::Relaxed) != epoch {
+            (Channel::ALL.iter())
+                .filter(|channel| channel.get_policy().epoch_scope == EpochScope::SameEpoch)
+                .for_each(|&channel| self.messages.discard_all(channel));
+        }
         for (origin, frame) in early_messages.take_messages(self.runtime.monotonic_us()) {
             if let Err(rejection) = self.deliver_in_epoch(origin, frame, epoch) {
                 count_dropped_message(rejection.get_label());
@@ -238,7 +242,7 @@ impl Endpoint {
 
     /// Queues a [`FrameKind::Message`] from the authenticated `origin`.
     pub(crate) fn deliver_message(&self, origin: NodeId, frame: Frame) -> Result<(), Rejection> {
-        // The lock orders this message after those that `set_epoch` releases.
+        // The lock orders this message after those that `set_epoch` releases, or before it discards.
         let mut early_messages = self.early_messages.lock();
         let local_epoch = self.epoch.load(Ordering::Relaxed);
         if local_epoch.checked_add(1) == Some(frame.epoch)
@@ -247,7 +251,9 @@ impl Endpoint {
             early_messages.push_message(self.runtime.monotonic_us(), origin, frame);
             return Ok(());
         }
-        drop(early_messages);
+        if frame.channel.get_policy().epoch_scope == EpochScope::AnyEpoch {
+            drop(early_messages);
+        }
         self.deliver_in_epoch(origin, frame, local_epoch)
     }
 
@@ -348,6 +354,7 @@ impl Endpoint {
             kind,
             origin,
             recipient: self.identity.local_id,
+            epoch: self.epoch.load(Ordering::Relaxed),
             channel,
             payload,
         })

@@ -198,6 +198,12 @@ impl<T> Router<T> {
         drop(route.and_then(|route| route.queues.lock().remove_queue(origin)));
     }
 
+    pub(crate) fn discard_all(&self, channel: Channel) {
+        if let Some(route) = self.find_route(channel) {
+            while route.queues.lock().pop_item().is_some() {}
+        }
+    }
+
     /// Queues `item`, or drops it if `channel` has no receiver or `origin` is over its limit.
     pub(crate) fn deliver(&self, origin: NodeId, channel: Channel, payload_bytes: usize, item: T) {
         let Some(route) = self.find_route(channel) else {

@@ -168,7 +168,7 @@ impl Network {
     }
 
     /// Sets the epoch that this process runs. See [`EpochScope`]. It delivers that epoch's messages
-    /// of the last second, so register their inboxes first.
+    /// of the last second, so register their inboxes first. It discards those of the earlier epoch.
     pub fn set_epoch(&self, epoch: u32) {
         self.endpoint.set_epoch(epoch);
     }

@@ -150,7 +150,7 @@ async fn access_follows_the_membership_without_a_restart() {
     next.collators[1] = key;
     (membership
         .joined
-        .admit_processes(&config, &next, &[process]))
+        .admit_processes(&Default::default(), &config, &next, &[process]))
     .unwrap();
     membership.next = Some((&next).into());
     let genesis = Genesis {

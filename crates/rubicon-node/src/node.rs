@@ -7,14 +7,14 @@ use std::sync::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rubicon_admission::Admissions;
-use rubicon_consensus::{APPROVAL_MARKER_FILE, MasterChain};
+use rubicon_consensus::{APPROVAL_MARKER_FILE, MasterChain, MasterParts};
 use rubicon_engine::Application;
 use rubicon_master::Committees;
 use rubicon_network::Network;
 use rubicon_replica::{GenesisStateLoader, ReplicaConfig, ReplicaRole, Replicas};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Confirmation, Disk, Location, RecordKey, Store, StoreConfig};
-use rubicon_types::{Genesis, Role, SecretKey, VoteScheme};
+use rubicon_types::{Genesis, Role, SecretKey, TICK_MS, VoteScheme};
 
 /// What a [`Node`] runs on.
 pub struct NodeParts {
@@ -36,9 +36,11 @@ pub struct NodeParts {
     pub slot_pool: Option<Arc<rubicon_engine::SlotPool>>,
     /// The size of each shard's cache of inbound slices, beyond those that its next blocks read.
     pub inbound_cache_bytes: usize,
+    /// Whether the node can run [`TEST_PROTOCOL_VERSION`](rubicon_types::TEST_PROTOCOL_VERSION).
+    pub supports_test_version: bool,
 }
 
-/// The node has logged the start of a later epoch, and enters that epoch when it is started again.
+/// The node has logged a migration or a recovery, and enters that epoch when it is started again.
 #[derive(Debug, thiserror::Error)]
 #[error("a later epoch has started")]
 pub struct EpochEnded;
@@ -82,6 +84,12 @@ impl<A: Application> Node<A> {
             store.retain_segments(0);
         }
         let pruner = store.register_pruner("replicas");
+        let master_parts = MasterParts {
+            runtime: runtime.clone(),
+            network: network.clone(),
+            genesis: genesis.clone(),
+            supports_test_version: parts.supports_test_version,
+        };
         let master = if matches!(
             role,
             Role::Verifier {
@@ -90,27 +98,15 @@ impl<A: Application> Node<A> {
             }
         ) {
             rubicon_consensus::start_validator(
-                runtime.clone(),
-                network.clone(),
+                master_parts,
                 store.clone(),
                 &records,
-                genesis.clone(),
-                topology.clone(),
                 signing_key.clone(),
             )
             .await
         } else {
-            rubicon_consensus::start_follower(
-                runtime.clone(),
-                network.clone(),
-                Some(store.clone()),
-                &records,
-                genesis.clone(),
-                topology.clone(),
-            )
-            .await
+            rubicon_consensus::start_follower(master_parts, Some(store.clone()), &records).await
         };
-        network.update_membership(&genesis, &master.get_state().get_membership());
         let replica_role = match role {
             Role::Collator { .. } => ReplicaRole::Collator,
             Role::Verifier { .. } => ReplicaRole::Verifier,
@@ -135,7 +131,7 @@ impl<A: Application> Node<A> {
             }
             ReplicaRole::Verifier => Admissions::default(),
         };
-        Ok(Self {
+        let node = Self {
             network,
             store,
             master,
@@ -143,7 +139,31 @@ impl<A: Application> Node<A> {
             admissions,
             is_warming_up: Arc::default(),
             disk: parts.disk,
-        })
+        };
+        runtime.spawn(
+            "sync_statements",
+            node.clone()
+                .send_sync_statements(runtime.clone(), signing_key),
+        );
+        Ok(node)
+    }
+
+    /// While an epoch is prepared, states in the middle of each tick which of its shards this node holds.
+    async fn send_sync_statements(self, runtime: Runtime, key: SecretKey) {
+        let mut states = self.master.watch_state();
+        while states
+            .wait_for(|state| state.handover.pending.is_some())
+            .await
+            .is_ok()
+        {
+            let delay_ms = TICK_MS - (runtime.now_ms() + TICK_MS / 2) % TICK_MS;
+            runtime
+                .sleep(std::time::Duration::from_millis(delay_ms))
+                .await;
+            if self.check_warm_up().is_ok() {
+                (self.master).submit_sync_statement(&key, self.replicas.list_prepared_shards());
+            }
+        }
     }
 
     /// Fails, with the reason, until the master chain and every shard have caught up, and a validator votes.

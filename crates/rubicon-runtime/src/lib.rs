@@ -8,6 +8,7 @@ mod clock;
 mod executor;
 mod pool;
 mod production;
+mod scope;
 mod simulated;
 mod simulated_cpu;
 
@@ -20,6 +21,7 @@ use futures::future::BoxFuture;
 
 use production::TokioBackend;
 pub use production::{RuntimeConfig, run, set_helper_thread_priority};
+pub use scope::TaskScope;
 use simulated::SimulatedBackend;
 pub use simulated::{SIMULATION_START_MS, SimulatedContext, SimulatedProcess, simulate};
 pub use simulated_cpu::SimulatedCpu;
@@ -50,6 +52,7 @@ pub struct Runtime {
     clock_offset_us: Arc<AtomicI64>,
     /// The error that a fault hook adds to the wall clock.
     wall_clock_offset_us: Arc<AtomicI64>,
+    scope: Option<TaskScope>,
 }
 
 #[derive(Clone)]
@@ -75,6 +78,7 @@ impl Runtime {
             backend,
             clock_offset_us: Arc::default(),
             wall_clock_offset_us: Arc::default(),
+            scope: None,
         };
         runtime.adjust_clock(runtime.read_wall_clock_us() as i64 - runtime.now_us() as i64);
         runtime
@@ -104,10 +108,29 @@ impl Runtime {
         }
     }
 
-    /// Starts a detached task. It runs until it completes or its (simulated) process ends,
+    /// Returns a runtime with the same clock, whose tasks end when the returned scope is cancelled.
+    pub fn create_scope(&self) -> (Self, TaskScope) {
+        let scope = TaskScope::default();
+        (
+            Self {
+                scope: Some(scope.clone()),
+                ..self.clone()
+            },
+            scope,
+        )
+    }
+
+    /// Starts a detached task. It runs until it completes, or its scope or (simulated) process ends,
     /// independently of the calling task.
     pub fn spawn(&self, name: &'static str, future: impl Future<Output = ()> + Send + 'static) {
         tracing::trace!(name, "task spawned");
+        match self.scope.clone() {
+            Some(scope) => self.spawn_unscoped(scope.run_task(Box::pin(future) as BoxFuture<()>)),
+            None => self.spawn_unscoped(future),
+        }
+    }
+
+    fn spawn_unscoped(&self, future: impl Future<Output = ()> + Send + 'static) {
         match &self.backend {
             Backend::Tokio(backend) => backend.spawn(future),
             Backend::Simulated(backend) => backend.spawn(future),

@@ -125,3 +125,26 @@ fn watch_receivers_wake_in_a_reproducible_order() {
     assert_eq!(record_order().len(), 20);
     assert_eq!(record_order(), record_order());
 }
+
+#[test]
+fn cancelling_a_scope_drops_only_its_tasks() {
+    simulate(1, |context| async move {
+        let runtime = SimulatedProcess::start(&context).runtime();
+        let (scoped_runtime, scope) = runtime.create_scope();
+        let start_task = |runtime: &rubicon_runtime::Runtime| {
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            let timer = runtime.sleep(Duration::from_secs(2));
+            runtime.spawn("test", async move {
+                timer.await;
+                sender.send(()).unwrap();
+            });
+            receiver
+        };
+        let (unscoped, running) = (start_task(&runtime), start_task(&scoped_runtime));
+        runtime.sleep(Duration::from_secs(1)).await;
+        scope.cancel_tasks();
+        assert!(running.await.is_err());
+        assert!(start_task(&scoped_runtime).await.is_err());
+        assert!(unscoped.await.is_ok());
+    });
+}

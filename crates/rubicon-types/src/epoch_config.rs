@@ -125,7 +125,7 @@ impl EpochConfig {
     pub fn create_successor(&self) -> Self {
         Self {
             epoch: self.epoch + 1,
-            protocol_version: PROTOCOL_VERSION,
+            protocol_version: self.protocol_version.max(PROTOCOL_VERSION),
             ..self.clone()
         }
     }

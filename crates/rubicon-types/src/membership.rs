@@ -82,18 +82,23 @@ impl JoinedProcesses {
     }
 
     /// Adds `processes`, which must be exactly those of the members that `next` has and `current`
-    /// lacks. Removes all others that belong to no member of `current`. An error changes nothing.
+    /// lacks. Removes all others that belong to no member of `current` or `leaving`.
+    /// An error changes nothing.
     pub fn admit_processes(
         &mut self,
+        leaving: &MemberSet,
         current: &EpochConfig,
         next: &EpochConfig,
         processes: &[MemberProcess],
     ) -> Result<(), ConfigError> {
         let current = MemberSet::from(current);
-        check_new_processes(&current, &next.into(), processes)?;
+        let next = MemberSet::from(next);
+        check_new_processes(&current, &next, processes)?;
+        let is_kept = |key: &_| {
+            current.contains_key(key) || (leaving.contains_key(key) && !next.contains_key(key))
+        };
         let mut joined = self.clone();
-        (joined.processes)
-            .retain(|_, held| current.contains_key(&held.member_key) || processes.contains(held));
+        (joined.processes).retain(|_, held| is_kept(&held.member_key) || processes.contains(held));
         for process in processes {
             // A process of a superseded change keeps its identifier, so it need not restart.
             if joined.processes.values().any(|held| held == process) {

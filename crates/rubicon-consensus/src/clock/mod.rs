@@ -18,6 +18,8 @@ use rubicon_types::encode;
 
 use crate::{
     chain::Chain,
+    committed::CommittedChain,
+    machine::Event,
     record::{RecordKind, encode_record, read_record},
 };
 use rules::{LocalTimes, Sample, TOLERANCE_US};
@@ -39,7 +41,7 @@ struct Reading {
 
 /// The log record from which a later run in the same boot of the host continues the chain clock.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct ClockRecord {
+pub(crate) struct ClockRecord {
     boot_id: u128,
     /// The chain clock minus the boot clock.
     boot_time_us: i64,
@@ -54,33 +56,37 @@ struct Clock {
     previous_record: Option<ClockRecord>,
 }
 
-/// Rewinds the chain clock to the head's time, and starts the tasks that set and serve it.
-pub(crate) async fn start_clock(
-    chain: &Arc<Chain>,
-    store: Option<Store>,
+/// Rewinds the chain clock to the head's time, at the start of a run. Returns the previous run's
+/// record, if that run was in this boot.
+pub(crate) async fn rewind_clock(
+    chain: &CommittedChain,
     records: &[(RecordKey, Location)],
-) {
-    let runtime = chain.node.runtime.clone();
+) -> Option<ClockRecord> {
+    let runtime = &chain.runtime;
     runtime.adjust_clock(subtract_us(get_head_time_us(chain), runtime.now_us()));
-    let record: Option<ClockRecord> =
-        match (&store, RecordKind::Clock.select_records(records).last()) {
-            (Some(store), Some((_, location))) => read_record(store, location).await,
-            _ => None,
-        };
-    let boot_id = runtime.read_boot_id();
+    let (_, location) = RecordKind::Clock.select_records(records).last()?;
+    let record: ClockRecord = read_record(chain.store.as_ref()?, location).await?;
+    (Some(record.boot_id) == runtime.read_boot_id()).then_some(record)
+}
+
+/// Starts the tasks that set, adjust and serve the chain clock in the epoch of `chain`.
+pub(crate) fn start_clock(chain: &Arc<Chain>, previous_record: Option<ClockRecord>) {
+    let runtime = &chain.node.runtime;
     let clock = Arc::new(Clock {
         chain: Arc::clone(chain),
         runtime: runtime.clone(),
-        store,
-        boot_id,
-        previous_record: record.filter(|record| Some(record.boot_id) == boot_id),
+        store: chain.store.clone(),
+        boot_id: runtime.read_boot_id(),
+        previous_record,
     });
     if clock.is_validator() {
         let requests = chain.node.network.serve(Channel::Clock);
         runtime.spawn("clock_serve", Arc::clone(&clock).serve_requests(requests));
     }
     runtime.spawn("clock", async move {
-        clock.set_from_validators().await;
+        if !clock.chain.is_clock_set() {
+            clock.set_from_validators().await;
+        }
         clock.track_validators().await;
     });
 }
@@ -90,7 +96,7 @@ fn subtract_us(left_us: u64, right_us: u64) -> i64 {
     convert(left_us) - convert(right_us)
 }
 
-fn get_head_time_us(chain: &Chain) -> u64 {
+fn get_head_time_us(chain: &CommittedChain) -> u64 {
     chain.get_head().state.time_ms.saturating_mul(1000)
 }
 
@@ -228,7 +234,8 @@ impl Clock {
             self.query_validators().await
         };
         self.runtime.adjust_clock(self.limit_step_us(offset_us));
-        self.chain.mark_clock_set().await;
+        self.chain.mark_clock_set();
+        self.chain.node.mailbox.deliver_event(Event::ClockSet).await;
         let wall_clock_offset_ms = self.read_local_times().wall_clock_us / 1000;
         tracing::info!(wall_clock_offset_ms, "chain clock set");
     }

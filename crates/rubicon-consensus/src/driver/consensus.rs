@@ -6,10 +6,10 @@ use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
 };
-use parking_lot::Mutex;
-use rubicon_store::{Location, Pruner, RecordKey, Store};
+use parking_lot::{MappedMutexGuard, MutexGuard};
+use rubicon_store::{Location, RecordKey, Store};
 
-use super::{journal::Journal, recovery_query::start_recovery_query};
+use super::journal::{Journal, SharedJournal};
 use crate::{
     chain::Chain,
     engine::Engine,
@@ -22,35 +22,32 @@ pub(super) struct ConsensusDriver {
     chain: Arc<Chain>,
     store: Store,
     engine: Engine,
-    /// Shared with the task that copies its records forward.
-    pub journal: Arc<Mutex<Journal>>,
+    journal: SharedJournal,
 }
 
 impl ConsensusDriver {
     pub async fn start(
         chain: &Arc<Chain>,
         store: Store,
-        pruner: Pruner,
+        shared_journal: SharedJournal,
         records: &[(RecordKey, Location)],
     ) -> (Self, Recovery) {
         let (head, epoch_id) = (chain.get_head(), chain.node.members.epoch.id);
         let (journal, recovery) = Journal::open(store.clone(), records, &head, epoch_id).await;
-        let journal = Arc::new(Mutex::new(journal));
-        let pruning = run_pruning(
-            Arc::clone(chain),
-            Arc::clone(&journal),
-            store.clone(),
-            pruner,
-        );
-        chain.node.runtime.spawn("master_vote_pruning", pruning);
-        start_recovery_query(chain, store.clone(), &recovery);
+        *shared_journal.lock() = Some(journal);
         let driver = Self {
             chain: Arc::clone(chain),
             engine: Engine::start(&chain.node, recovery.find_finalization()),
-            journal,
+            journal: shared_journal,
             store,
         };
         (driver, recovery)
+    }
+
+    pub fn lock_journal(&self) -> MappedMutexGuard<'_, Journal> {
+        MutexGuard::map(self.journal.lock(), |journal| {
+            journal.as_mut().expect("the journal outlives its driver")
+        })
     }
 
     /// Returns the future of the action's completion, unless it has ended.
@@ -64,10 +61,10 @@ impl ConsensusDriver {
             ConsensusAction::DeliverCertificate(origin, certificate) => {
                 self.engine.deliver_certificate(origin, &certificate);
             }
-            ConsensusAction::AppendRecord(record) => self.journal.lock().append_record(&record),
+            ConsensusAction::AppendRecord(record) => self.lock_journal().append_record(&record),
             ConsensusAction::SyncLog(number) => return Some(self.sync_log(number).boxed()),
             ConsensusAction::StartVoting(floors) => {
-                self.journal.lock().record_voting_start(floors);
+                self.lock_journal().record_voting_start(floors);
                 self.chain.mark_voting();
             }
             ConsensusAction::MarkLogComplete => {
@@ -123,23 +120,6 @@ impl ConsensusDriver {
                 .record((runtime.monotonic_us() - start_us) as f64 / 1e6);
             Some(ConsensusEvent::LogSynced(number).into())
         }
-    }
-}
-
-async fn run_pruning(
-    chain: Arc<Chain>,
-    journal: Arc<Mutex<Journal>>,
-    store: Store,
-    mut pruner: Pruner,
-) {
-    loop {
-        // The copies go to the current segment, which therefore stays.
-        let segment = pruner.wait_for_request().await.min(store.current_segment());
-        journal.lock().copy_forward();
-        if store.sync().await.is_err() || chain.is_halted() {
-            return;
-        }
-        pruner.release(segment);
     }
 }
 

@@ -1,19 +1,44 @@
 //! A validator's log records above the last finalization: what a restart must not contradict.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use rubicon_master::{Finality, QuorumCertificate};
-use rubicon_store::{Location, RecordKey, Store};
+use parking_lot::Mutex;
+use rubicon_master::{Finality, MasterBlock, QuorumCertificate};
+use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::Hash;
 
 use crate::{
+    committed::CommittedChain,
     head::Head,
     machine::{JournalRecord, Recovery, VoteFloors, VotingStatus},
-    record::{RecordKind, encode_record, read_record},
+    record::{RecordKind, decode_record, encode_record, read_record},
     schedule::compute_entered_view,
 };
 
-pub(super) struct Journal {
+/// The journal of the epoch in which the process runs, if it is a validator in that epoch.
+pub(crate) type SharedJournal = Arc<Mutex<Option<Journal>>>;
+
+/// Copies the records of `journal` forward whenever the log is pruned.
+pub(crate) async fn run_journal_pruning(
+    chain: Arc<CommittedChain>,
+    journal: SharedJournal,
+    store: Store,
+    mut pruner: Pruner,
+) {
+    loop {
+        // The copies go to the current segment, which therefore stays.
+        let segment = pruner.wait_for_request().await.min(store.current_segment());
+        journal.lock().iter().for_each(Journal::copy_forward);
+        if store.sync().await.is_err() || chain.is_halted() {
+            return;
+        }
+        pruner.release(segment);
+    }
+}
+
+pub(crate) struct Journal {
     store: Store,
     /// Views count from 1 in each epoch, so every key names the epoch.
     epoch_id: Hash,
@@ -165,6 +190,13 @@ impl Journal {
             RecordKind::Proposal => *height > head.state.height,
             _ => *height > head.view,
         });
+    }
+
+    /// The notarized blocks above the head, with their ancestors.
+    pub fn list_blocks(&self) -> impl Iterator<Item = MasterBlock> {
+        (self.live_records.iter())
+            .filter(|(kind, ..)| *kind == RecordKind::Proposal)
+            .filter_map(|(.., payload)| decode_record(payload))
     }
 
     /// Appends a copy of each live record.

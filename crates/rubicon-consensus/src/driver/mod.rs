@@ -18,21 +18,24 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream, FuturesUnordered},
 };
-use rubicon_master::OwnerEvent;
+use rubicon_master::{OwnerEvent, RunId, VoteSigner};
 use rubicon_network::{Channel, Receiver, Responder};
-use rubicon_store::{Location, Pruner, RecordKey, Store};
+use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{MonotonicMs, NodeId, SecretKey};
 use tokio::sync::mpsc;
 
 use crate::{
     ancestry::fetch_ancestor,
     chain::Chain,
+    head::Head,
     machine::{Action, CallId, ConsensusEvent, Event, MasterMachine, UpdatePurpose, UpdateRequest},
     mailbox::{Caller, Input},
     message::{ProviderRequest, Update},
     node::FETCH_TIMEOUT,
 };
 use consensus::ConsensusDriver;
+pub(crate) use journal::{SharedJournal, run_journal_pruning};
+use recovery_query::start_recovery_query;
 
 /// The most inputs that one source supplies before the others have a turn and the machine decides.
 const MAX_BATCH_SIZE: usize = 64;
@@ -44,8 +47,35 @@ const MAX_SAMPLE_INTERVAL_MS: u64 = 100;
 /// Applies instead to a validator, which abandons an unreachable leader.
 const MAX_VALIDATOR_SAMPLE_INTERVAL_MS: u64 = 50;
 
+/// What a process needs to be a validator in any epoch that lists its key.
+pub(crate) struct ValidatorParts {
+    pub key: SecretKey,
+    pub run_id: RunId,
+    pub store: Store,
+    pub journal: SharedJournal,
+    /// The master chain's records at the start of this run.
+    pub records: Vec<(RecordKey, Location)>,
+}
+
+/// The connection to the process's replicas, which each epoch's driver passes to the next.
+pub(crate) struct ReplicaLink {
+    inputs: mpsc::Receiver<Input>,
+    signer: Option<VoteSigner>,
+    owner_events: Option<mpsc::Sender<OwnerEvent>>,
+}
+
+impl ReplicaLink {
+    pub fn new(inputs: mpsc::Receiver<Input>) -> Self {
+        Self {
+            inputs,
+            signer: None,
+            owner_events: None,
+        }
+    }
+}
+
 pub(crate) struct Driver {
-    chain: Arc<Chain>,
+    pub chain: Arc<Chain>,
     machine: MasterMachine,
     /// Each with its channel, if the machine can suspend reading it.
     sources: Vec<(Option<Channel>, BoxStream<'static, Delivery>)>,
@@ -53,7 +83,9 @@ pub(crate) struct Driver {
     completions: FuturesUnordered<BoxFuture<'static, Option<Event>>>,
     callers: BTreeMap<CallId, Caller>,
     call_count: u64,
-    owner_events: Option<mpsc::Sender<OwnerEvent>>,
+    pub replicas: ReplicaLink,
+    /// The unpublished head after the epoch's last block.
+    pub last_head: Option<Head>,
     consensus: Option<ConsensusDriver>,
     /// What the machine was last told, and when the reachability was sampled.
     is_log_complete: bool,
@@ -72,9 +104,13 @@ fn create_stream<T>(receiver: Receiver<T>) -> impl Stream<Item = T> {
 }
 
 impl Driver {
-    /// Builds the machine of the epoch of `chain`. Until [`Self::start`], only
+    /// Builds the machine of the epoch of `chain`. Until [`Self::run`], only
     /// [`Self::apply_event`] runs it.
-    pub fn new(chain: &Arc<Chain>, mut inputs: mpsc::Receiver<Input>) -> Self {
+    pub fn new(
+        chain: &Arc<Chain>,
+        mut inputs: mpsc::Receiver<Input>,
+        replicas: ReplicaLink,
+    ) -> Self {
         let (node, members) = (&chain.node, &chain.node.members);
         let inputs = stream::poll_fn(move |task| inputs.poll_recv(task)).map(Delivery::Input);
         let mut driver = Self {
@@ -90,7 +126,8 @@ impl Driver {
             completions: FuturesUnordered::new(),
             callers: BTreeMap::new(),
             call_count: 0,
-            owner_events: None,
+            replicas,
+            last_head: None,
             consensus: None,
             is_log_complete: false,
             unreachable_validators: BTreeSet::new(),
@@ -103,6 +140,27 @@ impl Driver {
         if members.collator_nodes.contains(&members.local_id) {
             driver.register_channel(Channel::Leader);
         }
+        if members.local_validator.is_some() {
+            for channel in [
+                Channel::Consensus,
+                Channel::Tick,
+                Channel::Submission,
+                Channel::ConfigChange,
+                Channel::SyncStatement,
+            ] {
+                driver.register_channel(channel);
+            }
+        }
+        if chain.is_clock_set() {
+            driver.handle_event(Event::ClockSet);
+        }
+        if let Some(signer) = driver.replicas.signer.take() {
+            driver.start_voter(signer);
+        }
+        if let Some(sender) = driver.replicas.owner_events.take() {
+            driver.subscribe_owner(sender);
+        }
+        node.network.set_epoch(members.epoch.number());
         driver
     }
 
@@ -114,45 +172,51 @@ impl Driver {
         }
     }
 
-    /// Recovers this validator's votes from `records`, and starts its engine and recovery query.
-    pub async fn join_consensus(
-        &mut self,
-        store: Store,
-        pruner: Pruner,
-        records: &[(RecordKey, Location)],
-        key: SecretKey,
-    ) {
+    /// Recovers this validator's votes in the epoch, and starts its engine. It needs a recovery query
+    /// unless the epoch has provably begun during this run.
+    pub async fn join_consensus(&mut self, parts: &ValidatorParts) {
+        let ValidatorParts {
+            key,
+            run_id,
+            store,
+            journal,
+            records,
+        } = parts;
         let (consensus, recovery) =
-            ConsensusDriver::start(&self.chain, store, pruner, records).await;
+            ConsensusDriver::start(&self.chain, store.clone(), Arc::clone(journal), records).await;
         self.consensus = Some(consensus);
-        for channel in [
-            Channel::Consensus,
-            Channel::Tick,
-            Channel::Submission,
-            Channel::ConfigChange,
-        ] {
-            self.register_channel(channel);
+        let is_first_run = self.chain.get_head().block.is_some_and(|last| {
+            last.block.height == self.chain.node.members.epoch.parent_height
+                && (last.block.epoch_end.iter())
+                    .any(|end| end.includes_run(&key.public_key(), *run_id))
+        });
+        if !is_first_run {
+            start_recovery_query(&self.chain, store.clone(), &recovery);
         }
         let requests = create_stream(self.chain.node.network.serve(Channel::ValidatorRequest));
         (self.sources).push((None, requests.map(Delivery::ValidatorRequest).boxed()));
-        self.handle_event(Event::ValidatorStarted(Box::new((key, recovery))));
+        self.handle_event(Event::ValidatorStarted(Box::new((key.clone(), recovery))));
+        if is_first_run {
+            self.apply_event(ConsensusEvent::FirstRunProved.into());
+        }
     }
 
-    pub fn start(mut self) {
-        let runtime = self.chain.node.runtime.clone();
-        runtime.spawn("master_machine", async move {
-            loop {
-                self.apply_event(Event::Timeout);
-                let mut timer = self.create_timer();
-                // The timer comes last, so that a process that was paused first reads what has
-                // arrived meanwhile.
-                poll_fn(|task| match self.poll_inputs(task) {
-                    true => Poll::Ready(()),
-                    false => timer.poll_unpin(task),
-                })
-                .await;
+    /// Runs the machine until [`Self::last_head`] is set. Cancel safe.
+    pub async fn run(&mut self) {
+        loop {
+            self.apply_event(Event::Timeout);
+            if self.last_head.is_some() {
+                return;
             }
-        });
+            let mut timer = self.create_timer();
+            // The timer comes last, so that a process that was paused first reads what has
+            // arrived meanwhile.
+            poll_fn(|task| match self.poll_inputs(task) {
+                true => Poll::Ready(()),
+                false => timer.poll_unpin(task),
+            })
+            .await;
+        }
     }
 
     fn create_timer(&self) -> BoxFuture<'static, ()> {
@@ -190,6 +254,13 @@ impl Driver {
         while let Poll::Ready(Some(event)) = self.completions.poll_next_unpin(task) {
             has_input = true;
             event.into_iter().for_each(|event| self.handle_event(event));
+        }
+        for _ in 0..MAX_BATCH_SIZE {
+            let Poll::Ready(Some(input)) = self.replicas.inputs.poll_recv(task) else {
+                break;
+            };
+            has_input = true;
+            self.handle_delivery(Delivery::Input(input));
         }
         // The task's cooperative budget may end before the last source's turn.
         self.sources.rotate_left(1);
@@ -256,6 +327,7 @@ impl Driver {
                 self.handle_event(create_event(CallId(self.call_count)));
             }
             Delivery::Input(Input::OwnerSubscribed(sender)) => self.subscribe_owner(sender),
+            Delivery::Input(Input::VoterStarted(signer)) => self.start_voter(*signer),
             Delivery::ValidatorRequest((origin, payload, responder)) => {
                 let now = self.chain.node.read_clocks();
                 if let Some(response) = self.machine.answer_request(now, origin, &payload) {
@@ -269,9 +341,15 @@ impl Driver {
         (self.machine).handle_event(self.chain.node.read_clocks(), event);
     }
 
+    fn start_voter(&mut self, signer: VoteSigner) {
+        let epoch_signer = signer.for_epoch(&self.chain.node.members.epoch);
+        self.handle_event(Event::VoterStarted(Box::new(epoch_signer)));
+        self.replicas.signer = Some(signer);
+    }
+
     /// Acknowledgements are read only while the owners keep up with the events that they cause.
     fn subscribe_owner(&mut self, sender: mpsc::Sender<OwnerEvent>) {
-        self.owner_events = Some(sender.clone());
+        self.replicas.owner_events = Some(sender.clone());
         let messages = create_stream(self.chain.node.network.register(Channel::Acknowledgement));
         let messages =
             messages.then(move |message| sender.clone().reserve_owned().map(|_| message));
@@ -300,7 +378,7 @@ impl Driver {
                 }
             }
             Action::NotifyOwner(event) => {
-                if let Some(sender) = &self.owner_events
+                if let Some(sender) = &self.replicas.owner_events
                     && let Err(mpsc::error::TrySendError::Full(event)) = sender.try_send(event)
                 {
                     let sender = sender.clone();
@@ -311,9 +389,10 @@ impl Driver {
             Action::Commit(head) => {
                 chain.store_head(&head);
                 if let Some(consensus) = &self.consensus {
-                    consensus.journal.lock().release_records(&head);
+                    consensus.lock_journal().release_records(&head);
                 }
             }
+            Action::EndEpoch(head) => self.last_head = Some(head),
             Action::MarkSynced => chain.mark_synced(),
             Action::Halt(evidence) => chain.store_evidence(evidence),
             Action::FetchUpdate(request) => {
@@ -331,7 +410,7 @@ impl Driver {
                 }));
             }
             Action::RecordStep(step, ticks_ms) => {
-                (ticks_ms.into_iter()).for_each(|tick_ms| node.record_step(step, tick_ms));
+                (ticks_ms.into_iter()).for_each(|tick_ms| chain.record_step(step, tick_ms));
             }
             Action::ChargeSignatureChecks(count) => node.charge_signature_checks(count),
             Action::Consensus(action) => {

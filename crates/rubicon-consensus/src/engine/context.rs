@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 pub(super) struct EngineContext {
     runtime: Runtime,
     label: &'static str,
-    /// Never signals: the engine ends with the process.
+    /// Never signals: the engine ends with the task scope of `runtime`.
     shutdown: Arc<(Signaler, Signal)>,
 }
 

@@ -31,6 +31,8 @@ pub(crate) enum Action {
 
     /// Stores and publishes a new head.
     Commit(Head),
+    /// The same for the epoch's last block. The machine of the next epoch replaces this one.
+    EndEpoch(Head),
     /// Peers have confirmed that the head has caught up.
     MarkSynced,
     /// Stores and publishes the evidence. No vote or commit follows.

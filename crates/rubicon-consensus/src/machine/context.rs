@@ -63,6 +63,13 @@ impl Context {
         self.head.state.height
     }
 
+    /// Whether the head is the last block of the machine's epoch.
+    pub fn has_epoch_ended(&self) -> bool {
+        (self.head.block.iter()).any(|last| {
+            last.block.epoch_end.is_some() && last.block.epoch == self.members.epoch.number()
+        })
+    }
+
     /// Selects a random validator, preferring a reachable one other than the local process and
     /// `failed_peer`, which may still count as reachable.
     pub fn select_peer(&mut self, failed_peer: Option<u16>) -> u16 {

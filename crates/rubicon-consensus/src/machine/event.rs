@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use rubicon_master::{
     CertifiedHeader, FinalMasterBlock, ForkEvidence, MasterBlock, Proposal, ProvenBlock,
-    QuorumCertificate, Readiness, VoteCollector, VoteSigner, VoteSubject,
+    QuorumCertificate, Readiness, SyncStatement, VoteCollector, VoteSigner, VoteSubject,
 };
 use rubicon_network::Channel;
 use rubicon_types::{Hash, Header, MonotonicMs, NodeId, SecretKey, ShardId, SignedConfigChange};
@@ -34,7 +34,7 @@ pub(crate) enum Event {
     /// The chain clock agrees with the validators' from now on.
     ClockSet,
 
-    /// The child of the head, which the start of this epoch has made final.
+    /// The child of the head, which an epoch start has made final.
     BlockAdopted(Checkpoint),
     /// A caller needs to know whether this verified block is on the chain.
     BlockProved(CallId, Box<ProvenBlock>),
@@ -104,6 +104,8 @@ pub(crate) enum ConsensusEvent {
 
     /// The certificates are the highest finalization and entry certificate, if they are news.
     RecoveryQueryCompleted(RecoveryQuery, Vec<QuorumCertificate>),
+    /// The block before the epoch has a statement of this run, so no earlier run has voted in it.
+    FirstRunProved,
     /// A witness has shown this verified finalization.
     FinalizationWitnessed(QuorumCertificate),
     /// Everything that was appended before the sync with this number is durable.
@@ -122,6 +124,8 @@ pub(crate) enum ConsensusEvent {
     CertificatesChecked(Vec<CertifiedHeader>),
     /// The statement that the origin submitted, if it is valid.
     ReadinessChecked(NodeId, Option<Box<Readiness>>),
+    /// Each submitted sync statement's origin, with the statement if its signature is valid.
+    StatementsChecked(Vec<(NodeId, Option<SyncStatement>)>),
     /// A submitted change, if it is approved.
     ConfigChangeChecked(Option<Arc<SignedConfigChange>>),
 }

@@ -72,7 +72,8 @@ pub(crate) struct MasterMachine {
     has_new_events: bool,
 }
 
-/// The parts that end when the process halts. Each is `None` in a process without that role.
+/// The parts that end when the process halts or the epoch ends.
+/// Each is `None` in a process without that role.
 #[derive(Default)]
 struct Roles {
     follower: Option<Follower>,
@@ -111,8 +112,13 @@ impl MasterMachine {
     pub fn handle_event(&mut self, now: Now, event: Event) {
         (self.context.now, self.has_new_events) = (now, true);
         let (context, chain, roles) = (&mut self.context, &mut self.chain, &mut self.roles);
+        let epoch = context.members.epoch.number();
         match event {
             Event::Timeout => {}
+            // The replicas change their epoch a moment after the machine.
+            Event::BlockStored(header, _) | Event::HeaderSubmitted(header)
+                if header.epoch != epoch => {}
+            Event::CertificateSubmitted(certified) if certified.header.epoch != epoch => {}
             Event::MessageReceived(channel, origin, payload) => {
                 self.handle_message(channel, origin, payload);
             }
@@ -191,8 +197,11 @@ impl MasterMachine {
                 (roles.submitter).insert_certificate(*certified, now.monotonic_ms);
             }
             Event::ReadinessSubmitted(readiness) => {
-                let submission = Submission::Readiness(readiness);
-                context.send(&[context.get_leader()], Channel::Submission, &submission);
+                // The leader would mute this process for a statement of the previous epoch.
+                if readiness.is_signed_in(&context.members.epoch) {
+                    let submission = Submission::Readiness(readiness);
+                    context.send(&[context.get_leader()], Channel::Submission, &submission);
+                }
             }
             Event::ValidatorStarted(start) => {
                 let (key, recovery) = *start;
@@ -204,7 +213,7 @@ impl MasterMachine {
                 }
             }
         }
-        self.stop_roles_if_halted();
+        self.stop_roles_if_ended();
     }
 
     /// Returns the next action, if there is one.
@@ -288,8 +297,8 @@ impl MasterMachine {
         }
     }
 
-    fn stop_roles_if_halted(&mut self) {
-        if self.chain.is_halted() {
+    fn stop_roles_if_ended(&mut self) {
+        if self.chain.is_halted() || self.context.has_epoch_ended() {
             self.roles = Roles::default();
         }
     }
@@ -300,7 +309,7 @@ impl MasterMachine {
         if let Some(validator) = &mut self.roles.validator {
             validator.commit_blocks(&mut self.context, &mut self.chain);
         }
-        self.stop_roles_if_halted();
+        self.stop_roles_if_ended();
         let (context, roles) = (&mut self.context, &mut self.roles);
         if let Some(evidence) = self.chain.get_evidence() {
             self.fork_exchange.announce_evidence(context, evidence);

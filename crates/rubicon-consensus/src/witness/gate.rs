@@ -36,9 +36,7 @@ struct Reports {
 impl StartGate {
     pub fn start(chain: &Arc<Chain>) -> Arc<Self> {
         let node = &chain.node;
-        let roles = (0..)
-            .map(NodeId)
-            .map_while(|id| Some((id, node.members.get_role(id)?)));
+        let roles = node.members.roles.iter().map(|(&id, &role)| (id, role));
         let witnesses =
             roles.filter(|(_, role)| !matches!(role, Role::Verifier { .. } | Role::Gateway));
         let is_archiver = |role| matches!(role, Role::Archiver { .. });
@@ -77,8 +75,8 @@ impl StartGate {
         if reports.has_resumed {
             return Decision::Resume;
         }
-        // The process is about to halt, or to restart in a later epoch.
-        if chain.is_halted() || node.known_epochs.latest_epoch().id != node.members.epoch.id {
+        // The process is about to halt, or to enter a later epoch.
+        if chain.is_halted() || chain.epochs.has_later_epoch() {
             return Decision::Pending;
         }
         let head = chain.get_head().state;
@@ -118,10 +116,11 @@ impl StartGate {
         }
     }
 
-    /// An archive may be empty before an epoch's first block. Protocol version 1 had none.
+    /// An archive may be empty before the first block of the genesis or a recovery.
+    /// Protocol version 1 had none.
     fn expects_archived_block(&self) -> bool {
-        let members = &self.chain.node.members;
-        !members.is_migrating() && self.chain.get_height() > members.epoch.parent_height
+        let (members, head) = (&self.chain.node.members, self.chain.get_head().state);
+        !members.is_migrating() && head.height > 0 && head.config.epoch == members.epoch.number()
     }
 
     /// Records the valid content of one report, and returns its `lacks_chain`.
@@ -134,7 +133,7 @@ impl StartGate {
         install_epoch_starts(&self.chain, &report.epoch_starts).await;
         if let Some(block) = &report.block {
             // A witness that has just started may know the start of that epoch at the next request.
-            node.known_epochs.get_epoch(block.summary.epoch)?;
+            self.chain.epochs.verified.get_epoch(block.summary.epoch)?;
         }
         let verifier = node.members.finality.clone();
         let verify = move || report.block.filter(|block| block.is_valid(&verifier));

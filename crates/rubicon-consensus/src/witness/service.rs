@@ -32,7 +32,7 @@ pub(crate) fn start_reporting(chain: &Arc<Chain>) {
     let (node, task_chain) = (&chain.node, Arc::clone(chain));
     let create_report = move || {
         Some(WitnessReport {
-            epoch_starts: task_chain.node.known_epochs.list_epoch_starts(),
+            epoch_starts: task_chain.epochs.verified.list_epoch_starts(),
             block: task_chain
                 .get_head()
                 .block

@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_consensus::{MasterChain, decode_vote, start_follower, start_validator};
+use rubicon_consensus::{MasterChain, MasterParts, decode_vote, start_follower, start_validator};
 use rubicon_master::{
     CertifiedHeader, Committees, FinalMasterBlock, FinalityVerifier, MasterState, VoteCollector,
     VoteSigner, VoteSubject, derive_validator_keys,
@@ -282,32 +282,17 @@ impl Cluster {
             Store::open(runtime.clone(), disk, genesis.compute_chain_id(), config).unwrap();
         let role = topology.nodes[node].role;
         let optional_store = (role != Role::Gateway).then(|| store.clone());
+        let parts = MasterParts {
+            runtime: runtime.clone(),
+            network: network.clone(),
+            genesis,
+            supports_test_version: false,
+        };
         let chain = match role {
             Role::Verifier { .. } => {
-                let key = derive_key(node);
-                start_validator(
-                    runtime.clone(),
-                    network.clone(),
-                    store,
-                    &records,
-                    genesis,
-                    topology,
-                    key,
-                )
-                .await
+                start_validator(parts, store, &records, derive_key(node)).await
             }
-            _ => {
-                let store = optional_store.clone();
-                start_follower(
-                    runtime.clone(),
-                    network.clone(),
-                    store,
-                    &records,
-                    genesis,
-                    topology,
-                )
-                .await
-            }
+            _ => start_follower(parts, optional_store.clone(), &records).await,
         };
         if let Role::Collator { index } = role
             && self.produces_headers

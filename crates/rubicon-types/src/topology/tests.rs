@@ -75,7 +75,7 @@ fn replaced_validator_leaves_after_its_successor_has_joined() {
     let processes = [create_process(7, 8), create_process(7, 7)];
     (membership
         .joined
-        .admit_processes(&genesis.config, &next, &processes))
+        .admit_processes(&Default::default(), &genesis.config, &next, &processes))
     .unwrap();
     membership.next = Some((&next).into());
     let pending = file.apply_membership(&genesis, &membership);
@@ -151,12 +151,14 @@ fn only_the_processes_of_new_members_are_admitted() {
         ),
     ] {
         let error = joined
-            .admit_processes(&current, &next, &processes)
+            .admit_processes(&Default::default(), &current, &next, &processes)
             .unwrap_err();
         assert!(error.0.contains(expected), "{error}");
     }
     let mut admit_processes = |next: &EpochConfig, processes: &[MemberProcess]| {
-        joined.admit_processes(&current, next, processes).unwrap();
+        joined
+            .admit_processes(&Default::default(), &current, next, processes)
+            .unwrap();
         Vec::from_iter(joined.iter().map(|(id, _)| id.0))
     };
     let processes = [valid];

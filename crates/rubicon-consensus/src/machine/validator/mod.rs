@@ -6,7 +6,7 @@
 //!
 //! | Module | Decides |
 //! |---|---|
-//! | `intake`, `tick_intake` | What enters the mempool, and what the leader is sent |
+//! | `intake`, `tick_intake`, `statement_intake` | What enters the mempool, and what the leader is sent |
 //! | `proposer` | When the leader builds a block |
 //! | `verification` | Which proposals a validator accepts |
 //! | `proposals` | Which unfinalized blocks are fetched, and which are committed |
@@ -22,6 +22,7 @@ mod proposals;
 mod proposer;
 mod resignation;
 mod shard_certificates;
+mod statement_intake;
 mod tick_intake;
 mod verification;
 mod voting;
@@ -42,6 +43,7 @@ use super::{
 use crate::message::{ConsensusMessage, PeerRequest};
 use intake::Intake;
 use proposer::Proposer;
+use statement_intake::StatementIntake;
 use tick_intake::TickIntake;
 use verification::Verification;
 use voting::Voting;
@@ -49,6 +51,7 @@ use voting::Voting;
 pub(super) struct Validator {
     intake: Intake,
     tick_intake: TickIntake,
+    statement_intake: StatementIntake,
     voting: Voting,
     /// The engine's calls that have no reply yet.
     calls: BTreeMap<CallId, Call>,
@@ -66,6 +69,7 @@ impl Validator {
         Self {
             intake: Intake::new(context),
             tick_intake: TickIntake::default(),
+            statement_intake: StatementIntake::default(),
             voting: Voting::new(context, key, recovery),
             calls: BTreeMap::new(),
         }
@@ -74,6 +78,7 @@ impl Validator {
     pub fn is_reading(&self, channel: Channel) -> bool {
         match channel {
             Channel::Tick => self.tick_intake.is_reading(),
+            Channel::SyncStatement => self.statement_intake.is_reading(),
             _ => self.intake.is_reading(channel),
         }
     }
@@ -98,6 +103,10 @@ impl Validator {
                     origin,
                     payload,
                 );
+            }
+            Channel::SyncStatement => {
+                self.statement_intake
+                    .handle_message(context, &self.intake.mempool, origin, payload)
             }
             Channel::Submission => self.intake.handle_submission(context, origin, payload),
             Channel::ConfigChange => self.intake.handle_config_change(context, payload),
@@ -169,6 +178,7 @@ impl Validator {
             ConsensusEvent::RecoveryQueryCompleted(query, certificates) => {
                 voting.handle_recovery_query(context, &query, certificates)
             }
+            ConsensusEvent::FirstRunProved => voting.handle_first_run(context),
             ConsensusEvent::FinalizationWitnessed(finalization) => {
                 voting.adopt_certificate(context, finalization);
                 voting.outbox.start_sync(context);
@@ -195,6 +205,10 @@ impl Validator {
             ConsensusEvent::ReadinessChecked(origin, readiness) => {
                 self.intake
                     .handle_checked_readiness(context, origin, readiness);
+            }
+            ConsensusEvent::StatementsChecked(results) => {
+                self.statement_intake
+                    .handle_results(context, &mut self.intake.mempool, results)
             }
             ConsensusEvent::ConfigChangeChecked(signed) => {
                 self.intake.handle_checked_change(signed)
@@ -242,6 +256,7 @@ impl Validator {
     pub fn make_decisions(&mut self, context: &mut Context) {
         self.intake.make_decisions(context);
         self.tick_intake.verify_batch(context, &mut self.intake);
+        self.statement_intake.verify_batch(context);
         self.answer_calls(context);
         self.voting.proposals.fetch_missing_blocks(context);
         self.voting.make_decisions(context);

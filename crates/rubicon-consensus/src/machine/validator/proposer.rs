@@ -8,6 +8,9 @@ use rubicon_types::Hash;
 use super::proposals::Proposals;
 use crate::{machine::context::Context, schedule::compute_term_start};
 
+/// How long a leader waits for the finalization of its epoch's last block before it proposes that again.
+const REPROPOSAL_DELAY_MS: u64 = 200;
+
 pub(super) struct Proposer {
     view: u64,
     parent_hash: Hash,
@@ -35,8 +38,13 @@ impl Proposer {
         }
         let (parent, now_ms) = (self.parent.as_ref()?, context.now.chain_ms);
         // A term's first block is due at once: it shows everyone that the new leader is live.
-        if self.view != compute_term_start(self.view)
-            && !context.poll_chain_time(mempool.get_proposal_time_ms(parent, now_ms))
+        let is_first_view = self.view == compute_term_start(self.view);
+        if parent.config.epoch > context.members.epoch.number() {
+            let is_due =
+                is_first_view || context.poll_chain_time(parent.time_ms + REPROPOSAL_DELAY_MS);
+            return is_due.then_some(self.parent_hash);
+        }
+        if !is_first_view && !context.poll_chain_time(mempool.get_proposal_time_ms(parent, now_ms))
         {
             return None;
         }

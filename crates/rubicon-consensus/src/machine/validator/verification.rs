@@ -70,6 +70,12 @@ impl Verification {
         intake: &mut Intake,
         slack_ms: u64,
     ) -> Option<bool> {
+        // The epoch's last block has no child, so it is proposed again until it is final. A quorum
+        // has already accepted it, whatever its age is now.
+        if self.block_hash == self.parent_hash {
+            let parent = proposals.poll_state(context, self.parent_hash)?;
+            return Some(parent.config.epoch > context.members.epoch.number());
+        }
         match self.advance_checks(context, proposals, intake, slack_ms) {
             Ok(false) => None,
             Ok(true) => {

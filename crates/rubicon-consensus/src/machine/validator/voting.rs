@@ -60,6 +60,8 @@ pub(super) struct Voting {
     peer_votes: BTreeMap<u16, VecDeque<Vote>>,
     /// The finalized view that the head must reach for the chain to be synced.
     sync_target_view: Option<u64>,
+    /// The highest view of the first conclusive recovery query.
+    queried_view: u64,
     initial_status: VotingStatus,
     has_started_voting: bool,
     is_completion_requested: bool,
@@ -97,6 +99,7 @@ impl Voting {
             collected_views: BTreeSet::new(),
             peer_votes: BTreeMap::new(),
             sync_target_view: None,
+            queried_view: 0,
             initial_status: recovery.status,
             has_started_voting: false,
             is_completion_requested: false,
@@ -306,10 +309,19 @@ impl Voting {
         }
         if !context.is_log_complete
             && self.guard.covers_forgotten_votes(self.pacemaker.view())
+            && self.excludes_votes_in_next_epoch(context)
             && !std::mem::replace(&mut self.is_completion_requested, true)
         {
             context.push_action(ConsensusAction::MarkLogComplete);
         }
+    }
+
+    /// Whether the epoch cannot have ended before this run. Otherwise a lost log may have had votes
+    /// of the next epoch, which no view of this one makes up for.
+    fn excludes_votes_in_next_epoch(&self, context: &Context) -> bool {
+        let head = &context.head;
+        head.view > self.queried_view
+            || (head.view >= self.guard.finalized_view() && head.state.handover.pending.is_none())
     }
 
     fn nullify_if_due(&mut self, context: &mut Context) {
@@ -424,6 +436,13 @@ impl Voting {
         certificates
     }
 
+    /// Starts voting without a recovery query, because no earlier run has entered the epoch.
+    pub fn handle_first_run(&mut self, context: &mut Context) {
+        self.guard.resume_voting();
+        self.sync_target_view = Some(0);
+        self.retry_deferred_votes(context);
+    }
+
     /// Applies this validator's own recovery query.
     pub fn handle_recovery_query(
         &mut self,
@@ -444,6 +463,7 @@ impl Voting {
         }
         if outcome != RecoveryQueryOutcome::Inconclusive && self.sync_target_view.is_none() {
             self.sync_target_view = Some(self.guard.finalized_view());
+            self.queried_view = query.highest_view;
             let is_voting = self.guard.is_voting();
             tracing::info!(query.highest_view, is_voting, "validators queried");
         }

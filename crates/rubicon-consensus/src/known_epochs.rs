@@ -1,0 +1,83 @@
+//! Which epochs a process knows, and which of them it can enter without a restart.
+
+use rubicon_master::FinalityVerifier;
+use rubicon_types::{
+    ApprovedEpochStart, EpochConfig, Genesis, PROTOCOL_VERSION, StartReason, TEST_PROTOCOL_VERSION,
+};
+use tokio::sync::{Notify, watch};
+
+pub(crate) struct KnownEpochs {
+    /// The epochs up to the one in which the process runs.
+    pub entered: FinalityVerifier,
+    /// Also the later ones, whose blocks the process does not accept yet.
+    pub verified: FinalityVerifier,
+    /// Signals that [`Self::list_enterable_starts`] may have grown.
+    pub new_start: Notify,
+    /// Set once the start of an epoch that needs a restart is durable.
+    pub is_restart_due: watch::Sender<bool>,
+    /// Why this program cannot run the next epoch, once a quorum has started such a one.
+    pub upgrade_reason: watch::Sender<Option<String>>,
+    supports_test_version: bool,
+}
+
+impl KnownEpochs {
+    pub fn new(genesis: &Genesis, entered: FinalityVerifier, supports_test_version: bool) -> Self {
+        let verified = FinalityVerifier::new(genesis);
+        (verified.add_epoch_starts(&entered.list_epoch_starts()))
+            .expect("these starts have been verified");
+        Self {
+            entered,
+            verified,
+            new_start: Notify::new(),
+            is_restart_due: watch::Sender::new(false),
+            upgrade_reason: watch::Sender::new(None),
+            supports_test_version,
+        }
+    }
+
+    pub fn has_later_epoch(&self) -> bool {
+        self.verified.latest_epoch().number() > self.entered.latest_epoch().number()
+    }
+
+    /// Whether a migration or a recovery follows the epoch in which the process runs.
+    pub fn needs_restart(&self) -> bool {
+        !self.list_later_starts().iter().all(is_reconfiguration)
+    }
+
+    /// The later starts, unless one of them needs a restart.
+    pub fn list_enterable_starts(&self) -> Vec<ApprovedEpochStart> {
+        Some(self.list_later_starts())
+            .filter(|starts| starts.iter().all(is_reconfiguration))
+            .unwrap_or_default()
+    }
+
+    pub fn supports_version(&self, config: &EpochConfig) -> bool {
+        config.protocol_version <= PROTOCOL_VERSION
+            || (config.protocol_version == TEST_PROTOCOL_VERSION && self.supports_test_version)
+    }
+
+    /// Returns whether this program can run the started epoch with `config`. If not, sets `upgrade_reason`.
+    pub fn require_version(&self, config: &EpochConfig) -> bool {
+        let is_supported = self.supports_version(config);
+        if !is_supported {
+            self.upgrade_reason.send_replace(Some(format!(
+                "this program is too old: epoch {} uses protocol version {}, and it supports up to \
+                 {PROTOCOL_VERSION}; start a newer version on the same data directory",
+                config.epoch, config.protocol_version
+            )));
+        }
+        is_supported
+    }
+
+    fn list_later_starts(&self) -> Vec<ApprovedEpochStart> {
+        (self
+            .verified
+            .iter_starts_after(self.entered.latest_epoch().number()))
+        .cloned()
+        .collect()
+    }
+}
+
+fn is_reconfiguration(approved: &ApprovedEpochStart) -> bool {
+    approved.start.reason == StartReason::Reconfiguration
+}
