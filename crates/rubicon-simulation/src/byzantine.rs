@@ -72,7 +72,7 @@ impl Cluster {
             runtime: runtime.clone(),
             node,
             chain_id: self.chain.chain_id,
-            topology: self.chain.topology.clone(),
+            topology: self.chain.get_current_topology(),
             signing_key: self.chain.get_signing_key(id),
         };
         runtime.spawn("flood", async move {

@@ -1,15 +1,17 @@
 //! The genesis, topology and keys of a simulated chain.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rubicon_ledger::{Account, PaymentsState};
 use rubicon_master::derive_validator_keys;
 use rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES;
 use rubicon_runtime::SimulatedCpu;
 use rubicon_types::{
-    Address, EpochConfig, Genesis, GenesisShard, Hash, Issuer, Limits, MoneyConfig, NodeEntry,
-    NodeId, Role, SecretKey, ShardAssignment, ShardId, ShardSet, Topology, VoteScheme,
+    Address, EpochConfig, Genesis, GenesisShard, Hash, Issuer, Limits, MemberStatus, Membership,
+    MoneyConfig, NodeEntry, NodeId, Placement, PublicKey, Role, SecretKey, ShardAssignment,
+    ShardId, ShardSet, Topology, VoteScheme,
 };
 
 /// The opening balance of every funded account.
@@ -92,7 +94,7 @@ pub struct TestChain {
     pub parameters: ChainParameters,
     /// The genesis.
     pub genesis: Arc<Genesis>,
-    /// The processes.
+    /// The processes of the genesis.
     pub topology: Arc<Topology>,
     /// The hash of the genesis.
     pub chain_id: Hash,
@@ -100,6 +102,16 @@ pub struct TestChain {
     pub accounts: Vec<Vec<SecretKey>>,
     /// The opening state snapshots, by shard.
     pub opening_snapshots: Vec<Bytes>,
+    members: Mutex<Members>,
+}
+
+/// The members so far, including the retired ones.
+struct Members {
+    /// The topology of the newest final master state.
+    topology: Arc<Topology>,
+    placements: BTreeMap<NodeId, Placement>,
+    /// Each member's secret, and a validator's [identity](TestChain::get_validator).
+    keys: BTreeMap<PublicKey, (SecretKey, Option<u16>)>,
 }
 
 /// The issuer's index among the accounts of shard 0.
@@ -170,13 +182,66 @@ impl TestChain {
         genesis
             .validate()
             .expect("the parameters give a valid genesis");
-        Self {
-            topology: Arc::new(create_topology(&genesis, &parameters)),
+        let topology = Arc::new(create_topology(&genesis, &parameters));
+        let keys = topology.nodes.iter().map(|entry| {
+            let validator = match entry.role {
+                Role::Verifier { validator, .. } => Some(validator),
+                _ => None,
+            };
+            (entry.public_key, (derive_role_key(entry.role), validator))
+        });
+        let chain = Self {
+            members: Mutex::new(Members {
+                topology: topology.clone(),
+                placements: BTreeMap::new(),
+                keys: keys.collect(),
+            }),
+            topology,
             chain_id: genesis.compute_chain_id(),
             genesis: Arc::new(genesis),
             parameters,
             accounts,
             opening_snapshots,
+        };
+        chain.update_membership(&Membership::new(&chain.genesis.config));
+        chain
+    }
+
+    pub(crate) fn update_membership(&self, membership: &Membership) {
+        let mut members = self.members.lock();
+        if (members.topology.get_membership()).is_none_or(|known| membership.supersedes(known)) {
+            let topology = self.topology.apply_membership(&self.genesis, membership);
+            members.placements.extend(topology.get_placements().clone());
+            members.topology = Arc::new(topology);
+        }
+    }
+
+    /// Returns the topology of the newest final master state.
+    pub fn get_current_topology(&self) -> Arc<Topology> {
+        self.members.lock().topology.clone()
+    }
+
+    /// Derives the key of a new collator, or of a new validator with the identity `validator`.
+    pub(crate) fn create_member_key(&self, validator: Option<u16>) -> SecretKey {
+        let keys = &mut self.members.lock().keys;
+        let key = derive_key("member", keys.len() as u64);
+        keys.insert(key.public_key(), (key.clone(), validator));
+        key
+    }
+
+    /// Returns the secret of a member, and its identity if it is a validator.
+    pub(crate) fn get_member(&self, key: &PublicKey) -> (SecretKey, Option<u16>) {
+        self.members.lock().keys[key].clone()
+    }
+
+    /// Returns the last entry of `node`, and the key of its member.
+    pub(crate) fn get_entry(&self, node: NodeId) -> (NodeEntry, PublicKey) {
+        match self.members.lock().placements.get(&node) {
+            Some(placement) => (placement.entry.clone(), placement.member_key),
+            None => {
+                let entry = &self.topology.nodes[node.index()];
+                (entry.clone(), entry.public_key)
+            }
         }
     }
 
@@ -185,37 +250,36 @@ impl TestChain {
         ShardSet::all(self.parameters.shard_count).iter().collect()
     }
 
-    /// Returns every collator and verifier.
+    /// Returns every collator and verifier that is active or joining.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        let count = self.topology.nodes.len() - self.parameters.history_roles.len();
-        self.topology.iter().take(count).map(|(id, _)| id).collect()
+        (self.get_current_topology().get_placements().iter())
+            .filter(|(_, placement)| placement.status != MemberStatus::Leaving)
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     /// Returns the preferred owner of `shard`, then its standby.
     pub fn list_collators(&self, shard: ShardId) -> Vec<NodeId> {
-        self.genesis.config.shards[shard.index()]
-            .collators
-            .iter()
-            .copied()
-            .map(NodeId)
+        let topology = self.get_current_topology();
+        (topology.get_membership().iter())
+            .flat_map(|membership| &membership.current.shards[shard.index()].collators)
+            .filter_map(|&index| topology.find_collator(index))
             .collect()
     }
 
     /// Returns the verifier processes of `shard`.
     pub fn list_verifiers(&self, shard: ShardId) -> Vec<NodeId> {
-        self.topology
+        self.get_current_topology()
             .list_verifiers(shard)
             .into_iter()
             .map(|(id, _)| id)
             .collect()
     }
 
-    /// Returns the validator that `node` belongs to, if it is a verifier.
+    /// Returns the identity of the validator of `node`, if it is a verifier. That is its index in the
+    /// genesis, or the identity of the validator that it replaced.
     pub fn get_validator(&self, node: NodeId) -> Option<u16> {
-        match self.topology.nodes[node.index()].role {
-            Role::Verifier { validator, .. } => Some(validator),
-            _ => None,
-        }
+        self.get_member(&self.get_entry(node).1).1
     }
 
     /// Returns the address of funded account `index` of `shard`.
@@ -225,7 +289,7 @@ impl TestChain {
 
     /// Returns the collator's or validator's key that `node` signs with.
     pub fn get_signing_key(&self, node: NodeId) -> SecretKey {
-        derive_role_key(self.topology.nodes[node.index()].role)
+        self.get_member(&self.get_entry(node).1).0
     }
 }
 

@@ -1,7 +1,7 @@
 //! The simulated processes, with their disks and network.
 
 use std::ops::{Deref, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use rubicon_node::{Node, NodeParts};
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedCpu, SimulatedProcess};
 use rubicon_store::{MemoryDisk, StoreConfig};
-use rubicon_types::{Hash, NodeId, ShardId};
+use rubicon_types::{Hash, Membership, NodeId, ShardId};
 use tracing::subscriber::DefaultGuard;
 
 use crate::events::EventCounter;
@@ -23,6 +23,7 @@ use crate::{Clients, History, TestChain, monitor};
 pub(crate) const NORMAL_SYNC_DELAY: RangeInclusive<Duration> =
     Duration::from_millis(1)..=Duration::from_millis(8);
 const POLL_INTERVAL_MS: u64 = 20;
+const MAX_JOINED_MACHINES: usize = 64;
 
 type Filter = Box<dyn FnMut(Delivery) -> Option<Bytes> + Send>;
 
@@ -31,6 +32,8 @@ pub(crate) struct Machine {
     pub(crate) disk: MemoryDisk,
     /// `None` while the node is stopped.
     pub(crate) process: Option<SimulatedProcess>,
+    /// The network of `process`.
+    pub(crate) network: Option<Network>,
     /// `None` until the process has opened its disk.
     pub(crate) node: Option<Node<PaymentsApplication>>,
     pub(crate) clock_offset_ms: i64,
@@ -39,6 +42,11 @@ pub(crate) struct Machine {
     pub(crate) has_failing_disk: bool,
     /// Whether a fault is in progress, which excludes others on this machine.
     pub(crate) has_fault: bool,
+    /// The members that the node last knew. Like `members.json`, it survives the loss of the disk.
+    pub(crate) membership: Option<Membership>,
+    /// Whether the node has left the chain, so that it never starts again.
+    pub(crate) is_retired: bool,
+    pub(crate) supports_test_version: bool,
 }
 
 /// A running simulated cluster. Cloning is cheap.
@@ -59,7 +67,8 @@ pub struct ClusterState {
     pub clients: Clients,
     pub(crate) events: EventCounter,
     context: SimulatedContext,
-    machines: Vec<Mutex<Machine>>,
+    /// Those of the genesis, then those of the processes that join. Each is created at its first use.
+    machines: Vec<OnceLock<Mutex<Machine>>>,
     filter: Mutex<Option<Filter>>,
 }
 
@@ -77,21 +86,10 @@ impl Cluster {
         let runtime = SimulatedProcess::start(&context).runtime();
         let events = EventCounter::default();
         let log_guard = events.install(&runtime);
-        let create_machine = |_| {
-            let disk = create_empty_disk(&runtime);
-            rubicon_store::confirm_start(&disk).expect("a new disk has no fault");
-            Mutex::new(Machine {
-                disk,
-                process: None,
-                node: None,
-                clock_offset_ms: 0,
-                boot_id: 0,
-                has_failing_disk: false,
-                has_fault: false,
-            })
-        };
         let cluster = Self(Arc::new(ClusterState {
-            machines: chain.topology.nodes.iter().map(create_machine).collect(),
+            machines: (0..chain.topology.nodes.len() + MAX_JOINED_MACHINES)
+                .map(|_| OnceLock::new())
+                .collect(),
             fabric: Fabric::for_topology(&chain.topology),
             history: History::default(),
             clients: Clients::new(&chain),
@@ -111,6 +109,7 @@ impl Cluster {
             .into_iter()
             .for_each(|id| cluster.start_node(id));
         cluster.start_clients();
+        (cluster.runtime).spawn("operator", cluster.clone().operate_machines());
         (cluster, log_guard)
     }
 
@@ -142,13 +141,20 @@ impl Cluster {
     }
 
     pub(crate) fn lock_machine(&self, id: NodeId) -> MutexGuard<'_, Machine> {
-        self.machines[id.index()].lock()
+        let index = (id.index().checked_sub(NodeId::FIRST_JOINED.index()))
+            .map_or(id.index(), |offset| {
+                self.chain.topology.nodes.len() + offset
+            });
+        self.machines[index]
+            .get_or_init(|| Mutex::new(create_machine(&self.runtime)))
+            .lock()
     }
 
     /// Replaces node `id`'s process by an empty one with its network identity, for a mock peer.
     pub fn start_process(&self, id: NodeId) -> (Runtime, Network) {
         self.kill_node(id);
-        let span = tracing::error_span!(parent: None, "node", name = %self.chain.topology.nodes[id.index()].name);
+        let span =
+            tracing::error_span!(parent: None, "node", name = %self.chain.get_entry(id).0.name);
         let process = span.in_scope(|| SimulatedProcess::start(&self.context));
         let runtime = process.runtime();
         let mut machine = self.lock_machine(id);
@@ -156,11 +162,23 @@ impl Cluster {
         process.set_cpu(self.chain.parameters.cpu);
         process.set_boot_id(machine.boot_id);
         machine.process = Some(process);
-        (runtime.clone(), self.fabric.start_node(&runtime, id))
+        let network = self.fabric.start_node(&runtime, id);
+        if let Some(membership) = &machine.membership {
+            network.update_membership(&self.chain.genesis, membership);
+        }
+        machine.network = Some(network.clone());
+        runtime.spawn(
+            "members_file",
+            self.clone().save_membership(id, network.watch_topology()),
+        );
+        (runtime, network)
     }
 
     /// Starts node `id` from its disk, killing it first if it is running.
     pub fn start_node(&self, id: NodeId) {
+        if self.lock_machine(id).is_retired {
+            return;
+        }
         let (runtime, network) = self.start_process(id);
         let (budgets, snapshots) = (
             &self.chain.parameters.disk_budgets_bytes,
@@ -179,6 +197,7 @@ impl Cluster {
             signing_key: self.chain.get_signing_key(id),
             load_genesis_state: Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
             slot_pool: None,
+            supports_test_version: self.lock_machine(id).supports_test_version,
             inbound_cache_bytes: cache_sizes[id.index() % cache_sizes.len()],
         };
         runtime.spawn("node", self.clone().run_node(id, parts));
@@ -197,6 +216,12 @@ impl Cluster {
         if error.is::<rubicon_node::EpochEnded>() {
             return self.start_node(id);
         }
+        if !self.lock_machine(id).supports_test_version
+            && error.to_string().starts_with("this program is too old")
+        {
+            tracing::info!("node exited as too old");
+            return self.kill_node(id);
+        }
         let is_expected =
             self.lock_machine(id).has_failing_disk && error.is::<rubicon_store::StoreError>();
         assert!(is_expected, "node {id} failed: {error:#}");
@@ -207,7 +232,7 @@ impl Cluster {
     /// Kills node `id`, if it is running. Its unsynced writes survive.
     pub fn kill_node(&self, id: NodeId) {
         let mut machine = self.lock_machine(id);
-        machine.node = None;
+        (machine.node, machine.network) = (None, None);
         if let Some(process) = machine.process.take() {
             process.kill();
             machine.disk.restart();
@@ -274,7 +299,9 @@ impl Cluster {
 
     /// Returns the current owner of `shard`.
     pub fn get_owner(&self, shard: ShardId) -> NodeId {
-        NodeId(self.get_master_state().shards[shard.index()].owner)
+        (self.chain.get_current_topology())
+            .find_collator(self.get_master_state().shards[shard.index()].owner)
+            .expect("every collator has a process")
     }
 
     /// Returns the master leader, as the most advanced running node sees it.
@@ -286,7 +313,9 @@ impl Cluster {
             .filter_map(|id| self.get_node(id));
         let views = nodes
             .filter_map(|node| Some((node.master.get_state().height, node.master.get_leader()?)));
-        self.chain.topology.find_consensus_node(views.max()?.1)
+        self.chain
+            .get_current_topology()
+            .find_consensus_node(views.max()?.1)
     }
 
     /// Returns how often the event `name` has occurred. See [`crate::EventCounts`].
@@ -340,6 +369,24 @@ impl Cluster {
         };
         self.wait_until("every shard makes new blocks final", timeout_ms, is_reached)
             .await;
+    }
+}
+
+fn create_machine(runtime: &Runtime) -> Machine {
+    let disk = create_empty_disk(runtime);
+    rubicon_store::confirm_start(&disk).expect("a new disk has no fault");
+    Machine {
+        disk,
+        process: None,
+        network: None,
+        node: None,
+        clock_offset_ms: 0,
+        boot_id: 0,
+        has_failing_disk: false,
+        has_fault: false,
+        membership: None,
+        is_retired: false,
+        supports_test_version: true,
     }
 }
 

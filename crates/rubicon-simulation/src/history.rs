@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rubicon_audit::{Audit, AuditConfig, AuditReport, Entry, merge_summaries};
-use rubicon_consensus::decode_vote;
+use rubicon_consensus::{decode_vote, is_epoch_end_proposal};
 use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment};
 use rubicon_ledger::{Payments, PaymentsApplication, PaymentsEngine, PaymentsState};
 use rubicon_master::{MasterState, VoteSubject};
@@ -36,10 +36,12 @@ struct HistoryState {
     byzantine_nodes: BTreeSet<NodeId>,
     /// Nodes that have lost synced data.
     nodes_with_data_loss: BTreeSet<NodeId>,
-    /// Each validator's first-round vote per view.
-    notarize_votes: BTreeMap<(NodeId, u64), VoteSubject>,
-    /// Each validator's finalize or nullify vote per view. The two exclude each other.
-    closing_votes: BTreeMap<(NodeId, u64), VoteSubject>,
+    /// Each validator's first-round vote per epoch and view.
+    notarize_votes: BTreeMap<(NodeId, u32, u64), VoteSubject>,
+    /// Each validator's finalize or nullify vote per epoch and view. The two exclude each other.
+    closing_votes: BTreeMap<(NodeId, u32, u64), VoteSubject>,
+    /// The highest epoch whose last block has been proposed.
+    ending_epoch: u32,
     newest_master_state: Option<Arc<MasterState>>,
     master_state_hashes: BTreeMap<u64, (Hash, Hash)>,
     /// The header hash and master height of each final block.
@@ -91,9 +93,12 @@ impl History {
             check_agreement(
                 "consensus votes",
                 votes,
-                (delivery.origin, vote.view()),
+                (delivery.origin, delivery.epoch, vote.view()),
                 vote,
             );
+            if is_epoch_end_proposal(&delivery.payload) {
+                state.ending_epoch = state.ending_epoch.max(delivery.epoch);
+            }
         }
     }
 
@@ -171,6 +176,11 @@ impl History {
 
     pub(crate) fn get_master_state(&self) -> Option<Arc<MasterState>> {
         self.0.lock().newest_master_state.clone()
+    }
+
+    /// Returns whether a leader has proposed a block that ends `epoch`.
+    pub fn has_proposed_end(&self, epoch: u32) -> bool {
+        self.0.lock().ending_epoch >= epoch
     }
 
     pub(crate) fn get_digest(&self) -> Hash {
@@ -293,8 +303,10 @@ fn replay_shard(
             header.master_ref < master_height,
             "{name} refers to a later master block"
         );
-        let config =
-            (master.revisions).revise_config(&master.config, state.final_header().master_ref);
+        let config = (master.revisions).revise_config(
+            &cluster.get_epoch(header.epoch).config,
+            state.final_header().master_ref,
+        );
         let engine = PaymentsEngine::new(Payments::new(&config), shard, &config);
         let trace = engine.trace_block(
             state.final_header(),

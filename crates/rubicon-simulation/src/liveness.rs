@@ -37,6 +37,7 @@ pub(crate) async fn check_recovery(cluster: &Cluster) {
     tracing::info!("all faults have ended");
 
     cluster.wait_for_blocks(2, RESUME_TIMEOUT_MS).await;
+    cluster.wait_for_activation(CATCH_UP_TIMEOUT_MS).await;
     wait_for_catch_up(cluster).await;
 
     cluster.stop_traffic();

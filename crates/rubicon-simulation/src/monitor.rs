@@ -14,28 +14,61 @@ pub(crate) fn start_monitors(
     runtime: &Runtime,
     node: &Node<PaymentsApplication>,
 ) {
-    let (mut master_state, task_cluster) = (node.master.watch_state(), cluster.clone());
-    runtime.spawn("master_monitor", async move {
-        loop {
-            task_cluster
-                .history
-                .record_master_state(master_state.borrow_and_update().clone());
-            if master_state.changed().await.is_err() {
-                return;
+    runtime.spawn(
+        "master_monitor",
+        monitor_master(cluster.clone(), node.clone()),
+    );
+    runtime.spawn(
+        "replica_monitor",
+        monitor_replicas(cluster.clone(), runtime.clone(), node.clone()),
+    );
+}
+
+async fn monitor_master(cluster: Cluster, node: Node<PaymentsApplication>) {
+    let (mut states, mut epoch) = (node.master.watch_state(), 0);
+    loop {
+        if std::mem::replace(&mut epoch, node.master.epoch().number()) != epoch {
+            (cluster
+                .clients
+                .verifier
+                .finality()
+                .add_epoch_starts(&node.master.finality().list_epoch_starts()))
+            .expect("all nodes have the same epochs");
+        }
+        let state = states.borrow_and_update().clone();
+        cluster.chain.update_membership(&state.get_membership());
+        cluster.history.record_master_state(state);
+        if states.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Monitors the replicas that the node has, and starts again whenever it gains or loses one.
+async fn monitor_replicas(cluster: Cluster, runtime: Runtime, node: Node<PaymentsApplication>) {
+    let mut replicas = node.replicas.watch_handles();
+    let is_collator = cluster
+        .chain
+        .get_validator(node.network.local_id())
+        .is_none();
+    loop {
+        let (runtime, scope) = runtime.create_scope();
+        for replica in replicas.borrow_and_update().iter() {
+            runtime.spawn(
+                "block_monitor",
+                monitor_blocks(cluster.clone(), replica.clone()),
+            );
+            if is_collator {
+                runtime.spawn(
+                    "export_monitor",
+                    monitor_export(cluster.clone(), replica.clone()),
+                );
             }
         }
-    });
-    for replica in node.replicas.handles() {
-        runtime.spawn(
-            "block_monitor",
-            monitor_blocks(cluster.clone(), replica.clone()),
-        );
-    }
-    for admission in node.admissions.list_admissions() {
-        runtime.spawn(
-            "export_monitor",
-            monitor_export(cluster.clone(), admission.shard().clone()),
-        );
+        if replicas.changed().await.is_err() {
+            return;
+        }
+        scope.cancel_tasks();
     }
 }
 
@@ -87,7 +120,10 @@ async fn monitor_export(cluster: Cluster, replica: ShardHandle<PaymentsApplicati
 /// Formats the master state and every node's status, for a failure message.
 pub(crate) fn describe_cluster(cluster: &Cluster) -> String {
     let state = cluster.get_master_state();
-    let mut text = format!("master height {}, time {}\n", state.height, state.time_ms);
+    let mut text = format!(
+        "master height {}, time {}, epoch {}\n",
+        state.height, state.time_ms, state.config.epoch
+    );
     for entry in &state.shards {
         let header = &entry.header;
         let (shard, height, master_ref) = (header.shard, header.height, header.master_ref);
@@ -97,7 +133,7 @@ pub(crate) fn describe_cluster(cluster: &Cluster) -> String {
             entry.owner, entry.term, header.progress
         );
     }
-    for (id, entry) in cluster.chain.topology.iter() {
+    for (id, entry, _) in cluster.chain.get_current_topology().iter_all() {
         let Some(node) = cluster.get_node(id) else {
             let _ = writeln!(text, "{id} {}: not running", entry.name);
             continue;
@@ -109,8 +145,10 @@ pub(crate) fn describe_cluster(cluster: &Cluster) -> String {
         );
         let _ = writeln!(
             text,
-            "{id} {}: master height {height}, is_synced {is_synced}, leader {leader:?}",
-            entry.name
+            "{id} {}: master height {height}, is_synced {is_synced}, leader {leader:?}, epoch {}, {:?}",
+            entry.name,
+            node.master.epoch().number(),
+            node.check_readiness()
         );
         for replica in node.replicas.handles() {
             let status = replica.watch_status().borrow().clone();

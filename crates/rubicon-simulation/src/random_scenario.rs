@@ -15,7 +15,10 @@ use tokio::sync::oneshot;
 
 use crate::message_faults::{DeliveryFilter, MessageFaults};
 use crate::random_archive::RandomArchive;
-use crate::{ChainParameters, Cluster, Fault, Flood, Misbehavior, Report, Traffic, run_scenario};
+use crate::{
+    ChainParameters, Cluster, Fault, Flood, MemberChange, Misbehavior, Report, Traffic,
+    run_scenario,
+};
 
 const FAULT_KIND_COUNT: u64 = 14;
 
@@ -33,9 +36,10 @@ pub fn run_seed(seed: u64) -> Report {
         }
         let faulty_validators = draw_faulty_validators(cluster);
         draw_message_faults(cluster, &faulty_validators).install(cluster);
-        let ((), (), archive) = futures::join!(
+        let ((), (), (), archive) = futures::join!(
             inject_random_faults(cluster, &faulty_validators),
             change_config_randomly(cluster),
+            change_members_randomly(cluster, &faulty_validators),
             RandomArchive::run_with_faults(cluster)
         );
         cluster.clear_filter();
@@ -54,9 +58,8 @@ pub fn run_seed(seed: u64) -> Report {
 async fn check_progress_without(cluster: &Cluster, faulty_validators: &[u16]) {
     // The documented bounds for a restart, a leader change and a collator failover, added up.
     const TIMEOUT_MS: u64 = 10_000 + 2_000 + 3_000;
-    let collator = NodeId(
-        cluster.draw_number(0..=cluster.chain.genesis.config.collators.len() as u64 - 1) as u16,
-    );
+    let shard = cluster.choose_item(&cluster.chain.list_shards());
+    let collator = cluster.choose_item(&cluster.chain.list_collators(shard));
     let mut nodes = cluster.chain.list_nodes();
     nodes.retain(|id| {
         cluster
@@ -81,6 +84,7 @@ async fn check_progress_under_misbehavior(cluster: &Cluster, faulty_validators: 
     cluster
         .wait_for_blocks(MAX_UNFINALIZED_BLOCKS as u64 + 1, 15_000)
         .await;
+    cluster.wait_for_activation(60_000).await;
     let nodes = cluster.chain.list_nodes();
     let is_ready = |id: &NodeId| cluster.get_node(*id).is_some_and(|node| node.is_ready());
     cluster
@@ -97,7 +101,7 @@ async fn check_progress_under_misbehavior(cluster: &Cluster, faulty_validators: 
     };
     let draw_routes = |id| draw_subset(cluster, Channel::ALL.iter().map(|channel| (id, *channel)));
     let misbehavior = Misbehavior {
-        floods: (cluster.chain.topology.iter())
+        floods: (cluster.chain.get_current_topology().iter())
             .filter(|(id, _)| is_byzantine(*id))
             .map(|(id, entry)| (id, cluster.choose_item(&Flood::list_for_role(entry.role))))
             .collect(),
@@ -208,6 +212,72 @@ async fn change_config_randomly(cluster: &Cluster) {
         };
         futures::join!(cluster.commit_config_change(&signed, 5_000), crash_nodes);
     }
+}
+
+/// In two thirds of the seeds, starts new epochs. Most get a fault within 40 ms of the proposal
+/// that ends the epoch before them.
+async fn change_members_randomly(cluster: &Cluster, faulty_validators: &[u16]) {
+    const ACTIVATION_TIMEOUT_MS: u64 = 12_000;
+    for _ in 0..cluster.choose_item(&[0, 0, 1, 2, 3, 5]) {
+        cluster.sleep_ms(cluster.draw_number(0..=5_000)).await;
+        let signed = cluster.sign_member_changes(&draw_member_changes(cluster));
+        if !cluster.commit_config_change(&signed, 5_000).await {
+            continue;
+        }
+        let deadline_ms = cluster.get_elapsed_ms() + ACTIVATION_TIMEOUT_MS;
+        while !cluster
+            .history
+            .has_proposed_end(signed.change.previous.epoch)
+            && cluster.get_elapsed_ms() < deadline_ms
+        {
+            cluster.sleep_ms(2).await;
+        }
+        if cluster.draw_percent(75) {
+            cluster.sleep_ms(cluster.draw_number(0..=40)).await;
+            let mut nodes = draw_targets(cluster);
+            let fault = draw_fault(
+                cluster,
+                cluster.choose_item(&[0, 0, 1, 1, 1, 2, 3, 5, 7]),
+                &nodes,
+            );
+            if fault.loses_synced_data() {
+                nodes.retain(|id| may_be_faulty(cluster, *id, faulty_validators));
+            }
+            cluster
+                .inject_fault(
+                    &nodes,
+                    fault,
+                    cluster.draw_number(1..=cluster.choose_item(&[100, 3_000])),
+                )
+                .await;
+        }
+    }
+}
+
+/// No committee falls below its initial size, so the faulty validators stay within the fault model.
+fn draw_member_changes(cluster: &Cluster) -> Vec<MemberChange> {
+    let config = cluster.get_master_state().config.clone();
+    let validator_count = config.validators.len() as u16;
+    let validator = cluster.draw_number(0..=u64::from(validator_count) - 1) as u16;
+    let mut changes = Vec::from_iter(match cluster.draw_number(0..=9) {
+        0 => None,
+        1 => Some(MemberChange::AddValidator),
+        2 | 3 if validator_count > cluster.chain.parameters.committee_size => {
+            Some(MemberChange::RemoveValidator(validator))
+        }
+        4 => Some(MemberChange::RotateCommittees),
+        _ => Some(MemberChange::ReplaceValidator(validator)),
+    });
+    let collators = (0..config.collators.len() as u16).filter(|_| cluster.draw_percent(25));
+    changes.extend(collators.map(MemberChange::ReplaceCollator));
+    for (change, percent) in [
+        (MemberChange::RotateCollators, 15),
+        (MemberChange::RaiseVersion, 10),
+        (MemberChange::SwitchVoteScheme, 2),
+    ] {
+        changes.extend(cluster.draw_percent(percent).then_some(change));
+    }
+    changes
 }
 
 fn draw_signed(cluster: &Cluster, max_magnitude: u64) -> i64 {

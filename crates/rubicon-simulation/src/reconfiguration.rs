@@ -1,24 +1,30 @@
 //! Changes the fee and limits of a simulated chain.
 
-use rubicon_types::{ConfigChange, EpochConfig, SignedConfigChange, TICK_MS};
+use rubicon_types::{ConfigChange, Epoch, EpochConfig, SignedConfigChange, TICK_MS};
 
 use crate::Cluster;
 
 impl Cluster {
+    /// Returns an epoch that some node has entered.
+    pub fn get_epoch(&self, number: u32) -> &Epoch {
+        (self.clients.verifier.finality().get_epoch(number))
+            .expect("the monitors report each start")
+    }
+
     /// Returns the chain's next change, as `edit_config` defines it, signed by every validator.
     pub fn sign_config_change(
         &self,
         edit_config: impl FnOnce(&mut EpochConfig),
     ) -> SignedConfigChange {
         let (chain, state) = (&self.chain, self.get_master_state());
-        let mut change = ConfigChange::new(&chain.genesis.first_epoch(), &state.revisions);
+        let mut change = ConfigChange::new(self.get_epoch(state.config.epoch), &state.revisions);
         edit_config(&mut change.next);
+        change.processes =
+            self.list_new_processes(&(&change.previous).into(), &(&change.next).into());
         let mut signed = SignedConfigChange::from(change);
-        for id in chain.list_nodes() {
-            if chain.get_validator(id).is_some() {
-                (signed.sign_with_key(&chain.get_signing_key(id)))
-                    .expect("it is a validator's key");
-            }
+        for keys in &state.config.validators {
+            (signed.sign_with_key(&chain.get_member(&keys.signing_key).0))
+                .expect("it is a validator's key");
         }
         signed
     }

@@ -42,7 +42,7 @@ impl TestPeer {
         let (Role::Collator { index }
         | Role::Verifier {
             validator: index, ..
-        }) = self.topology.nodes[local_id.index()].role
+        }) = self.topology.get_role(local_id).unwrap_or(Role::Gateway)
         else {
             return None;
         };

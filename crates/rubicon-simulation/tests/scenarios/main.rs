@@ -8,6 +8,7 @@ mod capacity;
 mod clocks;
 mod crashes;
 mod downloads;
+mod epochs;
 mod evidence;
 mod failover;
 mod floods;

@@ -1,0 +1,240 @@
+//! Changes of the members and the protocol version on a running chain.
+
+use rubicon_consensus::decode_vote;
+use rubicon_master::VoteSubject;
+use rubicon_network::Channel;
+use rubicon_simulation::{
+    ChainParameters, Cluster, Fault,
+    MemberChange::{
+        self, AddValidator, RaiseVersion, RemoveValidator, ReplaceCollator, ReplaceValidator,
+        RotateCollators, RotateCommittees,
+    },
+    Traffic, run_scenario,
+};
+use rubicon_types::{NodeId, TICK_MS};
+
+use crate::{
+    SOURCE, assert_event, create_hot_traffic, create_pruning_parameters, create_tiny_parameters,
+    sync::wait_until_ready, warm_up,
+};
+
+async fn start_traffic(cluster: &Cluster) {
+    let traffic = Traffic {
+        payments_per_s: 20,
+        max_transfer_count: 1,
+        hot_percent: 0,
+        ..create_hot_traffic(cluster, &[], 0)
+    };
+    warm_up(cluster, traffic).await;
+}
+
+async fn prepare_epoch(cluster: &Cluster, changes: &[MemberChange]) {
+    let signed = cluster.sign_member_changes(changes);
+    assert!(cluster.commit_config_change(&signed, 5_000).await);
+}
+
+async fn change_epoch(cluster: &Cluster, changes: &[MemberChange]) {
+    prepare_epoch(cluster, changes).await;
+    cluster.wait_for_activation(10_000).await;
+    cluster.wait_for_blocks(2, 5_000).await;
+}
+
+fn get_epoch_number(cluster: &Cluster) -> u32 {
+    cluster.get_master_state().config.epoch
+}
+
+#[track_caller]
+fn assert_no_interruption(cluster: &Cluster) {
+    for shard in cluster.chain.list_shards() {
+        for pair in cluster.history.list_blocks(shard).windows(2) {
+            let (parent, header) = (&pair[0].block.header, &pair[1].block.header);
+            assert_eq!(
+                header.chain_time_ms - parent.chain_time_ms,
+                TICK_MS,
+                "{header:?}"
+            );
+        }
+    }
+    for event in ["payment refused", "master term nullified", "peer muted"] {
+        assert_eq!(cluster.get_event_count(event), 0, "{event}");
+    }
+}
+
+#[test]
+fn replacing_every_member_misses_no_tick_and_refuses_no_payment() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        let query_count = cluster.get_event_count("validators queried");
+        change_epoch(cluster, &[ReplaceValidator(3)]).await;
+        assert!((cluster.get_master_state().shards.iter()).all(|entry| entry.term == 0));
+        for index in 0..3 {
+            change_epoch(cluster, &[ReplaceValidator(index), ReplaceCollator(index)]).await;
+        }
+        let have_retired = || cluster.get_event_count("node retired") == 7;
+        cluster
+            .wait_until("the first members retire", 5_000, have_retired)
+            .await;
+        cluster.wait_for_blocks(3, 5_000).await;
+        assert!((cluster.chain.list_nodes().iter()).all(|id| *id >= NodeId::FIRST_JOINED));
+        assert_eq!(cluster.get_event_count("validators queried"), query_count);
+        assert_no_interruption(cluster);
+    });
+}
+
+#[test]
+fn adding_removing_and_reassigning_members_misses_no_tick() {
+    let parameters = ChainParameters {
+        validator_count: 5,
+        verifiers_per_validator: 2,
+        ..create_tiny_parameters()
+    };
+    run_scenario(2, parameters, async |cluster| {
+        start_traffic(cluster).await;
+        for change in [
+            RotateCommittees,
+            AddValidator,
+            RemoveValidator(0),
+            RotateCollators,
+        ] {
+            change_epoch(cluster, &[change]).await;
+        }
+        assert_eq!(get_epoch_number(cluster), 5);
+        assert_no_interruption(cluster);
+    });
+}
+
+#[test]
+fn epoch_waits_for_its_newcomer_but_not_for_the_validator_that_it_replaces() {
+    run_scenario(3, create_tiny_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        cluster.kill_node(cluster.chain.list_verifiers(SOURCE)[0]);
+        prepare_epoch(cluster, &[ReplaceValidator(0)]).await;
+        cluster
+            .inject_fault(&[NodeId::FIRST_JOINED], Fault::Kill, 8_000)
+            .await;
+        assert_eq!(get_epoch_number(cluster), 1);
+        cluster.wait_for_activation(10_000).await;
+    });
+}
+
+#[test]
+fn notarized_last_block_is_proposed_again_by_later_leaders() {
+    run_scenario(4, create_tiny_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        prepare_epoch(cluster, &[ReplaceValidator(0)]).await;
+        let filter_cluster = cluster.clone();
+        cluster.set_filter(move |delivery| {
+            let is_lost = filter_cluster.history.has_proposed_end(1)
+                && delivery.channel == Channel::Consensus
+                && matches!(
+                    decode_vote(&delivery.payload),
+                    Some(VoteSubject::Finalize(_))
+                );
+            (!is_lost).then_some(delivery.payload)
+        });
+        let is_proposed = || cluster.history.has_proposed_end(1);
+        cluster
+            .wait_until("the last block is proposed", 10_000, is_proposed)
+            .await;
+        cluster.sleep_ms(100).await;
+        let last_height = cluster.get_master_state().height + 1;
+        cluster.kill_node(cluster.find_leader().unwrap());
+        cluster.sleep_ms(5_000).await;
+        assert_eq!(get_epoch_number(cluster), 1);
+        cluster.clear_filter();
+        cluster.wait_for_activation(5_000).await;
+        assert_eq!(cluster.get_epoch(2).parent_height, last_height);
+    });
+}
+
+#[test]
+fn validators_commit_the_last_block_from_their_journals_if_only_its_start_arrives() {
+    run_scenario(5, create_tiny_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        prepare_epoch(cluster, &[]).await;
+        // From its first finalize vote on, the leader answers only requests for epoch starts.
+        let (filter_cluster, mut leader) = (cluster.clone(), None);
+        cluster.set_filter(move |delivery| {
+            if filter_cluster.history.has_proposed_end(1)
+                && delivery.channel == Channel::Consensus
+                && matches!(
+                    decode_vote(&delivery.payload),
+                    Some(VoteSubject::Finalize(_))
+                )
+            {
+                leader.get_or_insert(delivery.recipient);
+            }
+            let is_withheld = leader == Some(delivery.origin)
+                && delivery.origin != delivery.recipient
+                && delivery.channel != Channel::Epoch;
+            (!is_withheld).then_some(delivery.payload)
+        });
+        cluster.wait_for_activation(10_000).await;
+        cluster.wait_for_blocks(3, 10_000).await;
+    });
+}
+
+#[test]
+fn power_loss_of_every_node_at_each_step_of_the_boundary_loses_nothing() {
+    run_scenario(6, create_pruning_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        for (epoch, delay_ms) in (1..).zip([0, 6, 12, 18, 30]) {
+            prepare_epoch(cluster, &[ReplaceValidator(epoch as u16 % 4)]).await;
+            while !cluster.history.has_proposed_end(epoch) {
+                cluster.sleep_ms(1).await;
+            }
+            cluster.sleep_ms(delay_ms).await;
+            cluster
+                .inject_fault(&cluster.chain.list_nodes(), Fault::PowerLoss, 100)
+                .await;
+            cluster.wait_for_blocks(3, 10_000).await;
+            cluster.wait_for_activation(10_000).await;
+        }
+    });
+}
+
+#[test]
+fn stopped_and_wiped_validators_rejoin_several_epochs_later() {
+    run_scenario(7, create_pruning_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        let stopped = cluster.chain.list_verifiers(SOURCE)[3];
+        cluster.kill_node(stopped);
+        change_epoch(cluster, &[ReplaceValidator(0), ReplaceCollator(0)]).await;
+        change_epoch(cluster, &[ReplaceValidator(1)]).await;
+        cluster.start_node(stopped);
+        wait_until_ready(cluster, stopped, 10_000).await;
+        cluster
+            .inject_fault(&[NodeId::FIRST_JOINED], Fault::WipeDisk, 100)
+            .await;
+        wait_until_ready(cluster, NodeId::FIRST_JOINED, 10_000).await;
+    });
+}
+
+#[test]
+fn version_rises_once_a_quorum_supports_it_and_stops_an_older_program() {
+    run_scenario(8, create_tiny_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        let restart_node = async |id, is_supported| {
+            cluster.set_supports_test_version(id, is_supported);
+            cluster.start_node(id);
+            wait_until_ready(cluster, id, 10_000).await;
+        };
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        restart_node(verifiers[0], false).await;
+        restart_node(verifiers[1], false).await;
+        prepare_epoch(cluster, &[RaiseVersion]).await;
+        cluster.wait_for_blocks(12, 10_000).await;
+        assert_eq!(get_epoch_number(cluster), 1);
+
+        restart_node(verifiers[0], true).await;
+        cluster.wait_for_activation(5_000).await;
+        cluster.wait_for_blocks(3, 5_000).await;
+        assert_event(cluster, "node exited as too old");
+        cluster.start_node(verifiers[1]);
+        let has_exited = || cluster.get_event_count("node exited as too old") == 2;
+        cluster
+            .wait_until("the old program exits again", 2_000, has_exited)
+            .await;
+        restart_node(verifiers[1], true).await;
+    });
+}
