@@ -30,4 +30,12 @@ it could fetch and decode each block three times. With decoding outside the hedg
 The expectation that a returning verifier would request no slice at all was wrong too. Its first block reads the slices of the blocks that
 its snapshots replaced. That takes at most two requests per shard in simulation.
 
+Three more faults were fixed after the first version:
+
+| Fault | Fix |
+|---|---|
+| Requests for the newest blocks and slices counted as live work and took no slot. One peer that repeated them took two cores of every verifier | A peer has 32 MiB/s of such reads, and the excess is service work (861f7c7) |
+| With that allowance, a request could hold a read permit and wait for a slot, while another held a slot and waited for a permit | A request with a slot needs no permit, since the slots already bound it (c2117f3) |
+| A verifier that lost its cores lowered its grant, and then demoted every shard for the batches already in flight. That cost it the rest of its CPU share | Batches are judged by the highest grant of the last 3.6 s (bb317cc) |
+
 The gain of each change by itself has not been measured on real processes.

@@ -30,6 +30,8 @@ binds the server's URL instead, so that a Byzantine collator cannot present it e
 - 11,000 unfinished bodies of 100 KB that reconnect after 0.5 s offer 2 GB/s. Memory stayed at 415 MiB, but the ordinary
   median was 4.2 s, probably spent in the kernel's accept queue, which no limit of ours orders. Reconnecting after 10 s
   gave a p99 of 1,226 ms.
+- "Idle before busy" ignored size. So each 4 MiB message of a flood closed every ordinary client that was between two requests. A request now
+  evicts smaller connections only if it finds none of its own size class (a563fe3).
 
 ## Not solved
 

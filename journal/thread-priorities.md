@@ -16,6 +16,12 @@ absolute now: a thread used to inherit the increment of whichever thread started
 I did not measure this change alone. It does not cure saturation: in `peak.toml` beside 8 cores of
 compilers, finalization still took 394 ms on average (359 before).
 
+## Priority inversion in the pools
+
+On contended cores, the async threads spent nearly all of their time slices yielding for a pool's lock. A submitter woke and started threads
+under that lock, and `parking_lot` handed it to a worker of a lower priority that was not running. The pool now uses the standard library's
+lock, and holds it over no system call (288889b). The gain of this change alone was not recorded.
+
 ## Open
 
 In those saturated runs, verifiers fetched over 20,000 batches, most of those streamed. A proposal waits
