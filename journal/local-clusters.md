@@ -12,6 +12,9 @@ get its ports back. Only the last option was built.
 | Lock files | Need a shared directory that every user can write |
 | Ports 10,000-32,000, each locked by binding the UDP port of the same number | Chosen. The kernel releases the locks when the supervisor ends |
 
+That fixed range assumed Linux's default ephemeral ports. On a host that uses 16,384-32,767 for them, 2 of 11 starts failed with
+`Address already in use`. The range is now read from the kernel, and ports outside it come first.
+
 Ports are chosen again at each start. That works because addresses are in the topology, not the genesis.
 
 ## Children

@@ -1,8 +1,9 @@
 //! Port numbers: consecutive on a listed host, and any free ones in a local cluster.
 
 use std::{
+    fs,
     net::{Ipv4Addr, TcpListener, UdpSocket},
-    ops::Range,
+    ops::RangeInclusive,
 };
 
 use anyhow::{Context, Result};
@@ -12,8 +13,9 @@ use crate::{Host, RoleKind};
 
 const DEFAULT_FIRST_PORT: u16 = 7700;
 
-/// Below the ephemeral range, so that no outgoing connection takes a stopped process's port.
-const LOCAL_PORTS: Range<u16> = 10_000..32_000;
+const LOCAL_PORTS: RangeInclusive<u16> = 10_000..=u16::MAX;
+/// Covers the defaults of Linux, macOS and Windows.
+const DEFAULT_EPHEMERAL_PORTS: RangeInclusive<u16> = 32_768..=u16::MAX;
 
 /// The ports of one process.
 #[derive(Clone, Copy)]
@@ -80,15 +82,15 @@ impl SequentialPorts {
 /// The lock on a TCP port is the UDP port of the same number, which the kernel releases on exit.
 pub(crate) struct PortReservations {
     locks: Vec<UdpSocket>,
-    candidates: Box<dyn Iterator<Item = u16> + Send + Sync>,
+    candidates: std::vec::IntoIter<u16>,
 }
 
 impl PortReservations {
     pub(crate) fn new() -> Self {
-        let start = rand::random_range(LOCAL_PORTS);
+        let ephemeral_ports = read_ephemeral_ports().unwrap_or(DEFAULT_EPHEMERAL_PORTS);
         Self {
             locks: Vec::new(),
-            candidates: Box::new((start..LOCAL_PORTS.end).chain(LOCAL_PORTS.start..start)),
+            candidates: list_candidate_ports(ephemeral_ports).into_iter(),
         }
     }
 
@@ -108,5 +110,43 @@ impl PortReservations {
                 return Some(port);
             }
         }
+    }
+}
+
+/// The range from which Linux takes the source ports of outgoing connections.
+fn read_ephemeral_ports() -> Option<RangeInclusive<u16>> {
+    let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let (first, last) = text.trim().split_once(char::is_whitespace)?;
+    Some(first.parse().ok()?..=last.trim().parse().ok()?)
+}
+
+/// Lists [`LOCAL_PORTS`] from a random start. `ephemeral_ports` come last, because an outgoing
+/// connection can take such a port while its process is not listening.
+fn list_candidate_ports(ephemeral_ports: RangeInclusive<u16>) -> Vec<u16> {
+    let mut ports = Vec::from_iter(LOCAL_PORTS);
+    ports.sort_by_key(|port| ephemeral_ports.contains(port));
+    let preferred_count = ports.partition_point(|port| !ephemeral_ports.contains(port));
+    ports[..preferred_count].rotate_left(rand::random_range(0..=preferred_count));
+    ports
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ephemeral_ports_are_the_last_candidates() {
+        let ports = list_candidate_ports(16_384..=32_767);
+        assert!(ports.ends_with(&Vec::from_iter(16_384..=32_767)));
+        assert_eq!(ports.len(), LOCAL_PORTS.len());
+        assert_eq!(list_candidate_ports(1024..=u16::MAX).len(), ports.len());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn ephemeral_range_contains_a_port_that_the_kernel_assigns() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        assert!(read_ephemeral_ports().unwrap().contains(&port));
     }
 }
