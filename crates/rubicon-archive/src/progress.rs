@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_engine::Application;
 use rubicon_master::FinalityVerifier;
-use rubicon_types::{Hash, ShardId, ShardSet};
+use rubicon_types::{Hash, ShardId, ShardSet, StartReason};
 
 use crate::{
     Archive, ArchiveError, ArchiveReader, Result, error::ignore_invalid, object::encode_object,
@@ -16,7 +16,7 @@ const DIRECTORY: &str = "progress";
 /// What an archiver has made durable. It is stored as its marker, and sent as its acknowledgement.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveProgress {
-    /// The newest epoch that the archiver knows. A later one may reuse these heights.
+    /// The newest restart epoch that the archiver knows. A later one may reuse these heights.
     pub epoch: u32,
     /// Every master block up to this one is archived, with the blocks of `shards` that it lists.
     pub master_height: u64,
@@ -40,7 +40,7 @@ impl ArchiveProgress {
     fn rewind_to_latest_epoch(&mut self, verifier: &FinalityVerifier) {
         for approved in verifier.list_epoch_starts() {
             let start = approved.start;
-            if start.config.epoch > self.epoch {
+            if start.config.epoch > self.epoch && start.reason != StartReason::Reconfiguration {
                 let kept_height = self.master_height.min(start.parent_height);
                 // The block at `parent_height` is not among `dropped_blocks`, but may be dropped.
                 self.master_height =
@@ -115,7 +115,7 @@ impl<A: Application> ArchiveReader<A> {
             )
         };
         // A start may be added while the markers are read, so their own epoch is the safe one.
-        let latest_epoch = self.verifier().latest_epoch().number();
+        let latest_epoch = self.verifier().latest_restart_epoch().number();
         let epoch = markers
             .iter()
             .map(|marker| marker.epoch)

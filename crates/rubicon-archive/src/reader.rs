@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Block, Engine, EngineOf};
-use rubicon_master::{FinalMasterBlock, FinalityVerifier, MasterState, StateProof};
+use rubicon_master::{FinalMasterBlock, FinalityError, FinalityVerifier, MasterState, StateProof};
 use rubicon_types::{ApprovedEpochStart, EpochConfig, Genesis, Hash, Header, ShardId};
 use tokio::sync::OnceCell;
 
@@ -118,9 +118,17 @@ impl<A: Application> ArchiveReader<A> {
         Ok(self.verifier().list_epoch_starts())
     }
 
-    /// Stores the epoch starts that the verifier knows, unless the archive has others.
-    pub(crate) async fn write_epoch_starts(&self) -> Result<()> {
+    /// Stores the starts up to the latest restart epoch, and those that the master blocks up to
+    /// `master_height` need, unless the archive has others. No recovery goes back beyond a stored
+    /// start, so a reconfiguration's must not be stored before its parent.
+    pub(crate) async fn write_epoch_starts(&self, master_height: u64) -> Result<()> {
+        let restart_epoch = self.verifier().latest_restart_epoch().number();
         for approved in self.verifier().list_epoch_starts() {
+            if approved.start.config.epoch > restart_epoch
+                && approved.start.parent_height >= master_height
+            {
+                break;
+            }
             let name = format_epoch_start_name(approved.start.config.epoch);
             self.archive()
                 .create_or_repair_object::<ApprovedEpochStart>(&name, encode_object(&approved))
@@ -210,6 +218,7 @@ impl<A: Application> ArchiveReader<A> {
             };
             let fail =
                 |reason: String| ArchiveError::new_invalid(format!("checkpoint {height}"), reason);
+            (self.verifier().add_epoch_end(&block)).map_err(|error| fail(error.to_string()))?;
             let mut state = StateProof::new(state, &block)
                 .verify_state(self.verifier())
                 .map_err(|error| fail(error.to_string()))?;
@@ -285,7 +294,13 @@ impl<A: Application> ArchiveReader<A> {
         self.read_epochs_once().await?;
         // A later epoch's directory may hold the replacement of a damaged object.
         let mut result = Ok(None);
-        for epoch in header.epoch..=self.verifier().latest_epoch().number() {
+        let epochs = Vec::from_iter(
+            self.verifier()
+                .iter_restart_epochs()
+                .map(|epoch| epoch.number()),
+        );
+        let own_index = epochs.iter().rposition(|epoch| *epoch <= header.epoch);
+        for &epoch in &epochs[own_index.unwrap_or(0)..] {
             let stream = format_block_stream(header.shard);
             match self.read_shard_entry(epoch, stream, header.height).await {
                 Ok(Some(bytes)) if has_header(&bytes, header) => return Ok(Some(bytes)),
@@ -338,9 +353,14 @@ impl<A: Application> ArchiveReader<A> {
     ) -> Result<Option<(ArchivedMasterBlock, Arc<MasterObject>)>> {
         let found = self.find_unverified_block(height).await?;
         if let Some((block, _)) = &found {
+            let verify = || self.verifier().verify_proof(&block.summary, &block.proof);
+            let mut result = verify();
+            if let Err(FinalityError::UnknownEpoch { .. }) = result {
+                self.read_epoch_starts().await?;
+                result = verify();
+            }
             let name = format_args!("archived master block {height}");
-            (self.verifier().verify_proof(&block.summary, &block.proof))
-                .map_err(|error| ArchiveError::new_invalid(name, error))?;
+            result.map_err(|error| ArchiveError::new_invalid(name, error))?;
         }
         Ok(found)
     }
@@ -405,7 +425,7 @@ impl<A: Application> ArchiveReader<A> {
 
     /// The epochs whose directories may hold master block `height`: its own, then every other one.
     fn order_epochs(&self, height: u64) -> Vec<u32> {
-        let mut epochs: Vec<_> = self.verifier().iter_epochs().collect();
+        let mut epochs: Vec<_> = self.verifier().iter_restart_epochs().collect();
         let own_index = epochs
             .iter()
             .rposition(|epoch| epoch.parent_height < height);

@@ -108,8 +108,8 @@ pub(crate) async fn serve_objects(archive: Archive, network: Network, topology: 
         .for_each_concurrent(
             MAX_CONCURRENT_REQUESTS,
             |(peer, bytes, responder)| async move {
-                if let (Role::Indexer { .. }, Ok(request)) =
-                    (topology.nodes[peer.index()].role, decode(&bytes))
+                if let (Some(Role::Indexer { .. }), Ok(request)) =
+                    (topology.get_role(peer), decode(&bytes))
                 {
                     responder.respond(answer_request(archive, request).await);
                 }

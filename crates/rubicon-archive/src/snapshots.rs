@@ -159,7 +159,7 @@ impl<A: Application> ArchiveReader<A> {
     pub(crate) async fn list_snapshot_ids(&self, shard: ShardId) -> Result<Vec<SnapshotId>> {
         self.read_epoch_starts().await?;
         let mut ids: Vec<SnapshotId> = Vec::new();
-        for epoch in self.verifier().iter_epochs().collect::<Vec<_>>() {
+        for epoch in self.verifier().iter_restart_epochs().collect::<Vec<_>>() {
             ids.retain(|id| id.master_height <= epoch.parent_height);
             let names = self
                 .archive()

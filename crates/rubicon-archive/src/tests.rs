@@ -149,7 +149,7 @@ async fn recovery_onto_another_branch_hides_the_archived_one() {
     verifier
         .add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])
         .unwrap();
-    reader.write_epoch_starts().await.unwrap();
+    reader.write_epoch_starts(0).await.unwrap();
     let progress = reader.merge_markers(ShardSet::all(1)).await.unwrap();
     assert_eq!(
         (

@@ -23,7 +23,11 @@ impl<A: Application> ArchiveReader<A> {
     ) -> Result<Option<Arc<ArchivedMasterBlock>>> {
         self.read_epoch_starts().await?;
         let mut tip: Option<Arc<ArchivedMasterBlock>> = None;
-        let epochs = Vec::from_iter(self.verifier().iter_epochs().map(|epoch| epoch.number()));
+        let epochs = Vec::from_iter(
+            self.verifier()
+                .iter_restart_epochs()
+                .map(|epoch| epoch.number()),
+        );
         for epoch in epochs.into_iter().rev() {
             let stream = Stream::new(self.archive(), epoch, MASTER_STREAM);
             'stream: for directory_height in stream.list_directory_heights().await? {

@@ -1,4 +1,4 @@
-//! Follows epoch changes, each approved by the validators of the epoch before.
+//! Follows epoch changes, each signed by the validators of the epoch before.
 
 use std::sync::Arc;
 
@@ -17,6 +17,11 @@ impl Client {
     /// replaced its `fee`, `limits` and `money`; see [`fetch_config`](Self::fetch_config).
     pub fn get_config(&self) -> &Arc<EpochConfig> {
         &self.verifier().finality().latest_epoch().config
+    }
+
+    /// Changes whenever this client learns of an epoch start that may have dropped final blocks.
+    pub(crate) fn get_restart_epoch(&self) -> u32 {
+        self.verifier().finality().latest_restart_epoch().number()
     }
 
     /// Runs `verify`. If it needs an unknown epoch, fetches that epoch's start and runs it again.
@@ -48,10 +53,17 @@ pub(crate) async fn fetch_epoch_starts(
     mut stub: Stub,
     verifier: &Verifier,
 ) -> Result<(), ClientError> {
-    let response = stub
-        .get_epoch_starts(GetEpochStartsRequest::default())
-        .await?
-        .into_inner();
-    let starts: Vec<_> = decode(&response.starts).map_err(ClientError::from_response)?;
-    (verifier.finality().add_epoch_starts(&starts)).map_err(ClientError::from_response)
+    let finality = verifier.finality();
+    loop {
+        let first_epoch = finality.latest_epoch().number() + 1;
+        let response = stub
+            .get_epoch_starts(GetEpochStartsRequest { first_epoch })
+            .await?;
+        let starts: Vec<_> =
+            decode(&response.get_ref().starts).map_err(ClientError::from_response)?;
+        (finality.add_epoch_starts(&starts)).map_err(ClientError::from_response)?;
+        if finality.latest_epoch().number() < first_epoch {
+            return Ok(());
+        }
+    }
 }

@@ -16,6 +16,7 @@
 //! For high rates, use [`Client::connect_direct`] and [`Client::open_stream`].
 
 mod age;
+mod checkpoint;
 mod client;
 mod clock;
 mod epochs;
@@ -41,6 +42,7 @@ mod stream;
 mod subscription;
 
 pub use bytes::Bytes;
+pub use checkpoint::Checkpoint;
 pub use client::{Client, DEFAULT_API_URL};
 pub use evidence::{ClaimedBlock, ProofError, ProvedAccount, Verifier};
 pub use external::{EncodedExternal, ProvedOutcome};

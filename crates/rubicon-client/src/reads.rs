@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use rubicon_ledger::Account;
-use rubicon_master::FinalMasterBlock;
+use rubicon_master::{FinalMasterBlock, MasterState};
 use rubicon_types::{AccountState, Address, TICK_MS, decode};
 
 use crate::{
@@ -82,13 +82,13 @@ impl Client {
     ) -> Result<AccountAnswer<T>, ClientError> {
         let shard = address.shard(self.shard_count());
         let has_verified_block = self.verifier().get_newest_position() != MasterPosition::default();
-        let min_height = match self.is_direct() || has_verified_block {
-            true => self.get_state().await?.shards[shard.index()].header.height,
-            false => 0,
+        let known_state = match self.is_direct() || has_verified_block {
+            true => Some(self.get_state().await?),
+            false => None,
         };
         let servers = self.list_shard_servers(shard);
         repeat_attempts(&servers, || {
-            self.ask_replicas(&servers, address, min_height)
+            self.ask_replicas(&servers, address, known_state.as_deref())
         })
         .await
     }
@@ -98,11 +98,11 @@ impl Client {
         &self,
         servers: &[Arc<Server>],
         address: &Address,
-        min_height: u64,
+        known_state: Option<&MasterState>,
     ) -> Result<AccountAnswer<T>, ClientError> {
         let old_answers = Mutex::new(Vec::new());
         let outcome = call_for_evidence(servers, |stub| async {
-            let answer = self.ask_account(stub, address, min_height).await?;
+            let answer = self.ask_account(stub, address, known_state).await?;
             if is_recent(answer.0.block.chain_time_ms) {
                 return Ok(answer);
             }
@@ -123,8 +123,10 @@ impl Client {
         &self,
         mut stub: Stub,
         address: &Address,
-        min_height: u64,
+        known_state: Option<&MasterState>,
     ) -> Result<AccountAnswer<T>, ClientError> {
+        let shard = address.shard(self.shard_count());
+        let min_height = known_state.map_or(0, |state| state.shards[shard.index()].header.height);
         let is_following = (self.routing().get_time_sample())
             .is_some_and(|sample| sample.get_age() <= Duration::from_millis(TICK_MS));
         let request = GetAccountRequest {
@@ -149,6 +151,17 @@ impl Client {
             let message = format!(
                 "the server's state is at height {}; expected at least {min_height}",
                 proved.block.height
+            );
+            return Err(ClientError::new(Code::Unavailable, message));
+        }
+        // An old epoch's keys can sign a block of any height, so a later epoch's state must name it.
+        if let Some((block, state)) = evidence.block.as_ref().zip(known_state)
+            && block.inclusion.summary.epoch < state.config.epoch
+            && block.header != state.shards[block.header.shard.index()].header
+        {
+            let message = format!(
+                "the server's state is from before epoch {}",
+                state.config.epoch
             );
             return Err(ClientError::new(Code::Unavailable, message));
         }

@@ -180,6 +180,16 @@ impl Publisher {
         {
             return Ok(newest);
         }
+        // Retired keys may have signed it.
+        check_condition(
+            !self.verifier.finality().is_retired(state.config.epoch),
+            || {
+                format!(
+                    "the validators of epoch {} have been replaced",
+                    state.config.epoch
+                )
+            },
+        )?;
         if is_update {
             self.time_sample
                 .send_modify(|sample| *sample = Some(TimeSample::advance(*sample, state.time_ms)));
@@ -235,10 +245,17 @@ async fn watch_source(source: &Server, publisher: &Publisher) -> Result<(), Clie
         if Some(master_height) <= previous_height {
             continue;
         }
-        let newest = match publisher
-            .adopt_message(&message, previous_height.is_some())
-            .await
-        {
+        let adopt = || publisher.adopt_message(&message, previous_height.is_some());
+        let mut result = adopt().await;
+        if let Err(ProofError::UnknownEpoch(_)) = result {
+            let _ = timeout_at(
+                deadline,
+                fetch_epoch_starts(stub.clone(), &publisher.verifier),
+            )
+            .await;
+            result = adopt().await;
+        }
+        let newest = match result {
             Ok(newest) => newest,
             Err(ProofError::UnknownEpoch(_)) if previous_height.is_some() => break,
             Err(reason) => {

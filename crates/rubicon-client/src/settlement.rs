@@ -36,7 +36,7 @@ pub(crate) struct Settler<T> {
     /// Opened with the first debit.
     states: Option<StateWatch>,
     queries: FuturesUnordered<BoxFuture<'static, QueryAnswer>>,
-    /// The newest epoch that was known when the tracked debits were proved.
+    /// The newest restart epoch that was known when the tracked debits were proved.
     epoch: u32,
 }
 
@@ -58,7 +58,7 @@ impl<T> Settler<T> {
     /// Adds `payment` with the `DEBITED` result that was just proved.
     pub fn add_debit(&mut self, token: T, payment: &SignedPayment, debited: PaymentResult) {
         if self.tracker.is_empty() {
-            self.epoch = self.client.get_config().epoch;
+            self.epoch = self.client.get_restart_epoch();
         }
         self.tracker.add_debit(token, payment, debited);
         // The current state may already show the credits of a resent payment.
@@ -81,7 +81,7 @@ impl<T> Settler<T> {
                 state = states.receive_state() => Ok(state),
                 Some(answer) = self.queries.next() => Err(answer),
             };
-            if self.epoch != self.client.get_config().epoch {
+            if self.epoch != self.client.get_restart_epoch() {
                 // A recovery may have dropped the debits' blocks, so they must be proved again.
                 let tokens = std::mem::replace(self, Self::new(self.client.clone()))
                     .tracker
@@ -98,7 +98,11 @@ impl<T> Settler<T> {
     }
 
     fn apply_state(&mut self, state: &Arc<MasterState>) {
-        if state.config.epoch != self.epoch || self.client.verifier().check_fork().is_err() {
+        let (verifier, epoch) = (self.client.verifier(), state.config.epoch);
+        if epoch < self.epoch
+            || verifier.finality().is_retired(epoch)
+            || verifier.check_fork().is_err()
+        {
             return;
         }
         for entry in &state.shards {

@@ -121,12 +121,12 @@ impl Client {
                 Lookup::Decided(decision) => *decision,
                 Lookup::Undecided(result) => return Ok(result),
             };
-            let epoch = self.get_config().epoch;
+            let epoch = self.get_restart_epoch();
             result = self
                 .check_settlement(&payment, result, reported_settlement_height)
                 .await;
             // An epoch start that was learned meanwhile may have dropped the debit's block.
-            if self.get_config().epoch == epoch {
+            if self.get_restart_epoch() == epoch {
                 result.evidence = encode(&evidence).into();
                 return Ok(result.with_id(payment.id()));
             }

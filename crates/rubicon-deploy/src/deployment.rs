@@ -13,8 +13,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rubicon_node::{LogFormat, NodeConfig, OPENING_FILE, RoleKind, read_genesis, read_topology};
-use rubicon_types::{Genesis, NodeId, Role, SecretKey, Topology, derive_account_key};
+use rubicon_node::{
+    LogFormat, MembersFile, NodeConfig, OPENING_FILE, RoleKind, read_genesis, read_topology,
+};
+use rubicon_types::{Genesis, Membership, NodeId, Role, SecretKey, Topology, derive_account_key};
 use serde::{Deserialize, Serialize};
 
 use crate::{OpeningAccounts, files, keys};
@@ -59,6 +61,12 @@ impl Deployment {
         })
     }
 
+    /// Replaces `members.json`, unless it has an equal or a later membership.
+    pub fn write_membership(&self, membership: &Membership) -> Result<()> {
+        MembersFile::new(&self.directory.join(TOPOLOGY_FILE), &self.genesis)
+            .write_membership(membership)
+    }
+
     /// The processes that run on `host`.
     pub fn list_host_nodes(&self, host: &str) -> Result<Vec<NodeId>> {
         let path = self.get_host_path(host);
@@ -80,6 +88,19 @@ impl Deployment {
         self.directory
             .join("nodes")
             .join(&self.topology.nodes[node.index()].name)
+    }
+
+    /// The configuration files on this machine, including those of processes that have left the chain
+    /// or not joined it yet. Those of `topology.json` come first, in its order.
+    pub fn list_local_config_paths(&self) -> Result<Vec<PathBuf>> {
+        let directory = self.directory.join("nodes");
+        let mut names = files::list_directory(&directory)?;
+        names.sort_by_cached_key(|name| {
+            let index = (self.topology.nodes.iter()).position(|entry| *name == *entry.name);
+            (index.unwrap_or(usize::MAX), name.clone())
+        });
+        let paths = (names.iter()).map(|name| directory.join(name).join(CONFIG_FILE));
+        Ok(paths.filter(|path| path.is_file()).collect())
     }
 
     /// `node`'s configuration file.

@@ -1,6 +1,7 @@
 //! File operations whose errors name the path.
 
 use std::{
+    ffi::OsString,
     fs,
     io::{self, Write},
     path::Path,
@@ -32,6 +33,13 @@ pub fn write_atomically(
 
 pub(crate) fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// The names in the directory at `path`; none if it is missing.
+pub(crate) fn list_directory(path: &Path) -> Result<Vec<OsString>> {
+    let names = fs::read_dir(path)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
+    ignore_missing(names).with_context(|| format!("cannot list {}", path.display()))
 }
 
 /// Removes the directory at `path` with its contents, if it exists.

@@ -90,9 +90,14 @@ impl Rubicon for Gateway {
 
     async fn get_epoch_starts(
         &self,
-        _: Request<proto::GetEpochStartsRequest>,
+        request: Request<proto::GetEpochStartsRequest>,
     ) -> Reply<proto::GetEpochStartsResponse> {
-        let starts = self.0.client.verifier().finality().list_epoch_starts();
+        let starts = self
+            .0
+            .client
+            .verifier()
+            .finality()
+            .list_start_page(request.get_ref().first_epoch);
         Ok(Response::new(proto::GetEpochStartsResponse {
             starts: rubicon_types::encode(&starts).into(),
         }))

@@ -62,10 +62,11 @@ pub(crate) async fn follow_chain(
             () = tokio::time::sleep(POLL_INTERVAL) => None,
         };
         let tip = database.get_tip();
-        if database.is_dropped() {
+        // A reconfiguration that excludes the tip is a fork, which `forks` reports.
+        if (tip.get_summary()).is_some_and(|summary| history.verifier().is_abandoned(summary)) {
             return Ok(Exit::Dropped);
         }
-        if prefetcher.epoch != history.verifier().latest_epoch().number() {
+        if prefetcher.epoch != history.verifier().latest_restart_epoch().number() {
             prefetcher = Prefetcher::start(history.clone(), tip);
             continue;
         }

@@ -152,6 +152,7 @@ impl Indexer {
                     format!("it lacks blocks at master height {height}, which the archive has again"),
                 )),
                 never = self.report_progress() => match never {},
+                never = history.follow_members() => match never {},
                 reason = database.damage.wait() => Err(IndexerError::Damaged(reason.clone())),
             };
             match exit {

@@ -48,7 +48,7 @@ impl Prefetcher {
     pub fn start(history: History, tip: Arc<Tip>) -> Self {
         let (sender, later_loads) = mpsc::channel(MAX_PREFETCHED_MASTER_BLOCKS);
         Self {
-            epoch: history.verifier().latest_epoch().number(),
+            epoch: history.verifier().latest_restart_epoch().number(),
             next_load: None,
             later_loads,
             _task: spawn_task(start_loads(history, tip, sender)),

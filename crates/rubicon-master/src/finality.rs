@@ -15,14 +15,15 @@ use rubicon_types::{
 };
 
 use crate::{
-    BlockSummary, ConsensusVerifier, FinalMasterBlock, FinalityProof, Proposal, QuorumCertificate,
-    VoteSubject, epoch_end_proof::verify_start_signatures,
+    BlockSummary, ConsensusVerifier, FinalMasterBlock, FinalityProof, Proposal, ProvenBlock,
+    QuorumCertificate, VoteSubject, epoch_end_proof::verify_start_signatures,
 };
 
 /// The first byte of a proof that holds a [`Finality`].
 const FINALIZATION_FORMAT: u8 = 1;
 /// The first byte of a proof that holds the descendants up to the parent of an epoch.
 const EPOCH_START_FORMAT: u8 = 2;
+const START_PAGE_BYTES: usize = 1 << 20;
 
 /// The decoded content of a [`FinalityProof`] by consensus votes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,13 +113,16 @@ pub struct FinalityVerifier(Arc<EpochNode>);
 #[derive(Debug)]
 struct EpochNode {
     epoch: Epoch,
+    /// The time of the epoch's parent, if a reconfiguration started the epoch.
+    activation_time_ms: Option<u64>,
     next: OnceLock<(ApprovedEpochStart, Box<EpochNode>)>,
 }
 
 impl EpochNode {
-    fn new(epoch: Epoch) -> Self {
+    fn new(epoch: Epoch, activation_time_ms: Option<u64>) -> Self {
         Self {
             epoch,
+            activation_time_ms,
             next: OnceLock::new(),
         }
     }
@@ -127,7 +131,7 @@ impl EpochNode {
 impl FinalityVerifier {
     /// Creates the verifier of the chain that `genesis` defines. It knows only the first epoch.
     pub fn new(genesis: &Genesis) -> Self {
-        Self(Arc::new(EpochNode::new(genesis.first_epoch())))
+        Self(Arc::new(EpochNode::new(genesis.first_epoch(), None)))
     }
 
     /// The epoch with `number`, if it is known.
@@ -143,6 +147,46 @@ impl FinalityVerifier {
     /// The newest known epoch.
     pub fn latest_epoch(&self) -> &Epoch {
         self.iter_epochs().last().unwrap_or(&self.0.epoch)
+    }
+
+    /// The known *restart epochs*, oldest first: the first epoch, and those that a migration, an
+    /// upgrade or a recovery started. Only their starts can drop a final block or reuse a height.
+    pub fn iter_restart_epochs(&self) -> impl Iterator<Item = &Epoch> {
+        (self
+            .iter_nodes()
+            .filter(|node| node.activation_time_ms.is_none()))
+        .map(|node| &node.epoch)
+    }
+
+    /// The last of [`Self::iter_restart_epochs`].
+    pub fn latest_restart_epoch(&self) -> &Epoch {
+        self.iter_restart_epochs().last().unwrap_or(&self.0.epoch)
+    }
+
+    /// The time of the first known reconfiguration after `epoch`. No master block of `epoch` is later.
+    pub fn find_end_time_ms(&self, epoch: u32) -> Option<u64> {
+        (self.iter_nodes().filter(|node| node.epoch.number() > epoch))
+            .find_map(|node| node.activation_time_ms)
+    }
+
+    /// Adds the start of the next epoch, if `block` is the last block of a known one.
+    pub fn add_epoch_end(&self, block: &FinalMasterBlock) -> Result<(), EpochError> {
+        let start =
+            (self.get_epoch(block.block.epoch)).and_then(|epoch| block.to_epoch_start(epoch));
+        self.add_epoch_starts(start.as_slice())
+    }
+
+    /// The starts from that of `first_epoch`, until they exceed 1 MiB.
+    pub fn list_start_page(&self, first_epoch: u32) -> Vec<&ApprovedEpochStart> {
+        let mut byte_count = 0;
+        self.iter_starts()
+            .filter(|approved| approved.start.config.epoch >= first_epoch)
+            .take_while(|approved| {
+                let has_space = byte_count <= START_PAGE_BYTES;
+                byte_count += borsh::object_length(approved).unwrap_or(0);
+                has_space
+            })
+            .collect()
     }
 
     /// The start of every known epoch after the first, oldest first.
@@ -176,7 +220,10 @@ impl FinalityVerifier {
             }
             verify_start_signatures(approved, &previous.epoch)?;
             approved.start.validate(&previous.epoch)?;
-            let node = Box::new(EpochNode::new(approved.start.to_epoch()));
+            let time_ms = ProvenBlock::from_epoch_start(approved)
+                .filter(|_| approved.start.reason == StartReason::Reconfiguration)
+                .map(|parent| parent.summary.time_ms);
+            let node = Box::new(EpochNode::new(approved.start.to_epoch(), time_ms));
             let (known, node) = previous.next.get_or_init(|| (approved.clone(), node));
             if known.start != approved.start {
                 return fail(format!(
@@ -202,7 +249,7 @@ impl FinalityVerifier {
     }
 
     /// Whether operators have dropped the block. A reconfiguration drops no block that was final.
-    pub(crate) fn is_abandoned(&self, summary: &BlockSummary) -> bool {
+    pub fn is_abandoned(&self, summary: &BlockSummary) -> bool {
         self.iter_starts().any(|ApprovedEpochStart { start, .. }| {
             start.reason != StartReason::Reconfiguration && drops_block(start, summary)
         })
@@ -210,7 +257,7 @@ impl FinalityVerifier {
 
     /// Whether the fault model no longer excludes a faulty quorum of `epoch`: its validators that have
     /// left, and as many as may be faulty in the latest epoch.
-    pub(crate) fn is_retired(&self, epoch: u32) -> bool {
+    pub fn is_retired(&self, epoch: u32) -> bool {
         let latest = self.latest_epoch();
         epoch != latest.number()
             && self.get_epoch(epoch).is_some_and(|Epoch { config, .. }| {
@@ -234,7 +281,10 @@ impl FinalityVerifier {
         summary: &BlockSummary,
         proof: &FinalityProof,
     ) -> Result<(), FinalityError> {
-        if self.is_dropped(summary) {
+        // If current validators signed such a block, it remains valid as the evidence of a fork.
+        let is_late = (self.find_end_time_ms(summary.epoch))
+            .is_some_and(|end_time_ms| summary.time_ms > end_time_ms);
+        if self.is_dropped(summary) || (is_late && self.is_retired(summary.epoch)) {
             return Err(FinalityError::Dropped {
                 epoch: summary.epoch,
                 height: summary.height,

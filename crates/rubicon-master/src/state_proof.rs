@@ -54,8 +54,12 @@ impl StateProof {
         verifier.verify_proof(&self.summary, &self.finality)?;
         // The state after an epoch's last block has the next epoch's configuration.
         let epoch = self.state.config.epoch;
-        (verifier.get_epoch(epoch)).ok_or(FinalityError::UnknownEpoch { epoch })?;
-        if !self.state.has_epoch_config(verifier) {
+        let parent_hash = (verifier.get_epoch(epoch))
+            .ok_or(FinalityError::UnknownEpoch { epoch })?
+            .parent_hash;
+        // Otherwise retired keys could sign a state that passes for one of a later epoch.
+        let is_in_epoch = epoch == self.summary.epoch || parent_hash == block_hash;
+        if !is_in_epoch || !self.state.has_epoch_config(verifier) {
             return Err(FinalityError::WrongState { block_hash });
         }
         Ok(self.state)

@@ -5,7 +5,7 @@ use rubicon_deploy::NodeConfig;
 use rubicon_engine::Application;
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store};
-use rubicon_types::ApprovedEpochStart;
+use rubicon_types::{ApprovedEpochStart, Membership};
 
 use crate::{
     Plan,
@@ -27,12 +27,21 @@ impl Plan {
         let sources = self.open_data(application).await?;
         let (branch, state) = self.verify_data(&sources).await?;
         let mut names = Vec::new();
-        for (node, config) in list_local_replicas(&self.deployment)? {
-            if !self.has_entered_epoch::<A>(&config, &starts).await? {
-                let shards = self
-                    .deployment
-                    .topology
-                    .list_shards(&self.start.config, node);
+        // A recovery cancels a pending change of members.
+        let membership = Membership {
+            epoch: self.start.config.epoch,
+            next: None,
+            ..state.get_membership()
+        };
+        self.deployment.write_membership(&membership)?;
+        let topology =
+            (self.deployment.topology).apply_membership(&self.deployment.genesis, &membership);
+        for config in list_local_replicas(&self.deployment)? {
+            if let Some((node, _)) = topology.find_named_node(&config.name)
+                && let Some(placement) = topology.get_placements().get(&node)
+                && !self.has_entered_epoch::<A>(&config, &starts).await?
+            {
+                let shards = placement.list_held_shards();
                 let write =
                     async |store: &Store| Assembly::write(&branch, &state, store, shards).await;
                 let replacement = self.replace_store(runtime, &config, &starts, write);

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rubicon_consensus::APPROVAL_MARKER_FILE;
-use rubicon_deploy::{Deployment, RoleKind, files};
+use rubicon_deploy::{Deployment, NodeConfig, RoleKind, files};
 use rubicon_engine::Application;
 use rubicon_master::MasterState;
 use rubicon_types::{Approval, ApprovedEpochStart, Hash, SecretKey, compute_quorum};
@@ -31,9 +31,7 @@ pub fn read_validator_keys(
 ) -> Result<Vec<SecretKey>> {
     let mut paths = key_files.to_vec();
     if paths.is_empty() {
-        let configs = list_local_replicas(deployment)?
-            .into_iter()
-            .map(|(_, config)| config);
+        let configs = list_local_replicas(deployment)?.into_iter();
         let verifiers = configs.filter(|config| config.role == RoleKind::Verifier);
         paths.extend(verifiers.map(|config| config.validator_key_file.unwrap_or(config.key_file)));
     }
@@ -206,16 +204,25 @@ impl Plan {
 
     /// Keeps `validator`, if it runs on this machine, from voting again in the epoch that ends.
     fn write_marker(&self, validator: u16) -> Result<()> {
-        let consensus_node = self.deployment.topology.find_consensus_node(validator);
-        for (node, config) in list_local_replicas(&self.deployment)? {
-            if Some(node) == consensus_node {
-                files::write_json(
-                    &config.data_directory.join(APPROVAL_MARKER_FILE),
-                    &self.start.hash(),
-                )?;
-            }
+        match self.find_consensus_config(validator)? {
+            Some(config) => files::write_json(
+                &config.data_directory.join(APPROVAL_MARKER_FILE),
+                &self.start.hash(),
+            ),
+            None => Ok(()),
         }
-        Ok(())
+    }
+
+    /// The configuration of the consensus process of `validator`, if it runs on this machine.
+    pub(crate) fn find_consensus_config(&self, validator: u16) -> Result<Option<NodeConfig>> {
+        let Deployment {
+            genesis, topology, ..
+        } = &self.deployment;
+        let topology = topology.select_members(genesis, &self.previous.config);
+        let entry =
+            (topology.find_consensus_node(validator)).and_then(|node| topology.get_node(node));
+        let mut configs = list_local_replicas(&self.deployment)?.into_iter();
+        Ok(entry.and_then(|entry| configs.find(|config| config.name == entry.name)))
     }
 
     fn get_approval_path(&self, directory: &Path, validator: u16) -> PathBuf {

@@ -53,6 +53,10 @@ impl Plan {
         check_stopped(deployment)?;
         let candidate = survey.select_candidate(choice)?;
         let finality = &candidate.branch.sources.finality;
+        // If that block ends its epoch, the next epoch's validators approve.
+        if let Some(block) = candidate.branch.read_block(candidate.state.height).await? {
+            finality.add_epoch_end(&block)?;
+        }
         let previous = finality.latest_epoch();
         let store_directory = directory.join(STORE_DIRECTORY);
         files::remove_directory(&store_directory)?;

@@ -16,7 +16,7 @@ use rubicon_engine::{Application, Block, Engine, EngineOf};
 use rubicon_master::{BlockSummary, FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
 use rubicon_replica::{BatchCodec, ShardStore, protocol::ProvenSlice};
 use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
-use rubicon_types::{Genesis, Hash, Header, NodeId, ShardId, ShardSet};
+use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet};
 
 /// Selects what [`Sources::open`] reads, besides the deployment's data directories on this machine.
 #[derive(Clone, Debug, Default)]
@@ -98,15 +98,12 @@ impl<A: Application> Sources<A> {
         let mut paths = options.data_directories.clone();
         let local_paths = list_local_replicas(deployment)?
             .into_iter()
-            .map(|(_, config)| config.data_directory);
+            .map(|config| config.data_directory);
         paths.extend(local_paths.filter(|path| path.is_dir()));
         for path in paths.clone() {
             paths.extend(list_retired_directories(&path)?);
         }
-        let configs: Vec<_> = list_local_configs(deployment)?
-            .into_iter()
-            .map(|(_, config)| config)
-            .collect();
+        let configs = list_local_configs(deployment)?;
         let archive = match &options.archive_directory {
             _ if options.skips_archive => None,
             Some(path) => Some(ArchiveConfig::Directory(path.clone())),
@@ -382,18 +379,16 @@ const ARCHIVE_DAMAGE: &str =
 const ARCHIVE_FAILURE: &str = "cannot read the archive; if it is lost for good, pass --no-archive";
 
 /// The processes of `deployment` whose configuration is on this machine.
-fn list_local_configs(deployment: &Deployment) -> Result<Vec<(NodeId, NodeConfig)>> {
-    (deployment.topology.iter())
-        .map(|(node, _)| (node, deployment.get_config_path(node)))
-        .filter(|(_, path)| path.is_file())
-        .map(|(node, path)| Ok((node, NodeConfig::load(&path)?)))
+fn list_local_configs(deployment: &Deployment) -> Result<Vec<NodeConfig>> {
+    (deployment.list_local_config_paths()?.iter())
+        .map(|path| NodeConfig::load(path))
         .collect()
 }
 
 /// The collators and verifiers of `deployment` whose configuration and key are on this machine.
-pub(crate) fn list_local_replicas(deployment: &Deployment) -> Result<Vec<(NodeId, NodeConfig)>> {
+pub(crate) fn list_local_replicas(deployment: &Deployment) -> Result<Vec<NodeConfig>> {
     let mut configs = list_local_configs(deployment)?;
-    configs.retain(|(_, config)| {
+    configs.retain(|config| {
         matches!(config.role, RoleKind::Collator | RoleKind::Verifier) && config.key_file.exists()
     });
     Ok(configs)
@@ -401,7 +396,7 @@ pub(crate) fn list_local_replicas(deployment: &Deployment) -> Result<Vec<(NodeId
 
 /// Fails if a collator or verifier of `deployment` is running on this machine.
 pub(crate) fn check_stopped(deployment: &Deployment) -> Result<()> {
-    for (_, config) in list_local_replicas(deployment)? {
+    for config in list_local_replicas(deployment)? {
         if config.data_directory.is_dir() {
             FileDisk::open(&config.data_directory)
                 .with_context(|| format!("{} must be stopped during a recovery", config.name))?;

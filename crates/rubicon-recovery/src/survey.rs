@@ -277,5 +277,11 @@ async fn find_restorable_state<A: Application>(
         height = missing.master_height.saturating_sub(1);
         missing_data.push(missing.to_string());
     }
+    let epoch = branch.sources.finality.latest_epoch().number();
+    if epoch > branch.sources.finality.latest_restart_epoch().number() {
+        missing_data.push(format!(
+            "a complete state from master block {min_height} on, where epoch {epoch} started; no recovery undoes an epoch start that a source holds"
+        ));
+    }
     Ok((None, missing_data))
 }

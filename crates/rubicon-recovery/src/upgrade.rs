@@ -110,12 +110,13 @@ impl Plan {
             local_view <= view,
             "the plan ends at consensus view {view}, but this machine has a block of view {local_view} that may be final; propose the upgrade on this machine"
         );
-        let replicas = list_local_replicas(&self.deployment)?;
         for key in keys {
             let validator = self.find_validator(key)?;
-            let node = self.deployment.topology.find_consensus_node(validator);
-            let (_, config) = (replicas.iter().find(|(id, _)| Some(*id) == node))
-                .with_context(|| format!("validator {validator} must approve on the machine that has its data directory"))?;
+            let config = self.find_consensus_config(validator)?.with_context(|| {
+                format!(
+                    "validator {validator} must approve on the machine that has its data directory"
+                )
+            })?;
             let check_log = async |store: &Store| {
                 ensure!(
                     !store.is_incomplete(),
@@ -124,7 +125,7 @@ impl Plan {
                 );
                 Ok(())
             };
-            self.access_store(runtime, config, check_log).await?;
+            self.access_store(runtime, &config, check_log).await?;
         }
         keys.iter().try_for_each(|key| self.write_approval(key))
     }
@@ -146,7 +147,7 @@ impl Plan {
             epoch == self.start.config.epoch,
             "the chain is already in epoch {epoch}"
         );
-        for (_, config) in list_local_replicas(&self.deployment)? {
+        for config in list_local_replicas(&self.deployment)? {
             let mut directories = sources.directories.iter();
             let Some(DataDirectory {
                 path,
@@ -237,7 +238,7 @@ async fn open_local_logs<A: Application>(
 ) -> Result<Sources<A>> {
     check_stopped(deployment)?;
     let paths: Vec<_> = (list_local_replicas(deployment)?.into_iter())
-        .map(|(_, config)| config.data_directory)
+        .map(|config| config.data_directory)
         .filter(|path| path.is_dir())
         .collect();
     Sources::read(application, &deployment.genesis, &paths, None).await

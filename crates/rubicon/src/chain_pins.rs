@@ -74,6 +74,12 @@ impl<'a> ChainPin<'a> {
         Ok(())
     }
 
+    /// The file that keeps the known epochs of the chain `chain_id`. A loopback address has none.
+    pub fn locate_checkpoint(&self, chain_id: &Hash) -> Option<PathBuf> {
+        let directory = self.directory.get_subdirectory(SUBDIRECTORY).ok()?;
+        (!self.is_loopback).then(|| directory.join(format!("checkpoint_{chain_id}.json")))
+    }
+
     fn read_pin(&self) -> Result<Option<(PathBuf, Hash)>> {
         let Ok(directory) = self.directory.get_subdirectory(SUBDIRECTORY) else {
             return Ok(None);

@@ -8,7 +8,11 @@ use rubicon_client::{AccountSigner, Client, DEFAULT_API_URL, is_key_file_exposed
 use rubicon_types::{Address, Currency, Hash, SecretKey};
 
 use crate::spreadsheet::parse_amount;
-use crate::{chain_pins::ChainPin, state_directory::StateDirectory};
+use crate::{
+    chain_pins::ChainPin,
+    checkpoint_file::{CheckpointArguments, load_checkpoint, save_checkpoint},
+    state_directory::StateDirectory,
+};
 
 /// Where the API is.
 #[derive(clap::Args)]
@@ -21,6 +25,8 @@ pub struct ApiArguments {
     #[arg(long, value_name = "HEX", env = "RUBICON_CHAIN_ID")]
     pub chain_id: Option<Hash>,
     #[command(flatten)]
+    checkpoint: CheckpointArguments,
+    #[command(flatten)]
     state: StateDirectory,
 }
 
@@ -31,7 +37,18 @@ impl ApiArguments {
             .worker_threads(1)
             .enable_all()
             .build()?;
-        runtime.block_on(async { command(self.connect().await?).await })
+        let pin = ChainPin::new(&self.state, &self.api)?;
+        let client = runtime.block_on(self.connect(&pin))?;
+        let (verifier, path) = (
+            client.verifier().clone(),
+            pin.locate_checkpoint(client.chain_id()),
+        );
+        (path.iter()).try_for_each(|path| load_checkpoint(&verifier, path))?;
+        let result = runtime.block_on(command(client));
+        if let Some(Err(error)) = path.map(|path| save_checkpoint(&verifier, &path)) {
+            eprintln!("warning: cannot save the chain's epochs: {error:#}");
+        }
+        result
     }
 
     /// Connects, and returns the chain's currency.
@@ -46,9 +63,9 @@ impl ApiArguments {
         parse_amount(text, 1, &|| self.fetch_currency())
     }
 
-    async fn connect(&self) -> Result<Client> {
+    async fn connect(&self, pin: &ChainPin<'_>) -> Result<Client> {
         let client = Client::connect(&self.api).await?;
-        let pin = ChainPin::new(&self.state, &self.api)?;
+        self.checkpoint.apply_checkpoint(client.verifier())?;
         if let Some(chain_id) = &self.chain_id {
             let client = client.pin_chain(chain_id)?;
             return pin.pin_first_chain(chain_id).map(|()| client);

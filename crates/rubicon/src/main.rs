@@ -6,6 +6,7 @@
 mod allocator;
 mod batch;
 mod chain_pins;
+mod checkpoint_file;
 mod client_arguments;
 mod commands;
 mod interruption;
@@ -74,6 +75,8 @@ enum Command {
     Receipt(commands::receipt::Arguments),
     /// Check a receipt or balance proof offline against the genesis.
     Verify(commands::verify::Arguments),
+    /// Print the chain's epochs, for the --checkpoint flag of other commands.
+    Checkpoint(commands::checkpoint::Arguments),
     /// Send a share of each later credit on to another account.
     Forward(commands::forward::Arguments),
     /// Close an account for good, so that later credits bounce.
@@ -137,6 +140,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Statement(arguments) => commands::statement::run(arguments),
         Command::Receipt(arguments) => commands::receipt::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),
+        Command::Checkpoint(arguments) => commands::checkpoint::run(arguments),
         Command::Forward(arguments) => commands::forward::run(arguments),
         Command::Close(arguments) => commands::close::run(arguments),
         Command::Mint(arguments) => commands::mint::run(arguments),

@@ -267,9 +267,15 @@ impl<A: Application> Rubicon for CollatorService<A> {
 
     async fn get_epoch_starts(
         &self,
-        _: Request<proto::GetEpochStartsRequest>,
+        request: Request<proto::GetEpochStartsRequest>,
     ) -> Reply<proto::GetEpochStartsResponse> {
-        let starts = rubicon_types::encode(&self.master.finality().list_epoch_starts()).into();
+        let starts = rubicon_types::encode(
+            &self
+                .master
+                .finality()
+                .list_start_page(request.get_ref().first_epoch),
+        )
+        .into();
         Ok(Response::new(proto::GetEpochStartsResponse { starts }))
     }
 

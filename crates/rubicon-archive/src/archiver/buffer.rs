@@ -60,7 +60,7 @@ impl Buffer {
     }
 
     /// Fails if the block with `summary` has the next height, but another parent.
-    fn check_parent(&self, summary: &BlockSummary) -> Result<()> {
+    pub fn check_parent(&self, summary: &BlockSummary) -> Result<()> {
         match self.progress.master_hash {
             Some(hash)
                 if summary.height == self.progress.master_height + 1

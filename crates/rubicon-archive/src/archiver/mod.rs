@@ -132,8 +132,10 @@ impl<A: Application> Archiver<A> {
             if let ArchiveError::Conflict(_) = error {
                 metrics::gauge!("rubicon_master_fork_detected").set(1.0);
                 tracing::error!(%error, "the archiver has halted until a recovery starts a new epoch");
-                self.wait_for_epoch(self.history.verifier().latest_epoch().number() + 1)
-                    .await;
+                self.wait_for_restart_epoch(
+                    self.history.verifier().latest_restart_epoch().number() + 1,
+                )
+                .await;
                 metrics::gauge!("rubicon_master_fork_detected").set(0.0);
             } else {
                 error.report_failure();
@@ -145,16 +147,17 @@ impl<A: Application> Archiver<A> {
 
     async fn archive_epoch(&self) -> Result<()> {
         self.load_witness().await?;
-        match self.wait_for_epoch(IMPORT_EPOCH + 1).await {
+        match self.wait_for_restart_epoch(IMPORT_EPOCH + 1).await {
             true => EpochWriter::resume(self).await?.follow_chain().await,
             false => Ok(()),
         }
     }
 
-    /// Waits until [`Self::report_status`] has learned of `epoch`. Returns `false` if told to stop.
-    async fn wait_for_epoch(&self, epoch: u32) -> bool {
+    /// Waits until [`Self::report_status`] has learned of a restart epoch from `epoch` on.
+    /// Returns `false` if told to stop.
+    async fn wait_for_restart_epoch(&self, epoch: u32) -> bool {
         while !self.status.borrow().should_stop {
-            if self.history.verifier().latest_epoch().number() >= epoch {
+            if self.history.verifier().latest_restart_epoch().number() >= epoch {
                 return true;
             }
             self.runtime.sleep(POLL_INTERVAL).await;
@@ -277,14 +280,14 @@ impl<A: Application> Archiver<A> {
             Some(progress) if status.damage.is_empty() => encode(progress),
             None if status.refill_target == (0, 0) => return,
             _ => encode(&ArchiveProgress {
-                epoch: self.history.verifier().latest_epoch().number(),
+                epoch: self.history.verifier().latest_restart_epoch().number(),
                 shards: (self.shards.iter())
                     .map(|shard| (shard, ShardProgress::default()))
                     .collect(),
                 ..ArchiveProgress::default()
             }),
         });
-        for (node, entry) in self.topology.iter() {
+        for (node, entry, _) in self.network.get_topology().iter_all() {
             if matches!(entry.role, Role::Collator { .. } | Role::Verifier { .. }) {
                 self.network
                     .send(node, Channel::ArchiveProgress, payload.clone());

@@ -132,15 +132,17 @@ impl<'a, A: Application> Pass<'a, A> {
         self.write_refill().await?;
         status.send_modify(|status| status.set_lost_heights(&heights, &self.lost_heights));
         if self.scope == Scope::Held {
-            self.reader.write_epoch_starts().await?;
+            self.reader
+                .write_epoch_starts(self.progress.master_height)
+                .await?;
             self.check_snapshots().await?;
         }
         Ok((self.scope).compute_pause(self.byte_count, heights.end - heights.start))
     }
 
-    /// Whether the writer still claims `progress`, and no epoch has started since.
+    /// Whether the writer still claims `progress`, and no restart epoch has started since.
     fn is_current(&self) -> bool {
-        let epoch = self.reader.verifier().latest_epoch().number();
+        let epoch = self.reader.verifier().latest_restart_epoch().number();
         let status = self.archiver.status.borrow();
         epoch == self.progress.epoch && status.get_archived_height() >= self.progress.master_height
     }

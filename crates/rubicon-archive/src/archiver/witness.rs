@@ -16,7 +16,7 @@ impl<A: Application> Archiver<A> {
 
     /// Waits until a validator is synced. Validators that wait at their start may be stale, and an
     /// empty archive that was refilled from them would vouch for them after a restart.
-    /// Returns `false` if the archiver is told to stop, or an epoch after `epoch` has started.
+    /// Returns `false` if the archiver is told to stop, or a restart epoch after `epoch` has started.
     pub(super) async fn wait_for_synced_validator(&self, epoch: u32) -> Result<bool> {
         let initial_count = self.witness.count_synced_answers();
         let is_waiting = || self.witness.count_synced_answers() == initial_count;
@@ -25,7 +25,7 @@ impl<A: Application> Archiver<A> {
         while is_waiting()
             && self.check_witness().is_ok()
             && !self.status.borrow().should_stop
-            && self.history.verifier().latest_epoch().number() == epoch
+            && self.history.verifier().latest_restart_epoch().number() == epoch
         {
             self.runtime.sleep(POLL_INTERVAL).await;
         }

@@ -1,4 +1,4 @@
-//! The archiver's work while one epoch is the newest: follow, buffer, write, acknowledge.
+//! The archiver's work while one restart epoch is the newest: follow, buffer, write, acknowledge.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -81,7 +81,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         let lock = archiver.check_marker().await?;
         reader.clear_cache();
         let mut progress = reader.merge_markers(archiver.shards).await?;
-        reader.write_epoch_starts().await?;
+        reader.write_epoch_starts(progress.master_height).await?;
         let mut state = None;
         if progress.master_height == 0 {
             state = Some(Arc::new(MasterState::genesis(reader.genesis())));
@@ -106,7 +106,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         })
     }
 
-    /// Archives blocks until another epoch starts, or the archiver is told to stop.
+    /// Archives blocks until another restart epoch starts, or the archiver is told to stop.
     pub async fn follow_chain(mut self) -> Result<()> {
         let Archiver {
             runtime,
@@ -122,9 +122,10 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         })
         .boxed();
         let mut is_empty = start.master_height == 0;
+        let mut written_epoch = start.epoch;
         while !status.borrow().should_stop {
             let fetched = runtime.timeout(POLL_INTERVAL, fetches.next()).await;
-            if history.verifier().latest_epoch().number() > start.epoch {
+            if history.verifier().latest_restart_epoch().number() > start.epoch {
                 break;
             }
             self.check_continuity()?;
@@ -136,6 +137,15 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             });
             if let Some(Some(fetched)) = fetched {
                 let master_block = fetched.master_block.clone();
+                if master_block.summary.epoch > written_epoch {
+                    self.buffer.check_parent(&master_block.summary)?;
+                    written_epoch = master_block.summary.epoch;
+                    self.write_blocks().await?;
+                    (history
+                        .reader()
+                        .write_epoch_starts(master_block.summary.height))
+                    .await?;
+                }
                 self.buffer.push_blocks(fetched, runtime.monotonic_us())?;
                 self.archiver.witness_block(Some(&master_block));
                 if std::mem::take(&mut is_empty)
@@ -170,6 +180,9 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             Some(state) => Some(state),
             None => history.fetch_master_state(block.summary.height).await,
         };
+        if let Some(state) = &self.state {
+            history.update_membership(state);
+        }
     }
 
     /// Fails if the archive has lost what this writer continues from.
@@ -210,7 +223,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         let state = self
             .state
             .clone()
-            .filter(|state| (state.config.epoch, state.height) == (epoch, master_height));
+            .filter(|state| state.config.epoch >= epoch && state.height == master_height);
         for entry in state.as_ref().map_or(&[][..], |state| &state.shards) {
             let shard = entry.header.shard;
             if self.buffer.needs_snapshot(&entry.header)

@@ -129,13 +129,8 @@ impl<A: Application> History<A> {
 
     /// Makes the local process a witness for the validators.
     pub fn start_witness(&self) -> Witness {
-        let HistorySources {
-            runtime,
-            topology,
-            peers,
-            ..
-        } = &*self.0;
-        Witness::start(runtime, &peers.network, topology, self.verifier().clone())
+        let HistorySources { runtime, peers, .. } = &*self.0;
+        Witness::start(runtime, &peers.network, self.verifier().clone())
     }
 
     /// The archive.
@@ -158,7 +153,7 @@ impl<A: Application> History<A> {
             return self.retry_archive(read_archive).await;
         }
         let search = self.create_master_search(height);
-        let list_replicas = || self.0.peers.list_master_replicas(&self.0.topology);
+        let list_replicas = || self.0.peers.list_master_replicas();
         let verify = |blocks| self.verify_master_blocks(height, blocks);
         let result = self
             .search_sources(search, list_replicas, verify, read_archive)
@@ -208,7 +203,7 @@ impl<A: Application> History<A> {
             return self.retry_archive(read_archive).await;
         }
         let (shard, search) = (header.shard, self.create_shard_search(header));
-        let list_replicas = || self.0.peers.list_shard_replicas(&self.0.topology, shard);
+        let list_replicas = || self.0.peers.list_shard_replicas(shard);
         let verify = |bytes: Vec<u8>| self.verify_shard_block(header, bytes.into());
         self.search_sources(search, list_replicas, verify, read_archive)
             .await
@@ -223,7 +218,7 @@ impl<A: Application> History<A> {
         if let Some(block) = self.get_cached_master_block(height) {
             return Round::Found(block);
         }
-        let replicas = self.0.peers.list_master_replicas(&self.0.topology);
+        let replicas = self.0.peers.list_master_replicas();
         let verify = |blocks| self.verify_master_blocks(height, blocks);
         self.ask_replicas(&self.create_master_search(height), &replicas, verify)
             .await
@@ -234,7 +229,7 @@ impl<A: Application> History<A> {
         &self,
         header: &Header,
     ) -> Round<(Bytes, Arc<Block<A::Executor>>)> {
-        let replicas = (self.0.peers).list_shard_replicas(&self.0.topology, header.shard);
+        let replicas = (self.0.peers).list_shard_replicas(header.shard);
         let verify = |bytes: Vec<u8>| self.verify_shard_block(header, bytes.into());
         self.ask_replicas(&self.create_shard_search(header), &replicas, verify)
             .await
@@ -242,7 +237,7 @@ impl<A: Application> History<A> {
 
     /// The lowest master height that a validator claims to hold; 1 if none answers.
     pub(crate) async fn find_first_held_height(&self) -> u64 {
-        let replicas = self.0.peers.list_master_replicas(&self.0.topology);
+        let replicas = self.0.peers.list_master_replicas();
         let accept = |_: MasterBlocks| std::future::ready(Ok(()));
         match self
             .ask_replicas(&self.create_master_search(1), &replicas, accept)

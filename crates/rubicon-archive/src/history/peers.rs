@@ -8,7 +8,8 @@ use rubicon_master::{FinalityVerifier, compute_quorum};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{
-    ApprovedEpochStart, Hash, MonotonicUs, NodeId, ShardId, Topology, decode, encode,
+    ApprovedEpochStart, Hash, MemberSet, MemberStatus, MonotonicUs, NodeId, Role, ShardId,
+    Topology, decode, encode,
 };
 
 use crate::protocol::{Answer, ArchiverReport, HistoryRequest, HistoryResponse};
@@ -26,6 +27,8 @@ pub(super) struct ReplicaSet {
     pub nodes: Vec<NodeId>,
     /// Those that vote. A quorum of them stored each final block.
     voters: Vec<NodeId>,
+    /// Whether these are the members of the latest known epoch.
+    is_current: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,48 +56,85 @@ impl Peers {
         }
     }
 
-    pub fn list_master_replicas(&self, topology: &Topology) -> ReplicaSet {
-        let validator_count = self.verifier.latest_epoch().config.validators.len();
-        let validators = (0..).take(validator_count);
-        self.rank_replicas(
-            Vec::new(),
-            validators
-                .filter_map(|index| topology.find_consensus_node(index))
-                .collect(),
-        )
+    pub fn list_master_replicas(&self) -> ReplicaSet {
+        let topology = self.network.get_topology();
+        let (mut voters, mut others) = (Vec::new(), Vec::new());
+        for (node, entry, status) in topology.iter_all() {
+            if let Role::Verifier {
+                runs_consensus: true,
+                ..
+            } = entry.role
+            {
+                match status {
+                    MemberStatus::Active => voters.push(node),
+                    _ => others.push(node),
+                }
+            }
+        }
+        self.rank_replicas(&topology, Vec::new(), voters, others)
     }
 
     /// Collators come first, the standby before the owner, because verifiers are the busier ones.
-    pub fn list_shard_replicas(&self, topology: &Topology, shard: ShardId) -> ReplicaSet {
-        let collators = self.verifier.latest_epoch().config.shards[shard.index()]
-            .collators
-            .iter()
-            .rev();
+    /// Processes that join or leave the shard come last.
+    pub fn list_shard_replicas(&self, shard: ShardId) -> ReplicaSet {
+        let topology = self.network.get_topology();
+        let assignments = match topology.get_membership() {
+            Some(membership) => &membership.current.shards,
+            None => &self.verifier.latest_epoch().config.shards,
+        };
+        let collators = (assignments[shard.index()].collators.iter().rev())
+            .filter_map(|index| topology.find_collator(*index));
         let verifiers = topology
             .list_verifiers(shard)
             .into_iter()
             .map(|(node, _)| node);
+        let others = (topology.get_placements().iter())
+            .filter(|(_, placement)| {
+                placement.list_held_shards().contains(shard)
+                    && !placement.current_shards.contains(shard)
+            })
+            .map(|(node, _)| *node);
         self.rank_replicas(
-            collators
-                .filter_map(|index| topology.find_collator(*index))
-                .collect(),
+            &topology,
+            collators.collect(),
             verifiers.collect(),
+            others.collect(),
         )
     }
 
-    fn rank_replicas(&self, mut nodes: Vec<NodeId>, mut voters: Vec<NodeId>) -> ReplicaSet {
+    fn rank_replicas(
+        &self,
+        topology: &Topology,
+        collators: Vec<NodeId>,
+        mut voters: Vec<NodeId>,
+        others: Vec<NodeId>,
+    ) -> ReplicaSet {
         let local_id = self.network.local_id();
         voters.sort_by_cached_key(|voter| {
             Hash::of_value("rubicon/history-provider", &(local_id, voter))
         });
-        nodes.extend(&voters);
+        let mut nodes = [&collators[..], &voters, &others].concat();
+        let first_config = self
+            .verifier
+            .iter_epochs()
+            .next()
+            .map(|epoch| &*epoch.config);
+        let members = (topology
+            .get_membership()
+            .map(|membership| membership.current.clone()))
+        .or_else(|| first_config.map(MemberSet::from));
+        let is_current = members == Some(MemberSet::from(&*self.verifier.latest_epoch().config));
         let health = self.health.lock();
         nodes.sort_by_key(|node| {
             health
                 .get(node)
                 .map_or(MonotonicUs::ZERO, |health| health.demoted_at_us)
         });
-        ReplicaSet { nodes, voters }
+        ReplicaSet {
+            nodes,
+            voters,
+            is_current,
+        }
     }
 
     /// Sends one request, and learns the epochs that `peer` knows. `None` if the request fails.
@@ -183,7 +223,8 @@ impl Peers {
             .iter()
             .filter(|voter| lacking.contains(voter))
             .count();
-        lacking_voter_count >= compute_quorum(replicas.voters.len())
+        replicas.is_current
+            && lacking_voter_count >= compute_quorum(replicas.voters.len())
             && replicas
                 .nodes
                 .iter()

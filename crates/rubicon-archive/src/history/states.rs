@@ -1,6 +1,6 @@
 //! Current master and shard states from the replicas, for checkpoints and snapshots.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rubicon_engine::{Application, ShardState};
@@ -12,7 +12,11 @@ use super::{History, RETRY_DELAY};
 use crate::protocol::{Answer, HistoryRequest, SnapshotChunk, compute_max_snapshot_bytes};
 
 /// How long a snapshot's master block may take, since a Byzantine replica can name a future one.
-const FINALITY_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+const FINALITY_TIMEOUT: Duration = Duration::from_secs(5);
+const MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(1);
+/// After this many consecutive failures to fetch a master state, the archive is asked for one.
+const MAX_STATE_FAILURES: u64 = 3;
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A verified snapshot of a final state.
 pub(crate) struct FetchedSnapshot {
@@ -30,7 +34,7 @@ impl<A: Application> History<A> {
     /// The latest master state of one validator, if it sends a valid one from `min_height`.
     pub(crate) async fn fetch_master_state(&self, min_height: u64) -> Option<Arc<MasterState>> {
         let peers = &self.0.peers;
-        let peer = *peers.list_master_replicas(&self.0.topology).nodes.first()?;
+        let peer = *peers.list_master_replicas().nodes.first()?;
         let state = match peers
             .send_request::<StateProof>(peer, &HistoryRequest::MasterState)
             .await
@@ -41,17 +45,45 @@ impl<A: Application> History<A> {
                 .filter(|state| state.height >= min_height),
             _ => None,
         };
-        if state.is_none() {
-            peers.demote_peer(peer);
+        match &state {
+            Some(state) => self.update_membership(state),
+            None => peers.demote_peer(peer),
         }
         state
+    }
+
+    /// Keeps the network's peers those of the newest master state. If no known validator answers, it
+    /// reads the archive's, because all of them may have been replaced.
+    pub async fn follow_members(&self) -> Infallible {
+        let mut failure_count: u64 = 0;
+        loop {
+            failure_count = match self.fetch_master_state(0).await {
+                Some(_) => 0,
+                None => failure_count + 1,
+            };
+            if failure_count == MAX_STATE_FAILURES {
+                failure_count = 0;
+                let read = self.reader().read_checkpoint(u64::MAX);
+                if let Some(Ok(Some((_, state)))) =
+                    self.0.runtime.timeout(CHECKPOINT_TIMEOUT, read).await
+                {
+                    self.update_membership(&state);
+                }
+            }
+            self.0.runtime.sleep(MEMBERSHIP_INTERVAL).await;
+        }
+    }
+
+    pub(crate) fn update_membership(&self, state: &MasterState) {
+        (self.0.peers.network).update_membership(self.reader().genesis(), &state.get_membership());
     }
 
     /// The state that [`load_revision_state`](Self::load_revision_state) has read, unless a later
     /// epoch start has dropped it.
     pub fn get_revision_state(&self) -> Option<Arc<MasterState>> {
         let state = self.0.revision_state.lock().clone()?;
-        let next_epoch = self.verifier().get_epoch(state.config.epoch + 1);
+        let next_epoch = (self.verifier().iter_restart_epochs())
+            .find(|epoch| epoch.number() > state.config.epoch);
         (next_epoch.is_none_or(|epoch| epoch.parent_hash == state.block_hash)).then_some(state)
     }
 
@@ -74,12 +106,7 @@ impl<A: Application> History<A> {
 
     /// A snapshot at or after the block with the final `header`. Asks each replica once.
     pub(crate) async fn fetch_snapshot(&self, header: &Header) -> Option<FetchedSnapshot> {
-        for peer in self
-            .0
-            .peers
-            .list_shard_replicas(&self.0.topology, header.shard)
-            .nodes
-        {
+        for peer in self.0.peers.list_shard_replicas(header.shard).nodes {
             if let Some(bytes) = self.download_snapshot(peer, header).await
                 && let Some(snapshot) = self.verify_snapshot(header, bytes).await
             {

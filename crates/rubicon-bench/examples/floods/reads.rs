@@ -239,7 +239,7 @@ pub async fn send_requests(flood: Flood, chain: &Chain, role: RoleKind) -> Resul
                     }
                 ),
                 call!(get_chain_info, proto::GetChainInfoRequest {}),
-                call!(get_epoch_starts, proto::GetEpochStartsRequest {}),
+                call!(get_epoch_starts, proto::GetEpochStartsRequest::default()),
                 call!(get_indexer_status, proto::GetIndexerStatusRequest {}),
                 call!(watch_routing, proto::WatchRoutingRequest::default()),
             ];

@@ -14,12 +14,14 @@ pub struct VerifiedEvidence {
     leaves: Vec<(OutcomeLeaf, ClaimedBlock)>,
     /// By address.
     accounts: Vec<ProvedAccount>,
+    max_payment_lifetime_ms: u64,
 }
 
 impl VerifiedEvidence {
     pub(super) fn new(
         mut leaves: Vec<(OutcomeLeaf, ClaimedBlock)>,
         mut accounts: Vec<ProvedAccount>,
+        max_payment_lifetime_ms: u64,
     ) -> Self {
         leaves.retain(|(leaf, _)| {
             Outcome::try_from(leaf.outcome).is_ok_and(Outcome::consumes_sequence)
@@ -32,7 +34,11 @@ impl VerifiedEvidence {
             ))
         });
         accounts.sort_by_key(|proved| proved.address);
-        Self { leaves, accounts }
+        Self {
+            leaves,
+            accounts,
+            max_payment_lifetime_ms,
+        }
     }
 
     /// Returns `DEBITED`, `FAILED`, `SUPERSEDED` or `EXPIRED`, without an id, if the evidence shows it.
@@ -63,7 +69,12 @@ impl VerifiedEvidence {
             logical_time: leaf.lt,
             ..create_result(status, block)
         };
+        let lifetime_ms = payment.expires_at_ms().saturating_sub(block.chain_time_ms);
         Some(match decide_payment(leaf, payment, block.chain_time_ms)? {
+            // Only a forged block, backdated into the epoch of retired keys, executes such a payment.
+            Verdict::Executed | Verdict::Failed if lifetime_ms > self.max_payment_lifetime_ms => {
+                return None;
+            }
             Verdict::Executed => describe_execution(PaymentStatus::Debited, Reason::None),
             Verdict::Failed => describe_execution(PaymentStatus::Failed, Reason::InsufficientFunds),
             Verdict::Superseded => PaymentResult {

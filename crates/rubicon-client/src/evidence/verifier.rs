@@ -25,6 +25,8 @@ use super::{
 
 /// How many finality proofs are remembered, so that the shards of one master block share a check.
 const MAX_CACHED_PROOFS: usize = 256;
+/// How far a shard block's time may exceed that of its epoch's end. It is far above the error of a leader's clock.
+const MAX_HEADER_LEAD_MS: u64 = 60_000;
 
 /// Evidence does not show what it should.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -176,7 +178,19 @@ impl Verifier {
     }
 
     pub(crate) fn get_newest_position(&self) -> MasterPosition {
-        self.lock_verified().newest
+        let (newest, epoch) = (
+            self.lock_verified().newest,
+            self.finality.latest_epoch().number(),
+        );
+        // The start of a reconfiguration proves that its epoch has a final state.
+        match newest.epoch < epoch && self.finality.latest_restart_epoch().number() < epoch {
+            true => MasterPosition {
+                epoch,
+                height: 0,
+                ..newest
+            },
+            false => newest,
+        }
     }
 
     /// Returns the master state that `proof` shows to be final.
@@ -203,7 +217,11 @@ impl Verifier {
                 .iter_mut()
                 .for_each(|(leaf, _)| complete_v1_leaf(leaf, &payment));
         }
-        Ok(VerifiedEvidence::new(leaves, accounts))
+        Ok(VerifiedEvidence::new(
+            leaves,
+            accounts,
+            self.genesis.config.max_payment_lifetime_ms,
+        ))
     }
 
     /// Checks that a final block has the leaves of `outcomes`.
@@ -289,6 +307,19 @@ impl Verifier {
             )
         })?;
         self.verify_finality(summary, &evidence.finality)?;
+        let end_time_ms = self
+            .finality
+            .find_end_time_ms(summary.epoch)
+            .unwrap_or(u64::MAX);
+        check_condition(
+            header.chain_time_ms <= end_time_ms.saturating_add(MAX_HEADER_LEAD_MS),
+            || {
+                format!(
+                    "block {} of shard {} has chain_time_ms {}, but epoch {} had ended by {end_time_ms}",
+                    header.height, header.shard, header.chain_time_ms, summary.epoch
+                )
+            },
+        )?;
         Ok(ClaimedBlock::new(header, summary.height))
     }
 

@@ -28,11 +28,11 @@ impl Client {
     /// It is `DEBITED` only if the newest known master state shows a credit in flight. If no server
     /// sends that state or the proof of an executed credit, the call fails with `UNAVAILABLE`.
     pub async fn get_receipt(&self, locator: &PaymentLocator) -> Result<Receipt, ClientError> {
-        // Credits are matched only with a debit that was proved in the newest known epoch.
+        // Credits are matched only with a debit that was proved since the last known recovery.
         loop {
-            let epoch = self.get_config().epoch;
+            let epoch = self.get_restart_epoch();
             let receipt = self.assemble_receipt(locator).await?;
-            if self.get_config().epoch == epoch {
+            if self.get_restart_epoch() == epoch {
                 return Ok(receipt);
             }
         }

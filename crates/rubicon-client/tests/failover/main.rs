@@ -5,6 +5,7 @@ mod byzantine;
 mod exports;
 #[path = "../mock/mod.rs"]
 mod mock;
+mod retired_keys;
 
 use std::{sync::Arc, time::Duration};
 

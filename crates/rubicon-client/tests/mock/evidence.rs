@@ -50,6 +50,15 @@ fn finalize_header(header: Header, master_height: u64) -> HeaderEvidence {
 /// A status with the evidence of a block in which only `payment` had `outcome`. The block's height
 /// depends only on the payment's sequence number.
 pub fn prove_outcome(payment: &SignedPayment, outcome: Outcome) -> PaymentResult {
+    prove_outcome_at(payment, outcome, payment.expires_at_ms() - 1)
+}
+
+/// Like [`prove_outcome`], in a block with `chain_time_ms`.
+pub fn prove_outcome_at(
+    payment: &SignedPayment,
+    outcome: Outcome,
+    chain_time_ms: u64,
+) -> PaymentResult {
     let charge = Charge {
         sequence_count: outcome.consumes_sequence().into(),
         fee: 1,
@@ -66,6 +75,7 @@ pub fn prove_outcome(payment: &SignedPayment, outcome: Outcome) -> PaymentResult
     let header = Header {
         epoch: 1,
         height: 1 + payment.sequence(),
+        chain_time_ms,
         external_count: 1,
         outcomes_root: build_outcome_tree(1, [leaf]).root(),
         ..Header::default()

@@ -100,7 +100,7 @@ pub fn get_sender_key() -> SecretKey {
 
 /// A payment without credits, which is settled once it is debited.
 pub fn create_payment(sequence: u64) -> SignedPayment {
-    sign_action(sequence, Action::Close)
+    sign_action(sequence, Action::Close, 1)
 }
 
 /// A payment of `transfer_count` transfers, whose credits the mock chain never executes.
@@ -109,10 +109,14 @@ pub fn create_transfers(sequence: u64, transfer_count: usize) -> SignedPayment {
         address: get_validator_key().address(),
         amount: 1,
     };
-    sign_action(sequence, Action::Transfers(vec![recipient; transfer_count]))
+    sign_action(
+        sequence,
+        Action::Transfers(vec![recipient; transfer_count]),
+        1,
+    )
 }
 
-fn sign_action(sequence: u64, action: Action) -> SignedPayment {
+pub fn sign_action(sequence: u64, action: Action, expires_at_ms: u64) -> SignedPayment {
     let key = get_sender_key();
     let content = PaymentContent {
         sender: key.address(),
@@ -120,7 +124,7 @@ fn sign_action(sequence: u64, action: Action) -> SignedPayment {
         allow_gaps: false,
         uses_key_sequence: false,
         max_fee: None,
-        expires_at_ms: 1,
+        expires_at_ms,
         reference: Vec::new(),
         action,
     };
@@ -154,7 +158,7 @@ pub fn get_validator_key() -> SecretKey {
 }
 
 /// A time near the test's start that rises with `master_height`.
-fn get_master_time_ms(master_height: u64) -> u64 {
+pub fn get_master_time_ms(master_height: u64) -> u64 {
     static START_TIME_MS: LazyLock<u64> = LazyLock::new(rubicon_client::get_unix_time_ms);
     *START_TIME_MS + master_height
 }
@@ -343,7 +347,7 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
     (chain_info, collators)
 }
 
-fn create_genesis() -> Genesis {
+pub fn create_genesis() -> Genesis {
     Genesis {
         name: "mock".to_owned(),
         is_test_chain: true,

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rubicon_master::{FinalityVerifier, ForkEvidence, ProvenBlock};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::{Priority, Runtime};
-use rubicon_types::{NodeId, Topology, decode, encode};
+use rubicon_types::{NodeId, decode, encode};
 
 use super::{
     message::{Comparison, WitnessReport},
@@ -35,26 +35,15 @@ struct Knowledge {
 
 impl Witness {
     /// Starts the witness of the local process of `network`, replacing any earlier one's reports.
-    pub fn start(
-        runtime: &Runtime,
-        network: &Network,
-        topology: &Topology,
-        verifier: FinalityVerifier,
-    ) -> Self {
-        let validators: Vec<_> = (0..)
-            .map_while(|index| topology.find_consensus_node(index))
-            .collect();
+    pub fn start(runtime: &Runtime, network: &Network, verifier: FinalityVerifier) -> Self {
         let witness = Self {
             verifier,
             knowledge: Arc::default(),
         };
         let (requests, reporter) = (network.serve(Channel::WitnessReport), witness.clone());
-        let reports = serve_reports(requests, validators.clone(), move || {
-            reporter.create_report()
-        });
+        let reports = serve_reports(requests, network.clone(), move || reporter.create_report());
         runtime.spawn("witness_reports", reports);
-        let comparisons =
-            (witness.clone()).run_comparisons(runtime.clone(), network.clone(), validators);
+        let comparisons = (witness.clone()).run_comparisons(runtime.clone(), network.clone());
         runtime.spawn("witness_comparisons", comparisons);
         witness
     }
@@ -95,10 +84,13 @@ impl Witness {
             })
     }
 
-    async fn run_comparisons(self, runtime: Runtime, network: Network, validators: Vec<NodeId>) {
-        for &validator in validators.iter().cycle() {
+    async fn run_comparisons(self, runtime: Runtime, network: Network) {
+        for round in 0.. {
             let interval = runtime.sleep(COMPARISON_INTERVAL);
-            self.compare_block(&runtime, &network, validator).await;
+            let index = round % self.verifier.latest_epoch().config.validators.len();
+            if let Some(validator) = network.get_topology().find_consensus_node(index as u16) {
+                self.compare_block(&runtime, &network, validator).await;
+            }
             interval.await;
         }
     }

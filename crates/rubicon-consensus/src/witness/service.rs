@@ -3,21 +3,24 @@
 use std::sync::Arc;
 
 use rubicon_master::{ForkEvidence, ProvenBlock};
-use rubicon_network::{Channel, Requests};
+use rubicon_network::{Channel, Network, Requests};
 use rubicon_runtime::Priority;
-use rubicon_types::{NodeId, Role, decode, encode};
+use rubicon_types::{Role, decode, encode};
 
 use super::message::{Comparison, WitnessReport};
 use crate::{ancestry::read_ancestor, chain::Chain, machine::Event};
 
-/// Answers the `validators`. A request is refused while `create_report` returns `None`.
+/// Answers the validators. A request is refused while `create_report` returns `None`.
 pub(super) async fn serve_reports(
     mut requests: Requests,
-    validators: Vec<NodeId>,
+    network: Network,
     create_report: impl Fn() -> Option<WitnessReport>,
 ) {
     while let Some((origin, payload, responder)) = requests.recv().await {
-        if validators.contains(&origin)
+        if let Some(Role::Verifier {
+            runs_consensus: true,
+            ..
+        }) = network.get_topology().get_role(origin)
             && let Ok(epoch) = decode::<u32>(&payload)
             && let Some(mut report) = create_report()
         {
@@ -42,11 +45,7 @@ pub(crate) fn start_reporting(chain: &Arc<Chain>) {
         })
     };
     let requests = node.network.serve(Channel::WitnessReport);
-    let task = serve_reports(
-        requests,
-        node.members.validator_nodes.clone(),
-        create_report,
-    );
+    let task = serve_reports(requests, node.network.clone(), create_report);
     node.runtime.spawn("witness_reports", task);
 }
 

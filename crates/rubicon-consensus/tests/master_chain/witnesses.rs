@@ -34,7 +34,7 @@ impl Cluster {
         let process = SimulatedProcess::start(&self.context);
         let network = self.fabric.start_node(&process.runtime(), ARCHIVER);
         let verifier = FinalityVerifier::new(&self.genesis);
-        let witness = Witness::start(&process.runtime(), &network, &self.topology, verifier);
+        let witness = Witness::start(&process.runtime(), &network, verifier);
         witness.record_block(block);
         (process, witness)
     }

@@ -126,7 +126,7 @@ pub(crate) fn track_shard(shard: &BlockStore<impl Application>) {
     }
 }
 
-/// Whether `progress` is for the local epoch, and no local master block contradicts it.
+/// Whether `progress` is for the local restart epoch, and no local master block contradicts it.
 async fn is_on_local_chain(master: &MasterChain, progress: &ArchiveProgress) -> bool {
     let is_reached = progress.master_height <= master.get_state().height;
     let hashes = master
@@ -134,7 +134,7 @@ async fn is_on_local_chain(master: &MasterChain, progress: &ArchiveProgress) -> 
         .await
         .zip(progress.master_hash);
     is_reached
-        && progress.epoch == master.finality().latest_epoch().number()
+        && progress.epoch == master.finality().latest_restart_epoch().number()
         && hashes.is_none_or(|(local, hash)| local.block.hash() == hash)
 }
 

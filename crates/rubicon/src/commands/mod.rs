@@ -6,6 +6,7 @@ pub mod balance;
 pub mod bench;
 pub mod bench_merge;
 pub mod burn;
+pub mod checkpoint;
 pub mod close;
 pub mod collect_fees;
 pub mod confirm_start;

@@ -2,11 +2,13 @@
 
 use std::{fs, path::PathBuf};
 
+use anstream::eprintln;
 use anyhow::Context;
 use rubicon_client::{Claim, Proof, Verifier};
 use rubicon_types::{Currency, Genesis, format_amount};
 
 use crate::{
+    checkpoint_file::CheckpointArguments,
     output::{OutputArguments, format_time},
     send_arguments::format_action,
 };
@@ -20,6 +22,8 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     #[command(flatten)]
+    checkpoint: CheckpointArguments,
+    #[command(flatten)]
     output: OutputArguments,
 }
 
@@ -28,14 +32,26 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let read_genesis = || anyhow::Ok(Genesis::from_json(&fs::read(&arguments.genesis)?)?);
     let genesis = read_genesis().with_context(|| arguments.genesis.display().to_string())?;
     let currency = genesis.config.money.currency.clone();
+    let verifier = Verifier::new(genesis.into());
+    arguments.checkpoint.apply_checkpoint(&verifier)?;
     let verify_file = || {
         let mut proof: Proof = serde_json::from_slice(&fs::read(&arguments.proof_file)?)?;
-        proof.claim = Verifier::new(genesis.into()).verify_proof(&proof)?;
+        proof.claim = verifier.verify_proof(&proof)?;
         anyhow::Ok(proof)
     };
     let proof = verify_file().with_context(|| arguments.proof_file.display().to_string())?;
-    let report =
-        serde_json::json!({ "is_valid": true, "claim": proof.claim, "block": proof.block });
+    let has_retired_signers = verifier.has_retired_signers(&proof.block);
+    if has_retired_signers {
+        eprintln!(
+            "warning: the validators that signed this proof have been replaced; it holds only if no quorum of their keys has leaked"
+        );
+    }
+    let report = serde_json::json!({
+        "is_valid": true,
+        "claim": proof.claim,
+        "block": proof.block,
+        "has_retired_signers": has_retired_signers,
+    });
     arguments
         .output
         .print_value(&report, |_| format_proof(&proof, currency.as_ref()))
