@@ -19,7 +19,7 @@ use futures::{
     stream::{self, BoxStream, FuturesUnordered},
 };
 use rubicon_master::{OwnerEvent, RunId, VoteSigner};
-use rubicon_network::{Channel, Receiver, Responder};
+use rubicon_network::{Channel, Lane, Receiver, Responder};
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{MonotonicMs, NodeId, SecretKey};
 use tokio::sync::mpsc;
@@ -367,6 +367,7 @@ impl Driver {
             Action::Multicast(channel, recipients, payload) => {
                 node.network.multicast(&recipients, channel, payload);
             }
+            Action::Connect(peer) => node.network.connect(peer, Lane::Control),
             Action::Mute(channel, origin, reason) => node.network.mute(origin, channel, &reason),
             Action::Compute(priority, job) => {
                 let job = node.runtime.compute(priority, job);

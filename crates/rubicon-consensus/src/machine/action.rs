@@ -22,6 +22,8 @@ pub(crate) enum Action {
     Send(Channel, Vec<NodeId>, Bytes),
     /// Sends to the recipients through relays, if they are many.
     Multicast(Channel, Vec<NodeId>, Bytes),
+    /// Opens the connection to this process, ahead of its first message.
+    Connect(NodeId),
     /// The origin has sent what no honest process sends, for the given reason.
     Mute(Channel, NodeId, String),
     /// Runs the job on a compute thread, and passes its result to the machine.

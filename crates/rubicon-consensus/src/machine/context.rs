@@ -16,10 +16,17 @@ use super::{
     action::Action,
     event::{Event, Now},
 };
-use crate::{head::Head, members::Members, schedule::compute_next_term_start};
+use crate::{
+    head::Head,
+    members::Members,
+    schedule::{TERM_LENGTH, compute_next_term_start},
+};
 
 /// In this many last views of a term, the next leader also gets the tick votes and headers.
 const HANDOVER_VIEW_COUNT: u64 = 2;
+
+/// The number of upcoming leaders to which every process connects during a term.
+const CONNECTED_LEADER_COUNT: usize = 6;
 
 pub(super) struct Context {
     pub members: Arc<Members>,
@@ -99,6 +106,21 @@ impl Context {
             leaders.dedup();
         }
         leaders
+    }
+
+    /// Connects to at most one upcoming leader, selected by the head's view and the local id. A leader
+    /// that follows a failed one then has its connections, and their handshakes were spread over a term.
+    pub fn connect_upcoming_leader(&mut self) {
+        let (members, view) = (&self.members, self.head.view + 1);
+        let index = (view + u64::from(members.local_id.0)) % TERM_LENGTH;
+        let leader = (members
+            .schedule
+            .list_next_leaders(view)
+            .take(CONNECTED_LEADER_COUNT))
+        .nth(index as usize);
+        if let Some(leader) = leader.filter(|&leader| !members.is_local(leader)) {
+            self.push_action(Action::Connect(self.members.get_node(leader)));
+        }
     }
 
     /// Returns whether the monotonic clock has reached `deadline_ms`. If not, requests a timeout then.
