@@ -20,6 +20,7 @@ use crate::{
     machine::Event,
     mailbox::{Input, Mailbox},
     refresh::Refresher,
+    runner::connect_first_leaders,
 };
 
 const MAX_QUEUED_OWNER_EVENTS: usize = 1024;
@@ -281,6 +282,7 @@ impl MasterChain {
         {
             let leader = members.get_node(chain.get_leader());
             (chain.network).send(leader, Channel::SyncStatement, encode(&statement).into());
+            connect_first_leaders(&chain, next);
         }
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rubicon_master::{
     ConsensusVerifier, FinalityVerifier, MasterBlock, MasterState, TransitionError,
 };
-use rubicon_types::{Epoch, Genesis, NodeId, Role, Topology};
+use rubicon_types::{Epoch, Genesis, NodeId, Role, StartReason, Topology};
 
 use crate::schedule::Schedule;
 
@@ -61,6 +61,14 @@ impl Members {
             .collect();
         let is_complete = !validator_nodes.contains(&UNKNOWN_NODE)
             && collator_nodes.len() == epoch.config.collators.len();
+        let start = (finality
+            .iter_starts_after(epoch.number().saturating_sub(1))
+            .next())
+        .map(|approved| &approved.start);
+        let schedule = match start.filter(|start| start.reason == StartReason::Reconfiguration) {
+            Some(start) => Schedule::for_successor(start.previous_id, validator_count),
+            None => Schedule::new(epoch.id, validator_count),
+        };
         Self {
             local_id,
             is_complete,
@@ -69,7 +77,7 @@ impl Members {
                 .position(|id| *id == local_id && is_complete))
             .map(|index| index as u16),
             verifier: ConsensusVerifier::new(&epoch),
-            schedule: Schedule::new(epoch.id, validator_count),
+            schedule,
             validator_nodes,
             collator_nodes,
             roles: topology

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use rubicon_master::MasterBlock;
+use rubicon_network::Lane;
 use rubicon_runtime::TaskScope;
-use rubicon_types::{ApprovedEpochStart, Topology};
+use rubicon_types::{ApprovedEpochStart, EpochConfig, Topology};
 use tokio::sync::watch;
 
 use crate::{
@@ -20,6 +21,7 @@ use crate::{
     mailbox::Mailbox,
     members::Members,
     node::Node,
+    schedule::{Schedule, TERM_LENGTH},
     witness,
 };
 
@@ -191,5 +193,20 @@ impl EpochRunner {
         committed.rebase_head();
         committed.wait_reasons.lock().set_own_reason(None);
         true
+    }
+}
+
+/// Connects to the first two leaders of the prepared epoch, whose configuration is `next`.
+pub(crate) fn connect_first_leaders(chain: &Chain, next: &EpochConfig) {
+    let schedule = Schedule::for_successor(chain.node.members.epoch.id, next.validators.len());
+    let topology = chain
+        .network
+        .get_topology()
+        .select_members(&chain.genesis, next);
+    for view in [1, 1 + TERM_LENGTH] {
+        let leader = topology.find_consensus_node(schedule.get_leader(view));
+        if let Some(leader) = leader.filter(|&id| id != chain.network.local_id()) {
+            chain.network.connect(leader, Lane::Control);
+        }
     }
 }

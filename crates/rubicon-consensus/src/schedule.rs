@@ -38,6 +38,15 @@ impl Schedule {
         Self(order.into())
     }
 
+    /// The schedule of the epoch that a reconfiguration starts after `previous_id`. It is known
+    /// before the last block, whose leader therefore cannot choose it.
+    pub fn for_successor(previous_id: Hash, validator_count: usize) -> Self {
+        Self::new(
+            Hash::of_value("rubicon/next-leaders", &previous_id),
+            validator_count,
+        )
+    }
+
     pub fn validator_count(&self) -> usize {
         self.0.len()
     }

@@ -38,7 +38,7 @@ fn restart_validator(is_log_complete: bool) -> Fixture {
 
 impl Fixture {
     /// Plays the engine's request for `subject`, and returns whether the vote is sent.
-    fn casts_vote(&mut self, subject: VoteSubject) -> bool {
+    pub(super) fn casts_vote(&mut self, subject: VoteSubject) -> bool {
         if let Finalize(proposal) = subject {
             self.report_certificate(Notarize(proposal));
         }
@@ -52,7 +52,7 @@ impl Fixture {
         self.actions.iter().any(is_start)
     }
 
-    fn is_log_marked_complete(&self) -> bool {
+    pub(super) fn is_log_marked_complete(&self) -> bool {
         (self.actions.iter())
             .any(|action| matches!(action, Action::Consensus(ConsensusAction::MarkLogComplete)))
     }
