@@ -235,6 +235,7 @@ impl Cluster {
         (machine.node, machine.network) = (None, None);
         if let Some(process) = machine.process.take() {
             process.kill();
+            self.history.record_process_exit(id);
             machine.disk.restart();
         }
     }

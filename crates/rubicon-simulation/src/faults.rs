@@ -136,8 +136,12 @@ impl Cluster {
                 Fault::RollBackDisk { .. } => self.get_disk(id).create_backup(),
                 _ => self.get_disk(id).fork(),
             };
+            let last_closed_view = self.history.find_last_closed_view(id);
             self.sleep_ms(*age_ms).await;
             self.kill_node(id);
+            if let Fault::RollBackDevice { .. } = fault {
+                self.history.record_device_rollback(id, last_closed_view);
+            }
             self.lock_machine(id).disk = copy;
         }
         tracing::info!(

@@ -25,6 +25,9 @@ use rubicon_types::{Hash, NodeId, ShardId, ShardSet};
 use crate::Cluster;
 use crate::chain::OPENING_BALANCE;
 
+/// The origin, epoch and view of a consensus vote.
+type VoteKey = (NodeId, u32, u64);
+
 /// What the nodes have reported as final.
 #[derive(Default)]
 pub struct History(Mutex<HistoryState>);
@@ -36,10 +39,14 @@ struct HistoryState {
     byzantine_nodes: BTreeSet<NodeId>,
     /// Nodes that have lost synced data.
     nodes_with_data_loss: BTreeSet<NodeId>,
+    /// The views whose votes a device rollback has erased. Their validators cannot detect that.
+    rolled_back_views: BTreeSet<VoteKey>,
+    /// By recipient: the (origin, epoch, view) of each vote that its current process has received.
+    received_votes: BTreeMap<NodeId, BTreeSet<VoteKey>>,
     /// Each validator's first-round vote per epoch and view.
-    notarize_votes: BTreeMap<(NodeId, u32, u64), VoteSubject>,
+    notarize_votes: BTreeMap<VoteKey, VoteSubject>,
     /// Each validator's finalize or nullify vote per epoch and view. The two exclude each other.
-    closing_votes: BTreeMap<(NodeId, u32, u64), VoteSubject>,
+    closing_votes: BTreeMap<VoteKey, VoteSubject>,
     /// The highest epoch whose last block has been proposed.
     ending_epoch: u32,
     newest_master_state: Option<Arc<MasterState>>,
@@ -86,16 +93,20 @@ impl History {
             && !may_vote_twice
             && let Some(vote) = decode_vote(&delivery.payload)
         {
+            let key = (delivery.origin, delivery.epoch, vote.view());
+            // After a device rollback, only the memory of its recipients shows that a vote was cast.
+            let is_forgotten = state.rolled_back_views.remove(&key)
+                && !(state.received_votes.values()).any(|votes| votes.contains(&key));
+            (state.received_votes.entry(delivery.recipient).or_default()).insert(key);
+            if is_forgotten {
+                state.notarize_votes.remove(&key);
+                state.closing_votes.remove(&key);
+            }
             let votes = match vote {
                 VoteSubject::Notarize(_) => &mut state.notarize_votes,
                 VoteSubject::Finalize(_) | VoteSubject::Nullify(_) => &mut state.closing_votes,
             };
-            check_agreement(
-                "consensus votes",
-                votes,
-                (delivery.origin, delivery.epoch, vote.view()),
-                vote,
-            );
+            check_agreement("consensus votes", votes, key, vote);
             if is_epoch_end_proposal(&delivery.payload) {
                 state.ending_epoch = state.ending_epoch.max(delivery.epoch);
             }
@@ -116,6 +127,26 @@ impl History {
 
     pub(crate) fn record_data_loss(&self, id: NodeId) {
         self.0.lock().nodes_with_data_loss.insert(id);
+    }
+
+    pub(crate) fn record_process_exit(&self, id: NodeId) {
+        self.0.lock().received_votes.remove(&id);
+    }
+
+    /// Returns the last view in which `id` has cast a finalize or nullify vote.
+    pub(crate) fn find_last_closed_view(&self, id: NodeId) -> Option<VoteKey> {
+        (self.0.lock().closing_votes.keys().copied()).rfind(|key| key.0 == id)
+    }
+
+    /// Records that `id` was restored from a device image that ends at `last_closed_view`.
+    pub(crate) fn record_device_rollback(&self, id: NodeId, last_closed_view: Option<VoteKey>) {
+        let state = &mut *self.0.lock();
+        let keys = state
+            .notarize_votes
+            .keys()
+            .chain(state.closing_votes.keys());
+        (state.rolled_back_views)
+            .extend(keys.filter(|key| key.0 == id && Some(**key) > last_closed_view));
     }
 
     pub(crate) fn record_master_state(&self, master: Arc<MasterState>) {
