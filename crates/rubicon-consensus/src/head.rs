@@ -52,6 +52,11 @@ impl Head {
         }
     }
 
+    /// Whether the block's proof is the finalization of a descendant.
+    pub fn has_final_descendant(&self) -> bool {
+        self.finalized_height > self.state.height
+    }
+
     /// The highest possible height of a block proposed in `view`. Each view adds at most one.
     pub fn compute_max_height(&self, view: u64) -> u64 {
         self.finalized_height + view.saturating_sub(self.view)

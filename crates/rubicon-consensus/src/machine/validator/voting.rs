@@ -320,8 +320,9 @@ impl Voting {
     /// of the next epoch, which no view of this one makes up for.
     fn excludes_votes_in_next_epoch(&self, context: &Context) -> bool {
         let head = &context.head;
-        head.view > self.queried_view
-            || (head.view >= self.guard.finalized_view() && head.state.handover.pending.is_none())
+        let is_unprepared =
+            head.view >= self.guard.finalized_view() && head.state.handover.pending.is_none();
+        !head.has_final_descendant() && (head.view > self.queried_view || is_unprepared)
     }
 
     fn nullify_if_due(&mut self, context: &mut Context) {
