@@ -15,6 +15,9 @@ use rubicon_types::{
 
 use crate::{Outcome, SignedPayment, Transfer, TransferKind, create_outcome_leaf, list_bounces};
 
+/// The size of a trace's shortest message event, without its payment.
+const MIN_MESSAGE_BYTES: usize = 20;
+
 /// A trace that matches its header.
 pub struct VerifiedTrace {
     /// The trace.
@@ -80,6 +83,11 @@ fn list_messages(
     }
     let header = &trace.header;
     let message_count = header.external_count as usize + header.internal_count as usize;
+    // Retired keys can sign any counts, so they must not size an allocation unchecked.
+    check(
+        message_count <= trace.bytes.len() / MIN_MESSAGE_BYTES,
+        "message counts",
+    )?;
     let (mut messages, mut plan) = (
         Vec::with_capacity(message_count),
         Vec::with_capacity(message_count * 128),
@@ -272,4 +280,26 @@ fn check_diff(
         "diff_root",
     )?;
     Ok(diff)
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::{ProcessingPosition, encode};
+
+    use super::*;
+
+    #[test]
+    fn counts_beyond_the_size_of_the_trace_are_refused_before_any_allocation() {
+        let position = ProcessingPosition::default();
+        let header = Header {
+            epoch: 1,
+            external_count: u32::MAX,
+            internal_count: u32::MAX,
+            position_hash: position.hash(),
+            ..Header::default()
+        };
+        let bytes = encode(&(2u8, &header, &position)).into();
+        let error = verify_trace(bytes, &header, &Hash::ZERO, 1).err().unwrap();
+        assert!(error.0.contains("message counts"), "{error}");
+    }
 }
