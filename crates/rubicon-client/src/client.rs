@@ -10,6 +10,7 @@ use tonic::Code;
 use crate::{
     ClientError, READ_TIMEOUT, RoutingReceiver, Verifier,
     age::is_recent,
+    collators::Collators,
     evidence::MasterPosition,
     hedging::EVIDENCE_TIMEOUT,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
@@ -43,7 +44,6 @@ struct ClientState {
     verifier: Verifier,
     /// Set unless the client is direct.
     gateway: Option<Arc<Server>>,
-    collators: Vec<Arc<Server>>,
     indexers: Vec<Arc<Server>>,
     routing: Routing,
     /// Set once a direct client has waited for its first recent master state.
@@ -108,26 +108,18 @@ impl Client {
         let genesis = Genesis::from_json(chain_info.genesis_json.as_bytes())
             .map_err(ClientError::from_response)?;
         let (collators, indexers) = match &gateway {
-            Some(gateway) => (Vec::new(), vec![gateway.clone()]),
-            None if chain_info.collator_urls.len() != genesis.config.collators.len() => {
-                return Err(ClientError::from_response(format!(
-                    "collator_urls has {} entries; the genesis has {} collators",
-                    chain_info.collator_urls.len(),
-                    genesis.config.collators.len()
-                )));
-            }
+            Some(gateway) => (Collators::default(), vec![gateway.clone()]),
             None => (
-                create_servers(&chain_info.collator_urls)?,
+                Collators::new(&chain_info, &genesis)?,
                 create_servers(&chain_info.indexer_urls)?,
             ),
         };
         let genesis = Arc::new(genesis);
         let verifier = Verifier::new(genesis.clone());
-        let master_sources = gateway.iter().chain(&collators).cloned().collect();
         Ok(Self(
             Arc::new(ClientState {
                 chain_id: genesis.compute_chain_id(),
-                routing: Routing::new(master_sources, verifier.clone()),
+                routing: Routing::new(gateway.clone(), collators, verifier.clone()),
                 verifier,
                 predecessors: genesis
                     .shards
@@ -143,7 +135,6 @@ impl Client {
                 genesis,
                 chain_info,
                 gateway,
-                collators,
                 indexers,
                 first_state_wait: OnceCell::new(),
             }),
@@ -190,9 +181,27 @@ impl Client {
         &self.0.verifier
     }
 
-    /// The genesis and the deployment's API URLs.
+    /// The genesis and the deployment's API URLs, as they were when this client connected.
     pub fn chain_info(&self) -> &ChainInfo {
         &self.0.chain_info
+    }
+
+    /// Like [`chain_info`](Self::chain_info), with the collators of the newest verified master state.
+    pub fn describe_chain(&self) -> ChainInfo {
+        let mut chain_info = self.0.chain_info.clone();
+        let list_collators = |state: Arc<MasterState>| {
+            let keys = &state.config.collators;
+            ((0..).zip(keys))
+                .map(|(index, key)| {
+                    let server = self.0.routing.collators().find_server(keys, index)?;
+                    Some((server.url.clone(), bytes::Bytes::copy_from_slice(&key.0)))
+                })
+                .collect()
+        };
+        if let Some(collators) = self.get_cached_state().and_then(list_collators) {
+            (chain_info.collator_urls, chain_info.collator_keys) = collators;
+        }
+        chain_info
     }
 
     /// The number of shards.
@@ -215,7 +224,7 @@ impl Client {
     }
 
     /// A master state at least as new as every block that this client has verified.
-    pub(crate) async fn get_state(&self) -> Result<Arc<MasterState>, ClientError> {
+    pub async fn get_state(&self) -> Result<Arc<MasterState>, ClientError> {
         self.verifier().check_fork()?;
         if self.is_direct() {
             // The first collator to answer may replay an old state.
@@ -294,11 +303,8 @@ impl Client {
         &self.0.call_limits[shard.index()]
     }
 
-    pub(crate) fn list_master_sources(&self) -> &[Arc<Server>] {
-        match &self.0.gateway {
-            Some(gateway) => std::slice::from_ref(gateway),
-            None => &self.0.collators,
-        }
+    pub(crate) fn list_master_sources(&self) -> Vec<Arc<Server>> {
+        self.0.routing.list_sources()
     }
 
     pub(crate) fn list_history_servers(&self) -> Result<&[Arc<Server>], ClientError> {
@@ -316,14 +322,28 @@ impl Client {
         if let Some(gateway) = &self.0.gateway {
             return vec![gateway.clone()];
         }
-        let summary = self.watch_routing().borrow().clone();
-        let owner = summary.map(|summary| summary.shards[shard.index()].owner);
-        let mut collators = self.get_config().shards[shard.index()].collators.clone();
-        collators.sort_by_key(|&index| Some(u32::from(index)) != owner);
-        collators
-            .into_iter()
-            .filter_map(|index| self.0.collators.get(usize::from(index)).cloned())
-            .collect()
+        self.watch_routing();
+        let state = self.get_cached_state();
+        let config = state
+            .as_ref()
+            .map_or(self.get_config(), |state| &state.config);
+        let owner = state
+            .as_ref()
+            .map(|state| state.shards[shard.index()].owner);
+        let mut indexes = config.shards[shard.index()].collators.clone();
+        indexes.sort_by_key(|&index| Some(index) != owner);
+        let find_server = |index| {
+            self.0
+                .routing
+                .collators()
+                .find_server(&config.collators, index)
+        };
+        let servers = Vec::from_iter(indexes.into_iter().filter_map(find_server));
+        match servers.is_empty() {
+            // The known epoch is older than the description, so any collator may hold the shard.
+            true => self.list_master_sources(),
+            false => servers,
+        }
     }
 
     /// Waits until the owner of `shard` is known.
@@ -335,16 +355,15 @@ impl Client {
             };
         }
         let find_owner = |state: &MasterState| {
-            self.0
-                .collators
-                .get(usize::from(state.shards[shard.index()].owner))
+            (self.0.routing.collators())
+                .find_server(&state.config.collators, state.shards[shard.index()].owner)
         };
         let state = self
             .watch_states()
             .wait_for_state(|state| find_owner(state).is_some())
             .await;
         Route {
-            server: find_owner(&state).expect("the owner has a URL").clone(),
+            server: find_owner(&state).expect("the owner has a URL"),
             term: Some((shard, get_term(&state, shard))),
         }
     }

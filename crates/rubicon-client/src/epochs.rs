@@ -33,7 +33,7 @@ impl Client {
             Err(ProofError::UnknownEpoch(epoch)) => epoch,
             outcome => return Ok(outcome?),
         };
-        call_for_evidence(self.list_master_sources(), |stub| async move {
+        call_for_evidence(&self.list_master_sources(), |stub| async move {
             fetch_epoch_starts(stub, self.verifier()).await?;
             match self.get_config().epoch >= epoch {
                 true => Ok(()),

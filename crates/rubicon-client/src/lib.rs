@@ -19,6 +19,7 @@ mod age;
 mod checkpoint;
 mod client;
 mod clock;
+mod collators;
 mod epochs;
 pub mod evidence;
 mod export;

@@ -175,7 +175,7 @@ impl Client {
         &self,
         height: Option<u64>,
     ) -> Result<GetMasterBlockResponse, ClientError> {
-        let mut servers = self.list_master_sources().to_vec();
+        let mut servers = self.list_master_sources();
         if self.is_direct() && height.is_some() {
             servers.extend_from_slice(self.list_history_servers().unwrap_or_default());
         }

@@ -23,8 +23,16 @@ impl Client {
 
     /// Waits without limit for a verified master state at `min_height` or above.
     pub async fn wait_for_master_state(&self, min_height: u64) -> Arc<MasterState> {
-        let is_reached = |state: &MasterState| state.height >= min_height;
-        self.watch_states().wait_for_state(is_reached).await
+        self.wait_for_state_condition(|state| state.height >= min_height)
+            .await
+    }
+
+    /// Waits without limit until the newest verified master state satisfies `condition`.
+    pub async fn wait_for_state_condition(
+        &self,
+        condition: impl Fn(&MasterState) -> bool,
+    ) -> Arc<MasterState> {
+        self.watch_states().wait_for_state(condition).await
     }
 
     /// Returns the chain's next change, with no difference yet.
@@ -39,7 +47,7 @@ impl Client {
         &self,
         request: &SubmitConfigChangeRequest,
     ) -> Result<(), ClientError> {
-        call_any(self.list_master_sources(), |mut stub| async move {
+        call_any(&self.list_master_sources(), |mut stub| async move {
             stub.submit_config_change(request.clone()).await
         })
         .await
@@ -55,11 +63,11 @@ impl Client {
     ) -> Result<u64, ClientError> {
         let mut states = self.watch_states();
         let (change, state) = (&signed.change, self.get_state().await?);
-        signed
-            .verify(
+        state
+            .verify_change(
                 self.genesis(),
                 self.verifier().finality().latest_epoch(),
-                &state.revisions,
+                signed,
             )
             .map_err(|error| ClientError::new(Code::InvalidArgument, error.0))?;
         let request = SubmitConfigChangeRequest {

@@ -5,6 +5,7 @@
 //! newest master block wins, and a silent or lagging source is replaced.
 
 use std::{
+    hash::{BuildHasher, RandomState},
     sync::{Arc, Mutex, OnceLock, PoisonError, Weak},
     time::Duration,
 };
@@ -20,6 +21,7 @@ use tokio::{
 use crate::{
     ClientError,
     clock::TimeSample,
+    collators::Collators,
     epochs::fetch_epoch_starts,
     evidence::{MasterPosition, ProofError, Verifier, check_condition},
     proto::{MasterSummary, WatchRoutingRequest},
@@ -43,7 +45,6 @@ pub type RoutingReceiver = watch::Receiver<Option<Arc<MasterSummary>>>;
 /// The newest verified master state, and the tasks that follow it while anyone needs them.
 #[derive(Debug)]
 pub(crate) struct Routing {
-    sources: Vec<Arc<Server>>,
     publisher: Arc<Publisher>,
     watchers: Mutex<Weak<JoinSet<()>>>,
     permanent_watch: OnceLock<StateWatch>,
@@ -57,10 +58,11 @@ pub(crate) struct StateWatch {
 }
 
 impl Routing {
-    pub fn new(sources: Vec<Arc<Server>>, verifier: Verifier) -> Self {
+    pub fn new(gateway: Option<Arc<Server>>, collators: Collators, verifier: Verifier) -> Self {
         Self {
-            sources,
             publisher: Arc::new(Publisher {
+                gateway,
+                collators,
                 summaries: watch::Sender::new(None),
                 states: watch::Sender::new(None),
                 time_sample: watch::Sender::new(None),
@@ -98,17 +100,35 @@ impl Routing {
         self.publisher.states.borrow().clone()
     }
 
+    pub fn collators(&self) -> &Collators {
+        &self.publisher.collators
+    }
+
+    /// The servers that follow the master chain.
+    pub fn list_sources(&self) -> Vec<Arc<Server>> {
+        self.publisher.list_sources()
+    }
+
     pub fn get_time_sample(&self) -> Option<TimeSample> {
         *self.publisher.time_sample.borrow()
     }
 
     fn start_watchers(&self) -> JoinSet<()> {
-        let mut sources = self.sources.clone();
-        rand::seq::SliceRandom::shuffle(&mut sources[..], &mut rand::rng());
+        let order = RandomState::new();
+        let watcher_count = WATCHER_COUNT.min(self.list_sources().len());
         let mut watchers = JoinSet::new();
-        for index in 0..WATCHER_COUNT.min(sources.len()) {
-            let share = sources.iter().skip(index).step_by(WATCHER_COUNT).cloned();
-            watchers.spawn(watch_sources(share.collect(), self.publisher.clone()));
+        for index in 0..watcher_count {
+            let (order, publisher) = (order.clone(), self.publisher.clone());
+            let list_share = move || {
+                let mut sources = publisher.list_sources();
+                sources.sort_by_cached_key(|source| order.hash_one(&source.url));
+                sources
+                    .into_iter()
+                    .skip(index)
+                    .step_by(watcher_count)
+                    .collect()
+            };
+            watchers.spawn(watch_sources(list_share, self.publisher.clone()));
         }
         watchers
     }
@@ -142,6 +162,8 @@ impl StateWatch {
 /// Checks the watchers' messages and publishes the newest.
 #[derive(Debug)]
 struct Publisher {
+    gateway: Option<Arc<Server>>,
+    collators: Collators,
     /// Each summary keeps its `proof`, which a gateway passes on.
     summaries: watch::Sender<Option<Arc<MasterSummary>>>,
     states: watch::Sender<Option<Arc<MasterState>>>,
@@ -152,6 +174,13 @@ struct Publisher {
 }
 
 impl Publisher {
+    fn list_sources(&self) -> Vec<Arc<Server>> {
+        match &self.gateway {
+            Some(gateway) => vec![gateway.clone()],
+            None => self.collators.list_servers(self.states.borrow().as_deref()),
+        }
+    }
+
     /// Publishes `message` if it is newer and valid, and returns the newest state. `is_update` says
     /// that the source sent it after another, so that its block is new.
     async fn adopt_message(
@@ -194,6 +223,7 @@ impl Publisher {
             self.time_sample
                 .send_modify(|sample| *sample = Some(TimeSample::advance(*sample, state.time_ms)));
         }
+        self.collators.adopt_state(&state);
         self.states.send_replace(Some(state.clone()));
         self.summaries.send_replace(Some(Arc::new(MasterSummary {
             proof: message.proof.clone(),
@@ -203,17 +233,26 @@ impl Publisher {
     }
 }
 
-async fn watch_sources(sources: Vec<Arc<Server>>, publisher: Arc<Publisher>) {
+/// Cycles through one watcher's share of the sources.
+async fn watch_sources(list_share: impl Fn() -> Vec<Arc<Server>>, publisher: Arc<Publisher>) {
     let mut backoff = Backoff::default();
     // Each source's last failure, so that a lasting one is logged once.
-    let mut failures = vec![None; sources.len()];
-    for (index, source) in sources.iter().enumerate().cycle() {
-        let failure = watch_source(source, &publisher).await.err();
-        let failure = failure.map(|error| error.message);
-        if let Some(reason) = failure.as_ref().filter(|_| failure != failures[index]) {
-            tracing::warn!(url = source.url, reason, "cannot watch the master chain");
+    let mut failures = Vec::new();
+    for attempt_index in 0_usize.. {
+        let sources = list_share();
+        failures.resize(sources.len(), None);
+        if let Some(index) = attempt_index.checked_rem(sources.len()) {
+            let failure = watch_source(&sources[index], &publisher).await.err();
+            let failure = failure.map(|error| error.message);
+            if let Some(reason) = failure.as_ref().filter(|_| failure != failures[index]) {
+                tracing::warn!(
+                    url = sources[index].url,
+                    reason,
+                    "cannot watch the master chain"
+                );
+            }
+            failures[index] = failure;
         }
-        failures[index] = failure;
         backoff.wait().await;
     }
 }

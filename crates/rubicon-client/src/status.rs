@@ -198,7 +198,7 @@ struct StatusQuery<'a> {
 
 impl StatusQuery<'_> {
     async fn ask_gateway(&self) -> Search {
-        let gateways = self.client.list_master_sources();
+        let gateways = &self.client.list_master_sources();
         match repeat_attempts(gateways, || {
             self.ask_server(gateways[0].get_call_stub(), None)
         })

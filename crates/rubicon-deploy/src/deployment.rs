@@ -2,26 +2,30 @@
 //!
 //! ```text
 //! genesis.json, topology.json
+//! members.json                    the last known members, once they have changed
 //! opening.json, accounts/N.key    a test chain's funded accounts
 //! genesis_state/shard-N.snapshot
 //! hosts/HOST.toml                 the processes of one host
 //! hosts/HOST/                     a deployment directory with only that host's keys
+//! hosts/HOST.json                 the public keys and addresses of a host that joined later
 //! archive/                        the default archive
 //! nodes/NAME/{config.toml, key, validator_key, first_start, data/, log}
 //! ```
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rubicon_node::{
     LogFormat, MembersFile, NodeConfig, OPENING_FILE, RoleKind, read_genesis, read_topology,
 };
-use rubicon_types::{Genesis, Membership, NodeId, Role, SecretKey, Topology, derive_account_key};
+use rubicon_types::{
+    Genesis, Membership, NodeEntry, NodeId, Role, SecretKey, Topology, derive_account_key,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{OpeningAccounts, files, keys};
 
-const CONFIG_FILE: &str = "config.toml";
+pub(crate) const CONFIG_FILE: &str = "config.toml";
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const TOPOLOGY_FILE: &str = "topology.json";
 pub(crate) const GENESIS_STATE_DIRECTORY: &str = "genesis_state";
@@ -67,27 +71,45 @@ impl Deployment {
             .write_membership(membership)
     }
 
-    /// The processes that run on `host`.
+    /// The processes that run on `host`, without those that have left the chain.
     pub fn list_host_nodes(&self, host: &str) -> Result<Vec<NodeId>> {
-        let path = self.get_host_path(host);
-        let find_node = |name: &String| {
-            let node = self.topology.iter().find(|(_, entry)| entry.name == *name);
-            node.map(|(id, _)| id).with_context(|| {
-                format!("{}: the topology has no process {name:?}", path.display())
-            })
-        };
-        files::read_toml::<HostFile>(&path)?
-            .nodes
+        let (path, mut nodes) = (self.get_host_path(host), Vec::new());
+        for name in files::read_toml::<HostFile>(&path)?.nodes {
+            match self.topology.find_named_node(&name) {
+                Some((node, _)) => nodes.push(node),
+                None => ensure!(
+                    self.topology.get_membership().is_some()
+                        && self.get_named_directory(&name).exists(),
+                    "{}: the topology has no process {name:?}",
+                    path.display()
+                ),
+            }
+        }
+        nodes.retain(|node| !self.topology.is_released(*node));
+        Ok(nodes)
+    }
+
+    /// The configuration file of each process that `host` lists, whether it is a member or not.
+    pub fn list_host_config_paths(&self, host: &str) -> Result<Vec<PathBuf>> {
+        let names = files::read_toml::<HostFile>(&self.get_host_path(host))?.nodes;
+        Ok(names
             .iter()
-            .map(find_node)
-            .collect()
+            .map(|name| self.get_named_directory(name).join(CONFIG_FILE))
+            .collect())
+    }
+
+    /// The entry of `node`. A retired process of the genesis has that of the file.
+    pub(crate) fn get_entry(&self, node: NodeId) -> &NodeEntry {
+        (self.topology.get_node(node)).unwrap_or_else(|| &self.topology.nodes[node.index()])
     }
 
     /// The directory with `node`'s configuration, key, data and log.
     pub fn get_node_directory(&self, node: NodeId) -> PathBuf {
-        self.directory
-            .join("nodes")
-            .join(&self.topology.nodes[node.index()].name)
+        self.get_named_directory(&self.get_entry(node).name)
+    }
+
+    pub(crate) fn get_named_directory(&self, name: &str) -> PathBuf {
+        self.directory.join("nodes").join(name)
     }
 
     /// The configuration files on this machine, including those of processes that have left the chain
@@ -115,7 +137,7 @@ impl Deployment {
 
     /// The API URLs of the gateways and collators, any of which describes the chain to a client.
     pub fn list_api_urls(&self) -> Vec<&str> {
-        (self.topology.nodes.iter())
+        (self.topology.iter().map(|(_, entry)| entry))
             .filter(|entry| matches!(entry.role, Role::Gateway | Role::Collator { .. }))
             .filter_map(|entry| entry.api_url.as_deref())
             .collect()
@@ -189,6 +211,7 @@ pub(crate) fn create_default_config(name: String, role: RoleKind) -> NodeConfig 
         retention_hours: None,
         log_format: LogFormat::Text,
         enable_fault_hooks: false,
+        join_api_urls: Vec::new(),
         api_tls: None,
         archive: None,
         gateway: toml::Table::new(),

@@ -412,19 +412,9 @@ fn write_node(
         .or(is_beside_archivers.then(archivers::get_default_archive));
     let mut config = NodeConfig {
         validator_key_file: validator_node.map(|_| "validator_key".into()),
-        peer_listen_address: Some(SocketAddr::new(host.get_listen_ip(), node.ports.peer)),
-        admin_listen_address: Some(SocketAddr::new(
-            host.get_admin_listen_ip(),
-            node.ports.admin,
-        )),
-        api_listen_address: node
-            .ports
-            .api
-            .map(|port| SocketAddr::new(host.get_listen_ip(), port)),
-        disk_budget_mib: host.disk_budget_mib,
         enable_fault_hooks: options.enable_fault_hooks,
         archive: archive.filter(|_| matches!(role, RoleKind::Archiver | RoleKind::Indexer)),
-        ..deployment::create_default_config(node.name.clone(), role)
+        ..create_host_config(host, node.ports, node.name.clone(), role)
     };
     if let Some(core_count) = host.cores {
         let sibling_count = nodes.iter().filter(is_sibling).count();
@@ -463,9 +453,25 @@ fn write_node(
     files::write_toml(&deployment.get_config_path(id), &config)
 }
 
+/// The configuration of a process that listens on `ports` of `host`.
+pub(crate) fn create_host_config(
+    host: &Host,
+    ports: NodePorts,
+    name: String,
+    role: RoleKind,
+) -> NodeConfig {
+    NodeConfig {
+        peer_listen_address: Some(SocketAddr::new(host.get_listen_ip(), ports.peer)),
+        admin_listen_address: Some(SocketAddr::new(host.get_admin_listen_ip(), ports.admin)),
+        api_listen_address: (ports.api).map(|port| SocketAddr::new(host.get_listen_ip(), port)),
+        disk_budget_mib: host.disk_budget_mib,
+        ..deployment::create_default_config(name, role)
+    }
+}
+
 /// About what a process needs when its share of the host's cores is fully loaded. A small chain,
 /// such as a devnet, reserves nothing.
-fn size_resident_memory(
+pub(crate) fn size_resident_memory(
     genesis: &Genesis,
     role: RoleKind,
     core_count: usize,
@@ -487,7 +493,7 @@ fn size_resident_memory(
 
 /// Gives a process twice its share of the cores, because load is uneven across shards.
 /// `sibling_count` counts the host's processes of the same role, this one included.
-fn size_thread_pools(config: &mut NodeConfig, core_count: usize, sibling_count: usize) {
+pub(crate) fn size_thread_pools(config: &mut NodeConfig, core_count: usize, sibling_count: usize) {
     let compute_thread_count = (2 * core_count)
         .div_ceil(sibling_count)
         .max(2)

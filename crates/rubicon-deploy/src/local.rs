@@ -66,7 +66,8 @@ impl LocalCluster {
         Self::assemble(deployment, lock, options)
     }
 
-    /// Opens the chain that [`create`](Self::create) left in `directory`, on newly chosen ports.
+    /// Opens the chain that [`create`](Self::create) left in `directory`, on newly chosen ports
+    /// unless its members have changed.
     /// A chain of version 0.3.0 gains an archiver.
     pub fn resume(directory: &Path, options: LocalOptions) -> Result<Self> {
         let lock = lock_directory(directory)?;
@@ -117,6 +118,10 @@ fn assign_free_ports(
     mut api_port: Option<u16>,
 ) -> Result<PortReservations> {
     let mut reservations = PortReservations::new();
+    // Hosts that have joined know these ports, and may be running.
+    if deployment.topology.get_membership().is_some() {
+        return Ok(reservations);
+    }
     if let Some(port) = api_port {
         reservations
             .reserve_port(port)

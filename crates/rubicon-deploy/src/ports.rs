@@ -48,9 +48,11 @@ impl NodePorts {
     pub(crate) fn advertise(&self, host: &Host, entry: &mut NodeEntry) {
         entry.peer_address = host.format_address(self.peer);
         entry.admin_address = host.format_address(self.admin);
-        entry.api_url = self
-            .api
-            .map(|port| format!("http://{}", host.format_address(port)));
+        entry.api_url = self.format_api_url(host);
+    }
+
+    pub(crate) fn format_api_url(&self, host: &Host) -> Option<String> {
+        (self.api).map(|port| format!("http://{}", host.format_address(port)))
     }
 }
 

@@ -48,6 +48,8 @@ pub enum SupervisorEvent {
     Failed(ProcessFailure),
     /// Every process is ready, for the first time.
     Ready,
+    /// The process with this name has left the chain and exited. It is not restarted.
+    Left(String),
 }
 
 /// A failure after which the process will be restarted.
@@ -186,8 +188,8 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Restarts failed processes with back-off and bounds their logs, until `should_stop` is set
-    /// or `report` fails.
+    /// Restarts failed processes with back-off and bounds their logs, until `should_stop` is set,
+    /// `report` fails, or every process has left the chain.
     pub fn supervise(
         &self,
         should_stop: &AtomicBool,
@@ -195,17 +197,17 @@ impl Supervisor {
     ) -> Result<()> {
         let mut not_ready = Some(self.list_nodes());
         let mut logs_checked_at = Instant::now();
-        while !should_stop.load(Ordering::Relaxed) {
-            for (&node, process) in &self.processes {
-                if let Some(reason) = self.restart_if_due(node)? {
-                    let restart_delay = process.lock().schedule_restart();
-                    let name = self.get_entry(node).name.clone();
-                    report(SupervisorEvent::Failed(ProcessFailure {
-                        name,
-                        reason,
-                        restart_delay,
-                    }))?;
+        let mut member_count = self.processes.len();
+        while member_count > 0 && !should_stop.load(Ordering::Relaxed) {
+            for &node in self.processes.keys() {
+                let event = self.restart_if_due(node)?;
+                if let Some(SupervisorEvent::Left(_)) = event {
+                    member_count -= 1;
+                    not_ready
+                        .iter_mut()
+                        .for_each(|pending| pending.retain(|other| *other != node));
                 }
+                event.into_iter().try_for_each(&mut report)?;
             }
             if not_ready
                 .take_if(|pending| self.remove_ready_nodes(pending).is_none())
@@ -331,20 +333,31 @@ impl Supervisor {
             .with_context(|| format!("cannot move {}", copy.display()))
     }
 
-    /// Returns the reason if `node` has exited, or if its scheduled restart has failed.
-    fn restart_if_due(&self, node: NodeId) -> Result<Option<String>> {
-        let mut process = self.lock_process(node)?;
-        if let Some(status) = process.poll_exit()? {
-            return Ok(Some(self.describe_exit(node, status)));
-        }
-        let is_due = process
-            .restart_at
-            .is_some_and(|time| time <= Instant::now());
+    /// Returns an event if `node` has exited, or if its scheduled restart has failed.
+    fn restart_if_due(&self, node: NodeId) -> Result<Option<SupervisorEvent>> {
+        let (mut process, name) = (self.lock_process(node)?, &self.get_entry(node).name);
+        let exit_status = process.poll_exit()?;
+        let is_due = (process.restart_at).is_some_and(|time| time <= Instant::now());
         drop(process);
-        Ok(is_due
-            .then(|| self.start_node(node).err())
-            .flatten()
-            .map(|error| format!("{error:#}")))
+        let reason = match exit_status {
+            Some(_) if self.has_left(node) => return Ok(Some(SupervisorEvent::Left(name.clone()))),
+            Some(status) => self.describe_exit(node, status),
+            None => match is_due.then(|| self.start_node(node)) {
+                Some(Err(error)) => format!("{error:#}"),
+                _ => return Ok(None),
+            },
+        };
+        Ok(Some(SupervisorEvent::Failed(ProcessFailure {
+            name: name.clone(),
+            reason,
+            restart_delay: self.lock_process(node)?.schedule_restart(),
+        })))
+    }
+
+    /// A process that leaves the chain writes `members.json` before it exits.
+    fn has_left(&self, node: NodeId) -> bool {
+        Deployment::open(&self.deployment.directory)
+            .is_ok_and(|current| current.topology.is_released(node))
     }
 
     /// Removes processes from `pending` up to the first that is not ready, and returns that one.
@@ -381,7 +394,7 @@ impl Supervisor {
     }
 
     fn get_entry(&self, node: NodeId) -> &NodeEntry {
-        &self.deployment.topology.nodes[node.index()]
+        self.deployment.get_entry(node)
     }
 
     fn lock_process(&self, node: NodeId) -> Result<MutexGuard<'_, Process>> {

@@ -128,7 +128,7 @@ impl Rubicon for Gateway {
     }
 
     async fn get_chain_info(&self, _: Request<GetChainInfoRequest>) -> Reply<ChainInfo> {
-        Ok(Response::new(self.0.client.chain_info().clone()))
+        Ok(Response::new(self.0.client.describe_chain()))
     }
 
     async fn watch_routing(

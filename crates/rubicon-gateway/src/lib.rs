@@ -90,6 +90,11 @@ impl Gateway {
         );
     }
 
+    /// The client through which the gateway reaches the chain.
+    pub fn client(&self) -> &Client {
+        &self.0.client
+    }
+
     /// The API port, for draining it and reloading its certificate.
     pub fn acceptor(&self) -> &Acceptor {
         &self.0.acceptor

@@ -122,6 +122,9 @@ pub struct NodeConfig {
     /// Serves `POST /faults`. A chain that is not a test chain refuses this setting.
     #[serde(default)]
     pub enable_fault_hooks: bool,
+    /// For a process that joins a running chain: the gateways or collators that it asks until a change admits it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub join_api_urls: Vec<String>,
     /// Serves the client API over TLS.
     pub api_tls: Option<TlsFiles>,
     /// Where the archive is. An archiver needs it; an indexer without it reads through the archivers.

@@ -26,6 +26,10 @@ impl ShardConfig {
         (self.collators.iter()).find_map(|(collator, index)| (*collator == node).then_some(*index))
     }
 
+    pub(crate) fn is_in_committee(&self) -> bool {
+        self.verifiers.contains_key(&self.local_id)
+    }
+
     /// The other replicas, verifiers first.
     pub(crate) fn list_peers(&self) -> Vec<NodeId> {
         let collators = self.collators.iter().map(|(node, _)| node);

@@ -354,7 +354,8 @@ impl<B: BatchSummary> ShardMachine<B> {
         if let Role::Owner(owner) = &mut self.role {
             owner.restart_lapsed_block(&mut self.context);
         }
-        let is_verifying = !self.is_catching_up || self.poll_overdue_block();
+        let is_member = self.context.config.is_in_committee();
+        let is_verifying = is_member && (!self.is_catching_up || self.poll_overdue_block());
         let Self {
             context,
             candidates,
@@ -370,7 +371,9 @@ impl<B: BatchSummary> ShardMachine<B> {
             _ => None,
         };
         synchronizer.request_next_step(context, builder, candidates, build_timeout_ms.unwrap_or(0));
-        if let Role::Verifier(voter) = role {
+        if let Role::Verifier(voter) = role
+            && is_member
+        {
             voter.advance(context);
         }
         if !synchronizer.is_synced {

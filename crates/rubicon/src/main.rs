@@ -40,13 +40,15 @@ enum Command {
     NodeKey(commands::node_key::Arguments),
     /// Add an archiver to a deployment that has none.
     AddArchiver(commands::add_archiver::Arguments),
+    /// Create the keys and files of a host that joins a running chain.
+    Join(commands::join::Arguments),
     /// Run and supervise all of one host's processes.
     Host(commands::host::Arguments),
     /// Confirm that a host's validators have their newest data and the right time.
     ConfirmStart(commands::confirm_start::Arguments),
     /// Confirm that a host's clock is right, after the chain was stopped for over an hour.
     ConfirmClock(commands::confirm_start::Arguments),
-    /// Change a running chain's fee, limits or issuer, with the approval of a quorum of validators.
+    /// Change a running chain's members, protocol version, fee or limits, with the approval of a quorum of validators.
     Reconfigure(commands::reconfigure::Arguments),
     /// Resume a halted or forked chain, or revive a lost shard, in a new epoch.
     Recover(rubicon_recovery::RecoverCommand),
@@ -123,6 +125,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Genesis(arguments) => commands::genesis::run(arguments),
         Command::NodeKey(arguments) => commands::node_key::run(arguments),
         Command::AddArchiver(arguments) => commands::add_archiver::run(arguments),
+        Command::Join(arguments) => commands::join::run(arguments),
         Command::Host(arguments) => commands::host::run(arguments),
         Command::ConfirmStart(arguments) => commands::confirm_start::confirm_start(arguments),
         Command::ConfirmClock(arguments) => commands::confirm_start::confirm_clock(arguments),

@@ -20,6 +20,13 @@ pub struct ChainStatusJson {
     /// The hash of the genesis.
     #[schema(value_type = String)]
     pub chain_id: Hash,
+    /// The current epoch.
+    pub epoch: u32,
+    /// That epoch's id.
+    #[schema(value_type = String)]
+    pub epoch_id: Hash,
+    /// Whether an approved change waits for the members of the next epoch to sync.
+    pub has_pending_epoch: bool,
     /// The number of validators.
     pub validator_count: usize,
     /// The newest final master block.
@@ -154,9 +161,14 @@ impl ChainStatusJson {
                     }
                 });
         let shards: Vec<_> = shards.collect();
+        let epoch = client.verifier().finality().latest_epoch();
         Self {
             name: genesis.name.clone(),
             chain_id: *client.chain_id(),
+            epoch: epoch.number(),
+            epoch_id: epoch.id,
+            has_pending_epoch: (client.get_cached_state())
+                .is_some_and(|state| state.handover.pending.is_some()),
             validator_count: client.get_config().validators.len(),
             master_height: summary.master_height,
             time_ms: summary.time_ms,

@@ -81,3 +81,16 @@ fn owner_keeps_its_term_and_submits_the_rebuilt_block_in_the_same_tick() {
     );
     assert_eq!(replica.machine.get_status().owner_term, Some(0));
 }
+
+#[test]
+fn verifier_that_has_left_the_committee_neither_builds_nor_votes() {
+    let (mut replica, id) = (Replica::start(VERIFIER), create_sealed(&[], 0).id());
+    replica.advance_to(TICK_MS);
+    replica.receive_proposal(create_sealed(&[], 0));
+    replica.handle_event(Event::SignaturesChecked(id, true));
+    replica.finish_block(2);
+    replica.config.verifiers.clear();
+    replica.handle_event(Event::ConfigChanged(replica.config.clone()));
+    assert_eq!(replica.handle_event(Event::LogSynced(id, 1)), "");
+    assert_eq!(end_epoch(&mut replica, &[]), "");
+}

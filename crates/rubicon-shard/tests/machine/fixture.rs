@@ -79,6 +79,7 @@ pub fn create_sealed(batches: &[u8], leading_batch_count: u16) -> Proposal {
 
 pub struct Replica {
     pub machine: ShardMachine<TestBatch>,
+    pub config: ShardConfig,
     pub master: MasterState,
     /// The last proposal that the replica sent.
     pub sent_proposal: Option<Proposal>,
@@ -115,7 +116,8 @@ impl Replica {
         };
         let master = MasterState::genesis(&genesis);
         let mut replica = Self {
-            machine: ShardMachine::new(config, Arc::new(master.clone())),
+            machine: ShardMachine::new(config.clone(), Arc::new(master.clone())),
+            config,
             master,
             sent_proposal: None,
             inbound: InboundView::default(),

@@ -87,6 +87,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             SupervisorEvent::Failed(failure) => {
                 bail!("{} failed to start: {}", failure.name, failure.reason)
             }
+            SupervisorEvent::Left(name) => println!("{name} has left the chain"),
             SupervisorEvent::Ready => {
                 if deployment.genesis.config.protocol_version == 1 {
                     upgrade_migrated_chain(supervisor, url)?;

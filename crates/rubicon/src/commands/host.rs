@@ -14,10 +14,12 @@ use signal_hook::{
     iterator::Signals,
 };
 
+use crate::commands::join::wait_for_admission;
+
 /// The arguments of `rubicon host`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The directory that `rubicon genesis` wrote.
+    /// The directory that `rubicon genesis` or `rubicon join` wrote.
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     /// This host's name in the host list.
@@ -25,15 +27,21 @@ pub struct Arguments {
     name: String,
 }
 
-/// Supervises the host's processes until SIGINT or SIGTERM, and passes SIGHUP on to them.
+/// Supervises the host's processes until SIGINT or SIGTERM, or until all have left the chain, and passes SIGHUP on to them.
 pub fn run(arguments: Arguments) -> Result<()> {
+    for path in Deployment::open(&arguments.directory)?.list_host_config_paths(&arguments.name)? {
+        wait_for_admission(&path)?;
+    }
     let should_stop = register_stop_signals()?;
     let mut hangups = Signals::new([SIGHUP])?;
     let deployment = Deployment::open(&arguments.directory)?;
     let nodes = deployment.list_host_nodes(&arguments.name)?;
     // A restart cannot repair a wrong configuration or key, so these fail before anything starts.
     for &node in &nodes {
-        let role = deployment.topology.nodes[node.index()].role;
+        let role = deployment
+            .topology
+            .get_role(node)
+            .expect("a host lists no retired process");
         NodeSetup::load(&deployment.get_config_path(node), role.into())?;
     }
     let supervisor = Arc::new(Supervisor::new(
@@ -51,6 +59,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     supervisor.supervise(&should_stop, |event| {
         let _ = match event {
             SupervisorEvent::Ready => writeln!(stdout(), "ready"),
+            SupervisorEvent::Left(name) => writeln!(stdout(), "{name} has left the chain"),
             SupervisorEvent::Failed(failure) => writeln!(stderr(), "{failure}"),
         };
         Ok(())

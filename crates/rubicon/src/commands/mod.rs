@@ -16,6 +16,7 @@ pub mod export;
 pub mod forward;
 pub mod genesis;
 pub mod host;
+pub mod join;
 pub mod keygen;
 pub mod mint;
 pub mod node;

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use rubicon_ledger::PaymentsApplication;
 use rubicon_node::{NodeBuilder, NodeSetup, RoleKind};
 
-use crate::roles::{gateway::start_gateway, indexer::start_indexer};
+use crate::{
+    commands::join::wait_for_admission,
+    roles::{gateway::start_gateway, indexer::start_indexer},
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -15,6 +18,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, role: RoleKind) -> anyhow::Result<()> {
+    wait_for_admission(&arguments.config)?;
     let builder = NodeBuilder::new(NodeSetup::load(&arguments.config, role)?);
     match role {
         RoleKind::Gateway => builder.launch_service(start_gateway),

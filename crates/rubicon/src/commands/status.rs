@@ -6,12 +6,14 @@ use rubicon_client::{
     json::{ChainStatusJson, ResultJson},
     proto::{PaymentLocator, PaymentResult},
 };
+use rubicon_master::MasterState;
 use rubicon_types::{Hash, PROTOCOL_VERSION};
 
 use crate::client_arguments::ApiArguments;
 use crate::output::{OutputArguments, format_table};
 use crate::{
-    commands::sent::get_stored_result, payment_record::list_stored_payments,
+    commands::{reconfigure::difference::list_differences, sent::get_stored_result},
+    payment_record::list_stored_payments,
     state_directory::StateDirectory,
 };
 
@@ -45,7 +47,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let now_ms = client.estimate_time_ms().await;
         let summary = client.get_summary().await?;
         let status = ChainStatusJson::new(&client, &summary, &indexers, now_ms);
-        let printed = arguments.output.print_value(&status, format_chain);
+        let pending_change = describe_pending_change(&*client.get_state().await?)?;
+        let printed = arguments.output.print_value(&status, |status| format_chain(status) + &pending_change);
         let version = client.get_config().protocol_version;
         if version < PROTOCOL_VERSION {
             anstream::eprintln!("the chain runs protocol version {version}; its operators can approve version {PROTOCOL_VERSION} with `rubicon upgrade`");
@@ -72,6 +75,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         printed
     })
+}
+
+/// The approved change of members that is not in force yet. Empty if there is none.
+fn describe_pending_change(state: &MasterState) -> anyhow::Result<String> {
+    let Some(pending) = &state.handover.pending else {
+        return Ok(String::new());
+    };
+    let processes = Vec::from_iter(
+        state
+            .handover
+            .joined
+            .iter()
+            .map(|(_, process)| process.clone()),
+    );
+    let lines = list_differences(&state.config, pending, &processes)?;
+    Ok(format!(
+        "\n\npending until its members have synced:\n  {}",
+        lines.join("\n  ")
+    ))
 }
 
 /// An id alone cannot show that a payment expired or was superseded, but a stored copy of it can.
@@ -155,9 +177,11 @@ fn format_chain(status: &ChainStatusJson) -> String {
         ]
     });
     format!(
-        "chain {} ({})\nmaster height {}, {} validators\n\n{}\n\n{}\n\n{}",
+        "chain {} ({})\nepoch {} ({})\nmaster height {}, {} validators\n\n{}\n\n{}\n\n{}",
         status.name,
         status.chain_id,
+        status.epoch,
+        status.epoch_id,
         status.master_height,
         status.validator_count,
         format_table(header, rows),

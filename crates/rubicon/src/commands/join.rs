@@ -1,0 +1,144 @@
+//! `rubicon join`, and the wait of a new process for the change that admits it.
+
+use std::{
+    net::IpAddr,
+    num::{NonZeroU64, NonZeroUsize},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anstream::{eprintln, println};
+use anyhow::{Result, bail};
+use rubicon_client::Client;
+use rubicon_deploy::{Deployment, Host, JoinSpec, NodeConfig};
+use rubicon_node::{MembersFile, read_genesis, read_topology};
+use rubicon_types::{Hash, Membership, PublicKey};
+use tokio::time::{sleep, timeout};
+
+/// A server that sends no master state for this long is replaced by the next.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The arguments of `rubicon join`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A directory with the chain's genesis.json and topology.json
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The new host's name, which `rubicon host` takes
+    #[arg(long, value_name = "HOST")]
+    name: String,
+    /// The DNS name or IP address that peers and clients dial [default: the name]
+    #[arg(long)]
+    address: Option<String>,
+    /// Run one validator, as this many verifier processes
+    #[arg(long, value_name = "N", required_unless_present = "collators", value_parser = clap::value_parser!(u8).range(1..=64))]
+    verifiers: Option<u8>,
+    /// Run this many collators
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=128))]
+    collators: Option<u8>,
+    /// The processes' ports follow this one [default: 7700]
+    #[arg(long, value_name = "PORT")]
+    first_port: Option<u16>,
+    /// Where the peer and API ports listen [default: the address if it is an IP address, else 0.0.0.0]
+    #[arg(long, value_name = "IP")]
+    listen_ip: Option<IpAddr>,
+    /// Where the admin ports listen [default: 127.0.0.1]
+    #[arg(long, value_name = "IP")]
+    admin_listen_ip: Option<IpAddr>,
+    /// The cores to divide among the thread pools
+    #[arg(long, value_name = "N")]
+    cores: Option<NonZeroUsize>,
+    /// Each process's log budget
+    #[arg(long, value_name = "N")]
+    disk_budget_mib: Option<NonZeroU64>,
+    /// A gateway or collator from which the processes learn of their admission. Repeats [default: those in the directory]
+    #[arg(long = "api", value_name = "URL")]
+    api_urls: Vec<String>,
+}
+
+/// Writes the host's files. It needs no network.
+pub fn run(arguments: Arguments) -> Result<()> {
+    let spec = JoinSpec {
+        host: Host {
+            name: arguments.name,
+            address: arguments.address,
+            listen_ip: arguments.listen_ip,
+            admin_listen_ip: arguments.admin_listen_ip,
+            first_port: arguments.first_port,
+            cores: arguments.cores,
+            disk_budget_mib: arguments.disk_budget_mib,
+            ..Host::default()
+        },
+        verifier_count: arguments.verifiers.unwrap_or(0),
+        collator_count: arguments.collators.unwrap_or(0),
+        api_urls: arguments.api_urls,
+    };
+    let request_path = Deployment::open(&arguments.directory)?.add_joining_host(&spec)?;
+    println!(
+        "Start the host, which waits for its admission:\n  rubicon host {} --name {}\nSend its public keys to whoever proposes the change:\n  rubicon reconfigure --add {}",
+        arguments.directory.display(),
+        spec.host.name,
+        request_path.display()
+    );
+    Ok(())
+}
+
+/// If the process with `config_path` is joining and has never run, waits until a final master state
+/// lists it, and writes that state's membership to `members.json`.
+pub fn wait_for_admission(config_path: &Path) -> Result<()> {
+    let config = NodeConfig::load(config_path)?;
+    let has_data = (config.data_directory.read_dir())
+        .is_ok_and(|entries| entries.flatten().any(|entry| entry.path().is_file()));
+    if config.join_api_urls.is_empty() || has_data {
+        return Ok(());
+    }
+    let genesis = read_genesis(&config.genesis_file)?;
+    if read_topology(&config.topology_file, &genesis)?
+        .find_named_node(&config.name)
+        .is_some()
+    {
+        return Ok(());
+    }
+    let key = rubicon_client::read_key_file(&config.key_file)?.public_key();
+    eprintln!("{} waits for a change that adds it", config.name);
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let membership = runtime.block_on(poll_servers(
+        &config.join_api_urls,
+        genesis.compute_chain_id(),
+        key,
+    ));
+    MembersFile::new(&config.topology_file, &genesis).write_membership(&membership)
+}
+
+async fn poll_servers(urls: &[String], chain_id: Hash, key: PublicKey) -> Membership {
+    let mut attempt_index = 0;
+    loop {
+        let url = &urls[attempt_index % urls.len()];
+        match watch_server(url, chain_id, key).await {
+            Ok(membership) => return membership,
+            Err(error) if attempt_index < urls.len() => eprintln!("{url}: {error:#}"),
+            Err(_) => {}
+        }
+        attempt_index += 1;
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn watch_server(url: &str, chain_id: Hash, key: PublicKey) -> Result<Membership> {
+    let client = Client::connect(url).await?.pin_chain(&chain_id)?;
+    let mut summaries = client.watch_routing();
+    while let Ok(Ok(())) = timeout(SILENCE_TIMEOUT, summaries.changed()).await {
+        let membership = client.get_state().await?.get_membership();
+        if membership
+            .joined
+            .iter()
+            .any(|(_, process)| process.public_key == key)
+        {
+            return Ok(membership);
+        }
+    }
+    bail!("no master block within {SILENCE_TIMEOUT:?}")
+}

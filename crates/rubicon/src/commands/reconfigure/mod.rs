@@ -1,0 +1,260 @@
+//! `rubicon reconfigure`. `docs/reconfiguration.md` is the runbook.
+
+mod change_file;
+pub mod difference;
+mod members;
+mod redraw;
+mod submission;
+
+use std::path::PathBuf;
+
+use anstream::println;
+use anyhow::{Context, Result, ensure};
+use rubicon_client::{Client, read_key_file};
+use rubicon_deploy::{Deployment, files};
+use rubicon_recovery::read_validator_keys;
+use rubicon_types::{ConfigChange, Genesis, Hash, Issuer, MemberSet, SecretKey};
+
+use self::{
+    change_file::{
+        ChangeFile, combine_changes, print_change, read_change, validate_change, write_change,
+    },
+    difference::list_fields,
+    members::MemberArguments,
+    redraw::{SeedShare, apply_redraw},
+    submission::{WaitArguments, submit_change},
+};
+use crate::{
+    client_arguments::{ApiArguments, ChainArguments},
+    money_arguments::MoneyArguments,
+};
+
+/// The arguments of `rubicon reconfigure`.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Arguments {
+    /// A devnet's or deployment's directory that holds the keys of a quorum of validators
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    deployment: PathBuf,
+    #[command(flatten)]
+    api: ApiArguments,
+    #[command(flatten)]
+    wait: WaitArguments,
+    #[command(flatten)]
+    values: ValueArguments,
+    #[command(subcommand)]
+    step: Option<Step>,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+struct ValueArguments {
+    /// The new fee per transfer
+    #[arg(long, value_name = "N")]
+    fee: Option<u64>,
+    /// A new block limit, named as in genesis.json. Repeats
+    #[arg(long = "limit", value_name = "NAME=N", value_parser = parse_limit)]
+    limits: Vec<(String, u64)>,
+    /// The number of accounts in a shard up to which a credit of any amount opens one
+    #[arg(long, value_name = "N")]
+    free_account_count: Option<u64>,
+    /// The smallest credit that opens an account beyond that number; 0 for no minimum
+    #[arg(long, value_name = "N")]
+    min_opening_amount: Option<u64>,
+    #[command(flatten)]
+    money: MoneyArguments,
+    #[command(flatten)]
+    members: MemberArguments,
+    /// Replace up to a third of each committee, from a seed to which every validator contributes
+    #[arg(long, conflicts_with = "committees")]
+    redraw_committees: bool,
+    /// The output of `rubicon reconfigure seed`, for each validator whose key is not in the directory
+    #[arg(long = "seed-share", value_name = "FILE", num_args = 1.., requires = "redraw_committees")]
+    seed_share_files: Vec<PathBuf>,
+    /// Cancel the approved change of members that is not in force yet
+    #[arg(long)]
+    cancel_pending: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Write an unsigned change of the running chain's configuration to a file.
+    Propose {
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        api: ApiArguments,
+        #[command(flatten)]
+        values: Box<ValueArguments>,
+    },
+    /// Print one validator's share of the seed for a redraw of the committees. Needs no network.
+    Seed {
+        /// The validator's key file
+        #[arg(long, value_name = "KEY_FILE")]
+        key: PathBuf,
+        /// The id of the current epoch, which `rubicon status` prints
+        #[arg(long, value_name = "HEX")]
+        epoch_id: Hash,
+    },
+    /// Print a change's difference and approvals. Needs no network.
+    Show {
+        /// The change
+        file: PathBuf,
+    },
+    /// Add one validator's approval to a change's file. Needs no network.
+    Sign {
+        /// The change
+        file: PathBuf,
+        /// The validator's key file
+        #[arg(long, value_name = "KEY_FILE")]
+        key: PathBuf,
+        #[command(flatten)]
+        chain: ChainArguments,
+    },
+    /// Merge the approvals in several copies of one change. Needs no network.
+    Combine {
+        /// The signed copies
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Submit a change that a quorum has approved, and wait until it is in force.
+    Submit {
+        /// The change
+        file: PathBuf,
+        #[command(flatten)]
+        api: ApiArguments,
+        #[command(flatten)]
+        wait: WaitArguments,
+    },
+}
+
+/// Runs one step or, without one, proposes, signs and submits.
+pub fn run(arguments: Arguments) -> Result<()> {
+    if let Some(step) = arguments.step {
+        return run_step(step);
+    }
+    let deployment = Deployment::open(&arguments.deployment)?;
+    let mut keys = read_validator_keys(&deployment, &[])?;
+    arguments.api.run_command(async |client| {
+        let client = client.pin_chain(&deployment.genesis.compute_chain_id())?;
+        let members = MemberSet::from(&*client.get_state().await?.config);
+        keys.retain(|key| members.validators.contains(&key.public_key()));
+        let mut contents = propose_change(&client, &arguments.values, &keys).await?;
+        keys.iter()
+            .try_for_each(|key| contents.sign_with_key(key))?;
+        print_change(&contents)?;
+        submit_change(&client, &contents.to_signed(), &arguments.wait).await
+    })
+}
+
+fn run_step(step: Step) -> Result<()> {
+    match step {
+        Step::Propose {
+            values,
+            output,
+            api,
+        } => api.run_command(async |client| {
+            write_change(&output, &propose_change(&client, &values, &[]).await?)
+        }),
+        Step::Seed { key, epoch_id } => {
+            let share = SeedShare::new(&read_key_file(&key)?, &epoch_id);
+            println!("{}", serde_json::to_string_pretty(&share)?);
+            Ok(())
+        }
+        Step::Show { file } => print_change(&read_change(&file)?),
+        Step::Sign { file, key, chain } => {
+            let mut contents = read_change(&file)?;
+            chain.check_chain(&contents.derive_chain_id())?;
+            contents.sign_with_key(&read_key_file(&key)?)?;
+            write_change(&file, &contents)
+        }
+        Step::Combine { files, output } => write_change(&output, &combine_changes(&files)?),
+        Step::Submit { file, api, wait } => {
+            let contents = read_change(&file)?;
+            print_change(&contents)?;
+            api.run_command(async |client| {
+                submit_change(&client, &contents.to_signed(), &wait).await
+            })
+        }
+    }
+}
+
+fn parse_limit(text: &str) -> Result<(String, u64)> {
+    let (name, value) = text.split_once('=').context("expected NAME=N")?;
+    Ok((name.into(), value.parse()?))
+}
+
+/// `keys` are the validator keys that can contribute to a redraw.
+async fn propose_change(
+    client: &Client,
+    values: &ValueArguments,
+    keys: &[SecretKey],
+) -> Result<ChangeFile> {
+    ensure!(
+        *values != ValueArguments::default(),
+        "give a value to change, such as --fee, --limit or --add"
+    );
+    let state = client.get_state().await?;
+    if let Some(pending) = &state.handover.pending {
+        ensure!(
+            values.cancel_pending,
+            "epoch {} is approved and waits for its members to sync, and any other change cancels it; wait, or give --cancel-pending",
+            pending.epoch
+        );
+        println!("this change cancels the pending epoch {}", pending.epoch);
+    }
+    let mut change = client.create_config_change().await?;
+    apply_values(&mut change, values, client.genesis())?;
+    values.members.apply_flags(&mut change, client.chain_id())?;
+    let mut seed_shares = Vec::new();
+    if values.redraw_committees {
+        seed_shares = (values
+            .seed_share_files
+            .iter()
+            .map(|path| files::read_json(path)))
+        .collect::<Result<_>>()?;
+        seed_shares.extend(keys.iter().map(|key| SeedShare::new(key, &change.epoch_id)));
+        apply_redraw(&mut change, &seed_shares)?;
+    }
+    if change.create_epoch_config(&change.previous) != change.previous {
+        change.next.epoch += 1;
+        // The chain accepts a version that it does not know yet, but a proposer should support it.
+        change.next.validate()?;
+    }
+    validate_change(&change)?;
+    state.check_change(&change)?;
+    let starts = client.verifier().finality().list_epoch_starts().into_iter();
+    Ok(ChangeFile {
+        change,
+        approvals: Default::default(),
+        epoch_starts: starts.map(|approved| approved.start).collect(),
+        seed_shares,
+    })
+}
+
+fn apply_values(
+    change: &mut ConfigChange,
+    values: &ValueArguments,
+    genesis: &Genesis,
+) -> Result<()> {
+    let mut limits = list_fields(&change.next.limits)?;
+    limits.extend((values.limits.iter()).map(|(name, value)| (name.clone(), (*value).into())));
+    change.next.limits = serde_json::from_value(limits.into()).context("invalid --limit")?;
+    change.next.fee = values.fee.unwrap_or(change.next.fee);
+    let next = &mut change.next;
+    next.free_account_count = values.free_account_count.unwrap_or(next.free_account_count);
+    next.min_opening_amount = values.min_opening_amount.unwrap_or(next.min_opening_amount);
+    let money = &mut next.money;
+    if let Some((address, genesis_supply)) = values.money.issuer.zip(genesis.sum_supply()) {
+        money.issuer = Some(Issuer {
+            address,
+            genesis_supply,
+        });
+    }
+    money.currency = values.money.get_currency().or(money.currency.take());
+    money.fee_account = values.money.fee_account.or(money.fee_account);
+    Ok(())
+}

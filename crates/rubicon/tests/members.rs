@@ -1,0 +1,239 @@
+//! Members join and leave a running devnet, while a client keeps paying.
+
+mod common;
+
+use std::{
+    fs,
+    net::{TcpListener, UdpSocket},
+    path::Path,
+    process::{Child, Stdio},
+    sync::mpsc::{self, TryRecvError},
+    thread,
+};
+
+use common::{Devnet, create_address, create_command, parse_json, run_command, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PORTS_PER_HOST: u16 = 12;
+
+/// A host that joins the chain. Dropping it kills its processes.
+struct NewHost {
+    process: Option<Child>,
+    /// Its directory and name, as `rubicon host` takes them.
+    arguments: String,
+    /// Local clusters skip a TCP port while its UDP port is bound.
+    _port_locks: Vec<UdpSocket>,
+}
+
+impl NewHost {
+    fn create(directory: &Path, arguments: &str, flags: &str) -> Self {
+        let lock_port = |port| {
+            let lock = UdpSocket::bind(("127.0.0.1", port)).ok()?;
+            TcpListener::bind(("127.0.0.1", port)).ok().map(|_| lock)
+        };
+        let (first_port, port_locks) = ((10_000..32_000).step_by(PORTS_PER_HOST.into()))
+            .find_map(|first| {
+                Some((
+                    first,
+                    (first..first + PORTS_PER_HOST)
+                        .map(lock_port)
+                        .collect::<Option<_>>()?,
+                ))
+            })
+            .unwrap();
+        run_command(
+            directory,
+            &format!(
+                "join {arguments} --address 127.0.0.1 --first-port {first_port} --cores 2 {flags}"
+            ),
+        );
+        Self {
+            process: None,
+            arguments: arguments.into(),
+            _port_locks: port_locks,
+        }
+    }
+
+    fn start_processes(&mut self, directory: &Path) {
+        let mut command = create_command(directory, &format!("host {}", self.arguments));
+        self.process = Some(command.stdout(Stdio::null()).spawn().unwrap());
+    }
+
+    fn kill_processes(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+
+    fn wait_for_exit(&mut self) {
+        let process = self.process.as_mut().unwrap();
+        wait_until("the host has left", || {
+            process.try_wait().unwrap().is_some()
+        });
+        assert!(process.wait().unwrap().success());
+    }
+}
+
+impl Drop for NewHost {
+    fn drop(&mut self) {
+        self.kill_processes();
+    }
+}
+
+/// Runs `change_members` while payments settle one after another, and returns those payments.
+fn run_under_load(devnet: &Devnet, change_members: impl FnOnce()) -> Vec<Value> {
+    let recipients = [0, 1, 2].map(create_address);
+    let payments: Vec<_> = thread::scope(|scope| {
+        let (stop_sender, stop_receiver) = mpsc::channel::<()>();
+        let payer = scope.spawn(move || {
+            (recipients.iter().cycle())
+                .take_while(|_| stop_receiver.try_recv() == Err(TryRecvError::Empty))
+                .map(|recipient| devnet.pay_from_first_account(recipient, 1))
+                .collect()
+        });
+        change_members();
+        drop(stop_sender);
+        payer.join().unwrap()
+    });
+    let get_balance = |recipient| {
+        devnet
+            .get_balance(recipient)
+            .as_str()
+            .unwrap()
+            .parse::<usize>()
+            .unwrap()
+    };
+    assert_eq!(
+        recipients.iter().map(get_balance).sum::<usize>(),
+        payments.len()
+    );
+    payments
+}
+
+fn get_status(devnet: &Devnet) -> Value {
+    parse_json(&devnet.run_client("status --json"))
+}
+
+#[test]
+fn every_validator_and_collator_is_replaced_under_load() {
+    let temporary_directory = TempDir::new().unwrap();
+    let directory = temporary_directory.path();
+    let devnet = Devnet::start(directory, "--shards 2 --validators 4");
+    let mut hosts = Vec::new();
+    let payments = run_under_load(&devnet, || {
+        for (index, (host_flags, change_flags)) in [
+            ("--verifiers 1 --collators 1", "--remove-collator 0"),
+            ("--verifiers 2", ""),
+            ("--verifiers 1 --collators 2", "--remove-collator 0,1"),
+            ("--verifiers 1", ""),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            let mut host =
+                NewHost::create(directory, &format!("chain --name new{index}"), host_flags);
+            host.start_processes(directory);
+            hosts.push(host);
+            let output = devnet.run_client(&format!(
+                "reconfigure --deployment chain --add chain/hosts/new{index}.json --remove-validator {index} {change_flags} --sync-timeout-s 60"
+            ));
+            assert!(
+                output.contains(&format!("validator {index} joins")),
+                "{output}"
+            );
+            devnet.wait_for_line(&format!("verifier-{index}-0 has left the chain"));
+        }
+    });
+    assert_eq!(get_status(&devnet)["epoch"], 5);
+
+    // The gateway, the indexer, the archiver and a wiped validator find peers of which the topology lists none.
+    assert!(devnet.stop(Signal::TERM));
+    hosts[3].kill_processes();
+    wait_until("the data is erased", || {
+        fs::remove_dir_all(directory.join("chain/nodes/new3-verifier-0/data")).is_ok()
+    });
+    hosts[3].start_processes(directory);
+    let devnet = Devnet::start(directory, "");
+    let (_, entry) = devnet
+        .deployment
+        .topology
+        .find_named_node("new3-verifier-0")
+        .unwrap();
+    wait_until("the wiped validator votes", || {
+        rubicon_deploy::AdminClient::new(common::TIMEOUT).is_ready(&entry.admin_address)
+    });
+    hosts[1].kill_processes();
+    let last_payment = devnet.pay_from_first_account(&create_address(0), 1);
+    for payment in payments.iter().chain([&last_payment]) {
+        let receipt = devnet.run_client(&format!("receipt {}", payment["id"].as_str().unwrap()));
+        fs::write(directory.join("receipt"), receipt).unwrap();
+        run_command(directory, "verify receipt --genesis chain/genesis.json");
+    }
+}
+
+#[test]
+fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() {
+    let temporary_directory = TempDir::new().unwrap();
+    let directory = temporary_directory.path();
+    let devnet = Devnet::start(directory, "--shards 2 --validators 4");
+    fs::create_dir(directory.join("new")).unwrap();
+    for name in ["genesis.json", "topology.json"] {
+        fs::copy(
+            directory.join("chain").join(name),
+            directory.join("new").join(name),
+        )
+        .unwrap();
+    }
+    let mut host = NewHost::create(directory, "new --name new", "--verifiers 1 --collators 1");
+    for (flags, expected_error) in [
+        ("--remove-validator 0,1", "the limit is 1"),
+        ("--remove-validator 4", "not below the member count 4"),
+        ("--remove-collator 0", "would have no standby"),
+        (
+            "--add new/hosts/new.json",
+            "the new collator 2 has no shard",
+        ),
+        ("--protocol-version 4", "this program supports"),
+        ("--redraw-committees", "nothing to redraw"),
+    ] {
+        devnet.run_failing_client(
+            &format!("reconfigure --deployment chain {flags}"),
+            expected_error,
+        );
+    }
+    run_under_load(&devnet, || {
+        devnet.run_client(
+            "reconfigure propose --add new/hosts/new.json --collators 0=2,0 --output change",
+        );
+        for validator in 0..3 {
+            run_command(
+                directory,
+                &format!("reconfigure sign change --key chain/nodes/verifier-{validator}-0/key"),
+            );
+        }
+        devnet.run_failing_client(
+            "reconfigure submit change --sync-timeout-s 1",
+            "epoch 2 has not started",
+        );
+        let output = devnet.run_client("status");
+        assert!(
+            output.contains("pending") && output.contains("validator 4 joins"),
+            "{output}"
+        );
+        devnet.run_failing_client("reconfigure --deployment chain --fee 2", "--cancel-pending");
+        host.start_processes(directory);
+        wait_until("the new collator owns shard 0", || {
+            get_status(&devnet)["shards"][0]["owner"] == 2
+        });
+        assert_eq!(get_status(&devnet)["validator_count"], 5);
+
+        // Collator 1 has stopped its replica of shard 0, and starts another.
+        devnet.run_client("reconfigure --deployment chain --remove-validator 0");
+        devnet.run_client("reconfigure --deployment chain --remove-validator 3 --remove-collator 2 --collators 0=1,0");
+        host.wait_for_exit();
+    });
+    assert_eq!(get_status(&devnet)["validator_count"], 3);
+}
