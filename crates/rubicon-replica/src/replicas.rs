@@ -163,6 +163,16 @@ impl<A: Application> Replicas<A> {
         handle.chain.blocks.stop_tasks();
         // A pruning pass may be waiting for the recovery.
         handle.chain.is_recovered.send_replace(true);
+        let (store, heights) = (
+            self.process.store.clone(),
+            self.process.store.list_snapshots(id.0),
+        );
+        self.process.runtime.spawn("snapshot_deletion", async move {
+            for height in heights {
+                // The store reports its own failure, and the process then stops.
+                let _ = store.delete_snapshot(id.0, height).await;
+            }
+        });
     }
 
     /// The replicas in shard order.

@@ -12,6 +12,7 @@ use std::{
 };
 
 use common::{Devnet, create_address, create_command, parse_json, run_command, wait_until};
+use rubicon_deploy::{AdminClient, ChainSpec, LocalCluster};
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -113,6 +114,14 @@ fn run_under_load(devnet: &Devnet, change_members: impl FnOnce()) -> Vec<Value> 
     payments
 }
 
+/// Signs the file `change` with three keys of the genesis.
+fn sign_change(directory: &Path) {
+    for validator in 0..3 {
+        let key = format!("chain/nodes/verifier-{validator}-0/key");
+        run_command(directory, &format!("reconfigure sign change --key {key}"));
+    }
+}
+
 fn get_status(devnet: &Devnet) -> Value {
     parse_json(&devnet.run_client("status --json"))
 }
@@ -163,7 +172,7 @@ fn every_validator_and_collator_is_replaced_under_load() {
         .find_named_node("new3-verifier-0")
         .unwrap();
     wait_until("the wiped validator votes", || {
-        rubicon_deploy::AdminClient::new(common::TIMEOUT).is_ready(&entry.admin_address)
+        AdminClient::new(common::TIMEOUT).is_ready(&entry.admin_address)
     });
     hosts[1].kill_processes();
     let last_payment = devnet.pay_from_first_account(&create_address(0), 1);
@@ -208,12 +217,7 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
         devnet.run_client(
             "reconfigure propose --add new/hosts/new.json --collators 0=2,0 --output change",
         );
-        for validator in 0..3 {
-            run_command(
-                directory,
-                &format!("reconfigure sign change --key chain/nodes/verifier-{validator}-0/key"),
-            );
-        }
+        sign_change(directory);
         devnet.run_failing_client(
             "reconfigure submit change --sync-timeout-s 1",
             "epoch 2 has not started",
@@ -236,4 +240,53 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
         host.wait_for_exit();
     });
     assert_eq!(get_status(&devnet)["validator_count"], 3);
+}
+
+#[test]
+fn committees_are_redrawn_from_every_validators_share() {
+    let temporary_directory = TempDir::new().unwrap();
+    let directory = temporary_directory.path();
+    let spec = ChainSpec {
+        committee_size: Some(2),
+        test_account_count: 16,
+        ..ChainSpec::for_test_chain(1, 2, 4)
+    };
+    LocalCluster::create(
+        &spec,
+        &directory.join("chain"),
+        common::create_local_options(),
+    )
+    .unwrap();
+    let devnet = Devnet::start(directory, "");
+    run_under_load(&devnet, || {
+        let output = devnet.run_client("reconfigure --deployment chain --redraw-committees");
+        assert_eq!(output.matches(" committee: [").count(), 2, "{output}");
+
+        let epoch_id = get_status(&devnet)["epoch_id"].take();
+        for validator in 0..4 {
+            let key = format!("chain/nodes/verifier-{validator}-0/key");
+            let arguments = format!(
+                "reconfigure seed --key {key} --epoch-id {}",
+                epoch_id.as_str().unwrap()
+            );
+            fs::write(
+                directory.join(format!("share-{validator}")),
+                run_command(directory, &arguments),
+            )
+            .unwrap();
+        }
+        let proposal = "reconfigure propose --output change --redraw-committees --seed-share share-0 share-1 share-2";
+        devnet.run_failing_client(proposal, "needs the seed share of validator 3");
+        devnet.run_client(&format!("{proposal} share-3"));
+        let mut forged = parse_json(&fs::read_to_string(directory.join("change")).unwrap());
+        forged["change"]["next"]["shards"][0] = forged["change"]["previous"]["shards"][0].clone();
+        fs::write(directory.join("forged"), forged.to_string()).unwrap();
+        devnet.run_failing_client(
+            "reconfigure submit forged",
+            "do not follow from seed_shares",
+        );
+        sign_change(directory);
+        devnet.run_client("reconfigure submit change");
+    });
+    assert_eq!(get_status(&devnet)["epoch"], 3);
 }
