@@ -72,7 +72,7 @@ impl NodeSetup {
             signing_key: self.validator_key.as_ref().unwrap_or(&self.key).clone(),
             load_genesis_state: config.create_genesis_loader(),
             inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
-            supports_test_version: false,
+            supports_test_version: config.enable_test_version,
             slot_pool: Some(Arc::new(SlotPool::new(
                 runtime.build_thread_count(),
                 rubicon_runtime::set_helper_thread_priority,

@@ -290,3 +290,58 @@ fn committees_are_redrawn_from_every_validators_share() {
     });
     assert_eq!(get_status(&devnet)["epoch"], 3);
 }
+
+#[test]
+fn protocol_version_rises_after_a_rolling_restart_and_an_old_process_stops() {
+    let temporary_directory = TempDir::new().unwrap();
+    let directory = temporary_directory.path();
+    let spec = ChainSpec {
+        test_account_count: 1,
+        ..ChainSpec::for_test_chain(1, 1, 4)
+    };
+    let cluster = LocalCluster::create(&spec, directory, common::create_local_options()).unwrap();
+    let (supervisor, deployment) = (&cluster.supervisor, cluster.supervisor.deployment());
+    supervisor.start_all().unwrap();
+    for name in [
+        "collator-0",
+        "collator-1",
+        "verifier-0-0",
+        "verifier-1-0",
+        "verifier-2-0",
+    ] {
+        supervisor.wait_until_ready(common::TIMEOUT).unwrap();
+        let (node, _) = deployment.topology.find_named_node(name).unwrap();
+        let path = deployment.get_config_path(node);
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("enable_test_version = true\n{config}")).unwrap();
+        supervisor.stop_nodes(&[node]).unwrap();
+        supervisor.start_node(node).unwrap();
+    }
+    let url = deployment.get_gateway_url().unwrap();
+    let output = run_command(
+        directory,
+        &format!("reconfigure --protocol-version 1000000 --sync-timeout-s 60 --api {url}"),
+    );
+    assert!(
+        output.contains("protocol_version: 3 -> 1000000"),
+        "{output}"
+    );
+    let mut failure = None;
+    wait_until("the old process stops", || {
+        failure = supervisor.check_processes().err();
+        failure.is_some()
+    });
+    let message = failure.unwrap().to_string();
+    assert!(
+        message.starts_with("verifier-3-0") && message.contains("this program is too old"),
+        "{message}"
+    );
+    deployment.create_account_keys(1).unwrap();
+    run_command(
+        directory,
+        &format!(
+            "pay --from accounts/0.key --to {} --amount 1 --api {url}",
+            create_address(0)
+        ),
+    );
+}
