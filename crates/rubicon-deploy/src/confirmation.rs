@@ -35,13 +35,17 @@ fn write_confirmations(
     Ok(validators.count())
 }
 
-/// Confirms the start of a stopped chain of which this machine has every data directory.
+/// Confirms the start of a stopped chain of which this machine has every data directory. It confirms
+/// nothing once a host has joined, because that host may be running or have newer data.
 ///
 /// # Errors
 ///
 /// Fails unless over a third of the validators hold the newest final block of any log or archive.
 /// Every quorum then includes one of them, and continues from that block.
 pub fn confirm_local_start(deployment: &Deployment) -> Result<()> {
+    if (deployment.topology.iter_all()).any(|(node, ..)| node >= NodeId::FIRST_JOINED) {
+        return Ok(());
+    }
     let chain_id = deployment.genesis.compute_chain_id();
     let nodes: Vec<_> = deployment.topology.iter().map(|(node, _)| node).collect();
     let (mut final_height, mut validator_heights) = (0, Vec::new());
@@ -72,7 +76,7 @@ pub fn confirm_local_start(deployment: &Deployment) -> Result<()> {
 }
 
 fn runs_consensus(deployment: &Deployment, node: NodeId) -> bool {
-    let role = &deployment.topology.nodes[node.index()].role;
+    let role = &deployment.get_entry(node).role;
     matches!(role, Role::Verifier { runs_consensus, .. } if *runs_consensus)
 }
 

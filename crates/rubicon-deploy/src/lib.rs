@@ -33,6 +33,7 @@ pub use joining::{JoinRequest, JoinSpec};
 pub use keys::{KeySource, create_node_key};
 pub use local::{LocalCluster, LocalOptions};
 pub use opening_state::{ApplicationStates, OpeningAccounts};
+pub use ports::PortReservations;
 pub use rubicon_node::{
     FaultSettings, NodeConfig, NodeSetup, NodeStatus, ProcessUsage, RoleKind, SliceFault,
     read_resident_bytes,

@@ -82,7 +82,7 @@ impl SequentialPorts {
 /// Keeps loopback TCP ports away from other local clusters, even while a process is down.
 ///
 /// The lock on a TCP port is the UDP port of the same number, which the kernel releases on exit.
-pub(crate) struct PortReservations {
+pub struct PortReservations {
     locks: Vec<UdpSocket>,
     candidates: std::vec::IntoIter<u16>,
 }
@@ -93,6 +93,19 @@ impl PortReservations {
         Self {
             locks: Vec::new(),
             candidates: list_candidate_ports(ephemeral_ports).into_iter(),
+        }
+    }
+
+    /// Reserves `port_count` consecutive ports, and returns the first with the reservation.
+    pub fn reserve_range(port_count: u16) -> Option<(u16, Self)> {
+        let mut reservations = Self::new();
+        loop {
+            let first_port = reservations.reserve_free_port()?;
+            if (1..port_count).all(|offset| reservations.reserve_port(first_port + offset).is_ok())
+            {
+                return Some((first_port, reservations));
+            }
+            reservations.locks.clear();
         }
     }
 

@@ -4,7 +4,6 @@ mod common;
 
 use std::{
     fs,
-    net::{TcpListener, UdpSocket},
     path::Path,
     process::{Child, Stdio},
     sync::mpsc::{self, TryRecvError},
@@ -12,7 +11,8 @@ use std::{
 };
 
 use common::{Devnet, create_address, create_command, parse_json, run_command, wait_until};
-use rubicon_deploy::{AdminClient, ChainSpec, LocalCluster};
+use rubicon_deploy::{AdminClient, ChainSpec, LocalCluster, PortReservations};
+use rubicon_types::derive_account_key;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -24,26 +24,12 @@ struct NewHost {
     process: Option<Child>,
     /// Its directory and name, as `rubicon host` takes them.
     arguments: String,
-    /// Local clusters skip a TCP port while its UDP port is bound.
-    _port_locks: Vec<UdpSocket>,
+    _ports: PortReservations,
 }
 
 impl NewHost {
     fn create(directory: &Path, arguments: &str, flags: &str) -> Self {
-        let lock_port = |port| {
-            let lock = UdpSocket::bind(("127.0.0.1", port)).ok()?;
-            TcpListener::bind(("127.0.0.1", port)).ok().map(|_| lock)
-        };
-        let (first_port, port_locks) = ((10_000..32_000).step_by(PORTS_PER_HOST.into()))
-            .find_map(|first| {
-                Some((
-                    first,
-                    (first..first + PORTS_PER_HOST)
-                        .map(lock_port)
-                        .collect::<Option<_>>()?,
-                ))
-            })
-            .unwrap();
+        let (first_port, ports) = PortReservations::reserve_range(PORTS_PER_HOST).unwrap();
         run_command(
             directory,
             &format!(
@@ -53,7 +39,7 @@ impl NewHost {
         Self {
             process: None,
             arguments: arguments.into(),
-            _port_locks: port_locks,
+            _ports: ports,
         }
     }
 
@@ -248,7 +234,7 @@ fn committees_are_redrawn_from_every_validators_share() {
     let directory = temporary_directory.path();
     let spec = ChainSpec {
         committee_size: Some(2),
-        test_account_count: 16,
+        opening_balances: vec![(derive_account_key(1, 0).address(), 1_000_000)],
         ..ChainSpec::for_test_chain(1, 2, 4)
     };
     LocalCluster::create(
@@ -296,7 +282,7 @@ fn protocol_version_rises_after_a_rolling_restart_and_an_old_process_stops() {
     let temporary_directory = TempDir::new().unwrap();
     let directory = temporary_directory.path();
     let spec = ChainSpec {
-        test_account_count: 1,
+        opening_balances: vec![(derive_account_key(1, 0).address(), 1_000_000)],
         ..ChainSpec::for_test_chain(1, 1, 4)
     };
     let cluster = LocalCluster::create(&spec, directory, common::create_local_options()).unwrap();
