@@ -32,7 +32,8 @@ impl Lane {
 pub enum Senders {
     /// Every process of the topology, including those that are joining or leaving.
     All,
-    /// The verifiers that run master consensus.
+    /// The verifiers that run master consensus, including those that are leaving: after a power loss,
+    /// `members.json` can be ahead of every log, and the old epoch must then end again.
     Validators,
     /// Verifiers.
     Verifiers,
@@ -55,8 +56,10 @@ impl Senders {
     pub fn contains(self, role: Role, status: MemberStatus) -> bool {
         match (self, role) {
             (Self::All, _) | (Self::Holders, Role::Verifier { .. } | Role::Collator { .. }) => true,
+            (Self::Validators, Role::Verifier { runs_consensus, .. }) => {
+                runs_consensus && status != MemberStatus::Joining
+            }
             _ if status != MemberStatus::Active => false,
-            (Self::Validators, Role::Verifier { runs_consensus, .. }) => runs_consensus,
             (Self::Verifiers | Self::Replicas, Role::Verifier { .. })
             | (Self::Collators | Self::Replicas, Role::Collator { .. })
             | (Self::Archivers | Self::Readers, Role::Archiver { .. })
