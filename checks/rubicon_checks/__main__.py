@@ -1,6 +1,7 @@
 """Records what clients send and get back, and checks it. See docs/checking.md."""
 
 import argparse
+import json
 import signal
 import subprocess
 import sys
@@ -61,6 +62,15 @@ def run_background_load(
         raise subprocess.CalledProcessError(code, "rubicon bench")
 
 
+def run_floods(
+    directory: Path, parameters: RunParameters, writer: EventWriter, stack: ExitStack
+) -> None:
+    command = [sys.executable, "-m", "rubicon_checks.floods", str(directory)]
+    process = subprocess.Popen([*command, str(parameters.duration_s)], stdout=subprocess.PIPE)
+    stack.callback(process.kill)
+    writer.write_event("floods", counts=json.loads(process.communicate()[0]))
+
+
 def record_run(
     binary: Path,
     directory: Path,
@@ -73,7 +83,7 @@ def record_run(
     urls = [entry["api_url"] for entry in topology if entry["role"]["kind"] == "gateway"]
     recorder = Recorder(urls, binary, writer, parameters.seed, directory / "chain")
     with ExitStack() as stack:
-        executor = stack.enter_context(ThreadPoolExecutor(len(topology) + 2))
+        executor = stack.enter_context(ThreadPoolExecutor(len(topology) + 3))
         stop = threading.Event()
         stack.callback(stop.set)
         for entry in topology:
@@ -82,6 +92,8 @@ def record_run(
         time.sleep(SETUP_DELAY_MS / 1000)
         if inject_faults:
             tasks.append(executor.submit(inject_faults))
+        if parameters.floods:
+            tasks.append(executor.submit(run_floods, directory, parameters, writer, stack))
         recorder.run_traffic(parameters)
         for task in tasks:
             if error := task.exception():
@@ -144,6 +156,8 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--execution-rounds", type=int, default=0, help="of the chain")
     local.add_argument("--cpu-limited", action="store_true", help="do not limit a burst by work")
     local.add_argument("--committee-size", type=int, default=4, help="of the 7 validators")
+    local.add_argument("--floods", action="store_true", help="flood the chain's ports throughout")
+    local.add_argument("--revisions-at-s", type=float, nargs="+", default=[], help="change the fee")
     local.set_defaults(extended_traffic=True, gateway_count=2)
     for command in (local, short, rehearse):
         command.add_argument("--port", type=int, default=13700, help="the first of 200 on loopback")

@@ -9,6 +9,8 @@ from .payments import Json
 from .record import EventWriter, Record, Report
 
 MAX_UNREADY_MS = 49_000
+MAX_RESIDENT_BYTES = 2 * 2**30
+MEMORY_PATTERN = re.compile(rb"^rubicon_memory_resident_bytes (\S+)", re.MULTILINE)
 # By metric: the violation that a value above 0 is.
 ALARMS = {
     "rubicon_master_conflicting_votes_total": "conflicting_votes",
@@ -36,19 +38,26 @@ def call_admin(address: str, path: str, body: Json | None = None) -> bytes | Non
 
 def watch_process(entry: Json, writer: EventWriter, stop: threading.Event) -> None:
     """Polls the process of the topology's `entry` each second, and records every change."""
-    was_ready = None
+    was_ready, peak_bytes = None, 0
     while not stop.wait(1):
         is_ready = call_admin(entry["admin_address"], "/ready") is not None
         if is_ready != was_ready:
             writer.write_event("readiness", node=entry["name"], is_ready=is_ready)
         was_ready = is_ready
-        for name in ALARM_PATTERN.findall(call_admin(entry["admin_address"], "/metrics") or b""):
+        metrics = call_admin(entry["admin_address"], "/metrics") or b""
+        for name in ALARM_PATTERN.findall(metrics):
             writer.write_event("alarm", node=entry["name"], metric=name.decode())
+        if (match := MEMORY_PATTERN.search(metrics)) and float(match[1]) > peak_bytes:
+            peak_bytes = int(float(match[1]))
+            writer.write_event("memory", node=entry["name"], resident_bytes=peak_bytes)
 
 
 def check_alarms(record: Record, report: Report) -> None:
     for event in record.events["alarm"]:
         report.require(False, ALARMS[event["metric"]], event)
+    for event in record.events["memory"]:
+        report.require(event["resident_bytes"] <= MAX_RESIDENT_BYTES, "memory", event)
+        report.track_maximum("max_resident_mib", event["resident_bytes"] >> 20)
 
 
 def check_readiness(record: Record, report: Report) -> None:

@@ -79,6 +79,16 @@ def stall_shard(record: Record) -> None:
         block["certified_at_ms"] = 1
 
 
+def halve_cadence(record: Record) -> None:
+    record.events["fault"].clear()
+    for block in record.blocks[0][::2]:
+        block["header"]["chain_time_ms"] = 0
+
+
+def add_revision(record: Record) -> None:
+    record.events["revision"].append({"master_height": 20, "fee": 9, "max_open_ranges": 0})
+
+
 def forget_result(record: Record) -> None:
     event = find_result(record, "settled")
     record.events["result"].append({**event, "sent_ms": 2**62, "answer": {"status": "unknown"}})
@@ -148,6 +158,10 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("trace", lambda r: find_answer(r, "trace")["entries"][0].update(amount="0")),
     ("proof", lambda r: r.events["proof"][0].update(is_altered_valid=True)),
     ("block_resume", stall_shard),
+    ("cadence", halve_cadence),
+    ("memory", lambda r: r.events["memory"][0].update(resident_bytes=2**32)),
+    ("header_totals", add_revision),
+    ("position", add_revision),
     ("refusal", refuse_genuine_payment),
     ("subscription", lambda r: find_answer(r, "subscription")["entries"].pop(0)),
     ("throttle", lambda r: r.blocks[0][-1]["header"]["progress"].update(is_shard_congested=True)),

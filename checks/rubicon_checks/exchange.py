@@ -15,6 +15,9 @@ def serve_files(listen_ip: str) -> None:
     files: dict[str, bytes] = {}
 
     class Handler(BaseHTTPRequestHandler):
+        def log_request(self, *_: object, **__: object) -> None:
+            """A run has hundreds of requests, which would hide its report."""
+
         def do_PUT(self) -> None:
             files[self.path] = self.rfile.read(int(self.headers["content-length"]))
             self.send_response(200)

@@ -60,7 +60,7 @@ def get_amount(payment: Json) -> int:
     return int(payment.get("burn", 0)) + sum(int(t["amount"]) for t in list_transfers(payment))
 
 
-def get_free_outcome(genesis: Json, block: Json, account: Account, payment: Json) -> str | None:
+def get_free_outcome(config: Json, block: Json, account: Account, payment: Json) -> str | None:
     """Returns the first outcome that applies among those that change nothing."""
     lifetime_ms = payment["expires_at_ms"] - block["header"]["chain_time_ms"]
     gap = payment["sequence"] - account.get_next_sequence(payment)
@@ -69,7 +69,7 @@ def get_free_outcome(genesis: Json, block: Json, account: Account, payment: Json
     conditions = {
         "invalid": not is_version_1(block) and get_invalid_reason(payment),
         "expired": lifetime_ms < 0,
-        "lifetime_too_long": lifetime_ms > genesis["max_payment_lifetime_ms"],
+        "lifetime_too_long": lifetime_ms > config["max_payment_lifetime_ms"],
         "unknown_sender": not account.exists,
         "unauthorized": len(signers) < key_set["threshold"] or signers - set(key_set["keys"]),
         "stale_sequence": gap < 0,
@@ -79,15 +79,15 @@ def get_free_outcome(genesis: Json, block: Json, account: Account, payment: Json
 
 
 def apply_payment(
-    genesis: Json, block: Json, account: Account, payment: Json
+    config: Json, block: Json, account: Account, payment: Json
 ) -> tuple[Effect, list[Emission]]:
-    if outcome := get_free_outcome(genesis, block, account, payment):
+    if outcome := get_free_outcome(config, block, account, payment):
         return Effect(outcome), []
     transfers, amount = list_transfers(payment), get_amount(payment)
     minted = amount if "mint" in payment else 0
-    fee, is_allowed = genesis["fee"] * max(len(transfers), 1), True
+    fee, is_allowed = config["fee"] * max(len(transfers), 1), True
     if "mint" in payment or "burn" in payment:
-        issuer = genesis.get("money", {}).get("issuer") or {}
+        issuer = config.get("money", {}).get("issuer") or {}
         if is_allowed := issuer.get("address") == payment["from"]:
             supply = int(issuer["genesis_supply"]) + account.minted - account.burned
             fee, is_allowed = 0, supply + minted < 2**64

@@ -9,7 +9,7 @@ from .execution import get_fee_pool
 from .grpc_client import GrpcClient
 from .payments import MAX_AMOUNT, UNSAFE_ADDRESSES, Json, Wallet, decode_address
 from .record import FINAL_STATUSES, get_time_ms
-from .traffic import RESULT_TIMEOUT_S, Shapes, SharedState, transfer_to
+from .traffic import RESULT_TIMEOUT_S, Shapes, SharedState, require_constant_fee, transfer_to
 
 
 class ExtendedShapes(Shapes):
@@ -125,6 +125,7 @@ class ExtendedShapes(Shapes):
         closing = self.sign_payment({"close": True}, "settled", self.random.choice(wallets[:-1]))
         self.wait_for_results([self.sign_payment(burst, "settled bounced"), closing])
 
+    @require_constant_fee
     def run_extreme_amounts(self) -> None:
         """Totals that overflow 64 bits, and an account that is spent to exactly 0."""
         (fresh,) = self.create_funded_wallets(1, 255 * (1 + self.shared.fee))
@@ -136,6 +137,7 @@ class ExtendedShapes(Shapes):
         recipients = self.random.sample(self.shared.recipients, 255)
         self.settle_action(transfer_to(*((recipient, 1) for recipient in recipients)), fresh)
 
+    @require_constant_fee
     def run_uncovered_fees(self) -> None:
         """Failing payments whose fees exceed the balance are refused until it is topped up."""
         fee = self.shared.fee
@@ -159,6 +161,7 @@ class ExtendedShapes(Shapes):
             self.wallet.next_sequence = sequence
         self.run_probe()
 
+    @require_constant_fee
     def run_max_fee(self) -> None:
         """A payment whose `max_fee` is too low leaves its sequence number to the next one."""
         action, fee = transfer_to((self.wallet.address, 1)), self.shared.fee
@@ -176,6 +179,7 @@ class ExtendedShapes(Shapes):
         if self.shared.issuer:
             self.client.record_request("supply", "/v1/supply")
 
+    @require_constant_fee
     def run_forwarding_reserve(self) -> None:
         """An empty account that forwards everything can change its rule after a top-up."""
         if not self.shared.has_version(3):
@@ -187,6 +191,7 @@ class ExtendedShapes(Shapes):
             self.settle_action({"forwarding": rule}, fresh)
             self.settle_action(transfer_to(*((fresh.address, amount) for amount in amounts)))
 
+    @require_constant_fee
     def run_leaked_key(self) -> None:
         """A key change settles although the old key keeps paying, and may empty the account."""
         if not self.shared.has_version(3):

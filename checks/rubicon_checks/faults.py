@@ -7,8 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .cluster import Node
 from .damage import damage_archive, damage_files, set_archive_available
 from .inputs import RunParameters
-from .record import EventWriter, get_time_ms
-from .recorder import wait_until
+from .record import EventWriter, get_time_ms, wait_until
 from .recovery import restore_and_recover
 
 PROCESS_FAULTS = ["kill", "kill_twice", "pause"]

@@ -68,6 +68,22 @@ class GrpcClient:
             self.status_request.SerializeToString,
             load_message_type("PaymentResult").FromString,
         )
+        self.routing_request = load_message_type("WatchRoutingRequest")
+        self.watch_routing: Any = channel.unary_stream(
+            "/rubicon.v1.Rubicon/WatchRouting",
+            self.routing_request.SerializeToString,
+            load_message_type("MasterSummary").FromString,
+        )
+
+    def read_master_proof(self) -> bytes:
+        """Returns the encoded master state with its proof, or no bytes if the call failed."""
+        call = self.watch_routing(self.routing_request(proof_only=True), timeout=5)
+        try:
+            return next((bytes(summary.proof) for summary in call), b"")
+        except grpc.RpcError:
+            return b""
+        finally:
+            call.cancel()
 
     def submit_stream(
         self,

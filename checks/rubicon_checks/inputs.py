@@ -2,7 +2,7 @@
 
 import json
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain, pairwise
 from pathlib import Path
 
@@ -31,6 +31,10 @@ class RunParameters:
     gateway_count: int = 1
     first_protocol_version: int = LATEST_PROTOCOL_VERSION
     """With 1 the chain starts under release 0.3.0, and with 2 under 0.4.0."""
+    revisions_at_s: list[float] = field(default_factory=list)
+    """When the recorder changes the fee and `max_open_ranges`. Needs `extended_traffic`."""
+    floods: bool = False
+    """Runs `floods.py` throughout the traffic. That excuses no delay."""
     max_clock_lag_s: int = 0
     """How far the wall clock of a gateway's host is ever set back."""
     is_short: bool = False

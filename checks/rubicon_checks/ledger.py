@@ -84,6 +84,9 @@ class Ledger:
         self.report = report
         self.blocks = record.blocks
         self.genesis: Json = start["genesis"]
+        self.revisions = record.events["revision"]
+        # The genesis with the revised values, for the block that is being replayed.
+        self.config = self.genesis
         self.chain_id: str = start["chain"]["chain_id"]
         self.shard_count = len(record.blocks)
         self.opening_balances: dict[str, int] = {}
@@ -125,6 +128,15 @@ class Ledger:
     def get_block(self, shard: int, height: int) -> Json | None:
         return self.blocks[shard][height - 1] if 0 < height <= len(self.blocks[shard]) else None
 
+    def get_config(self, block: Json) -> Json:
+        """A block uses the last revision whose height is at most its parent's `master_ref`."""
+        parent = self.get_block(block["shard"], block["height"] - 1)
+        for revision in reversed(self.revisions):
+            if parent and revision["master_height"] <= parent["header"]["master_ref"]:
+                limits = {**self.genesis["limits"], "max_open_ranges": revision["max_open_ranges"]}
+                return {**self.genesis, "fee": revision["fee"], "limits": limits}
+        return self.genesis
+
     def replay_blocks(self) -> None:
         for blocks in self.blocks:
             self.check_header_chain(blocks)
@@ -162,6 +174,8 @@ class Ledger:
         shard, header, fees_before = block["shard"], block["header"], self.fees
         emitted, bounces = [], []
         self.leaves.clear()
+        self.config = self.get_config(block)
+        self.report.statistics[f"blocks_with_fee_{self.config['fee']}"] += 1
         for slot in (slot for group in block["groups"] for slot in group["slots"]):
             address = slot["account"]
             self.report.require(get_shard(address, self.shard_count) == shard, "shard", address)
@@ -235,7 +249,7 @@ class Ledger:
             is_supported = version >= 3 or not needs_version_3(payment)
             self.report.require(is_supported, "protocol_version", context, payment)
             self.report.statistics[f"{action}_in_version_{version}"] += 1
-            effect, emissions = apply_payment(self.genesis, block, account, payment)
+            effect, emissions = apply_payment(self.config, block, account, payment)
             self.fees += effect.fee
             if is_version_1(block):
                 skipped = range(effect.first_sequence, effect.next_sequence - 1)
@@ -255,7 +269,7 @@ class Ledger:
                 )
                 amount = int(emissions[0][1]["amount"])
             else:
-                reserve = self.genesis["fee"] if version >= 3 else 0
+                reserve = self.config["fee"] if version >= 3 else 0
                 outcome, emissions = apply_transfer(address, account, transfer, reserve)
         actual = [(emitted["destination"], emitted["transfer"]) for emitted in message["emitted"]]
         violation = "expiry" if outcome == "expired" else "execution"
@@ -305,7 +319,11 @@ class Ledger:
         }
         actual = {item["account"]: item["pending_count"] for item in ranges}
         self.report.require(actual == expected, "position", expected, block["position"])
-        is_within_limit = len(ranges) <= self.genesis["limits"]["max_open_ranges"]
+        is_within_limit = len(ranges) <= self.config["limits"]["max_open_ranges"]
+        # Above a lowered limit, ranges stay open but no other opens.
+        if parent := self.get_block(block["shard"], block["height"] - 1):
+            previous = {item["account"] for item in parent["position"]["open_ranges"]}
+            is_within_limit |= actual.keys() <= previous
         self.report.require(is_within_limit, "position", block["position"])
         self.report.track_maximum("max_open_ranges", len(ranges))
         self.report.track_maximum("max_backlog", sum(actual.values()))

@@ -4,19 +4,31 @@ import json
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from .intervals import FAULTS_FILE
 from .payments import Json
 
+Value = TypeVar("Value")
 DEBITED_STATUSES = ("debited", "settled", "bounced")
 FINAL_STATUSES = (*DEBITED_STATUSES, "failed", "expired", "superseded")
 
 
 def get_time_ms() -> int:
     return time.time_ns() // 1_000_000
+
+
+def wait_until(condition: Callable[[], Value | None], timeout_s: float, description: str) -> Value:
+    """Returns the first true result of `condition`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{description}: timed out after {timeout_s} s")
+        time.sleep(0.2)
+    return value
 
 
 class EventWriter:

@@ -22,18 +22,11 @@ from .grpc_client import GrpcClient
 from .hashes import get_protocol_version, read_opening_accounts
 from .inputs import RunParameters
 from .payments import OPENING_BALANCE, Json, derive_funded_wallets, get_shard
-from .record import EventWriter
+from .record import EventWriter, wait_until
+from .revisions import Reviser
 from .traffic import CLIENT_COUNTS, Shapes, SharedState
 
 DRAIN_TIMEOUT_S = 90
-
-
-def wait_until(condition: Callable[[], object], timeout_s: float, description: str) -> None:
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{description}: timed out after {timeout_s} s")
-        time.sleep(0.2)
 
 
 class BlockFollower(threading.Thread):
@@ -75,6 +68,7 @@ class BlockFollower(threading.Thread):
         self.idle_block_count = 0 if accounts else self.idle_block_count + 1
         version = get_protocol_version(self.shared.genesis, block)
         self.shared.protocol_versions[self.shard] = version
+        self.shared.master_refs[self.shard] = block["header"]["master_ref"]
         self.height = block["height"]
         return True
 
@@ -118,6 +112,7 @@ class Recorder:
     ) -> None:
         self.client = client = RecordingClient(urls, binary, writer)
         self.writer = writer
+        self.chain_directory = chain_directory
         wait_until(lambda: client.send_request("/v1/status")[0] == 200, 60, f"connecting to {urls}")
         chain, genesis = (client.send_request(f"/v1/{name}")[1] for name in ("chain", "genesis"))
         client.genesis_file.write_text(json.dumps(genesis))
@@ -162,7 +157,8 @@ class Recorder:
         return clients[0]
 
     def run_traffic(self, parameters: RunParameters) -> None:
-        deadline = time.monotonic() + parameters.duration_s
+        start_s = time.monotonic()
+        deadline = start_s + parameters.duration_s
         probes = {get_shard(w.address, len(self.followers)): w for w in self.wallets}
         others = (wallet for wallet in self.wallets if wallet not in probes.values())
 
@@ -189,11 +185,17 @@ class Recorder:
             if not parameters.extended_traffic:
                 return
             self.wait_for_version(2)
-            grpc_clients = cycle([self.connect_grpc(url) for url in self.client.urls])
+            grpc_clients = [self.connect_grpc(url) for url in self.client.urls]
+            client_cycle = cycle(grpc_clients)
             for extended_shape, count in EXTENDED_CLIENT_COUNTS.items():
                 for wallet in islice(others, 1 if parameters.is_short else count):
-                    shapes = ExtendedShapes(self.shared, wallet, next(grpc_clients))
+                    shapes = ExtendedShapes(self.shared, wallet, next(client_cycle))
                     executor.submit(run_client, MethodType(extended_shape, shapes))
+            try:
+                reviser = Reviser(self.shared, grpc_clients, self.chain_directory)
+                reviser.run_revisions(start_s, parameters.revisions_at_s)
+            except TimeoutError as error:
+                self.writer.write_event("error", message=str(error))
 
     def finish_record(self) -> None:
         """Waits until the chain is idle, and reads every account and payment again."""

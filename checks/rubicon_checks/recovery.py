@@ -7,7 +7,7 @@ from pathlib import Path
 
 from .admin import call_admin
 from .cluster import Node
-from .recorder import wait_until
+from .record import wait_until
 
 # How long the restored validators get to fork the chain.
 OBSERVATION_S = 3

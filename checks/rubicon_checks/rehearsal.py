@@ -17,8 +17,7 @@ from pathlib import Path
 from .admin import call_admin
 from .host import Host, Step
 from .inputs import read_topology
-from .record import EventWriter, get_time_ms
-from .recorder import wait_until
+from .record import EventWriter, get_time_ms, wait_until
 from .schedule import INSTANT_ACTIONS, SERVER_HOSTS
 
 LOOPBACK_ADDRESS = "127.0.0.1"

@@ -12,6 +12,8 @@ MAX_SETTLEMENT_GAP_MS = MAX_BLOCK_GAP_MS + 1500
 # Overload may delay payments, but not blocks, until this long after a burst.
 OVERLOAD_RECOVERY_MS = 10_000
 LISTED_GAP_COUNT = 4
+TICK_MS = 600
+MIN_CADENCE_PERCENT = 90
 # A chain clock approaches a wall clock that is within this offset, by 1 ms per second.
 MAX_SLEWED_OFFSET_MS = 5000
 
@@ -76,3 +78,25 @@ def check_resume_times(record: Record, report: Report) -> None:
         longest = sorted(gaps, reverse=True)[:LISTED_GAP_COUNT]
         report.notes += [f"{name} gap on {details}" for _, details in longest]
     report.statistics["faults"] = len(record.events["fault"])
+
+
+def check_cadence(record: Record, report: Report) -> None:
+    """Requires a block in nearly every tick, once blocks must have resumed after a fault.
+
+    Floods, wrong clocks and processes that are still catching up are no excuse.
+    """
+    faults = record.events["fault"] + list_overloads(record)
+    periods = [
+        range((start_ms + MAX_BLOCK_GAP_MS) // TICK_MS + 1, end_ms // TICK_MS)
+        for start_ms, end_ms in list_quiet_periods(record, faults)
+    ]
+    if not (tick_count := sum(map(len, periods))):
+        return
+    percents = []
+    for shard, blocks in enumerate(record.blocks):
+        ticks = {block["header"]["chain_time_ms"] // TICK_MS for block in blocks}
+        block_count = sum(tick in period for tick in ticks for period in periods)
+        percents.append(100 * block_count // tick_count)
+        details = f"shard {shard} has {block_count} blocks in {tick_count} ticks"
+        report.require(percents[-1] >= MIN_CADENCE_PERCENT, "cadence", details)
+    report.statistics.update(cadence_ticks=tick_count, min_cadence_percent=min(percents))

@@ -4,12 +4,15 @@ import random
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from functools import wraps
+from typing import Any, TypeVar
 
 from .client import RecordingClient
+from .locks import ReadWriteLock
 from .payments import ISSUER_INDEX, Json, Wallet, get_shard
 from .record import FINAL_STATUSES, get_time_ms
 
+Client = TypeVar("Client", bound="Shapes")
 LONG_LIFETIME_MS = 3_600_000
 RESULT_TIMEOUT_S = 60
 
@@ -22,10 +25,12 @@ class SharedState:
     ) -> None:
         self.client = client
         self.genesis = genesis
-        # By shard: the version of its last exported block.
+        # By shard: the version and the `master_ref` of its last exported block.
         self.protocol_versions = [0] * chain["shard_count"]
+        self.master_refs = [0] * chain["shard_count"]
         self.chain_id: str = chain["chain_id"]
         self.fee = int(chain["fee"])
+        self.fee_lock = ReadWriteLock()
         self.seed = seed
         self.shard_count: int = chain["shard_count"]
         self.issuer = wallets[ISSUER_INDEX] if (chain.get("money") or {}).get("issuer") else None
@@ -43,6 +48,17 @@ class SharedState:
 
 def transfer_to(*transfers: tuple[str, int]) -> Json:
     return {"transfers": [{"to": to, "amount": str(amount)} for to, amount in transfers]}
+
+
+def require_constant_fee(shape: Callable[[Client], None]) -> Callable[[Client], None]:
+    """Keeps revisions out of the iterations of `shape`, whose results depend on the exact fee."""
+
+    @wraps(shape)
+    def run_shape(client: Client) -> None:
+        with client.shared.fee_lock.lock_shared():
+            shape(client)
+
+    return run_shape
 
 
 class Shapes:
@@ -149,6 +165,7 @@ class Shapes:
             self.wallet.next_sequence -= 1
         time.sleep(0.1)
 
+    @require_constant_fee
     def run_insufficient_funds(self) -> None:
         """Funds a fresh account after its payment failed; the payment must stay failed."""
         fresh, amount = self.create_wallet(), self.random.randint(10, 1000)
