@@ -266,7 +266,8 @@ impl CommittedChain {
             .record(self.runtime.now_ms().saturating_sub(tick_ms) as f64 / 1e3);
     }
 
-    fn update_membership(&self, state: &MasterState) {
+    /// Gives the network the members of a final `state`, unless it has those of a later one.
+    pub fn update_membership(&self, state: &MasterState) {
         (self.network).update_membership(&self.genesis, &state.get_membership());
     }
 

@@ -6,16 +6,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_master::{FinalityVerifier, ProvenBlock};
+use rubicon_master::{FinalityVerifier, ProvenBlock, StateProof};
 use rubicon_network::{Channel, Requests};
+use rubicon_runtime::Priority;
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::{ApprovedEpochStart, Genesis, NodeId, Role, StartReason, decode, encode};
 
 use crate::{
     chain::Chain,
     committed::CommittedChain,
+    message::EpochRequest,
     node::FETCH_TIMEOUT,
     record::{RecordKind, encode_record, read_record},
+    refresh::has_recent_head,
 };
 
 /// In the data directory of a validator that has approved a recovery, until that is applied.
@@ -24,6 +27,8 @@ const MAX_STARTS_PER_RESPONSE: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies while the process is not synced, or an epoch is prepared.
 const SHORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Without a recent block, one in this many polls may go to a process that runs no consensus.
+const POLLS_PER_REPLICA_POLL: u64 = 4;
 /// How long a process that has learned a start waits for the block before it.
 const LAST_BLOCK_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -177,18 +182,29 @@ async fn run_pruning(chain: Arc<CommittedChain>, store: Store, mut pruner: Prune
 
 async fn serve_requests(chain: Arc<CommittedChain>, mut requests: Requests) {
     while let Some((_, payload, responder)) = requests.recv().await {
-        if let Ok(known_epoch) = decode::<u32>(&payload) {
-            let starts = chain.epochs.verified.iter_starts_after(known_epoch);
-            responder.respond(encode(&Vec::from_iter(starts.take(MAX_STARTS_PER_RESPONSE))).into());
-        }
+        let response = match decode(&payload) {
+            Ok(EpochRequest::Starts { known_epoch }) => {
+                let starts = chain.epochs.verified.iter_starts_after(known_epoch);
+                encode(&Vec::from_iter(starts.take(MAX_STARTS_PER_RESPONSE)))
+            }
+            Ok(EpochRequest::State) => encode(&chain.get_head().prove_state()),
+            Err(_) => continue,
+        };
+        responder.respond(response.into());
     }
 }
 
 async fn poll_peers(chain: Arc<Chain>) {
     let runtime = &chain.node.runtime;
-    loop {
-        if let Some(peer) = select_peer(&chain) {
+    let is_complete = chain.node.members.is_complete;
+    for poll_count in 1_u64.. {
+        let includes_replicas = !is_complete
+            || (poll_count.is_multiple_of(POLLS_PER_REPLICA_POLL) && !has_recent_head(&chain));
+        if let Some(peer) = select_peer(&chain, includes_replicas) {
             runtime.spawn("epoch_fetch", fetch_starts(Arc::clone(&chain), peer));
+            if !is_complete {
+                runtime.spawn("members_fetch", fetch_members(Arc::clone(&chain), peer));
+            }
         }
         let interval = match chain.is_synced() && chain.get_head().state.handover.pending.is_none()
         {
@@ -199,15 +215,17 @@ async fn poll_peers(chain: Arc<Chain>) {
     }
 }
 
-/// Selects another consensus process, preferring a reachable one. The topology may be of a later
-/// epoch than the log, whose validators may all have left.
-fn select_peer(chain: &CommittedChain) -> Option<NodeId> {
+/// Selects another consensus process, preferring a reachable one. With `includes_replicas` it may be any
+/// collator or verifier, because the validators that this process knows may all have left.
+fn select_peer(chain: &CommittedChain, includes_replicas: bool) -> Option<NodeId> {
+    let is_candidate = |role| match role {
+        Role::Verifier { runs_consensus, .. } => runs_consensus || includes_replicas,
+        Role::Collator { .. } => includes_replicas,
+        _ => false,
+    };
     let network = &chain.network;
     let mut peers: Vec<_> = (network.get_topology().iter_all())
-        .filter(|(id, entry, _)| {
-            *id != network.local_id()
-                && matches!(entry.role, Role::Verifier { runs_consensus, .. } if runs_consensus)
-        })
+        .filter(|(id, entry, _)| *id != network.local_id() && is_candidate(entry.role))
         .map(|(id, ..)| id)
         .collect();
     let first_index = chain.runtime.random_u64().checked_rem(peers.len() as u64)?;
@@ -219,13 +237,7 @@ fn select_peer(chain: &CommittedChain) -> Option<NodeId> {
 
 async fn fetch_starts(chain: Arc<Chain>, peer: NodeId) {
     let known_epoch = chain.epochs.verified.latest_epoch().number();
-    let response = (chain.network).request(
-        peer,
-        Channel::Epoch,
-        encode(&known_epoch).into(),
-        FETCH_TIMEOUT,
-    );
-    let starts: Vec<_> = decode(&response.await.unwrap_or_default()).unwrap_or_default();
+    let starts: Vec<_> = request_peer(&chain, peer, EpochRequest::Starts { known_epoch }).await;
     // With the epoch's last block, a validator can skip the recovery query of the next epoch.
     if !starts.is_empty()
         && chain.is_synced()
@@ -237,4 +249,25 @@ async fn fetch_starts(chain: Arc<Chain>, peer: NodeId) {
             .await;
     }
     install_epoch_starts(&chain, &starts).await;
+}
+
+/// Takes the members from the final state of `peer`. The runner then rebuilds the machine with them.
+async fn fetch_members(chain: Arc<Chain>, peer: NodeId) {
+    let proof: Option<StateProof> = request_peer(&chain, peer, EpochRequest::State).await;
+    let verifier = chain.epochs.entered.clone();
+    let verify = move || proof?.verify_state(&verifier).ok();
+    if let Some(state) = chain.runtime.compute(Priority::Consensus, verify).await {
+        chain.update_membership(&state);
+    }
+}
+
+/// Returns the default if the request fails or the response is malformed.
+async fn request_peer<T: borsh::BorshDeserialize + Default>(
+    chain: &CommittedChain,
+    peer: NodeId,
+    request: EpochRequest,
+) -> T {
+    let response =
+        (chain.network).request(peer, Channel::Epoch, encode(&request).into(), FETCH_TIMEOUT);
+    decode(&response.await.unwrap_or_default()).unwrap_or_default()
 }

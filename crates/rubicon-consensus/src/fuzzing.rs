@@ -5,7 +5,7 @@ use rubicon_master::ProvenBlock;
 use rubicon_types::{decode, encode};
 
 use crate::message::{
-    Acknowledgement, ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest,
+    Acknowledgement, ConsensusMessage, EpochRequest, LeaderMessage, PeerRequest, ProviderRequest,
     RecoveryQueryResponse, Submission, TickMessage, Update,
 };
 use crate::witness::{Comparison, WitnessReport};
@@ -27,6 +27,7 @@ pub fn reencode_messages(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
         reencode_value::<RecoveryQueryResponse>(bytes),
         reencode_value::<Submission>(bytes),
         reencode_value::<ProviderRequest>(bytes),
+        reencode_value::<EpochRequest>(bytes),
         reencode_value::<Update>(bytes),
         reencode_value::<LeaderMessage>(bytes),
         reencode_value::<TickMessage>(bytes),

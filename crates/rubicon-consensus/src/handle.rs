@@ -145,7 +145,7 @@ impl MasterChain {
     /// Returns the latest final state with its proof, which is `None` at height 0.
     pub fn prove_state(&self) -> (Arc<MasterState>, Option<StateProof>) {
         let head = self.chain.get_head();
-        let proof = (head.block).map(|block| StateProof::new(Arc::clone(&head.state), &block));
+        let proof = head.prove_state();
         (head.state, proof)
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rubicon_master::{FinalMasterBlock, Finality, MasterState};
+use rubicon_master::{FinalMasterBlock, Finality, MasterState, StateProof};
 use rubicon_types::Epoch;
 
 use crate::message::Checkpoint;
@@ -60,6 +60,13 @@ impl Head {
     /// The highest possible height of a block proposed in `view`. Each view adds at most one.
     pub fn compute_max_height(&self, view: u64) -> u64 {
         self.finalized_height + view.saturating_sub(self.view)
+    }
+
+    pub fn prove_state(&self) -> Option<StateProof> {
+        Some(StateProof::new(
+            Arc::clone(&self.state),
+            self.block.as_ref()?,
+        ))
     }
 
     pub fn create_checkpoint(&self) -> Option<Checkpoint> {

@@ -152,6 +152,15 @@ pub(crate) enum ProviderRequest {
     Ancestor { height: u64, min_head_height: u64 },
 }
 
+/// A request on `Channel::Epoch`, which every collator and verifier answers.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum EpochRequest {
+    /// The response is a `Vec<ApprovedEpochStart>`: the first starts after `known_epoch`.
+    Starts { known_epoch: u32 },
+    /// The response is an `Option<StateProof>` of the head, which names the members' processes.
+    State,
+}
+
 /// What takes the requester to the provider's head.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Update {

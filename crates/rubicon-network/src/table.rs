@@ -84,7 +84,7 @@ declare_channels! {
     Comparison: Readers, Control, Direct, AnyEpoch, MIB, 2_000, 4, 10;
     /// Requests for a validator's clock.
     Clock: All, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
-    /// Requests for epoch starts.
+    /// Requests for epoch starts, and for the state that names the members.
     Epoch: All, Control, Direct, AnyEpoch, KIB, 50, 2, 10;
     /// The validators' agreement on the last block of protocol version 1.
     Migration: Validators, Control, Direct, AnyEpoch, 8 * MIB, 100, 4, 50;

@@ -44,8 +44,7 @@ pub(crate) struct Machine {
     pub(crate) has_fault: bool,
     /// The members that the node last knew. Like `members.json`, it survives the loss of the disk.
     pub(crate) membership: Option<Membership>,
-    /// Whether the node has left the chain, so that it never starts again.
-    pub(crate) is_retired: bool,
+
     pub(crate) supports_test_version: bool,
 }
 
@@ -163,6 +162,9 @@ impl Cluster {
         process.set_boot_id(machine.boot_id);
         machine.process = Some(process);
         let network = self.fabric.start_node(&runtime, id);
+        if id >= NodeId::FIRST_JOINED && machine.membership.is_none() {
+            machine.membership = self.chain.get_current_topology().get_membership().cloned();
+        }
         if let Some(membership) = &machine.membership {
             network.update_membership(&self.chain.genesis, membership);
         }
@@ -174,9 +176,9 @@ impl Cluster {
         (runtime, network)
     }
 
-    /// Starts node `id` from its disk, killing it first if it is running.
+    /// Starts node `id` from its disk, killing it first if it is running. A retired node stays stopped.
     pub fn start_node(&self, id: NodeId) {
-        if self.lock_machine(id).is_retired {
+        if self.chain.get_current_topology().is_released(id) {
             return;
         }
         let (runtime, network) = self.start_process(id);
@@ -386,7 +388,7 @@ fn create_machine(runtime: &Runtime) -> Machine {
         has_failing_disk: false,
         has_fault: false,
         membership: None,
-        is_retired: false,
+
         supports_test_version: true,
     }
 }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use rubicon_types::{NodeId, Topology};
+use rubicon_types::{MemberStatus, NodeId, Topology};
 use tokio::sync::watch;
 
 use crate::Cluster;
 
 const POLL_INTERVAL_MS: u64 = 100;
-/// How long a node knows no current validator before its operator gives it the current members.
+/// How long a node knows no current member before its operator gives it the current members.
 const REFRESH_DELAY_MS: u64 = 1_000;
 
 impl Cluster {
@@ -24,13 +24,13 @@ impl Cluster {
             let topology = self.chain.get_current_topology();
             for id in started_nodes.extract_if(.., |id| topology.is_released(*id)) {
                 tracing::info!(node = id.0, "node retired");
-                self.lock_machine(id).is_retired = true;
+
                 self.kill_node(id);
             }
             for id in self.chain.list_nodes() {
                 if !started_nodes.contains(&id) {
                     started_nodes.push(id);
-                    self.lock_machine(id).membership = topology.get_membership().cloned();
+
                     if !self.lock_machine(id).has_fault {
                         self.start_node(id);
                     }
@@ -42,19 +42,18 @@ impl Cluster {
         }
     }
 
-    /// A node that has missed the replacement of every validator has nobody to ask for the new ones.
+    /// A node that has missed the replacement of every member has nobody to ask for the new ones.
     fn refresh_isolated_nodes(&self, topology: &Topology) {
         let current = topology.get_membership().expect("the chain has members");
         for (id, ..) in topology.iter_all() {
             let mut machine = self.lock_machine(id);
             let is_isolated = machine.membership.as_ref().is_some_and(|known| {
-                let mut sets = known.next.iter().chain([&known.current]);
-                !sets.any(|set| {
-                    current
-                        .current
-                        .validators
-                        .iter()
-                        .any(|key| set.contains_key(key))
+                let mut others = (topology.get_placements().iter()).filter(|(other, placement)| {
+                    **other != id && placement.status == MemberStatus::Active
+                });
+                !others.any(|(_, placement)| {
+                    (known.next.iter().chain([&known.current]))
+                        .any(|set| set.contains_key(&placement.member_key))
                 })
             });
             if is_isolated {

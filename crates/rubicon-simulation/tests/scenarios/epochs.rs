@@ -238,3 +238,25 @@ fn version_rises_once_a_quorum_supports_it_and_stops_an_older_program() {
         restart_node(verifiers[1], true).await;
     });
 }
+
+#[test]
+fn collator_that_missed_the_replacement_of_every_validator_learns_them_from_another() {
+    run_scenario(9, create_tiny_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        let stopped = cluster.get_owner(SOURCE);
+        cluster.kill_node(stopped);
+        for index in 0..4 {
+            change_epoch(cluster, &[ReplaceValidator(index)]).await;
+        }
+        let have_retired = || cluster.get_event_count("node retired") == 4;
+        cluster
+            .wait_until("the first validators retire", 5_000, have_retired)
+            .await;
+        cluster.start_node(stopped);
+        wait_until_ready(cluster, stopped, 10_000).await;
+        assert_eq!(
+            cluster.get_event_count("members refreshed by the operator"),
+            0
+        );
+    });
+}
