@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Block, Engine, EngineOf};
 use rubicon_master::{FinalMasterBlock, FinalityError, FinalityVerifier, MasterState, StateProof};
-use rubicon_types::{ApprovedEpochStart, EpochConfig, Genesis, Hash, Header, ShardId};
+use rubicon_types::{ApprovedEpochStart, BaseConfig, Genesis, Hash, Header, ShardId};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -326,7 +326,8 @@ impl<A: Application> ArchiveReader<A> {
         decode_block::<A>(&self.0.chain_id, &engine, header, bytes).map(Arc::new)
     }
 
-    pub(crate) fn create_engine(&self, config: &EpochConfig, shard: ShardId) -> EngineOf<A> {
+    pub(crate) fn create_engine(&self, config: &BaseConfig, shard: ShardId) -> EngineOf<A> {
+        let config = &config.to_unrevised_config();
         Engine::new(self.0.application.create_executor(config), shard, config)
     }
 

@@ -326,7 +326,7 @@ impl Client {
         let state = self.get_cached_state();
         let config = state
             .as_ref()
-            .map_or(self.get_config(), |state| &state.config);
+            .map_or(self.get_base_config(), |state| &state.config);
         let owner = state
             .as_ref()
             .map(|state| state.shards[shard.index()].owner);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rubicon_types::{EpochConfig, decode};
+use rubicon_types::{BaseConfig, EpochConfig, decode};
 
 use crate::{
     Client, ClientError, Code,
@@ -13,9 +13,17 @@ use crate::{
 };
 
 impl Client {
-    /// The configuration of the newest epoch that this client has verified. Revisions may have
-    /// replaced its `fee`, `limits` and `money`; see [`fetch_config`](Self::fetch_config).
-    pub fn get_config(&self) -> &Arc<EpochConfig> {
+    /// The configuration with which the newest verified epoch started.
+    #[deprecated(
+        note = "its fee, limits and money may be stale; use `get_revised_config` or `get_base_config`"
+    )]
+    pub fn get_config(&self) -> Arc<EpochConfig> {
+        Arc::new(self.get_base_config().to_unrevised_config())
+    }
+
+    /// The members and fixed rules of the newest epoch that this client has verified. For the fee and
+    /// the limits, see [`fetch_config`](Self::fetch_config).
+    pub fn get_base_config(&self) -> &Arc<BaseConfig> {
         &self.verifier().finality().latest_epoch().config
     }
 
@@ -35,7 +43,7 @@ impl Client {
         };
         call_for_evidence(&self.list_master_sources(), |stub| async move {
             fetch_epoch_starts(stub, self.verifier()).await?;
-            match self.get_config().epoch >= epoch {
+            match self.get_base_config().epoch >= epoch {
                 true => Ok(()),
                 false => Err(ClientError::new(
                     Code::Unavailable,

@@ -60,8 +60,8 @@ pub use rubicon_ledger::{
 };
 pub use rubicon_master::{BlockSummary, FinalityProof, FinalityVerifier, MasterState, StateProof};
 pub use rubicon_types::{
-    AccountState, Address, CreditSet, DecodeError, EpochConfig, Genesis, Hash, Header, OutcomeLeaf,
-    PublicKey, SecretKey, ShardId, Signature,
+    AccountState, Address, BaseConfig, CreditSet, DecodeError, EpochConfig, Genesis, Hash, Header,
+    OutcomeLeaf, PublicKey, SecretKey, ShardId, Signature,
 };
 pub use stream::{
     PaymentSender, Predecessors, ResultReceiver, SendQueue, StreamOptions, Submission,

@@ -98,7 +98,7 @@ impl Client {
             let timeout = deadline.saturating_duration_since(tokio::time::Instant::now());
             // The random expiry also separates equal payments that carry the same reference.
             let lifetime = timeout.mul_f64(rand::random_range(0.5..0.75));
-            let max_lifetime_ms = self.get_config().max_payment_lifetime_ms / 2;
+            let max_lifetime_ms = self.get_base_config().max_payment_lifetime_ms / 2;
             content.expires_at_ms =
                 self.estimate_time_ms().await + max_lifetime_ms.min(lifetime.as_millis() as u64);
             let payment = signer.sign_content(self.chain_id(), &content)?;

@@ -11,8 +11,10 @@ impl Client {
     /// The configuration in force, as of the newest master state that this client has verified.
     pub fn get_revised_config(&self) -> EpochConfig {
         match self.get_cached_state() {
-            Some(state) => state.revisions.revise_config(self.get_config(), u64::MAX),
-            None => EpochConfig::clone(self.get_config()),
+            Some(state) => state
+                .revisions
+                .revise_config(self.get_base_config(), u64::MAX),
+            None => self.get_base_config().to_unrevised_config(),
         }
     }
 

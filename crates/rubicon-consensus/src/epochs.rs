@@ -80,7 +80,7 @@ pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochS
     for approved in starts {
         if epochs.verified.is_signed_successor(approved)
             && !(extends_head(chain, approved).await
-                && epochs.require_version(&approved.start.config))
+                && epochs.require_version(&approved.start.config.as_ref().into()))
         {
             break;
         }

@@ -276,7 +276,7 @@ impl MasterChain {
         let shards = ShardSet(shards.0 & MemberSet::from(&**next).list_shards(&key.public_key()).0);
         let statement = SyncStatement::sign(&members.epoch.id, key, &state, shards, self.run_id);
         if chain.is_synced()
-            && chain.epochs.supports_version(next)
+            && chain.epochs.supports_version(next.protocol_version)
             && state.config.epoch == members.epoch.number()
             && state.accepts_statement(&statement)
         {

@@ -2,7 +2,7 @@
 
 use rubicon_master::FinalityVerifier;
 use rubicon_types::{
-    ApprovedEpochStart, EpochConfig, Genesis, PROTOCOL_VERSION, StartReason, TEST_PROTOCOL_VERSION,
+    ApprovedEpochStart, BaseConfig, Genesis, PROTOCOL_VERSION, StartReason, TEST_PROTOCOL_VERSION,
 };
 use tokio::sync::{Notify, watch};
 
@@ -51,14 +51,14 @@ impl KnownEpochs {
             .unwrap_or_default()
     }
 
-    pub fn supports_version(&self, config: &EpochConfig) -> bool {
-        config.protocol_version <= PROTOCOL_VERSION
-            || (config.protocol_version == TEST_PROTOCOL_VERSION && self.supports_test_version)
+    pub fn supports_version(&self, protocol_version: u32) -> bool {
+        protocol_version <= PROTOCOL_VERSION
+            || (protocol_version == TEST_PROTOCOL_VERSION && self.supports_test_version)
     }
 
     /// Returns whether this program can run the started epoch with `config`. If not, sets `upgrade_reason`.
-    pub fn require_version(&self, config: &EpochConfig) -> bool {
-        let is_supported = self.supports_version(config);
+    pub fn require_version(&self, config: &BaseConfig) -> bool {
+        let is_supported = self.supports_version(config.protocol_version);
         if !is_supported {
             self.upgrade_reason.send_replace(Some(format!(
                 "this program is too old: epoch {} uses protocol version {}, and it supports up to \

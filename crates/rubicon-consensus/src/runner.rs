@@ -165,7 +165,9 @@ impl EpochRunner {
     fn enter_known_epochs(&mut self) -> bool {
         let (committed, epochs) = (&self.committed, &self.committed.epochs);
         if let Some(approved) = self.find_next_start() {
-            if committed.is_halted() || !epochs.require_version(&approved.start.config) {
+            if committed.is_halted()
+                || !epochs.require_version(&approved.start.config.as_ref().into())
+            {
                 return false;
             }
             if let Err(error) = epochs.verified.add_epoch_starts(&[approved]) {
@@ -202,7 +204,7 @@ pub(crate) fn connect_first_leaders(chain: &Chain, next: &EpochConfig) {
     let topology = chain
         .network
         .get_topology()
-        .select_members(&chain.genesis, next);
+        .select_members(&chain.genesis, &next.into());
     for view in [1, 1 + TERM_LENGTH] {
         let leader = topology.find_consensus_node(schedule.get_leader(view));
         if let Some(leader) = leader.filter(|&id| id != chain.network.local_id()) {

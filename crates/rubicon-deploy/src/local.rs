@@ -9,7 +9,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use rubicon_types::v1;
 
 use crate::{
     ChainSpec, Deployment, Host, HostList, NodeConfig, OutputOptions, Supervisor,
@@ -73,7 +72,7 @@ impl LocalCluster {
         let lock = lock_directory(directory)?;
         let mut deployment = Deployment::open(directory)?;
         let host = create_loopback_host();
-        if deployment.genesis.config.epoch == v1::EPOCH
+        if deployment.genesis.config.protocol_version == 1
             && deployment.topology.list_archivers().is_empty()
             && deployment.get_host_path(&host.name).exists()
         {

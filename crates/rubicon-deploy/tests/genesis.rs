@@ -169,8 +169,15 @@ fn owner_and_standby_never_share_a_host() {
                 get_host(&deployment, shard.collators[1])
             );
         }
-        let is_balanced = (0..shard_count.into())
-            .all(|index| deployment.genesis.config.list_collator_shards(index).len() <= 2);
+        let is_balanced = (0..shard_count.into()).all(|index| {
+            deployment
+                .genesis
+                .first_epoch()
+                .config
+                .list_collator_shards(index)
+                .len()
+                <= 2
+        });
         assert_eq!(
             is_balanced,
             (shard_count, host_count) != (3, 2),

@@ -62,9 +62,12 @@ pub(crate) async fn follow_chain(
             () = tokio::time::sleep(POLL_INTERVAL) => None,
         };
         let tip = database.get_tip();
-        // A reconfiguration that excludes the tip is a fork, which `forks` reports.
-        if (tip.get_summary()).is_some_and(|summary| history.verifier().is_abandoned(summary)) {
-            return Ok(Exit::Dropped);
+        if let Some(block) = tip.master_block.as_ref().filter(|_| database.is_dropped()) {
+            // A reconfiguration that excludes the tip is a fork, unless retired keys signed the tip.
+            forks.observe_block(&block.0, &block.1)?;
+            if forks.check_chain().is_ok() {
+                return Ok(Exit::Dropped);
+            }
         }
         if prefetcher.epoch != history.verifier().latest_restart_epoch().number() {
             prefetcher = Prefetcher::start(history.clone(), tip);

@@ -210,7 +210,7 @@ impl Inbound {
             }
             let revised = (state.as_ref())
                 .map(|state| state.revisions.revise_config(&epoch.config, master_ref));
-            let config = revised.as_ref().unwrap_or(&epoch.config);
+            let config = &revised.unwrap_or_else(|| epoch.config.to_unrevised_config());
             let engine = PaymentsEngine::new(Payments::new(config), self.shard, config);
             let (parent, block) = (parent.clone(), block.clone());
             let trace = move || {

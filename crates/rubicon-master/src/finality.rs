@@ -290,6 +290,15 @@ impl FinalityVerifier {
                 height: summary.height,
             });
         }
+        self.verify_signatures(summary, proof)
+    }
+
+    /// Like [`Self::verify_proof`], even for a block that an epoch start excludes.
+    pub(crate) fn verify_signatures(
+        &self,
+        summary: &BlockSummary,
+        proof: &FinalityProof,
+    ) -> Result<(), FinalityError> {
         let unlinked = || FinalityError::Unlinked {
             block_hash: summary.hash(),
         };

@@ -39,8 +39,11 @@ impl ProvenBlock {
 
     /// Whether the block is final and commits to `state`.
     pub fn is_valid(&self, verifier: &FinalityVerifier) -> bool {
+        self.commits_to_state() && verifier.verify_proof(&self.summary, &self.finality).is_ok()
+    }
+
+    fn commits_to_state(&self) -> bool {
         (self.state.iter()).all(|state| state.hash() == self.summary.state_hash)
-            && verifier.verify_proof(&self.summary, &self.finality).is_ok()
     }
 
     /// Whether the block can be off the chain without a new fault: retired keys may have forged it, or it
@@ -115,10 +118,17 @@ impl ForkEvidence {
     /// Whether both blocks are final, they conflict, and no recovery has resolved that.
     #[must_use]
     pub fn verify(&self, verifier: &FinalityVerifier) -> bool {
+        // The other branch may be a reconfiguration, which excludes the block.
+        let is_signed = |block: &ProvenBlock| {
+            block.commits_to_state()
+                && verifier
+                    .verify_signatures(&block.summary, &block.finality)
+                    .is_ok()
+        };
         self.known.conflicts_with(&self.conflicting)
             && !self.is_resolved(verifier)
-            && self.known.is_valid(verifier)
-            && self.conflicting.is_valid(verifier)
+            && is_signed(&self.known)
+            && is_signed(&self.conflicting)
     }
 
     /// Whether a recovery has already chosen between the two branches, or retired keys signed one.

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{
-    ConfigChange, ConfigError, Epoch, EpochConfig, Genesis, JoinedProcesses, MemberSet, Membership,
-    PublicKey, ShardSet, SignedConfigChange, compute_quorum,
+    BaseConfig, ConfigChange, ConfigError, Epoch, EpochConfig, Genesis, JoinedProcesses, MemberSet,
+    Membership, PublicKey, ShardSet, SignedConfigChange, compute_quorum,
 };
 
 use crate::{Committees, MasterState, RunId, STALE_MASTER_REF_MS, SyncStatement, bls};
@@ -127,15 +127,20 @@ impl MasterState {
     /// Validates `change` for an epoch with `config`, and returns the handover after it.
     pub(crate) fn prepare_handover(
         &self,
-        config: &EpochConfig,
+        config: &BaseConfig,
         change: &ConfigChange,
     ) -> Result<Handover, ConfigError> {
         change.validate_after(config, &self.revisions)?;
         let mut handover = Handover::clone(&self.handover);
         let leaving = self.get_membership().previous.unwrap_or_default();
-        (handover.joined).admit_processes(&leaving, config, &change.next, &change.processes)?;
-        handover.pending =
-            (change.starts_epoch()).then(|| Arc::new(change.create_epoch_config(config)));
+        (handover.joined).admit_processes(
+            &leaving,
+            &change.previous,
+            &change.next,
+            &change.processes,
+        )?;
+        handover.pending = (change.starts_epoch())
+            .then(|| Arc::new(change.create_epoch_config(&config.to_unrevised_config())));
         Ok(handover)
     }
 
@@ -156,7 +161,7 @@ impl MasterState {
     /// Checks that the next block, of the epoch with `config`, may have `end`. It verifies no signature.
     pub(crate) fn check_epoch_end(
         &self,
-        config: &EpochConfig,
+        config: &BaseConfig,
         end: &EpochEnd,
     ) -> Result<(), String> {
         if self.handover.pending.as_ref() != Some(&end.config) || config.epoch != self.config.epoch
@@ -237,7 +242,7 @@ impl MasterState {
         }
         let handover = Arc::make_mut(&mut self.handover);
         (handover.pending, handover.previous) = (None, Some((current, self.height)));
-        self.config = Arc::clone(&end.config);
+        self.config = Arc::new(end.config.as_ref().into());
     }
 }
 

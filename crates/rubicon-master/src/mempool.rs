@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rubicon_types::{
-    EpochConfig, Genesis, Hash, Header, MAX_UNFINALIZED_BLOCKS, ShardId, ShardSet,
+    BaseConfig, Genesis, Hash, Header, MAX_UNFINALIZED_BLOCKS, ShardId, ShardSet,
     SignedConfigChange, TICK_MS, compute_quorum,
 };
 
@@ -136,7 +136,7 @@ impl Mempool {
     /// that list any of its shards.
     pub fn insert_tick_vote(
         &mut self,
-        config: &EpochConfig,
+        config: &BaseConfig,
         vote: TickVote,
         voted_at_ms: u64,
         now_ms: u64,
@@ -152,7 +152,7 @@ impl Mempool {
     /// Replaces the header from collator index `collator`, if it serves the header's shard.
     pub fn insert_header(
         &mut self,
-        config: &EpochConfig,
+        config: &BaseConfig,
         collator: u16,
         header: Header,
         now_ms: u64,
@@ -277,7 +277,7 @@ impl Mempool {
     /// Builds the child of `parent`, and the state after it. `parent` must not have ended the epoch.
     pub fn build_block(
         &self,
-        config: &Arc<EpochConfig>,
+        config: &Arc<BaseConfig>,
         parent: &MasterState,
         now_ms: u64,
     ) -> (MasterBlock, MasterState) {
@@ -438,7 +438,7 @@ impl PendingShard {
         })
     }
 
-    fn update_support(&mut self, config: &EpochConfig, votes: &TickVotePool, now_ms: u64) {
+    fn update_support(&mut self, config: &BaseConfig, votes: &TickVotePool, now_ms: u64) {
         let mut previous = self.supported.take();
         self.supported = self.headers.values().find_map(|&(hash, ref header)| {
             let quorum = compute_quorum(config.shards[header.shard.index()].committee.len());

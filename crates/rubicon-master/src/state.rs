@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{
-    Address, EpochConfig, Genesis, Hash, Header, Revisions, ShardId, ShardSet, TICK_MS,
+    Address, BaseConfig, EpochConfig, Genesis, Hash, Header, Revisions, ShardId, ShardSet, TICK_MS,
 };
 
 use crate::{
@@ -25,7 +25,7 @@ pub struct ShardEntry {
     pub header_hash: Hash,
     /// The master height that finalized `header`.
     pub finalized_at: u64,
-    /// The owner's index into [`EpochConfig::collators`].
+    /// The owner's index into [`BaseConfig::collators`].
     pub owner: u16,
     /// The number of ownership changes so far.
     pub term: u64,
@@ -51,7 +51,7 @@ pub struct MasterState {
     /// The chain's latest interruptions. Empty in epoch 0.
     pub outages: Outages,
     /// The configuration of the last block's epoch, or of the next one if that block ended its epoch.
-    pub config: Arc<EpochConfig>,
+    pub config: Arc<BaseConfig>,
     /// The later changes of `fee`, `limits` and `money` in that configuration.
     pub revisions: Revisions,
     /// The members that join and leave. Before protocol version 3 it is empty, and not encoded.
@@ -115,6 +115,11 @@ pub enum TransitionError {
 }
 
 impl MasterState {
+    /// The configuration in force: that of the epoch, with the values of the last revision.
+    pub fn get_revised_config(&self) -> EpochConfig {
+        self.revisions.revise_config(&self.config, self.height)
+    }
+
     /// The state at height 0 of a validated `genesis`.
     pub fn genesis(genesis: &Genesis) -> Self {
         let create_entry = |shard: ShardId| {
@@ -139,7 +144,7 @@ impl MasterState {
                 .collect(),
             congested_forwarders: BTreeMap::new(),
             outages: Outages::default(),
-            config: Arc::new(genesis.config.clone()),
+            config: Arc::new((&genesis.config).into()),
             revisions: Revisions::default(),
             handover: Arc::default(),
         }
@@ -161,7 +166,7 @@ impl MasterState {
             handover,
         } = self;
         let fields = (height, time_ms, clock, shards, congested_forwarders);
-        match config.epoch {
+        match config.protocol_version {
             _ if **handover != Handover::default() => Hash::of_value(
                 "rubicon/master-state",
                 &(fields, outages, config, revisions, handover),
@@ -171,7 +176,7 @@ impl MasterState {
                 &(fields, outages, config, revisions),
             ),
             // Protocol version 1 commits to its configuration only through the chain id.
-            0 if *outages == Outages::default() => Hash::of_value("rubicon/master-state", &fields),
+            1 if *outages == Outages::default() => Hash::of_value("rubicon/master-state", &fields),
             _ => Hash::of_value("rubicon/master-state", &(fields, outages, config)),
         }
     }
@@ -209,7 +214,7 @@ impl MasterState {
     /// [`Committees`](crate::Committees) and [`verify_change`](Self::verify_change), and `time_ms`.
     pub fn apply(
         &self,
-        config: &Arc<EpochConfig>,
+        config: &Arc<BaseConfig>,
         block: &MasterBlock,
     ) -> Result<Self, TransitionError> {
         let mut next = self.compute_transition(config, block)?;
@@ -227,7 +232,7 @@ impl MasterState {
     /// Builds the next block and the state after it. Its time is `now_ms`, or just above the parent's.
     pub fn build_block(
         &self,
-        config: &Arc<EpochConfig>,
+        config: &Arc<BaseConfig>,
         now_ms: u64,
         headers: Vec<CertifiedHeader>,
         readiness: Vec<Readiness>,
@@ -243,7 +248,7 @@ impl MasterState {
     /// Like [`build_block`](Self::build_block), with the headers and all evidence of `content`.
     pub fn complete_block(
         &self,
-        config: &Arc<EpochConfig>,
+        config: &Arc<BaseConfig>,
         now_ms: u64,
         content: MasterBlock,
     ) -> Result<(MasterBlock, Self), TransitionError> {
@@ -294,7 +299,7 @@ impl MasterState {
 
     fn compute_transition(
         &self,
-        config: &Arc<EpochConfig>,
+        config: &Arc<BaseConfig>,
         block: &MasterBlock,
     ) -> Result<Self, TransitionError> {
         let create_error = |reason| TransitionError::InvalidBlock {
@@ -360,7 +365,7 @@ impl MasterState {
         Ok(next)
     }
 
-    fn check_block(&self, config: &EpochConfig, block: &MasterBlock) -> Result<(), String> {
+    fn check_block(&self, config: &BaseConfig, block: &MasterBlock) -> Result<(), String> {
         let MasterBlock {
             epoch,
             height,

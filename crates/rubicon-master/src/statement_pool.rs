@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rubicon_types::{EpochConfig, PublicKey};
+use rubicon_types::{BaseConfig, PublicKey};
 
 use crate::{EpochEnd, MasterState, SyncStatement};
 
@@ -45,7 +45,7 @@ impl StatementPool {
     /// Returns `None` unless the statements let the child of `parent` end the epoch with `config`.
     pub fn create_epoch_end(
         &self,
-        config: &EpochConfig,
+        config: &BaseConfig,
         parent: &MasterState,
     ) -> Option<Arc<EpochEnd>> {
         let statements = self.statements.values().flatten();

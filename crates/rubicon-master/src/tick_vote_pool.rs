@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use rubicon_types::{EpochConfig, Hash, ShardId, ShardSet, compute_quorum};
+use rubicon_types::{BaseConfig, Hash, ShardId, ShardSet, compute_quorum};
 
 use crate::{BlockHashes, BundledVote, TickVote, TickVoteBundle};
 
@@ -64,7 +64,7 @@ impl TickVotePool {
     }
 
     /// Bundles enough votes to give each of `blocks`, which have a quorum here, a quorum.
-    pub fn create_bundle(&self, config: &EpochConfig, blocks: &BlockHashes) -> TickVoteBundle {
+    pub fn create_bundle(&self, config: &BaseConfig, blocks: &BlockHashes) -> TickVoteBundle {
         let mut default_hashes = self.find_most_listed_hashes();
         default_hashes.extend(blocks);
         let mut surplus_counts: Vec<_> = (blocks.iter())

@@ -217,7 +217,7 @@ impl<A: Application> Node<A> {
 
     /// The restart after a migration is part of the start that the operator has confirmed.
     async fn renew_confirmation(&self) -> Result<()> {
-        if self.master.epoch().number() == 0 && self.store.is_clock_confirmed() {
+        if self.master.epoch().config.protocol_version == 1 && self.store.is_clock_confirmed() {
             self.store.close().await?;
             let confirmation = match self.store.is_start_confirmed() {
                 true => Confirmation::Start,
@@ -250,7 +250,7 @@ async fn open_store(
     let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
     let epoch = epochs.finality.latest_epoch();
     if epoch.config.vote_scheme == VoteScheme::Bls && !genesis.is_test_chain {
-        Committees::verify_possession(&epoch.config)?;
+        Committees::verify_possession(&epoch.config.to_unrevised_config())?;
     }
     if !epochs.is_log_obsolete {
         return Ok((store, records));

@@ -307,7 +307,7 @@ impl<A: Application> Sources<A> {
 
     /// An engine that decodes and applies the blocks of `shard`, of any epoch.
     pub(crate) fn create_engine(&self, shard: ShardId) -> EngineOf<A> {
-        let config = &self.finality.latest_epoch().config;
+        let config = &self.finality.latest_epoch().config.to_unrevised_config();
         Engine::new(self.application.create_executor(config), shard, config)
     }
 

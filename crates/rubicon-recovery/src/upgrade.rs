@@ -17,7 +17,7 @@ use rubicon_master::{
 };
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store};
-use rubicon_types::{EpochStart, PROTOCOL_VERSION, SecretKey, StartReason, decode, encode, v1};
+use rubicon_types::{EpochStart, PROTOCOL_VERSION, SecretKey, StartReason, decode, encode};
 
 use crate::{
     Plan, Sources,
@@ -73,7 +73,7 @@ impl Plan {
         }
         let sources = open_local_logs(application, deployment).await?;
         let previous = sources.finality.latest_epoch();
-        if previous.number() == v1::EPOCH || previous.config.protocol_version == PROTOCOL_VERSION {
+        if !(2..PROTOCOL_VERSION).contains(&previous.config.protocol_version) {
             return Ok(None);
         }
         let Some(last_blocks) = find_last_blocks(&sources).await? else {

@@ -93,7 +93,7 @@ impl<A: Application> BlockStore<A> {
     /// An upper bound on the size of a block's externals, under any known revision.
     pub fn get_max_external_bytes(&self) -> u64 {
         let master = self.process.master.get_state();
-        (master.revisions).find_max_limit(&master.config.limits, |limits| limits.max_external_bytes)
+        (master.revisions).find_max_limit(&master.config, |limits| limits.max_external_bytes)
     }
 
     /// Returns the final block at `height` from memory, or decodes it from the log at `priority`.

@@ -24,7 +24,7 @@ pub(crate) struct EngineSelector<A: Application> {
 
 impl<A: Application> EngineSelector<A> {
     pub fn new(application: &A, process: Arc<Process>, shard: ShardId) -> Self {
-        let config = &process.master.get_state().config;
+        let config = &process.master.get_state().config.to_unrevised_config();
         let engine = Arc::new(Engine::new(
             application.create_executor(config),
             shard,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rubicon_shard::ShardConfig;
-use rubicon_types::{EpochConfig, Hash, MemberSet, NodeId, ShardId, Topology};
+use rubicon_types::{BaseConfig, Hash, MemberSet, NodeId, ShardId, Topology};
 
 use crate::config::ReplicaConfig;
 
@@ -79,7 +79,7 @@ impl ShardPeers {
 /// topology can be that of a later epoch.
 pub(crate) fn create_shard_config(
     process: &ReplicaConfig,
-    config: &EpochConfig,
+    config: &BaseConfig,
     shard: ShardId,
 ) -> ShardConfig {
     let (topology, members) = (process.network.get_topology(), MemberSet::from(config));
@@ -90,7 +90,6 @@ pub(crate) fn create_shard_config(
         is_verifier: process.is_verifier(),
         collators: Vec::new(),
         verifiers: BTreeMap::new(),
-        limits: config.limits.clone(),
     };
     let placements = topology.get_placements().iter();
     for (&node, placement) in

@@ -93,7 +93,7 @@ impl<A: Application> StoredChain<A> {
         let header = &stored.block.header;
         let epoch = (self.finality.get_epoch(header.epoch))
             .ok_or(ReplayError::MissingEpoch(header.epoch))?;
-        let engine = self.create_engine(&epoch.config, shard);
+        let engine = self.create_engine(&epoch.config.to_unrevised_config(), shard);
         let mut state = self.load_state(shard, height).await?;
         for parent_height in state.final_header().height + 1..height {
             let parent = reader.read_block(shard, parent_height).await?;
@@ -194,9 +194,15 @@ impl<'a, A: Application> Reader<'a, A> {
 
     fn get_shard(&self, shard: ShardId) -> &StoredShard<A> {
         self.shards[shard.index()].get_or_init(|| StoredShard {
-            engine: self
-                .chain
-                .create_engine(&self.chain.finality.latest_epoch().config, shard),
+            engine: self.chain.create_engine(
+                &self
+                    .chain
+                    .finality
+                    .latest_epoch()
+                    .config
+                    .to_unrevised_config(),
+                shard,
+            ),
             stores: (self.chain.stores.iter())
                 .map(|(store, records)| ShardStore::new(store, records, shard))
                 .collect(),

@@ -105,7 +105,7 @@ impl<B: BatchSummary> Candidate<B> {
         let (hash, revisions) = (batch.hash(), &context.master.revisions);
         // This bounds the memory. The build enforces the limit of the block's own revision.
         let max_bytes =
-            revisions.find_max_limit(&context.config.limits, |limits| limits.max_external_bytes);
+            revisions.find_max_limit(&context.master.config, |limits| limits.max_external_bytes);
         if !self.needs_batch(hash) {
             return false;
         }

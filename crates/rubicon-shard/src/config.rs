@@ -1,8 +1,8 @@
-//! The processes and limits of one shard.
+//! The processes of one shard.
 
 use std::collections::BTreeMap;
 
-use rubicon_types::{Limits, NodeId, ShardId};
+use rubicon_types::{NodeId, ShardId};
 
 /// The parameters of one replica for one epoch.
 #[derive(Clone, Debug)]
@@ -17,8 +17,6 @@ pub struct ShardConfig {
     pub collators: Vec<(NodeId, u16)>,
     /// The validator of each of the shard's verifier processes.
     pub verifiers: BTreeMap<NodeId, u16>,
-    /// The block limits before the first revision.
-    pub limits: Limits,
 }
 
 impl ShardConfig {

@@ -43,8 +43,7 @@ impl<B> Context<B> {
 
     /// The limits of a block whose parent has `parent_master_ref`.
     pub fn get_limits(&self, parent_master_ref: u64) -> &Limits {
-        let revision = self.master.revisions.find_revision(parent_master_ref);
-        revision.map_or(&self.config.limits, |revision| &revision.limits)
+        (self.master.revisions).find_limits(&self.master.config, parent_master_ref)
     }
 
     /// The subject of a vote against the current owner, at the final `height`.

@@ -8,17 +8,14 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{EpochConfig, Hash, SecretKey, Signature};
+use crate::{
+    Approval, BaseConfig, EpochConfig, Hash, SecretKey, approval::ApprovalSubject, compute_quorum,
+};
 
 const APPROVAL_NAMESPACE: &[u8] = b"rubicon/epoch-approval";
 
 /// The maximum length of [`EpochStart::dropped_blocks`].
 pub const MAX_DROPPED_BLOCKS: usize = 4096;
-
-/// The smallest number of votes that is more than two thirds of `member_count`.
-pub const fn compute_quorum(member_count: usize) -> usize {
-    member_count * 2 / 3 + 1
-}
 
 /// A run of master blocks under one [`EpochConfig`]. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,7 +23,7 @@ pub struct Epoch {
     /// What every vote of the epoch signs: the hash of its [`EpochStart`], or the chain id.
     pub id: Hash,
     /// The configuration.
-    pub config: Arc<EpochConfig>,
+    pub config: Arc<BaseConfig>,
     /// The height of the master block that the epoch's first block follows.
     pub parent_height: u64,
     /// The hash of that block.
@@ -71,18 +68,6 @@ pub struct EpochStart {
     /// The hashes, ascending, of known finalized master blocks below `parent_height` that are not
     /// ancestors of the parent. Empty unless the chain had forked.
     pub dropped_blocks: Vec<Hash>,
-}
-
-/// One validator's signature of an [`EpochStart`] or a [`ConfigChange`](crate::ConfigChange).
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct Approval {
-    /// The index into the validators of the approving epoch.
-    pub validator: u16,
-    /// The signature of the start's or the change's hash.
-    pub signature: Signature,
 }
 
 /// An [`EpochStart`] with the signatures of a quorum.
@@ -140,7 +125,7 @@ impl EpochStart {
     pub fn to_epoch(&self) -> Epoch {
         Epoch {
             id: self.hash(),
-            config: Arc::clone(&self.config),
+            config: Arc::new(self.config.as_ref().into()),
             parent_height: self.parent_height,
             parent_hash: self.parent_hash,
         }
@@ -148,22 +133,23 @@ impl EpochStart {
 
     /// Signs as `validator`. The caller must approve at most one start per `previous_id`.
     pub fn approve(&self, validator: u16, key: &SecretKey) -> Approval {
-        Approval {
-            validator,
-            signature: key.sign(APPROVAL_NAMESPACE, &self.hash().0),
-        }
+        self.to_subject().sign_approval(validator, key)
     }
 
     /// Whether the validator of `previous` that `approval` names has signed this start.
     #[must_use]
     pub fn verify_approval(&self, previous: &Epoch, approval: &Approval) -> bool {
-        let keys = previous
-            .config
-            .validators
-            .get(usize::from(approval.validator));
-        keys.is_some_and(|keys| {
-            (keys.signing_key).verify(APPROVAL_NAMESPACE, &self.hash().0, &approval.signature)
-        })
+        (self
+            .to_subject()
+            .verify_signatures(&previous.config.validators, &[*approval]))
+        .is_ok()
+    }
+
+    fn to_subject(&self) -> ApprovalSubject {
+        ApprovalSubject {
+            namespace: APPROVAL_NAMESPACE,
+            hash: self.hash(),
+        }
     }
 
     /// Checks that this start may follow `previous`, apart from its approvals.
@@ -242,9 +228,10 @@ impl ApprovedEpochStart {
         } = self;
         let quorum = compute_quorum(previous.config.validators.len());
         if start.reason == StartReason::Reconfiguration
-            || approvals.len() < quorum
-            || !approvals.is_sorted_by(|left, right| left.validator < right.validator)
-            || !(approvals.iter()).all(|approval| start.verify_approval(previous, approval))
+            || (start
+                .to_subject()
+                .verify_quorum(&previous.config.validators, approvals))
+            .is_err()
         {
             return Err(start.create_error(format!(
                 "it lacks valid approvals of {quorum} distinct validators of epoch {}",

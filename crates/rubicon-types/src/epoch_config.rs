@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Limits, MAX_SHARDS, MoneyConfig, PublicKey, ShardSet, block_size};
+use crate::{Limits, MAX_SHARDS, MoneyConfig, PublicKey, block_size};
 
 /// The latest protocol version, in which a new chain starts.
 pub const PROTOCOL_VERSION: u32 = 3;
@@ -138,14 +138,6 @@ impl EpochConfig {
     /// The number of shards.
     pub fn shard_count(&self) -> u8 {
         self.shards.len() as u8
-    }
-
-    /// The shards of which collator `index` is the preferred owner or a standby.
-    pub fn list_collator_shards(&self, index: u16) -> ShardSet {
-        ShardSet::all(self.shard_count())
-            .iter()
-            .filter(|shard| self.shards[shard.index()].collators.contains(&index))
-            .collect()
     }
 
     /// Checks the protocol version, the members, and that every valid block fits a peer's message.

@@ -6,6 +6,8 @@
 pub mod absence;
 mod account_state;
 mod address;
+mod approval;
+mod base_config;
 pub mod batch_hash;
 mod block_size;
 mod bounce;
@@ -38,12 +40,13 @@ pub mod varint;
 pub use absence::AbsenceProof;
 pub use account_state::AccountState;
 pub use address::{Address, AddressError};
+pub use approval::{Approval, compute_quorum};
+pub use base_config::BaseConfig;
 pub use block_size::SizeBounds;
 pub use bounce::{Bounce, BounceList, BounceProof};
 pub use encoding::{ByteReader, DecodeError, decode, encode};
 pub use epoch::{
-    Approval, ApprovedEpochStart, Epoch, EpochError, EpochStart, MAX_DROPPED_BLOCKS, StartReason,
-    compute_quorum,
+    ApprovedEpochStart, Epoch, EpochError, EpochStart, MAX_DROPPED_BLOCKS, StartReason,
 };
 pub use epoch_change::compute_max_turnover;
 pub use epoch_config::{

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, EpochConfig, NodeId, PublicKey, ShardAssignment, ShardSet};
+use crate::{
+    BaseConfig, ConfigError, EpochConfig, NodeId, PublicKey, ShardAssignment, ShardSet,
+    ValidatorKeys,
+};
 
 /// The maximum number of [`JoinedProcesses`] at a time. It bounds the size of the master state.
 pub const MAX_JOINED_PROCESSES: usize = 1024;
@@ -193,15 +196,29 @@ pub struct MemberSet {
 
 impl From<&EpochConfig> for MemberSet {
     fn from(config: &EpochConfig) -> Self {
-        Self {
-            validators: (config.validators.iter().map(|keys| keys.signing_key)).collect(),
-            collators: config.collators.clone(),
-            shards: config.shards.clone(),
-        }
+        Self::new(&config.validators, &config.collators, &config.shards)
+    }
+}
+
+impl From<&BaseConfig> for MemberSet {
+    fn from(config: &BaseConfig) -> Self {
+        Self::new(&config.validators, &config.collators, &config.shards)
     }
 }
 
 impl MemberSet {
+    fn new(
+        validators: &[ValidatorKeys],
+        collators: &[PublicKey],
+        shards: &[ShardAssignment],
+    ) -> Self {
+        Self {
+            validators: validators.iter().map(|keys| keys.signing_key).collect(),
+            collators: collators.to_vec(),
+            shards: shards.to_vec(),
+        }
+    }
+
     /// The index of the validator with `key`.
     pub fn find_validator(&self, key: &PublicKey) -> Option<u16> {
         Some(self.validators.iter().position(|held| held == key)? as u16)

@@ -13,8 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Approval, ConfigError, Epoch, EpochConfig, Genesis, Hash, Limits, MemberProcess, MoneyConfig,
-    PROTOCOL_VERSION, SecretKey, TEST_PROTOCOL_VERSION, compute_quorum, epoch_change,
+    Approval, BaseConfig, ConfigError, Epoch, EpochConfig, Genesis, Hash, Limits, MemberProcess,
+    MoneyConfig, PROTOCOL_VERSION, SecretKey, TEST_PROTOCOL_VERSION, approval::ApprovalSubject,
+    compute_quorum, epoch_change,
 };
 
 const APPROVAL_NAMESPACE: &[u8] = b"rubicon/config-change-approval";
@@ -90,8 +91,8 @@ impl Revisions {
     }
 
     /// `config` with the values of the last revision at or below `master_height`.
-    pub fn revise_config(&self, config: &EpochConfig, master_height: u64) -> EpochConfig {
-        let mut config = config.clone();
+    pub fn revise_config(&self, config: &BaseConfig, master_height: u64) -> EpochConfig {
+        let mut config = config.to_unrevised_config();
         if let Some(revision) = self.find_revision(master_height) {
             (config.fee, config.limits) = (revision.fee, revision.limits.clone());
             config.money = revision.money.clone();
@@ -102,10 +103,15 @@ impl Revisions {
         config
     }
 
-    /// The highest value that one limit has had, in `initial` or in any revision.
-    pub fn find_max_limit<T: Ord>(&self, initial: &Limits, get_limit: fn(&Limits) -> T) -> T {
+    /// The `limits` of [`Self::revise_config`], without a copy.
+    pub fn find_limits<'a>(&'a self, config: &'a BaseConfig, master_height: u64) -> &'a Limits {
+        (self.find_revision(master_height)).map_or(&config.limits, |revision| &revision.limits)
+    }
+
+    /// The highest value that one limit has had, in `config` or in any revision.
+    pub fn find_max_limit<T: Ord>(&self, config: &BaseConfig, get_limit: fn(&Limits) -> T) -> T {
         let values = self.0.iter().map(|revision| get_limit(&revision.limits));
-        values.fold(get_limit(initial), T::max)
+        values.fold(get_limit(&config.limits), T::max)
     }
 
     /// Adds the `change` in the master block at `master_height`, unless it is already here.
@@ -220,6 +226,13 @@ impl ConfigChange {
         Hash::of_value("rubicon/config-change", self)
     }
 
+    fn to_subject(&self) -> ApprovalSubject {
+        ApprovalSubject {
+            namespace: APPROVAL_NAMESPACE,
+            hash: self.hash(),
+        }
+    }
+
     /// Checks that `next` is valid as a genesis would be, and that a running chain can adopt it.
     pub fn validate(&self) -> Result<(), ConfigError> {
         self.create_checkable_config().validate()?;
@@ -275,7 +288,7 @@ impl ConfigChange {
     /// Checks that the change is valid and directly follows `revisions`, in an epoch with `config`.
     pub fn validate_after(
         &self,
-        config: &EpochConfig,
+        config: &BaseConfig,
         revisions: &Revisions,
     ) -> Result<(), ConfigError> {
         let (revision, expected) = (self.revision, revisions.count() + 1);
@@ -297,7 +310,7 @@ impl ConfigChange {
         self.validate()?;
         // Ranges that opened under a higher limit stay in the commit record until they close.
         let mut bound = self.create_checkable_config();
-        let range_count = revisions.find_max_limit(&config.limits, |limits| limits.max_open_ranges);
+        let range_count = revisions.find_max_limit(config, |limits| limits.max_open_ranges);
         bound.limits.max_open_ranges = range_count.max(bound.limits.max_open_ranges);
         bound
             .validate()
@@ -335,10 +348,7 @@ impl SignedConfigChange {
         let index = index.ok_or_else(|| {
             ConfigError(format!("the key {public_key:?} is not that of a validator"))
         })?;
-        self.add_approval(Approval {
-            validator: index as u16,
-            signature: key.sign(APPROVAL_NAMESPACE, &self.change.hash().0),
-        });
+        self.add_approval(self.change.to_subject().sign_approval(index as u16, key));
         Ok(())
     }
 
@@ -352,23 +362,11 @@ impl SignedConfigChange {
 
     /// Checks that the approvals are valid signatures of distinct validators, however few.
     pub fn verify_signatures(&self) -> Result<(), ConfigError> {
-        if !(self.approvals).is_sorted_by(|left, right| left.validator < right.validator) {
-            return Err(ConfigError(
-                "approvals must be in strictly ascending validator order".into(),
-            ));
-        }
-        let (hash, validators) = (self.change.hash(), &self.change.previous.validators);
-        let is_invalid = |approval: &&Approval| {
-            (validators.get(usize::from(approval.validator))).is_none_or(|keys| {
-                !(keys.signing_key).verify(APPROVAL_NAMESPACE, &hash.0, &approval.signature)
-            })
-        };
-        match self.approvals.iter().find(is_invalid) {
-            Some(Approval { validator, .. }) => Err(ConfigError(format!(
-                "the approval of validator {validator} is not a signature of this change"
-            ))),
-            None => Ok(()),
-        }
+        (self
+            .change
+            .to_subject()
+            .verify_signatures(&self.change.previous.validators, &self.approvals))
+        .map_err(ConfigError)
     }
 
     /// Checks that a quorum of `epoch` has approved the change, and that it may follow `revisions`.
@@ -399,12 +397,10 @@ impl SignedConfigChange {
                 "protocol_version {TEST_PROTOCOL_VERSION} is only for test chains"
             )));
         }
-        let (approval_count, quorum) = (self.approvals.len(), self.quorum());
-        if approval_count < quorum {
-            return Err(ConfigError(format!(
-                "the change has {approval_count} approvals; it needs {quorum}"
-            )));
-        }
-        self.verify_signatures()
+        (self
+            .change
+            .to_subject()
+            .verify_quorum(&epoch.config.validators, &self.approvals))
+        .map_err(ConfigError)
     }
 }

@@ -161,7 +161,7 @@ impl<'a> Run<'a> {
             }
         };
         workload.adapt_to_chain(
-            cluster.client.get_config(),
+            &cluster.client.fetch_config().await?,
             cluster.opening_accounts.test_account_count,
         )?;
         let part = options.part.unwrap_or(Part::WHOLE);

@@ -330,7 +330,7 @@ impl Injector {
             eprintln!("warning: no validator reports a master leader, so validator 0 stands in");
         }
         Ok(Duties {
-            config: self.cluster.client.get_config(),
+            config: self.cluster.client.get_base_config(),
             topology: &self.cluster.topology,
             owners: summary
                 .shards
@@ -344,7 +344,7 @@ impl Injector {
 
     /// Asks the first healthy validator that has caught up.
     fn find_leader(&self, faulty_nodes: &[NodeId]) -> Option<u16> {
-        (0..self.cluster.client.get_config().validators.len() as u16)
+        (0..self.cluster.client.get_base_config().validators.len() as u16)
             .filter_map(|validator| self.cluster.topology.find_consensus_node(validator))
             .filter(|node| !faulty_nodes.contains(node))
             .filter_map(|node| {

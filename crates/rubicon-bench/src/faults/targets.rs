@@ -1,12 +1,12 @@
 //! Chooses the processes that a fault hits.
 
-use rubicon_types::{EpochConfig, NodeId, Role as NodeRole, Topology};
+use rubicon_types::{BaseConfig, NodeId, Role as NodeRole, Topology};
 
 use super::{Fault, Role, Selection, list_shards};
 
 /// A chain, and who has which duty at one moment.
 pub(super) struct Duties<'a> {
-    pub config: &'a EpochConfig,
+    pub config: &'a BaseConfig,
     pub topology: &'a Topology,
     /// Each shard's owner, as a collator index.
     pub owners: Vec<u16>,

@@ -14,14 +14,15 @@ pub struct VerifiedEvidence {
     leaves: Vec<(OutcomeLeaf, ClaimedBlock)>,
     /// By address.
     accounts: Vec<ProvedAccount>,
-    max_payment_lifetime_ms: u64,
+    /// The chain's `max_payment_lifetime_ms`, if retired keys have signed one of the leaves.
+    max_lifetime_ms: Option<u64>,
 }
 
 impl VerifiedEvidence {
     pub(super) fn new(
         mut leaves: Vec<(OutcomeLeaf, ClaimedBlock)>,
         mut accounts: Vec<ProvedAccount>,
-        max_payment_lifetime_ms: u64,
+        max_lifetime_ms: Option<u64>,
     ) -> Self {
         leaves.retain(|(leaf, _)| {
             Outcome::try_from(leaf.outcome).is_ok_and(Outcome::consumes_sequence)
@@ -37,7 +38,7 @@ impl VerifiedEvidence {
         Self {
             leaves,
             accounts,
-            max_payment_lifetime_ms,
+            max_lifetime_ms,
         }
     }
 
@@ -70,11 +71,14 @@ impl VerifiedEvidence {
             ..create_result(status, block)
         };
         let lifetime_ms = payment.expires_at_ms().saturating_sub(block.chain_time_ms);
+        // Retired keys must not decide a payment that was signed after their epoch.
+        if self
+            .max_lifetime_ms
+            .is_some_and(|max_ms| lifetime_ms > max_ms)
+        {
+            return None;
+        }
         Some(match decide_payment(leaf, payment, block.chain_time_ms)? {
-            // Only a forged block, backdated into the epoch of retired keys, executes such a payment.
-            Verdict::Executed | Verdict::Failed if lifetime_ms > self.max_payment_lifetime_ms => {
-                return None;
-            }
             Verdict::Executed => describe_execution(PaymentStatus::Debited, Reason::None),
             Verdict::Failed => describe_execution(PaymentStatus::Failed, Reason::InsufficientFunds),
             Verdict::Superseded => PaymentResult {

@@ -204,9 +204,16 @@ impl Verifier {
     /// Returns what `evidence` shows. It fails if any part is invalid.
     pub fn verify_evidence(&self, evidence: &Evidence) -> Result<VerifiedEvidence, ProofError> {
         let (mut leaves, mut accounts) = (Vec::new(), Vec::new());
+        let mut max_lifetime_ms = None;
         for outcomes in &evidence.outcomes {
             let block = self.verify_leaves(outcomes)?;
             leaves.extend(outcomes.leaves.iter().map(|(_, leaf)| (*leaf, block)));
+            if self
+                .finality
+                .is_retired(outcomes.block.inclusion.summary.epoch)
+            {
+                max_lifetime_ms = Some(self.genesis.config.max_payment_lifetime_ms);
+            }
         }
         for entries in &evidence.accounts {
             accounts.extend(self.verify_accounts(entries)?);
@@ -217,11 +224,7 @@ impl Verifier {
                 .iter_mut()
                 .for_each(|(leaf, _)| complete_v1_leaf(leaf, &payment));
         }
-        Ok(VerifiedEvidence::new(
-            leaves,
-            accounts,
-            self.genesis.config.max_payment_lifetime_ms,
-        ))
+        Ok(VerifiedEvidence::new(leaves, accounts, max_lifetime_ms))
     }
 
     /// Checks that a final block has the leaves of `outcomes`.
@@ -277,7 +280,14 @@ impl Verifier {
         credits: &CreditSet,
         evidence: &SettlementEvidence,
     ) -> Result<Vec<u64>, ProofError> {
-        self.verify_header(&evidence.block)?;
+        let master_height = self.verify_header(&evidence.block)?.master_height;
+        // Otherwise the keys of an earlier epoch could decide the credits of a later one.
+        check_condition(master_height > credits.source.master_height, || {
+            format!(
+                "the settlement proof ends at master height {master_height}; expected one above the debit's {}",
+                credits.source.master_height
+            )
+        })?;
         let (header, blocks) = (&evidence.block.header, &evidence.proof.blocks);
         check_condition(
             header.shard == shard && blocks.last().is_some_and(|last| last.header == *header),

@@ -135,31 +135,30 @@ impl ChainStatusJson {
         now_ms: u64,
     ) -> Self {
         let genesis = client.genesis();
-        let shards =
-            summary
-                .shards
-                .iter()
-                .zip(&client.get_config().shards)
-                .map(|(shard, assignment)| {
-                    let age_ms = now_ms.saturating_sub(shard.chain_time_ms);
-                    ShardStatusJson {
-                        shard: shard.shard,
-                        height: shard.height,
-                        age_ms,
-                        state: match () {
-                            () if age_ms > MAX_HEALTHY_AGE_MS => "stalled",
-                            () if shard.is_congested => "congested",
-                            () if shard.owner != u32::from(assignment.collators[0]) => "failover",
-                            () => "ok",
-                        },
-                        owner: shard.owner,
-                        term: shard.term,
-                        payment_count: shard.external_count,
-                        internal_count: shard.internal_count,
-                        backlog_count: shard.backlog_count,
-                        open_range_count: shard.open_range_count,
-                    }
-                });
+        let shards = summary
+            .shards
+            .iter()
+            .zip(&client.get_base_config().shards)
+            .map(|(shard, assignment)| {
+                let age_ms = now_ms.saturating_sub(shard.chain_time_ms);
+                ShardStatusJson {
+                    shard: shard.shard,
+                    height: shard.height,
+                    age_ms,
+                    state: match () {
+                        () if age_ms > MAX_HEALTHY_AGE_MS => "stalled",
+                        () if shard.is_congested => "congested",
+                        () if shard.owner != u32::from(assignment.collators[0]) => "failover",
+                        () => "ok",
+                    },
+                    owner: shard.owner,
+                    term: shard.term,
+                    payment_count: shard.external_count,
+                    internal_count: shard.internal_count,
+                    backlog_count: shard.backlog_count,
+                    open_range_count: shard.open_range_count,
+                }
+            });
         let shards: Vec<_> = shards.collect();
         let epoch = client.verifier().finality().latest_epoch();
         Self {
@@ -169,7 +168,7 @@ impl ChainStatusJson {
             epoch_id: epoch.id,
             has_pending_epoch: (client.get_cached_state())
                 .is_some_and(|state| state.handover.pending.is_some()),
-            validator_count: client.get_config().validators.len(),
+            validator_count: client.get_base_config().validators.len(),
             master_height: summary.master_height,
             time_ms: summary.time_ms,
             is_healthy: shards

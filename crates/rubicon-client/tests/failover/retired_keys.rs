@@ -121,6 +121,21 @@ fn result_is_accepted_only_for_a_payment_that_was_valid_before_the_end() {
 }
 
 #[test]
+fn backdated_leaf_does_not_supersede_a_later_payment() {
+    let result = prove_outcome(&create_payment(0), Outcome::Executed);
+    let payment = sign_action(0, Action::Close, get_master_time_ms(END_HEIGHT));
+    let statuses = [create_verifier(), create_informed_verifier()].map(|verifier| {
+        let verified = verifier
+            .verify_evidence(&decode(&result.evidence).unwrap())
+            .unwrap();
+        verified
+            .decide_payment(&payment)
+            .map(|result| result.status())
+    });
+    assert_eq!(statuses, [Some(PaymentStatus::Superseded), None]);
+}
+
+#[test]
 fn signers_of_an_old_block_are_reported_as_retired() -> Result<(), ProofError> {
     let result = prove_outcome(&create_payment(0), Outcome::Executed);
     let evidence: rubicon_client::evidence::Evidence = decode(&result.evidence)?;

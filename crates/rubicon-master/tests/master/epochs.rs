@@ -241,11 +241,18 @@ fn first_block_of_an_epoch_puts_its_configuration_in_the_state() {
     let (first, parent) = (genesis.first_epoch(), MasterState::genesis(&genesis));
     let start = change_config(create_start(&first), |config| config.fee = 7);
     let (block, state) = parent
-        .build_block(&start.config, 1, Vec::new(), Vec::new())
+        .build_block(&start.to_epoch().config, 1, Vec::new(), Vec::new())
         .unwrap();
-    assert_eq!((block.epoch, state.config.fee), (2, 7));
-    assert_eq!(parent.apply(&start.config, &block).as_ref(), Ok(&state));
-    assert!(parent.apply(&create_start(&first).config, &block).is_err());
+    assert_eq!((block.epoch, state.get_revised_config().fee), (2, 7));
+    assert_eq!(
+        parent.apply(&start.to_epoch().config, &block).as_ref(),
+        Ok(&state)
+    );
+    assert!(
+        parent
+            .apply(&create_start(&first).to_epoch().config, &block)
+            .is_err()
+    );
     assert!(
         state
             .build_block(&first.config, 2, Vec::new(), Vec::new())

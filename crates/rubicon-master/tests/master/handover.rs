@@ -294,7 +294,10 @@ fn no_block_of_an_epoch_follows_its_end() {
         decode(&encode(&(&block, &state))),
         Ok((block, state.clone()))
     );
-    assert_eq!(Some(&state.config), parent.handover.pending.as_ref());
+    assert_eq!(
+        Some(&state.config.to_unrevised_config()),
+        parent.handover.pending.as_deref()
+    );
     assert_eq!(
         state.handover.previous,
         Some(((&*parent.config).into(), state.height))
@@ -313,7 +316,12 @@ fn later_change_or_recovery_cancels_the_prepared_epoch() {
     let recovered_config = Arc::new(chain.state.config.create_successor());
     let (_, recovered) = chain
         .state
-        .build_block(&recovered_config, 0, vec![], vec![])
+        .build_block(
+            &Arc::new(recovered_config.as_ref().into()),
+            0,
+            vec![],
+            vec![],
+        )
         .unwrap();
     assert_eq!(recovered.handover.pending, None);
 

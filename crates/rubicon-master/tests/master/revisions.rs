@@ -127,11 +127,13 @@ fn issuer_is_set_once_and_with_the_genesis_supply() {
 #[test]
 fn record_size_check_counts_ranges_that_opened_under_a_higher_limit() {
     let mut epoch = create_epoch();
-    let defaults = epoch.config.limits.clone();
-    let limits = &mut Arc::make_mut(&mut epoch.config).limits;
+    let mut config = epoch.config.to_unrevised_config();
+    let defaults = config.limits.clone();
+    let limits = &mut config.limits;
     (limits.max_block_work, limits.max_external_work) = (1_000, 1_000);
     limits.max_open_ranges = 1_000_000;
-    epoch.config.validate().unwrap();
+    config.validate().unwrap();
+    epoch.config = Arc::new((&config).into());
     let mut change = ConfigChange::new(&epoch, &Revisions::default());
     change.next.limits = defaults;
     let error = (change.validate_after(&epoch.config, &Revisions::default())).unwrap_err();
@@ -143,7 +145,7 @@ fn included_change_applies_from_its_block_and_cannot_be_replayed() {
     let mut chain = Chain::start(2);
     let epoch = chain.genesis.first_epoch();
     // The second change restores the configuration that the first one names as `previous`.
-    for fee in [5, epoch.config.fee] {
+    for fee in [5, epoch.config.to_unrevised_config().fee] {
         let change = create_fee_change(&epoch, &chain.state.revisions, fee);
         (chain.mempool).insert_config_change(Arc::new(sign_change(change, 1)));
         chain.run_ticks(3, |_, _| true);

@@ -21,7 +21,7 @@ impl Leader {
         for (owner, entry) in (0..).zip(&chain.state.shards) {
             let header = create_child(&entry.header, START_MS, 0);
             hashes.insert(header.shard, header.hash());
-            (chain.mempool).insert_header(&chain.genesis.config, owner, header, START_MS);
+            (chain.mempool).insert_header(&chain.state.config, owner, header, START_MS);
         }
         Self { chain, hashes }
     }
@@ -35,7 +35,12 @@ impl Leader {
             signer.sign_tick_vote(validator, blocks),
             START_MS + u64::from(validator),
         );
-        (self.chain.mempool).insert_tick_vote(&genesis.config, vote, voted_at_ms, START_MS + 200);
+        (self.chain.mempool).insert_tick_vote(
+            &(&genesis.config).into(),
+            vote,
+            voted_at_ms,
+            START_MS + 200,
+        );
     }
 
     fn build_block(&self) -> MasterBlock {

@@ -109,7 +109,12 @@ fn draft_takes_at_most_one_block_of_bytes() {
         .count();
     assert_eq!(
         accepted_count as u64,
-        replica.master.config.limits.max_external_bytes >> 20
+        replica
+            .master
+            .get_revised_config()
+            .limits
+            .max_external_bytes
+            >> 20
     );
 }
 

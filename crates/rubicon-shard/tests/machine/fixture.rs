@@ -112,7 +112,6 @@ impl Replica {
             is_verifier: local_id == VERIFIER,
             collators: vec![(OWNER, 0), (STANDBY, 1)],
             verifiers: [(VERIFIER, 0)].into(),
-            limits: genesis.config.limits.clone(),
         };
         let master = MasterState::genesis(&genesis);
         let mut replica = Self {

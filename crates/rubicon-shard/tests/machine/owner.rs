@@ -55,7 +55,7 @@ fn queue_is_announced_once_its_slices_are_here_and_leaves_space_for_externals() 
     assert_eq!(get_announcement(&replica), Some((1, 1)));
     let (sealed, limits) = (
         replica.sent_proposal.unwrap(),
-        &replica.master.config.limits,
+        replica.master.get_revised_config().limits,
     );
     assert!(sealed.is_sealed);
     assert_eq!(

@@ -46,7 +46,9 @@ impl TestPeer {
         else {
             return None;
         };
-        let shards = self.topology.list_shards(&epoch.config, local_id);
+        let shards = self
+            .topology
+            .list_shards(&epoch.config.to_unrevised_config(), local_id);
         let encode_per_shard = |create_payload: &dyn Fn(&Header) -> Vec<u8>| {
             (shards.iter())
                 .map(|shard| create_payload(&state.shards[shard.index()].header))

@@ -71,7 +71,7 @@ impl Genesis {
         let chain_id = self.compute_chain_id();
         Epoch {
             id: chain_id,
-            config: Arc::new(self.config.clone()),
+            config: Arc::new((&self.config).into()),
             parent_height: 0,
             parent_hash: chain_id,
         }

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::placement::{MemberStatus, Placement};
-use crate::{EpochConfig, Genesis, Membership, PublicKey, ShardId, ShardSet};
+use crate::{BaseConfig, EpochConfig, Genesis, Membership, PublicKey, ShardId, ShardSet};
 
 /// A process's index in [`Topology::nodes`], or the identifier that the chain assigned when it joined.
 #[derive(
@@ -144,8 +144,9 @@ impl Topology {
     /// This topology with the members of `config` as the active ones. It lacks the processes of
     /// members that are unknown, or that joined and have been retired.
     #[must_use]
-    pub fn select_members(&self, genesis: &Genesis, config: &EpochConfig) -> Self {
-        let mut membership = (self.membership.clone()).unwrap_or_else(|| Membership::new(config));
+    pub fn select_members(&self, genesis: &Genesis, config: &BaseConfig) -> Self {
+        let mut membership =
+            (self.membership.clone()).unwrap_or_else(|| Membership::new(&genesis.config));
         membership.current = config.into();
         self.apply_membership(genesis, &membership)
     }
@@ -247,7 +248,7 @@ impl Topology {
     /// The shards whose state `node` holds.
     pub fn list_shards(&self, config: &EpochConfig, node: NodeId) -> ShardSet {
         match self.get_role(node) {
-            Some(Role::Collator { index }) => config.list_collator_shards(index),
+            Some(Role::Collator { index }) => BaseConfig::from(config).list_collator_shards(index),
             Some(Role::Verifier { shards, .. }) => shards,
             _ => ShardSet::default(),
         }

@@ -93,7 +93,7 @@ fn replaced_validator_leaves_after_its_successor_has_joined() {
     assert!(
         active
             .iter()
-            .eq(pending.select_members(&genesis, &next).iter())
+            .eq(pending.select_members(&genesis, &(&next).into()).iter())
     );
     assert_eq!(active.find_consensus_node(0), Some(NodeId(FIRST + 1)));
     for shard in 0..2 {
@@ -116,7 +116,7 @@ fn roles_follow_the_keys_when_validators_are_renumbered() {
     let mut config = genesis.config.clone();
     config.validators.remove(0);
     (config.shards[0].committee, config.shards[1].committee) = (vec![], vec![0]);
-    let topology = file.select_members(&genesis, &config);
+    let topology = file.select_members(&genesis, &(&config).into());
     assert_eq!(topology.find_consensus_node(0), Some(NodeId(1)));
     assert_eq!(topology.list_shards(&config, NodeId(1)), ShardSet(0b10));
 }

@@ -49,7 +49,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let status = ChainStatusJson::new(&client, &summary, &indexers, now_ms);
         let pending_change = describe_pending_change(&*client.get_state().await?)?;
         let printed = arguments.output.print_value(&status, |status| format_chain(status) + &pending_change);
-        let version = client.get_config().protocol_version;
+        let version = client.get_base_config().protocol_version;
         if version < PROTOCOL_VERSION {
             anstream::eprintln!("the chain runs protocol version {version}; its operators can approve version {PROTOCOL_VERSION} with `rubicon upgrade`");
         }
@@ -89,7 +89,7 @@ fn describe_pending_change(state: &MasterState) -> anyhow::Result<String> {
             .iter()
             .map(|(_, process)| process.clone()),
     );
-    let lines = list_differences(&state.config, pending, &processes)?;
+    let lines = list_differences(&state.config.to_unrevised_config(), pending, &processes)?;
     Ok(format!(
         "\n\npending until its members have synced:\n  {}",
         lines.join("\n  ")

@@ -229,7 +229,7 @@ impl Scenario<'_> {
                 (result.status().to_name(), &result.bounced_transfers)
             );
             let expected_fee =
-                self.honest.get_config().fee * case.payment.recipients().len() as u64;
+                self.honest.get_revised_config().fee * case.payment.recipients().len() as u64;
             assert_eq!(fee.map(|fee| fee.0), Some(expected_fee));
             assert_eq!(payment.to_payment().unwrap(), case.payment);
         }

@@ -63,7 +63,7 @@ impl Cluster {
         });
         let epoch = Epoch {
             id: Hash::ZERO,
-            config: Arc::clone(&config),
+            config: Arc::new(config.as_ref().into()),
             parent_height: 0,
             parent_hash: Hash::ZERO,
         };
@@ -77,7 +77,7 @@ impl Cluster {
             outages: Default::default(),
             revisions: Default::default(),
             handover: Default::default(),
-            config,
+            config: Arc::new(config.as_ref().into()),
         };
         let mut cluster = Self {
             branches: (1..=4).map(|view| create_branch(&epoch, view, 3)).collect(),

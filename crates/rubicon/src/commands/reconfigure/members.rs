@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use rubicon_deploy::{JoinRequest, files};
-use rubicon_types::{ConfigChange, EpochConfig, Hash, ShardAssignment};
+use rubicon_types::{BaseConfig, ConfigChange, EpochConfig, Hash, ShardAssignment};
 
 #[derive(clap::Args, Default, PartialEq)]
 #[command(next_help_heading = "Members")]
@@ -90,7 +90,10 @@ impl MemberArguments {
     fn check_collators(&self, ConfigChange { previous, next, .. }: &ConfigChange) -> Result<()> {
         for (index, key) in (0..).zip(&next.collators) {
             ensure!(
-                previous.collators.contains(key) || !next.list_collator_shards(index).is_empty(),
+                previous.collators.contains(key)
+                    || !BaseConfig::from(next)
+                        .list_collator_shards(index)
+                        .is_empty(),
                 "the new collator {index} has no shard; give --remove-collator or --collators"
             );
         }

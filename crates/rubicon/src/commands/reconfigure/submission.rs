@@ -64,7 +64,7 @@ async fn wait_for_epoch(
         format!("epoch {epoch} has not started after {sync_timeout:?}; it will once its members have synced and support its protocol version")
     })?;
     ensure!(
-        *state.config == change.create_epoch_config(&state.config),
+        *state.config == (&change.create_epoch_config(&state.config.to_unrevised_config())).into(),
         "a later change or a recovery has superseded revision {}; see `rubicon status`",
         change.revision
     );
