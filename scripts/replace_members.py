@@ -93,12 +93,12 @@ def run_replacement(options: argparse.Namespace) -> bool:
     api_flag = next(f"--api={node['api_url']}" for node in nodes if node["role"]["kind"] == "gateway")
     wait_for_chain(options, api_flag)
     start_s = time.time() + SETUP_DURATION_S
-    end_s = start_s + sum(phase["duration_s"] for phase in workload["phases"])
+    end_s = start_s + sum(phase["duration_s"] for phase in workload["phase"])
     flags = [api_flag, f"--report={options.report}", f"--start-at-ms={int(start_s * 1000)}"]
     flags += [f"--rate={options.rate}"] if options.rate else []
     with ExitStack() as stack:
         bench = start_rubicon(stack, options, "bench", options.workload, *flags)
-        time.sleep(end_s - workload["phases"][-1]["duration_s"] - time.time())
+        time.sleep(end_s - workload["phase"][-1]["duration_s"] - time.time())
         step_durations_s = [replace_hosts(options, api_flag, step) for step in range(workload["validators"])]
         remaining_load_s = round(end_s - time.time(), 1)
         exit_code = bench.wait()
