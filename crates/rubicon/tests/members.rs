@@ -160,7 +160,12 @@ fn every_validator_and_collator_is_replaced_under_load() {
     wait_until("the wiped validator votes", || {
         AdminClient::new(common::TIMEOUT).is_ready(&entry.admin_address)
     });
+
+    // A machine is lost with its validator.
     hosts[1].kill_processes();
+    let mut host = NewHost::create(directory, "chain --name new4", "--verifiers 1");
+    host.start_processes(directory);
+    devnet.run_client("reconfigure --deployment chain --add chain/hosts/new4.json --remove-validator 1 --sync-timeout-s 60");
     let last_payment = devnet.pay_from_first_account(&create_address(0), 1);
     for payment in payments.iter().chain([&last_payment]) {
         let receipt = devnet.run_client(&format!("receipt {}", payment["id"].as_str().unwrap()));
@@ -200,6 +205,12 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
         );
     }
     run_under_load(&devnet, || {
+        devnet.run_failing_client(
+            "reconfigure --deployment chain --protocol-version 1000000 --sync-timeout-s 1",
+            "epoch 2 has not started",
+        );
+        devnet.run_client("reconfigure --deployment chain --cancel-pending");
+        assert_eq!(get_status(&devnet)["has_pending_epoch"], false);
         devnet.run_client(
             "reconfigure propose --add new/hosts/new.json --collators 0=2,0 --output change",
         );

@@ -196,11 +196,16 @@ impl<B: BatchSummary> Owner<B> {
 
     /// The externals are dropped with the mempool, and clients resend them in order.
     pub fn end_term(self, context: &Context<B>) {
-        let uncertified = self
-            .attempts
-            .iter()
-            .filter(|attempt| !attempt.is_certified());
-        uncertified.for_each(|attempt| attempt.log_abandonment("term_ended"));
+        for mut attempt in self.attempts {
+            // The master block that ends the term can also make the owner's last block final.
+            if (attempt.built.as_ref())
+                .is_some_and(|(_, hash)| *hash == context.get_entry().header_hash)
+            {
+                attempt.record_certification(context, context.now.chain_ms);
+            } else if !attempt.is_certified() {
+                attempt.log_abandonment("term_ended");
+            }
+        }
         tracing::info!(
             shard = context.config.shard.0,
             term = self.term,

@@ -29,8 +29,12 @@ pub struct Arguments {
 
 /// Supervises the host's processes until SIGINT or SIGTERM, or until all have left the chain, and passes SIGHUP on to them.
 pub fn run(arguments: Arguments) -> Result<()> {
-    for path in Deployment::open(&arguments.directory)?.list_host_config_paths(&arguments.name)? {
-        wait_for_admission(&path)?;
+    let deployment = Deployment::open(&arguments.directory)?;
+    // One change admits all of a host's processes. If some are members, the others have left.
+    if !(deployment.list_host_nodes(&arguments.name)).is_ok_and(|nodes| !nodes.is_empty()) {
+        for path in deployment.list_host_config_paths(&arguments.name)? {
+            wait_for_admission(&path)?;
+        }
     }
     let should_stop = register_stop_signals()?;
     let mut hangups = Signals::new([SIGHUP])?;

@@ -119,7 +119,9 @@ async fn poll_servers(urls: &[String], chain_id: Hash, key: PublicKey) -> Member
         let url = &urls[attempt_index % urls.len()];
         match watch_server(url, chain_id, key).await {
             Ok(membership) => return membership,
-            Err(error) if attempt_index + 1 == urls.len() => eprintln!("none of join_api_urls answers; retrying. {url}: {error:#}"),
+            Err(error) if attempt_index + 1 == urls.len() => {
+                eprintln!("none of join_api_urls answers; retrying. {url}: {error:#}")
+            }
             Err(_) => {}
         }
         attempt_index += 1;
