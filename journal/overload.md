@@ -5,7 +5,7 @@
 ## Problem
 
 At five times capacity the cluster should keep its cadence and goodput, yet refuse nothing of a burst
-that it can absorb. `docs/overload.md` has the final figures.
+that it can absorb. [Another entry](one-machine-earlier-releases.md#overload-up-to-version-040) has the final figures.
 
 The 32-core machine was shared with builds and simulations, and most runs got 4 to 12 cores of it. Each
 row is one run, so the rows show failure modes; they do not measure each change's gain alone.

@@ -23,7 +23,7 @@ binds the server's URL instead, so that a Byzantine collator cannot present it e
 
 ## Measurements and wrong guesses
 
-`docs/overload.md` has the table. All runs used debug builds on an overloaded machine.
+[Another entry](one-machine-earlier-releases.md#port-floods) has the table. All runs used debug builds on an overloaded machine.
 
 - Checking the count of payments after decoding was not enough. 16 streams of 2,000,000 empty payments took a collator to
   842 MiB and the ordinary p99 to 3,251 ms. Counting fields before decoding gave 181 MiB and 1,259 ms.
