@@ -47,6 +47,15 @@ pub fn read_validator_keys(
 }
 
 impl Plan {
+    /// Like [`read_validator_keys`]. Of this machine's keys, it takes only those of the epoch that ends.
+    pub fn read_keys(&self, key_files: &[PathBuf]) -> Result<Vec<SecretKey>> {
+        let mut keys = read_validator_keys(&self.deployment, key_files)?;
+        if key_files.is_empty() && keys.iter().any(|key| self.find_validator(key).is_ok()) {
+            keys.retain(|key| self.find_validator(key).is_ok());
+        }
+        Ok(keys)
+    }
+
     /// Verifies that the plan's data is complete, and compares it with this machine's sources.
     /// Then signs with each of `keys`. Returns what the plan drops of those sources, and the number
     /// of lines in its list of dropped payments that they do not confirm.

@@ -3,11 +3,12 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt, fs,
-    io::{BufRead, BufReader, BufWriter, Write},
+    io::{BufRead, BufReader, Write},
     path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
+use rubicon_api::AtomicFile;
 use rubicon_engine::Application;
 use rubicon_types::{EpochStart, Hash, Header, MAX_DROPPED_BLOCKS};
 use serde::Serialize;
@@ -176,15 +177,14 @@ impl DroppedHistory {
         plan_directory: &Path,
     ) -> Result<()> {
         let path = plan_directory.join(PAYMENTS_FILE);
-        let file =
-            fs::File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
-        let mut writer = BufWriter::new(file);
+        let mut writer = AtomicFile::create(&path)
+            .with_context(|| format!("cannot create {}", path.display()))?;
         for block in &self.blocks {
             for line in list_lines(sources, block).await? {
                 writeln!(writer, "{line}")?;
             }
         }
-        Ok(writer.into_inner()?.sync_data()?)
+        Ok(writer.commit()?)
     }
 
     /// Fails unless the list in `plan_directory` has every dropped payment that `sources` show.

@@ -58,6 +58,13 @@ impl Plan {
             finality.add_epoch_end(&block)?;
         }
         let previous = finality.latest_epoch();
+        let known_epoch = (deployment.topology.get_membership()).map_or(0, |known| known.epoch);
+        ensure!(
+            known_epoch <= previous.number(),
+            "members.json shows epoch {known_epoch}, but the sources end in epoch {}, so later final blocks exist; add newer sources. \
+             If they are lost, delete members.json and checkpoint.json on every host, and each indexer's data",
+            previous.number()
+        );
         let store_directory = directory.join(STORE_DIRECTORY);
         files::remove_directory(&store_directory)?;
         let disk = FileDisk::open(store_directory)?;

@@ -342,3 +342,73 @@ fn protocol_version_rises_after_a_rolling_restart_and_an_old_process_stops() {
         ),
     );
 }
+
+#[test]
+fn archive_alone_recovers_a_chain_whose_only_validator_was_replaced() {
+    let temporary_directory = TempDir::new().unwrap();
+    let directory = temporary_directory.path();
+    let devnet = Devnet::start(directory, "--shards 2 --validators 1");
+    let recipient = create_address(0);
+    let pay_once = |devnet: &Devnet, receipt_name: &str| {
+        let payment = devnet.pay_from_first_account(&recipient, 1);
+        let receipt = devnet.run_client(&format!("receipt {}", payment["id"].as_str().unwrap()));
+        fs::write(directory.join(receipt_name), receipt).unwrap();
+    };
+    pay_once(&devnet, "receipt-1");
+    let mut host = NewHost::create(directory, "chain --name new", "--verifiers 1 --collators 1");
+    host.start_processes(directory);
+    devnet.run_client("reconfigure --deployment chain --add chain/hosts/new.json --remove-validator 0 --remove-collator 0");
+    pay_once(&devnet, "receipt-2");
+    let master_height = get_status(&devnet)["master_height"].as_u64().unwrap();
+    // An archiver writes idle blocks only after minutes.
+    devnet.pay_from_first_account(&create_address(1), 1);
+    wait_until("the second payment is archived", || {
+        get_status(&devnet)["archivers"][0]["master_height"].as_u64() >= Some(master_height)
+    });
+    assert!(devnet.stop(Signal::TERM));
+    host.kill_processes();
+    for entry in fs::read_dir(directory.join("chain/nodes")).unwrap() {
+        let path = entry.unwrap().path().join("data");
+        wait_until("the data is erased", || {
+            let _ = fs::remove_dir_all(&path);
+            !path.exists()
+        });
+    }
+    let output = run_command(directory, "recover resume --deployment chain");
+    assert!(output.contains("ready for epoch 3"), "{output}");
+
+    host.start_processes(directory);
+    let devnet = Devnet::start(directory, "");
+    pay_once(&devnet, "receipt-3");
+    assert_eq!(devnet.get_balance(&recipient), "3");
+    wait_until("the rebuilt index has the payment of each epoch", || {
+        let arguments = format!(
+            "statement {recipient} --json --api {}",
+            devnet.deployment.get_gateway_url().unwrap()
+        );
+        let output = create_command(directory, &arguments).output().unwrap();
+        String::from_utf8_lossy(&output.stdout)
+            .matches("\"credit\"")
+            .count()
+            == 3
+    });
+    let checkpoint = devnet.run_client("checkpoint --checkpoint chain/checkpoint.json");
+    assert_eq!(
+        parse_json(&checkpoint)["epoch_id"],
+        get_status(&devnet)["epoch_id"]
+    );
+    fs::write(directory.join("checkpoint"), &checkpoint).unwrap();
+    for epoch in 1..=3 {
+        let arguments = format!(
+            "verify receipt-{epoch} --genesis chain/genesis.json --checkpoint checkpoint --json"
+        );
+        assert_eq!(
+            parse_json(&run_command(directory, &arguments))["has_retired_signers"],
+            epoch == 1
+        );
+    }
+    let mut truncated = parse_json(&checkpoint);
+    truncated["epoch_starts"].as_array_mut().unwrap().pop();
+    fs::write(directory.join("checkpoint"), truncated.to_string()).unwrap();
+    devnet.run_failing_client("status --checkpoint checkpoint", "do not end with epoch 3");
+}

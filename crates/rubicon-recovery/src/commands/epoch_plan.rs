@@ -8,7 +8,7 @@ use rubicon_deploy::Deployment;
 use rubicon_runtime::{Runtime, RuntimeConfig};
 use rubicon_types::{SecretKey, StartReason};
 
-use crate::{Plan, read_validator_keys};
+use crate::Plan;
 
 #[derive(clap::Args)]
 pub struct StepArguments<Step: clap::Subcommand> {
@@ -50,7 +50,7 @@ impl ApprovalArguments {
         reason: StartReason,
     ) -> Result<(Plan, Vec<SecretKey>)> {
         let plan = Plan::open(deployment, &self.plan, reason)?;
-        Ok((plan, read_validator_keys(deployment, &self.key_files)?))
+        plan.read_keys(&self.key_files).map(|keys| (plan, keys))
     }
 }
 

@@ -9,10 +9,7 @@ use rubicon_runtime::Runtime;
 use rubicon_types::{Hash, SecretKey, StartReason};
 
 use super::epoch_plan::{ApprovalArguments, StepArguments, print_approval, print_proposal};
-use crate::{
-    BlockReport, Choice, Plan, Recoverable, Report, SourceOptions, Sources, Survey,
-    read_validator_keys,
-};
+use crate::{BlockReport, Choice, Plan, Recoverable, Report, SourceOptions, Sources, Survey};
 
 // A doc comment would replace the help text of the subcommand that holds this.
 #[allow(missing_docs)]
@@ -146,13 +143,7 @@ async fn run_step(
         }
         Step::Resume(proposal) => {
             let plan = propose_plan(application, runtime, deployment, &proposal, None).await?;
-            approve_plan(
-                application,
-                &plan,
-                &proposal.review,
-                &read_validator_keys(deployment, &[])?,
-            )
-            .await?;
+            approve_plan(application, &plan, &proposal.review, &plan.read_keys(&[])?).await?;
             apply_plan(application, runtime, &plan).await
         }
     }
