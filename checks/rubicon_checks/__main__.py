@@ -13,17 +13,18 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
-from .admin import watch_process
+from .admin import watch_processes
 from .alterations import check_alterations
 from .checker import check_record
 from .cluster import start_cluster
 from .exchange import serve_files
 from .faults import FaultInjector
 from .inputs import RunParameters, read_topology
+from .joining import LOOPBACK_ADDRESS
 from .logs import check_logs
 from .record import EventWriter, Report, get_time_ms, load_record
 from .recorder import DRAIN_TIMEOUT_S, Recorder
-from .rehearsal import LOOPBACK_ADDRESS, run_rounds, start_hosts
+from .rehearsal import run_rounds, start_hosts
 from .schedule import SERVER_HOSTS, load_schedule, prepare_run
 
 # The time for `rubicon bench` to connect and set its forwarding rules.
@@ -83,11 +84,10 @@ def record_run(
     urls = [entry["api_url"] for entry in topology if entry["role"]["kind"] == "gateway"]
     recorder = Recorder(urls, binary, writer, parameters.seed, directory / "chain")
     with ExitStack() as stack:
-        executor = stack.enter_context(ThreadPoolExecutor(len(topology) + 3))
+        executor = stack.enter_context(ThreadPoolExecutor(4))
         stop = threading.Event()
         stack.callback(stop.set)
-        for entry in topology:
-            executor.submit(watch_process, entry, writer, stop)
+        executor.submit(watch_processes, directory, writer, stop)
         tasks = [executor.submit(run_background_load, recorder, directory, parameters, stack)]
         time.sleep(SETUP_DELAY_MS / 1000)
         if inject_faults:
@@ -123,7 +123,7 @@ def record_rehearsal(arguments: argparse.Namespace) -> None:
     addresses = [LOOPBACK_ADDRESS] * len(SERVER_HOSTS)
     prepare_run(first_binary, directory, arguments.schedule, addresses, arguments.port)
     schedule = load_schedule(arguments.schedule)
-    serve_files(LOOPBACK_ADDRESS)
+    serve_files(LOOPBACK_ADDRESS, directory)
     writer = EventWriter(directory / "record")
     with start_hosts(directory, first_binary, binary) as hosts:
         inject_faults = partial(run_rounds, directory, hosts, writer)
@@ -158,9 +158,10 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--committee-size", type=int, default=4, help="of the 7 validators")
     local.add_argument("--floods", action="store_true", help="flood the chain's ports throughout")
     local.add_argument("--revisions-at-s", type=float, nargs="+", default=[], help="change the fee")
+    local.add_argument("--member-changes", action="store_true", help="one in each round of faults")
     local.set_defaults(extended_traffic=True, gateway_count=2)
     for command in (local, short, rehearse):
-        command.add_argument("--port", type=int, default=13700, help="the first of 200 on loopback")
+        command.add_argument("--port", type=int, default=13700, help="the first of 600 on loopback")
     for command in (prepare, rehearse):
         command.add_argument("--schedule", type=Path, required=True, help="in checks/schedules")
     rehearse.add_argument("--first-binary", type=resolve_path, help="of the chain's first release")
@@ -181,7 +182,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
             return True
         case "record":
             parameters = load_schedule(directory / "schedule.toml").parameters
-            serve_files("0.0.0.0")
+            serve_files("0.0.0.0", directory)
             record_run(arguments.binary, directory, parameters, EventWriter(record_directory), None)
             return True
         case "alter":

@@ -4,7 +4,10 @@ import json
 import re
 import threading
 from http.client import HTTPConnection, HTTPException
+from pathlib import Path
 
+from .exchange import UPLOAD_DIRECTORY
+from .inputs import read_topology
 from .payments import Json
 from .record import EventWriter, Record, Report
 
@@ -52,6 +55,19 @@ def watch_process(entry: Json, writer: EventWriter, stop: threading.Event) -> No
             writer.write_event("memory", node=entry["name"], resident_bytes=peak_bytes)
 
 
+def watch_processes(directory: Path, writer: EventWriter, stop: threading.Event) -> None:
+    """Watches the topology's processes, and those that join later."""
+    entries, known_paths = read_topology(directory), set[Path]()
+    while not stop.wait(0.2):
+        for path in set((directory / UPLOAD_DIRECTORY).glob("members-*")) - known_paths:
+            known_paths.add(path)
+            notice = json.loads(path.read_text())
+            writer.write_event("members", leaving=notice["leaving"])
+            entries += notice["joining"]
+        while entries:
+            threading.Thread(target=watch_process, args=(entries.pop(), writer, stop)).start()
+
+
 def check_alarms(record: Record, report: Report) -> None:
     for event in record.events["alarm"]:
         report.require(False, ALARMS[event["metric"]], event)
@@ -72,4 +88,7 @@ def check_readiness(record: Record, report: Report) -> None:
             report.track_maximum("max_unready_ms", delay_ms)
             report.require(delay_ms <= MAX_UNREADY_MS, "unready", node, delay_ms, "ms to", at_ms)
             report.statistics["recoveries"] += 1
+    for node in (node for event in record.events["members"] for node in event["leaving"]):
+        report.require(unready_since_ms.pop(node, None), "members", node, "has not left")
+        report.statistics["members_replaced"] += 1
     report.require(not unready_since_ms, "unready", "at the end, since:", unready_since_ms)

@@ -15,6 +15,8 @@ def check_record(record: Record, clock_skew_ms: int = 0) -> Report:
     export_count = len(record.blocks) * record.events["start"][0]["gateway_count"]
     is_complete = record.events["end"] and len(record.events["export"]) == export_count
     report.require(is_complete, "run_error", "the record is incomplete")
+    for event in record.events["end"]:
+        report.require(event["status"].get("has_pending_epoch") is False, "members", event)
     for event in record.events["floods"]:
         report.statistics.update({f"flood_{name}": n for name, n in event["counts"].items()})
     ledger = Ledger(record, report)

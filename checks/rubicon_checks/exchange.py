@@ -1,34 +1,52 @@
-"""A file store on the recorder, through which hosts copy a recovery's files to each other."""
+"""A file store on the recorder, through which hosts copy their operators' files to each other."""
 
 import io
 import tarfile
 import threading
+import time
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 EXCHANGE_PORT = 7690
+UPLOAD_DIRECTORY = "uploads"
+# How long a download waits for an upload that another host makes in the same step.
+UPLOAD_TIMEOUT_S = 10
 
 
-def serve_files(listen_ip: str) -> None:
-    """Stores uploads in memory, until the process exits."""
-    files: dict[str, bytes] = {}
+def store_upload(run_directory: Path, name: str, content: bytes) -> None:
+    partial_file = run_directory / UPLOAD_DIRECTORY / f"partial-{name}"
+    partial_file.parent.mkdir(exist_ok=True)
+    partial_file.write_bytes(content)
+    partial_file.replace(partial_file.with_name(name))
+
+
+def serve_files(listen_ip: str, run_directory: Path) -> None:
+    """Serves until the process exits."""
 
     class Handler(BaseHTTPRequestHandler):
         def log_request(self, *_: object, **__: object) -> None:
             """A run has hundreds of requests, which would hide its report."""
 
         def do_PUT(self) -> None:
-            files[self.path] = self.rfile.read(int(self.headers["content-length"]))
+            content = self.rfile.read(int(self.headers["content-length"]))
+            store_upload(run_directory, Path(self.path).name, content)
             self.send_response(200)
             self.end_headers()
 
         def do_GET(self) -> None:
-            self.send_response(200 if self.path in files else 404)
+            path = run_directory / UPLOAD_DIRECTORY / Path(self.path).name
+            deadline = time.monotonic() + UPLOAD_TIMEOUT_S
+            while not (is_found := path.is_file()) and time.monotonic() < deadline:
+                time.sleep(0.02)
+            self.send_response(200 if is_found else 404)
             self.end_headers()
-            self.wfile.write(files.get(self.path, b""))
+            self.wfile.write(path.read_bytes() if is_found else b"")
 
-    server = ThreadingHTTPServer((listen_ip, EXCHANGE_PORT), Handler)
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 64
+
+    server = Server((listen_ip, EXCHANGE_PORT), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
 
 

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from .cluster import Node
 from .damage import damage_archive, damage_files, set_archive_available
 from .inputs import RunParameters
+from .member_changes import MemberChanger
+from .processes import wait_for_epoch
 from .record import EventWriter, get_time_ms, wait_until
 from .recovery import restore_and_recover
 
@@ -26,7 +28,11 @@ class FaultInjector:
         self.parameters = parameters
         self.random = random.Random(parameters.seed)
         self.chain_directory = nodes[0].directory.parent.parent
-        self.replicas = [node for node in nodes if node.role in ("collator", "verifier")]
+        self.changer = MemberChanger(nodes, parameters.committee_size, self.random)
+
+    @property
+    def replicas(self) -> list[Node]:
+        return [node for node in self.nodes if node.role in ("collator", "verifier")]
 
     def run_rounds(self) -> None:
         """Runs random rounds, and one quorum restore after a third of the traffic."""
@@ -46,12 +52,37 @@ class FaultInjector:
                 count = self.random.choice([0, 3, len(self.replicas)])
                 stepped = self.random.sample(self.replicas, count)
                 self.step_clocks(stepped, self.random.choice(CLOCK_STEPS_MS))
-                self.run_round()
+                if self.parameters.member_changes:
+                    self.run_round_with_change()
+                else:
+                    self.run_round(self.draw_round())
             time.sleep(quiet_period_s)
             self.wait_until_ready()
 
-    def run_round(self) -> None:
+    def run_round_with_change(self) -> None:
+        """Overlaps a round with a change of members, and kills replicas as they enter its epoch."""
+        changer, old_replicas = self.changer, self.replicas
+        changer.prepare_change()
+        self.nodes += changer.joining
         plan = self.draw_round()
+        # These may have no admin port or data directory at the time of the fault.
+        for node in changer.joining + changer.leaving:
+            if node in plan:
+                plan[node] = self.random.choice(PROCESS_FAULTS)
+        count = self.random.choice([0, 2, len(old_replicas) // 2, len(old_replicas)])
+        for node in self.random.sample(old_replicas, count):
+            plan.setdefault(node, "kill_at_epoch")
+        with ThreadPoolExecutor(1) as executor:
+            submission = executor.submit(changer.submit_change, self.random.uniform(0, 2))
+            self.run_round(plan)
+            submission.result()
+        for node in changer.wait_for_exits():
+            self.writer.write_event("error", message=f"{node.name} is replaced, but still runs")
+            node.kill_process()
+        for node in changer.leaving:
+            self.nodes.remove(node)
+
+    def run_round(self, plan: dict[Node, str]) -> None:
         seeds = [self.random.random() for _ in plan]
         with ThreadPoolExecutor(len(plan)) as executor:
             list(executor.map(self.inject_fault, plan, plan.values(), seeds))
@@ -97,7 +128,10 @@ class FaultInjector:
 
     def inject_fault(self, node: Node, action: str, seed: float) -> None:
         generator = random.Random(seed)
-        time.sleep(generator.uniform(0, 4))
+        if action != "kill_at_epoch":
+            time.sleep(generator.uniform(0, 4))
+        elif not wait_for_epoch([node.directory / "log"]):
+            self.writer.write_event("error", message=f"{node.name} entered no epoch")
         start_ms, duration_s = get_time_ms(), generator.choice([0.1, 0.7, 1.5, 3, 6])
         if action == "pause":
             node.set_paused(True)

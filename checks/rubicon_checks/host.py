@@ -10,6 +10,7 @@ import random
 import re
 import shutil
 import subprocess
+import sys
 import time
 import tomllib
 from contextlib import suppress
@@ -18,10 +19,14 @@ from typing import Any
 
 from .damage import damage_archive, damage_files, set_archive_available
 from .exchange import download_path, send_request, upload_path
+from .joining import create_members
+from .processes import PROCESS_IDS_FILE, STEP_FAILURE_PREFIX
 
 Step = dict[str, Any]
 VALIDATOR_HOSTS = [f"validator-{index}" for index in range(7)]
-STEP_FAILURE_PREFIX = "step failed:"
+PROPOSER_HOST = "gateway"
+# The distance between the ports of a machine's members and those of their successors.
+PORTS_PER_GENERATION = 200
 
 
 def install_chain(source: Path, destination: Path, names: list[str], log_directory: Path) -> None:
@@ -31,9 +36,13 @@ def install_chain(source: Path, destination: Path, names: list[str], log_directo
     shutil.copytree(source, destination, ignore=shutil.ignore_patterns(*hosts, *others))
     set_archive_available(destination, True)
     log_directory.mkdir(parents=True, exist_ok=True)
-    for name in names:
-        (destination / "nodes" / name / "log").symlink_to(log_directory.resolve() / f"{name}.log")
+    link_logs(destination, log_directory)
     os.sync()
+
+
+def link_logs(deployment_directory: Path, log_directory: Path) -> None:
+    for directory in deployment_directory.glob("nodes/*"):
+        (directory / "log").symlink_to(log_directory.resolve() / f"{directory.name}.log")
 
 
 def change_disk(node_directory: Path, change: str) -> None:
@@ -64,19 +73,29 @@ class Host:
         self.filler_file = self.directory / "filler"
         source = arguments.directory / "chain"
         self.names = tomllib.loads((source / "hosts" / f"{self.name}.toml").read_text())["nodes"]
+        self.topology = json.loads((source / "topology.json").read_text())["nodes"]
+        self.processes: list[subprocess.Popen[bytes]] = []
         if not self.directory.exists():
             install_chain(source, self.directory, self.names, arguments.log_directory)
 
+    def list_generations(self) -> list[tuple[str, Path]]:
+        """Returns the name and directory of the first members, and of each of their successors."""
+        successors = sorted(self.directory.glob("successors/*"))
+        return [(self.name, self.directory), *((path.name, path) for path in successors)]
+
+    def get_member_directory(self) -> Path:
+        return self.list_generations()[-1][1]
+
     def list_data_directories(self) -> list[Path]:
-        return sorted(self.directory.glob("nodes/*/data"))
+        return sorted(self.get_member_directory().glob("nodes/*/data"))
 
     def write_log(self, text: str) -> None:
         with (self.arguments.log_directory / "operator.log").open("a") as log:
             print(text.rstrip(), file=log)
 
     def run_rubicon(self, *arguments: str) -> str:
-        command = [self.arguments.binary, *arguments]
-        process = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
+        command, directory = [self.arguments.binary, *arguments], self.get_member_directory()
+        process = subprocess.run(command, cwd=directory, capture_output=True, text=True)
         self.write_log(process.stdout + process.stderr)
         process.check_returncode()
         return process.stdout
@@ -94,11 +113,24 @@ class Host:
         if step.get("disk"):
             for data_directory in self.list_data_directories():
                 change_disk(data_directory.parent, step["disk"])
-        command = [self.arguments.binary, "host", self.directory, "--name", self.name]
-        with (self.arguments.log_directory / f"host-{self.name}.log").open("a") as log:
-            self.process = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
+        (self.arguments.log_directory / PROCESS_IDS_FILE).unlink(missing_ok=True)
+        # Members that have left are started too, as their service manager would do.
+        for name, directory in self.list_generations():
+            self.start_generation(name, directory)
+
+    def start_generation(self, name: str, directory: Path) -> None:
+        command = [self.arguments.binary, "host", directory, "--name", name]
+        self.processes.append(self.start_command(command, f"host-{name}.log"))
+        with (self.arguments.log_directory / PROCESS_IDS_FILE).open("a") as file:
+            print(self.processes[-1].pid, file=file)
+
+    def start_command(self, command: list[Any], log_name: str) -> subprocess.Popen[bytes]:
+        with (self.arguments.log_directory / log_name).open("a") as log:
+            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def pause_at_epoch(self, _: Step) -> None:
+        command = [sys.executable, "-m", "rubicon_checks.processes", self.arguments.log_directory]
+        self.processes.append(self.start_command(command, "operator.log"))
 
     def step_clock(self, step: Step) -> None:
         time.clock_settime(time.CLOCK_REALTIME, time.time() + step["offset_s"])
@@ -129,7 +161,7 @@ class Host:
         self.run_rubicon("export", "--parquet", "archive.parquet", "--config", config)
 
     def confirm_start(self, _: Step) -> None:
-        self.run_rubicon("confirm-start", ".", "--name", self.name)
+        self.run_rubicon("confirm-start", ".", "--name", self.list_generations()[-1][0])
 
     def propose_upgrade(self, _: Step) -> None:
         output = self.run_rubicon("upgrade", "propose", "--plan", "proposal")
@@ -172,7 +204,7 @@ class Host:
         os.sync()
 
     def send_disks(self, _: Step) -> None:
-        upload_path(self.recorder, f"disks-{self.name}", self.directory / "nodes")
+        upload_path(self.recorder, f"disks-{self.name}", self.get_member_directory() / "nodes")
 
     def propose_plan(self, step: Step) -> None:
         for name in step["sources"]:
@@ -188,6 +220,104 @@ class Host:
     def apply_plan(self, step: Step) -> None:
         download_path(self.recorder, "plan", self.directory)
         self.install_plan("recover", self.plan_directory, step["sources"])
+
+    def change_members(self, step: Step) -> None:
+        """This host's part in replacing the members of `sources`, or else in a redraw.
+
+        Each operator holds one key. The hosts run concurrently, and wait for each other's uploads.
+        """
+        directory = self.directory / f"change-{step['at_s']}"
+        directory.mkdir()
+        change_file = directory / "change.json"
+        api = next(f"--api={e['api_url']}" for e in self.topology if e["name"] == "gateway-0")
+        client_flags = [api, f"--state-dir={directory}/state"]
+
+        def upload_file(kind: str, content: bytes) -> None:
+            send_request(self.recorder, f"{kind}-{self.name}-{step['at_s']}", content)
+
+        def download_file(kind: str, host: str) -> Path:
+            path = directory / f"{kind}-{host}-{step['at_s']}"
+            path.write_bytes(send_request(self.recorder, path.name, None))
+            return path
+
+        if self.name in step["sources"]:
+            upload_file("host", self.start_successor().read_bytes())
+        key = next((f"--key={path}" for path in self.list_signing_keys(step)), "")
+        if key and not step["sources"]:
+            epoch_id = json.loads(self.run_rubicon("status", "--json", *client_flags))["epoch_id"]
+            share = self.run_rubicon("reconfigure", "seed", key, f"--epoch-id={epoch_id}")
+            upload_file("seed", share.encode())
+        if self.name == PROPOSER_HOST:
+            flags = [f"--add={download_file('host', host)}" for host in step["sources"]]
+            flags += [self.format_removal(host) for host in step["sources"]]
+            if not flags:
+                flags = [f"--seed-share={download_file('seed', host)}" for host in VALIDATOR_HOSTS]
+                flags.append("--redraw-committees")
+            flags += [*client_flags, f"--output={change_file}"]
+            self.run_rubicon("reconfigure", "propose", *flags)
+            upload_file("change", change_file.read_bytes())
+        if key:
+            copy = download_file("change", PROPOSER_HOST)
+            self.run_rubicon("reconfigure", "sign", str(copy), key)
+            upload_file("change", copy.read_bytes())
+        if self.name == PROPOSER_HOST:
+            signers = (host for host in step["hosts"] if host in VALIDATOR_HOSTS)
+            copies = [str(download_file("change", host)) for host in signers]
+            approved_file = directory / "approved.json"
+            self.run_rubicon("reconfigure", "combine", *copies, f"--output={approved_file}")
+            self.submit_change(approved_file, client_flags)
+
+    def list_signing_keys(self, step: Step) -> list[Path]:
+        """Returns the key of this machine's validator in the ending epoch, if it has one."""
+        _, directory = self.list_generations()[-2 if self.name in step["sources"] else -1]
+        return list(directory.glob("nodes/*verifier*/key"))
+
+    def list_first_members(self, host: str) -> list[dict[str, Any]]:
+        """Returns the topology's entries of `host`. Successors keep their roles and indexes."""
+        host_file = self.arguments.directory / "chain" / "hosts" / f"{host}.toml"
+        names = tomllib.loads(host_file.read_text())["nodes"]
+        replicas = (e for e in self.topology if e["role"]["kind"] in ("collator", "verifier"))
+        return [entry for entry in replicas if entry["name"] in names]
+
+    def format_removal(self, host: str) -> str:
+        roles = [entry["role"] for entry in self.list_first_members(host)]
+        if host in VALIDATOR_HOSTS:
+            return f"--remove-validator={roles[0]['validator']}"
+        return "--remove-collator=" + ",".join(str(role["index"]) for role in roles)
+
+    def start_successor(self) -> Path:
+        """Starts members with new keys and ports. Returns the file with their public keys."""
+        generation, predecessor = len(self.list_generations()), self.get_member_directory()
+        name = f"{self.name}-{generation}"
+        directory = self.directory / "successors" / name
+        directory.mkdir(parents=True)
+        for file_name in ("genesis.json", "topology.json"):
+            shutil.copy(self.directory / file_name, directory)
+        # What `rubicon join` writes must survive a power loss by itself.
+        os.sync()
+        members = self.list_first_members(self.name)
+        host, port = members[0]["peer_address"].rsplit(":", 1)
+        address = f"{host}:{int(port) + PORTS_PER_GENERATION * generation}"
+        roles = [entry["role"]["kind"] for entry in members]
+        processes = create_members(self.arguments.binary, directory, name, address, roles)
+        link_logs(directory, self.arguments.log_directory)
+        self.start_generation(name, directory)
+        leaving = [path.name for path in predecessor.glob(f"nodes/*{roles[0]}*")]
+        notice = json.dumps({"joining": processes, "leaving": leaving})
+        send_request(self.recorder, f"members-{name}", notice.encode())
+        return directory / "hosts" / f"{name}.json"
+
+    def submit_change(self, approved_file: Path, flags: list[str]) -> None:
+        """Returns once the change is pending, so that later steps can disturb its activation."""
+        command = [self.arguments.binary, "reconfigure", "submit", approved_file, *flags]
+        with subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        ) as process:
+            for line in process.stdout or []:
+                self.write_log(line)
+                if "includes revision" in line:
+                    return process.kill()
+        raise subprocess.CalledProcessError(process.returncode, command)
 
 
 def apply_steps() -> None:

@@ -33,6 +33,8 @@ class RunParameters:
     """With 1 the chain starts under release 0.3.0, and with 2 under 0.4.0."""
     revisions_at_s: list[float] = field(default_factory=list)
     """When the recorder changes the fee and `max_open_ranges`. Needs `extended_traffic`."""
+    member_changes: bool = False
+    """For `local`: each round of faults overlaps a change of members."""
     floods: bool = False
     """Runs `floods.py` throughout the traffic. That excuses no delay."""
     max_clock_lag_s: int = 0

@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict, deque
 from dataclasses import dataclass, replace
-from itertools import groupby
+from itertools import groupby, pairwise
 
 from .execution import (
     Account,
@@ -144,6 +144,12 @@ class Ledger:
             (block for blocks in self.blocks for block in blocks),
             key=lambda block: (block["master_height"], block["shard"], block["height"]),
         )
+        for earlier, later in pairwise(ordered):
+            increase = later["header"]["epoch"] - earlier["header"]["epoch"]
+            is_valid = increase == 0 or (
+                increase > 0 and later["master_height"] > earlier["master_height"]
+            )
+            self.report.require(is_valid, "epoch_order", earlier["header"], later["header"])
         for _, group in groupby(ordered, key=lambda block: block["master_height"]):
             for block, emitted in [(block, self.replay_block(block)) for block in group]:
                 self.enqueue_slices(block, emitted)

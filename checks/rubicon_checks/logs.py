@@ -3,10 +3,14 @@
 import re
 from pathlib import Path
 
-from .host import STEP_FAILURE_PREFIX
+from .processes import STEP_FAILURE_PREFIX
 from .record import Report
 
-EXPECTED_HOST_LINE = re.compile(r"started \d+ processes|ready")
+EXPECTED_HOST_LINE = re.compile(
+    r"started \d+ processes|ready|\S+ (has left the chain|waits for a change that adds it)"
+    # A joining host reports each API that does not answer.
+    r"|http://\S+: .*"
+)
 
 
 def check_logs(directory: Path, report: Report) -> None:

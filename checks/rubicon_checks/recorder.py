@@ -206,7 +206,7 @@ class Recorder:
             for subscriber in self.subscribers:
                 shard = get_shard(subscriber.address, len(self.followers))
                 subscriber.record_entries(self.followers[shard].height)
-            self.writer.write_event("end")
+            self.writer.write_event("end", status=self.client.send_request("/v1/status")[1])
         except TimeoutError as error:
             self.writer.write_event("error", message=str(error))
         for follower in self.followers:

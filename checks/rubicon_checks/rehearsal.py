@@ -11,16 +11,15 @@ import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from .admin import call_admin
 from .host import Host, Step
-from .inputs import read_topology
+from .joining import LOOPBACK_ADDRESS
+from .processes import signal_host
 from .record import EventWriter, get_time_ms, wait_until
 from .schedule import INSTANT_ACTIONS, SERVER_HOSTS
-
-LOOPBACK_ADDRESS = "127.0.0.1"
 
 
 class LocalHost(Host):
@@ -34,24 +33,17 @@ class LocalHost(Host):
             log_directory=run_directory / "logs" / name,
         )
         super().__init__(arguments)
-        self.entries = [e for e in read_topology(run_directory) if e["name"] in self.names]
         self.clock_offset_s = 0
 
     def signal_processes(self, number: signal.Signals) -> list[int]:
-        """Signals `rubicon host` and its children. Returns the ids of the children."""
-        self.process.send_signal(signal.SIGSTOP)
-        if self.process.returncode is not None:
-            return []
-        files = Path(f"/proc/{self.process.pid}/task").glob("*/children")
-        children = [int(word) for file in files for word in file.read_text().split()]
-        for process_id in [*children, self.process.pid]:
-            with suppress(ProcessLookupError):
-                os.kill(process_id, number)
-        return children
+        """An exited process keeps its id until `power_loss` has waited for it."""
+        return signal_host(self.arguments.log_directory, number) if self.processes else []
 
     def power_loss(self, _: Step) -> None:
         children = self.signal_processes(signal.SIGKILL)
-        self.process.wait()
+        while self.processes:
+            self.processes[-1].kill()
+            self.processes.pop().wait()
         wait_until(lambda: not any(map(has_open_files, children)), 10, f"killing {self.name}")
 
     def pause(self, _: Step) -> None:
@@ -61,7 +53,10 @@ class LocalHost(Host):
         self.signal_processes(signal.SIGCONT)
 
     def partition(self, step: Step) -> None:
-        for entry in self.entries:
+        entries = [entry for entry in self.topology if entry["name"] in self.names]
+        for path in self.directory.glob("successors/*/hosts/*.json"):
+            entries += json.loads(path.read_text())["processes"]
+        for entry in entries:
             is_partitioned = step["action"] == "partition"
             call_admin(entry["admin_address"], "/faults", {"partitioned": is_partitioned})
 
@@ -69,9 +64,9 @@ class LocalHost(Host):
 
     def step_clock(self, step: Step) -> None:
         self.clock_offset_s += step["offset_s"]
-        for name in self.names:
-            offset_file = self.directory / "nodes" / name / "clock_offset_ms"
-            offset_file.write_text(str(self.clock_offset_s * 1000))
+        for _, directory in self.list_generations():
+            for node_directory in directory.glob("nodes/*"):
+                (node_directory / "clock_offset_ms").write_text(str(self.clock_offset_s * 1000))
 
     def fill_disk(self, _: Step) -> None:
         """The hosts share this machine's disk."""

@@ -26,6 +26,7 @@ ACTIONS = {
     "power_loss": ("down", True),
     "start": ("down", False),
     "pause": ("paused", True),
+    "pause_at_epoch": ("paused", True),
     "resume": ("paused", False),
     "partition": ("partitioned", True),
     "heal": ("partitioned", False),
@@ -51,6 +52,7 @@ INSTANT_ACTIONS = {
     "propose_upgrade",
     "approve_upgrade",
     "apply_upgrade",
+    "change_members",
 }
 
 
@@ -65,7 +67,8 @@ class Step:
     offset_s: int = 0
     """For `step_clock`: what is added to the wall clock."""
     sources: list[str] = field(default_factory=list)
-    """For `propose_plan`, the hosts whose disks are used; for `apply_*`, those that approved."""
+    """For `propose_plan`, the hosts whose disks are used; for `apply_*`, those that approved; for
+    `change_members`, those whose members are replaced."""
     one_way: bool = False
     """For `partition`, which cuts `hosts` off from the other servers: they can still send."""
     delay_ms: int = 0
@@ -121,6 +124,8 @@ def validate_round(steps: list[Step], committee_size: int) -> None:
         if step.action == "start" and not faults <= active:
             raise ValueError(f"{context} starts a running host at {step.at_s} s")
         active = active | faults if is_start else active - faults
+        if step.action == "power_loss":
+            active -= {("paused", host) for host in step.hosts}
     if active:
         raise ValueError(f"{context} does not end the faults {sorted(active)}")
     lost = {host for step in steps if step.disk not in (None, "backup") for host in step.hosts}

@@ -5,13 +5,17 @@
 
 use std::sync::LazyLock;
 
-use rubicon_fuzz::{GENESIS, decode_canonical};
+use rubicon_fuzz::{GENESIS, decode_canonical, read_corpus_file};
 use rubicon_master::{
     Committees, FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, StateProof,
+    SyncStatement,
 };
-use rubicon_types::{ApprovedEpochStart, Genesis, Header, Revision, Revisions, SignedConfigChange};
+use rubicon_types::{ApprovedEpochStart, Genesis, Header, Revision, SignedConfigChange, decode};
 
 static VERIFIER: LazyLock<FinalityVerifier> = LazyLock::new(|| FinalityVerifier::new(&GENESIS));
+/// The parent state of the block that ends the seeds' first epoch.
+static PENDING_STATE: LazyLock<MasterState> =
+    LazyLock::new(|| decode(&read_corpus_file("pending_state")).unwrap());
 
 fn check_input(bytes: &[u8]) {
     let epoch = VERIFIER.latest_epoch();
@@ -20,6 +24,7 @@ fn check_input(bytes: &[u8]) {
         let _ = VERIFIER.verify_block(&entry);
         // A leader's proposal is applied before any signature in it is checked.
         let _ = MasterState::genesis(&GENESIS).apply(&epoch.config, &entry.block);
+        let _ = PENDING_STATE.apply(&epoch.config, &entry.block);
         Committees::new(epoch).retain_valid(entry.block.headers);
     }
     if let Some(proof) = decode_canonical::<StateProof>(bytes) {
@@ -27,11 +32,17 @@ fn check_input(bytes: &[u8]) {
     }
     if let Some(approved) = decode_canonical::<ApprovedEpochStart>(bytes) {
         let _ = (approved.start.validate(epoch), approved.verify(epoch));
+        let _ = FinalityVerifier::new(&GENESIS).add_epoch_starts(&[approved]);
+    }
+    if let Some(statement) = decode_canonical::<SyncStatement>(bytes) {
+        PENDING_STATE.accepts_statement(&statement);
     }
     decode_canonical::<Revision>(bytes);
     if let Some(signed) = decode_canonical::<SignedConfigChange>(bytes) {
         let _ = (signed.change.validate(), signed.verify_signatures());
-        let _ = signed.verify(&GENESIS, epoch, &Revisions::default());
+        let state = MasterState::genesis(&GENESIS);
+        let _ = state.verify_change(&GENESIS, epoch, &signed);
+        let _ = state.check_change(&signed.change);
     }
     if let Some(block) = rubicon_consensus::fuzzing::prove_ancestor(bytes, 1) {
         assert_eq!(block.summary.height, 1);

@@ -12,7 +12,7 @@ use rubicon_ledger::PaymentsApplication;
 use rubicon_ledger::encode_payments;
 use rubicon_master::{ForkEvidence, ProvenBlock};
 use rubicon_node::Node;
-use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
+use rubicon_simulation::{ChainParameters, Cluster, Fault, MemberChange, Traffic, run_scenario};
 use rubicon_store::Disk;
 use rubicon_types::{
     Address, ApprovedEpochStart, Bounce, ConfigChange, EpochStart, Hash, SettlementBlock,
@@ -193,6 +193,32 @@ impl Corpus {
         write.await.unwrap();
     }
 
+    /// Replaces members. The file `pending_state` gets the parent state of the epoch's last block.
+    async fn write_handover_seeds(&self, cluster: &Cluster, node: &Node<PaymentsApplication>) {
+        let epoch = node.master.epoch().clone();
+        let changes = [
+            MemberChange::ReplaceValidator(1),
+            MemberChange::ReplaceCollator(1),
+        ];
+        let signed = cluster.sign_member_changes(&changes);
+        self.write_seed("master_data", &encode(&signed));
+        assert!(cluster.commit_config_change(&signed, 5_000).await);
+        let last_height = loop {
+            let (state, proof) = node.master.prove_state();
+            let block = node.master.get_block(state.height).unwrap();
+            self.write_seed("master_data", &encode(&block));
+            self.write_seed("master_data", &encode(&proof.unwrap()));
+            if let Some((_, last_height)) = state.handover.previous {
+                break last_height;
+            }
+            fs::write(self.output_directory.join("pending_state"), encode(&state)).unwrap();
+            cluster.sleep_ms(20).await;
+        };
+        let last_block = node.master.get_block(last_height).unwrap();
+        let start = last_block.to_epoch_start(&epoch).unwrap();
+        self.write_seed("master_data", &encode(&start));
+    }
+
     /// A seed is a file's name, a line feed and its content.
     fn write_disk_seeds(&self, disk: &dyn Disk) {
         for name in disk.list_files().unwrap() {
@@ -241,6 +267,7 @@ fn main() {
         }
         corpus.write_state_seeds(&node, address).await;
         corpus.write_disk_seeds(&cluster.get_disk(collators[1]));
+        corpus.write_handover_seeds(cluster, &node).await;
         let genesis = serde_json::to_vec(&cluster.chain.genesis).unwrap();
         corpus.write_seed("master_data", &genesis);
         fs::write(corpus.output_directory.join("genesis.json"), genesis).unwrap();
