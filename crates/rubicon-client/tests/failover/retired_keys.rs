@@ -1,9 +1,14 @@
 //! A client that knows epoch 2, against what the replaced validator of epoch 1 signs.
 
-use rubicon_client::{Checkpoint, ProofError, StateProof, Verifier};
+use rubicon_client::{
+    Checkpoint, ProofError, StateProof, Verifier,
+    evidence::{Evidence, SettlementEvidence},
+};
 use rubicon_ledger::Action;
 use rubicon_master::{EpochEnd, FinalMasterBlock, MasterBlock};
-use rubicon_types::{EpochConfig, Hash, SecretKey, decode};
+use rubicon_types::{
+    CreditSet, EpochConfig, Hash, SecretKey, SettlementProof, ShardId, SourceBlock, decode,
+};
 
 use super::*;
 use crate::mock::{
@@ -136,9 +141,35 @@ fn backdated_leaf_does_not_supersede_a_later_payment() {
 }
 
 #[test]
+fn backdated_block_does_not_decide_the_credits_of_a_later_debit() {
+    let result = prove_outcome(&create_payment(0), Outcome::Executed);
+    let evidence = SettlementEvidence {
+        block: decode::<Evidence>(&result.evidence)
+            .unwrap()
+            .outcomes
+            .remove(0)
+            .block,
+        proof: SettlementProof { blocks: Vec::new() },
+    };
+    let credits = CreditSet {
+        source: SourceBlock {
+            master_height: END_HEIGHT + 1,
+            shard: ShardId(0),
+            height: 1,
+        },
+        recipients: vec![Address::default()],
+        lts: 1..2,
+    };
+    let error = create_informed_verifier()
+        .verify_settlement(ShardId(0), &credits, &evidence)
+        .unwrap_err();
+    assert!(error.to_string().contains("above the debit's"), "{error}");
+}
+
+#[test]
 fn signers_of_an_old_block_are_reported_as_retired() -> Result<(), ProofError> {
     let result = prove_outcome(&create_payment(0), Outcome::Executed);
-    let evidence: rubicon_client::evidence::Evidence = decode(&result.evidence)?;
+    let evidence: Evidence = decode(&result.evidence)?;
     for (verifier, expected) in [
         (create_verifier(), false),
         (create_informed_verifier(), true),

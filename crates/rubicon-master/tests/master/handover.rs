@@ -443,7 +443,10 @@ fn start_that_excludes_a_known_final_block_is_a_fork() {
         .observe_block(&verifier, (&sibling).into())
         .unwrap();
     verifier.add_epoch_starts(&[start]).unwrap();
-    assert!(detector.observe_block(&verifier, (&last).into()).is_err());
+    let evidence = detector
+        .observe_block(&verifier, (&last).into())
+        .unwrap_err();
+    assert!(evidence.verify(&verifier));
     assert!(detector.get_evidence(&verifier).is_some());
 }
 

@@ -33,7 +33,7 @@ async fn prepare_epoch(cluster: &Cluster, changes: &[MemberChange]) {
     assert!(cluster.commit_config_change(&signed, 5_000).await);
 }
 
-async fn change_epoch(cluster: &Cluster, changes: &[MemberChange]) {
+pub(crate) async fn change_epoch(cluster: &Cluster, changes: &[MemberChange]) {
     prepare_epoch(cluster, changes).await;
     cluster.wait_for_activation(10_000).await;
     cluster.wait_for_blocks(2, 5_000).await;

@@ -1,5 +1,6 @@
 //! Archivers on a simulated cluster, with an archive in a real directory.
 
+mod members;
 mod objects;
 mod repairs;
 mod retention;
