@@ -63,6 +63,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Recovery](recovery.md) | Why a recovery replaces every store |
 | [Recovery evidence](recovery-evidence.md) | What a recovery accepts as proof that nothing was lost |
 | [Epoch changes](epoch-changes.md) | How a process enters a new epoch |
+| [Readers across epochs](readers-across-epochs.md) | The archive, checkpoints and retired keys |
 | [Migration agreement](migration-agreement.md) | Agreeing on where epoch 1 starts |
 | [Protocol upgrade](protocol-upgrade.md) | Activating version 3, and refusing a downgrade |
 | [Live reconfiguration](live-reconfiguration.md) | Changing parameters without a stop |
@@ -124,6 +125,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Fuzzing](fuzzing.md) | Fuzzing the decoders |
 | [Library review](library-review.md) | The code against its libraries' documentation |
 | [Proof review](proof-review.md) | A second reading of proofs, payouts, codecs and retention |
+| [Twin mechanisms](twin-mechanisms.md) | Time types, the configuration in force, and which duplicates were merged |
 | [CI time](ci-time.md) | What made a run from a fresh clone slow |
 | [Load generator](load-generator.md) | The generator's own cost |
 | [Local clusters](local-clusters.md) | Ports, child processes and genesis size |
