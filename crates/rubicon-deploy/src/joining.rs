@@ -164,7 +164,13 @@ impl Deployment {
         // A snapshot from a peer is far newer than the opening state.
         config.genesis_state_directory = None;
         config.join_api_urls = match spec.api_urls.is_empty() {
-            true => self.list_api_urls().into_iter().map(String::from).collect(),
+            // The topology lists the gateways after the collators.
+            true => self
+                .list_api_urls()
+                .into_iter()
+                .rev()
+                .map(String::from)
+                .collect(),
             false => spec.api_urls.clone(),
         };
         if let Some(core_count) = spec.host.cores.map(usize::from) {

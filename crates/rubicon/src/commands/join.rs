@@ -9,6 +9,7 @@ use std::{
 
 use anstream::{eprintln, println};
 use anyhow::{Result, bail};
+use futures::{StreamExt, stream};
 use rubicon_client::Client;
 use rubicon_deploy::{Deployment, Host, JoinSpec, NodeConfig};
 use rubicon_node::{MembersFile, read_genesis, read_topology};
@@ -17,6 +18,8 @@ use tokio::time::{sleep, timeout};
 
 /// A server that sends no master state for this long is replaced by the next.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The collators that are being replaced may be silent.
+const WATCHED_SERVER_COUNT: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The arguments of `rubicon join`.
@@ -114,17 +117,19 @@ pub fn wait_for_admission(config_path: &Path) -> Result<()> {
 }
 
 async fn poll_servers(urls: &[String], chain_id: Hash, key: PublicKey) -> Membership {
-    let mut attempt_index = 0;
+    let mut attempts = stream::iter(urls.iter().cycle())
+        .map(|url| watch_server(url, chain_id, key))
+        .buffer_unordered(WATCHED_SERVER_COUNT.min(urls.len()));
+    let mut failure_count = 0;
     loop {
-        let url = &urls[attempt_index % urls.len()];
-        match watch_server(url, chain_id, key).await {
+        match attempts.next().await.expect("urls is not empty") {
             Ok(membership) => return membership,
-            Err(error) if attempt_index + 1 == urls.len() => {
-                eprintln!("none of join_api_urls answers; retrying. {url}: {error:#}")
+            Err(error) if failure_count == urls.len() => {
+                eprintln!("retrying join_api_urls: {error:#}")
             }
             Err(_) => {}
         }
-        attempt_index += 1;
+        failure_count += 1;
         sleep(RETRY_DELAY).await;
     }
 }
