@@ -5,7 +5,7 @@ use rubicon_engine::Application;
 use rubicon_runtime::Runtime;
 
 use crate::{
-    NodeSetup, RoleKind, Service,
+    MembershipFetcher, NodeSetup, RoleKind, Service,
     archiver::start_archiver,
     process::{run_process, start_node},
 };
@@ -18,6 +18,7 @@ use crate::{
 pub struct NodeBuilder<A = ()> {
     setup: NodeSetup,
     application: A,
+    fetch_membership: Option<MembershipFetcher>,
 }
 
 impl NodeBuilder {
@@ -26,7 +27,15 @@ impl NodeBuilder {
         Self {
             setup,
             application: (),
+            fetch_membership: None,
         }
+    }
+
+    /// Lets a collator or verifier learn of new members, or of its own retirement, while it reaches no peer.
+    #[must_use]
+    pub fn with_membership_fetcher(mut self, fetch_membership: MembershipFetcher) -> Self {
+        self.fetch_membership = Some(fetch_membership);
+        self
     }
 
     /// Selects the application. Every process of a chain must run the same one.
@@ -34,6 +43,7 @@ impl NodeBuilder {
         NodeBuilder {
             setup: self.setup,
             application,
+            fetch_membership: self.fetch_membership,
         }
     }
 
@@ -51,11 +61,15 @@ impl NodeBuilder {
 impl<A: Application> NodeBuilder<A> {
     /// Runs a collator, verifier or archiver until SIGINT or SIGTERM.
     pub fn launch(self) -> Result<()> {
-        let Self { setup, application } = self;
+        let Self {
+            setup,
+            application,
+            fetch_membership,
+        } = self;
         match setup.config.role {
             RoleKind::Collator | RoleKind::Verifier => {
                 run_process(setup, async |runtime, setup| {
-                    start_node(&application, runtime, setup).await
+                    start_node(&application, runtime, setup, fetch_membership).await
                 })
             }
             RoleKind::Archiver => run_process(setup, async |runtime, setup| {

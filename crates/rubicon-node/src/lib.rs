@@ -15,6 +15,7 @@ mod disk_space;
 pub mod files;
 mod lifecycle;
 mod members_file;
+mod membership_refresh;
 mod memory;
 mod node;
 mod node_control;
@@ -36,6 +37,7 @@ pub use confirmation::{
 };
 pub use lifecycle::Service;
 pub use members_file::{MEMBERS_FILE, MembersFile};
+pub use membership_refresh::MembershipFetcher;
 pub use node::{EpochEnded, Node, NodeParts};
 pub use replay::replay_block;
 pub use rubicon_store::Confirmation;

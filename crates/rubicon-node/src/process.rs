@@ -17,6 +17,7 @@ use crate::{
     Node, NodeParts, NodeSetup, RoleKind,
     admin::Admin,
     lifecycle::{self, Service},
+    membership_refresh::{MembershipFetcher, refresh_membership},
     telemetry,
     warm_up::warm_up,
 };
@@ -85,6 +86,7 @@ pub(crate) async fn start_node(
     application: &impl Application,
     runtime: &Runtime,
     setup: &NodeSetup,
+    fetch_membership: Option<MembershipFetcher>,
 ) -> Result<Service> {
     let NodeSetup {
         config, genesis, ..
@@ -95,6 +97,15 @@ pub(crate) async fn start_node(
         .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
     node.is_warming_up.store(true, Ordering::Relaxed);
     tokio::spawn(warm_up(runtime.clone(), node.clone(), config.role));
+    if let Some(fetch) = fetch_membership {
+        let urls = config.join_api_urls.clone();
+        tokio::spawn(refresh_membership(
+            node.clone(),
+            genesis.clone(),
+            urls,
+            fetch,
+        ));
+    }
     let (api, api_task) = match config.role {
         RoleKind::Collator => {
             let service = CollatorService::new(

@@ -346,7 +346,10 @@ impl SignedConfigChange {
         let (public_key, validators) = (key.public_key(), &self.change.previous.validators);
         let index = (validators.iter()).position(|keys| keys.signing_key == public_key);
         let index = index.ok_or_else(|| {
-            ConfigError(format!("the key {public_key:?} is not that of a validator"))
+            ConfigError(format!(
+                "the key {} is not that of a validator",
+                Hash(public_key.0)
+            ))
         })?;
         self.add_approval(self.change.to_subject().sign_approval(index as u16, key));
         Ok(())

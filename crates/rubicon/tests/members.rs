@@ -11,7 +11,7 @@ use std::{
 };
 
 use common::{Devnet, create_address, create_command, parse_json, run_command, wait_until};
-use rubicon_deploy::{AdminClient, ChainSpec, LocalCluster, PortReservations};
+use rubicon_deploy::{AdminClient, ChainSpec, Deployment, LocalCluster, PortReservations};
 use rubicon_types::derive_account_key;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -233,7 +233,13 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
 
         // Collator 1 has stopped its replica of shard 0, and starts another.
         devnet.run_client("reconfigure --deployment chain --remove-validator 0");
+        host.kill_processes();
         devnet.run_client("reconfigure --deployment chain --remove-validator 3 --remove-collator 2 --collators 0=1,0");
+        wait_until("the host may no longer connect", || {
+            let topology = Deployment::open(&directory.join("chain")).unwrap().topology;
+            topology.find_named_node("new-verifier-0").is_none()
+        });
+        host.start_processes(directory);
         host.wait_for_exit();
     });
     assert_eq!(get_status(&devnet)["validator_count"], 3);

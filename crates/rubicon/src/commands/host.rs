@@ -40,6 +40,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut hangups = Signals::new([SIGHUP])?;
     let deployment = Deployment::open(&arguments.directory)?;
     let nodes = deployment.list_host_nodes(&arguments.name)?;
+    if nodes.is_empty() && deployment.topology.get_membership().is_some() {
+        return Ok(writeln!(stdout(), "{} has left the chain", arguments.name)?);
+    }
     // A restart cannot repair a wrong configuration or key, so these fail before anything starts.
     for &node in &nodes {
         let role = deployment

@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 
+use rubicon_client::Client;
 use rubicon_ledger::PaymentsApplication;
 use rubicon_node::{NodeBuilder, NodeSetup, RoleKind};
+use rubicon_types::{Epoch, Hash, Membership};
 
 use crate::{
     commands::join::wait_for_admission,
@@ -23,6 +25,22 @@ pub fn run(arguments: Arguments, role: RoleKind) -> anyhow::Result<()> {
     match role {
         RoleKind::Gateway => builder.launch_service(start_gateway),
         RoleKind::Indexer => builder.launch_service(start_indexer),
-        _ => builder.with_application(PaymentsApplication).launch(),
+        _ => builder
+            .with_membership_fetcher(|url, chain_id, epoch| {
+                Box::pin(fetch_membership(url, chain_id, epoch))
+            })
+            .with_application(PaymentsApplication)
+            .launch(),
     }
+}
+
+async fn fetch_membership(url: String, chain_id: Hash, epoch: Epoch) -> Option<Membership> {
+    let client = Client::connect(&url)
+        .await
+        .ok()?
+        .pin_chain(&chain_id)
+        .ok()?;
+    let state = client.get_state().await.ok()?;
+    let ancestor = client.verifier().finality().get_epoch(epoch.number())?;
+    (ancestor.id == epoch.id).then(|| state.get_membership())
 }
