@@ -218,10 +218,14 @@ impl<A: Application> ArchiveReader<A> {
             };
             let fail =
                 |reason: String| ArchiveError::new_invalid(format!("checkpoint {height}"), reason);
-            (self.verifier().add_epoch_end(&block)).map_err(|error| fail(error.to_string()))?;
-            let mut state = StateProof::new(state, &block)
-                .verify_state(self.verifier())
-                .map_err(|error| fail(error.to_string()))?;
+            // The state after an epoch's last block can be read without the next epoch's start.
+            let mut state =
+                match block.block.epoch_end.is_some() && state.is_result_of(&block.block) {
+                    true => state,
+                    false => StateProof::new(state, &block)
+                        .verify_state(self.verifier())
+                        .map_err(|error| fail(error.to_string()))?,
+                };
             for child in descendants.iter().rev() {
                 let epoch = self
                     .verifier()

@@ -10,7 +10,7 @@ pub const fn compute_quorum(member_count: usize) -> usize {
     member_count * 2 / 3 + 1
 }
 
-/// One validator's signature of an [`EpochStart`] or a [`ConfigChange`](crate::ConfigChange).
+/// One validator's signature of an [`EpochStart`](crate::EpochStart) or a [`ConfigChange`](crate::ConfigChange).
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
