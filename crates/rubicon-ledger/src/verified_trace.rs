@@ -83,9 +83,10 @@ fn list_messages(
     }
     let header = &trace.header;
     let message_count = header.external_count as usize + header.internal_count as usize;
-    // Retired keys can sign any counts, so they must not size an allocation unchecked.
+    // Retired keys can sign any counts, so they must not size an allocation or a range unchecked.
     check(
-        message_count <= trace.bytes.len() / MIN_MESSAGE_BYTES,
+        message_count <= trace.bytes.len() / MIN_MESSAGE_BYTES
+            && header.leading_external_count <= header.external_count,
         "message counts",
     )?;
     let (mut messages, mut plan) = (
@@ -233,7 +234,7 @@ fn check_results(
         };
         // The queue may skip logical times after the last leading external, whose leaf has its time.
         if index + 1 == header.leading_external_count as usize {
-            end_lt = traced.lt + 1 + reserved_count;
+            end_lt = traced.lt.saturating_add(1 + reserved_count);
         }
         check(
             end_lt.checked_sub(1 + reserved_count) == Some(traced.lt),
@@ -242,7 +243,7 @@ fn check_results(
         let mut emitted_lts = traced
             .emitted()
             .map(|message| message.lt)
-            .zip(traced.lt + 1..);
+            .zip(traced.lt + 1..=end_lt);
         check(
             emitted_lts.all(|(lt, expected)| lt == expected && lt < end_lt),
             "end_lt",
@@ -289,17 +290,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn counts_beyond_the_size_of_the_trace_are_refused_before_any_allocation() {
+    fn counts_beyond_the_size_of_the_trace_are_refused() {
         let position = ProcessingPosition::default();
-        let header = Header {
-            epoch: 1,
-            external_count: u32::MAX,
-            internal_count: u32::MAX,
-            position_hash: position.hash(),
-            ..Header::default()
-        };
-        let bytes = encode(&(2u8, &header, &position)).into();
-        let error = verify_trace(bytes, &header, &Hash::ZERO, 1).err().unwrap();
-        assert!(error.0.contains("message counts"), "{error}");
+        for (message_count, leading_external_count) in [(u32::MAX, 0), (0, 1)] {
+            let header = Header {
+                epoch: 1,
+                external_count: message_count,
+                internal_count: message_count,
+                leading_external_count,
+                position_hash: position.hash(),
+                ..Header::default()
+            };
+            let bytes = encode(&(2u8, &header, &position)).into();
+            let error = verify_trace(bytes, &header, &Hash::ZERO, 1).err().unwrap();
+            assert!(error.0.contains("message counts"), "{error}");
+        }
     }
 }
