@@ -39,6 +39,8 @@ pub(crate) struct Members {
     /// The consensus process of each validator, by validator index.
     pub validator_nodes: Vec<NodeId>,
     pub collator_nodes: Vec<NodeId>,
+    /// The consensus processes that have left with the previous epoch. Their indexes follow the validators'.
+    former_nodes: Vec<NodeId>,
     pub roles: BTreeMap<NodeId, Role>,
 }
 
@@ -51,6 +53,14 @@ impl Members {
         topology: &Topology,
     ) -> Self {
         let epoch = finality.latest_epoch().clone();
+        let previous =
+            (epoch.number().checked_sub(1)).and_then(|number| finality.get_epoch(number));
+        let mut former_nodes = previous.map_or(Vec::new(), |Epoch { config, .. }| {
+            let topology = topology.select_members(&genesis, config);
+            (0..config.validators.len() as u16)
+                .filter_map(|index| topology.find_consensus_node(index))
+                .collect()
+        });
         let topology = topology.select_members(&genesis, &epoch.config);
         let find_node = |index| topology.find_consensus_node(index).unwrap_or(UNKNOWN_NODE);
         let validator_count = epoch.config.validators.len();
@@ -59,6 +69,7 @@ impl Members {
             .filter(|(_, entry)| matches!(entry.role, Role::Collator { .. }))
             .map(|(id, _)| id)
             .collect();
+        former_nodes.retain(|id| !validator_nodes.contains(id));
         let is_complete = !validator_nodes.contains(&UNKNOWN_NODE)
             && collator_nodes.len() == epoch.config.collators.len();
         let start = (finality
@@ -80,6 +91,7 @@ impl Members {
             schedule,
             validator_nodes,
             collator_nodes,
+            former_nodes,
             roles: topology
                 .iter()
                 .map(|(id, entry)| (id, entry.role))
@@ -132,16 +144,21 @@ impl Members {
     }
 
     pub fn get_node(&self, validator: u16) -> NodeId {
-        self.validator_nodes[usize::from(validator)]
+        let index = usize::from(validator);
+        match index.checked_sub(self.validator_nodes.len()) {
+            Some(index) => self.former_nodes[index],
+            None => self.validator_nodes[index],
+        }
     }
 
     /// Selects a validator by `random_value`, preferring a usable one other than the local process.
+    /// Without one it may be a former validator, which can hold the only copy of its epoch's last blocks.
     pub fn select_peer(&self, random_value: u64, is_usable: impl Fn(u16) -> bool) -> u16 {
         let count = self.validator_nodes.len() as u64;
         let start = random_value % count;
         (start..start + count)
             .map(|index| (index % count) as u16)
             .find(|&peer| !self.is_local(peer) && is_usable(peer))
-            .unwrap_or(start as u16)
+            .unwrap_or((random_value % (count + self.former_nodes.len() as u64)) as u16)
     }
 }

@@ -260,3 +260,24 @@ fn collator_that_missed_the_replacement_of_every_validator_learns_them_from_anot
         );
     });
 }
+
+#[test]
+fn only_validator_fetches_the_last_blocks_from_the_one_that_it_replaces() {
+    let parameters = ChainParameters {
+        validator_count: 1,
+        committee_size: 1,
+        ..create_tiny_parameters()
+    };
+    run_scenario(10, parameters, async |cluster| {
+        start_traffic(cluster).await;
+        prepare_epoch(cluster, &[ReplaceValidator(0)]).await;
+        while !cluster.history.has_proposed_end(1) {
+            cluster.sleep_ms(1).await;
+        }
+        cluster
+            .inject_fault(&[NodeId::FIRST_JOINED], Fault::PowerLoss, 1_000)
+            .await;
+        assert_eq!(get_epoch_number(cluster), 2);
+        cluster.wait_for_blocks(3, 10_000).await;
+    });
+}
