@@ -64,6 +64,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Recovery evidence](recovery-evidence.md) | What a recovery accepts as proof that nothing was lost |
 | [Epoch changes](epoch-changes.md) | How a process enters a new epoch |
 | [Readers across epochs](readers-across-epochs.md) | The archive, checkpoints and retired keys |
+| [Live epochs](live-epochs.md) | How consensus ends an epoch without a stop |
 | [Migration agreement](migration-agreement.md) | Agreeing on where epoch 1 starts |
 | [Protocol upgrade](protocol-upgrade.md) | Activating version 3, and refusing a downgrade |
 | [Live reconfiguration](live-reconfiguration.md) | Changing parameters without a stop |

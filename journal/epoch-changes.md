@@ -7,7 +7,7 @@ reconfiguration each need a new configuration on the same chain, and old signatu
 |---|---|---|
 | What does a vote bind? | The epoch's number, in a new message format; or an epoch id in place of the chain id | The id. The first epoch's id is the chain id, so version 1 signatures verify with no second format. Two different starts of one epoch number cannot share votes |
 | When does the master state switch? | A special transition at the parent; or with the epoch's first block | The first block. The parent's state still matches the parent's `state_hash`, so checkpoints need no special case. A process counts as synced only from that block |
-| How does a running node switch? | Swap the consensus engine, committees and block engines in place; or log the start and execute the command again | Execute again. Those values are read once at start-up in about 20 places, and a restart is the path that the fault tests already cover. The chain is stopped anyway in a migration or recovery. Live reconfiguration must measure whether it is fast enough |
+| How does a running node switch? | Swap the consensus engine, committees and block engines in place; or log the start and execute the command again | Execute again. Those values are read once at start-up in about 20 places, and a restart is the path that the fault tests already cover. The chain is stopped anyway in a migration or recovery. A reconfiguration [switches in place](live-epochs.md), and its state switches at the parent |
 | How do tasks share new epochs? | A lock around the verifier; or an append-only list of `OnceLock`s | The list: clones see each other's epochs, and references stay valid |
 | Genesis format 2's layout | A nested `config` object; or format 1's flat layout | Flat, so programs that read `fee` or `limits` keep working |
 

@@ -8,7 +8,8 @@ test needed a network, a store and a runtime. Nine files imported each other.
 
 ## Design
 
-[The manual](../docs/consensus.md#the-state-machine) has the result. Options were rejected by reasoning unless they have a number.
+[The manual](../docs/consensus.md#the-state-machine) has the result, and [Live epochs](live-epochs.md) how a process replaces its machine.
+Options were rejected by reasoning unless they have a number.
 
 | Question | Rejected | Chosen |
 |---|---|---|
@@ -51,11 +52,6 @@ alternated pairs of runs on one idle AVX2 machine. The other workloads were not 
 | Tick to final, p99, ms | 107, 94, 89 | 101, 95, 94 |
 | Payment p99, ms | 1,299, 1,287, 1,283 | 1,290, 1,285, 1,285 |
 | Verifier cores | 9.27, 8.70, 8.62 | 8.93, 8.64, 8.67 |
-
-## Not done
-
-A process still executes itself again to enter an epoch. The machine is built per epoch, but the replicas, admission and the API also hold the
-epoch, and no task can be cancelled. Every epoch start so far follows a stop of the chain, so only a change of members needs that.
 
 ## Wrong guesses
 

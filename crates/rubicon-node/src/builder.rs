@@ -13,7 +13,7 @@ use crate::{
 /// Assembles a process around the application `A`.
 ///
 /// Launching takes over the process: it installs the logger, the metrics recorder and the signal
-/// handlers, and runs the same command line again to enter a new epoch.
+/// handlers, and runs the same command line again after a migration or a recovery.
 #[derive(Debug)]
 pub struct NodeBuilder<A = ()> {
     setup: NodeSetup,

@@ -1,0 +1,40 @@
+# Live epochs
+
+## Problem
+
+Only stopped validators could end an epoch, and every process then executed itself again, reloaded its snapshots and lost its mempool.
+A change of members must refuse no payment and keep block intervals within 1.2 s. [The manual](../docs/epochs.md#ending-an-epoch-on-a-running-chain) has the result.
+
+## Options
+
+They were rejected by reasoning, not by measurement.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Collators | An ordinary revision. It is a second mechanism, and the new owner would not be synced | The same epoch change as for validators |
+| What follows the last block | Empty descendants until one is final. They would be final blocks that the next epoch drops | The same block again |
+| What proves the start | A second round of approvals, while the chain waits | The last block's finalization. Its evidence hash commits to the configuration, so the proof needs no block body |
+| When the state switches | With the new epoch's first block, as after a recovery. Until then, shards would build blocks that cannot become final | With the last block. One published state changes the epoch, the members and the owners |
+| Who states readiness | Only newcomers | Every process of the next epoch. The same rule then shows that a quorum supports a new protocol version |
+| Where statements accumulate | In the master state, which needs an expiry and changes in every block | In the leader's mempool. Only the last block has them |
+| Voting in the new epoch | A recovery query: it waits for the witnesses and for slow peers, up to 500 ms. Voting at once: a validator with a lost log could replay the boundary and vote twice. Comparing the block's time with the start of the run: safety would depend on clocks | At once if the last block has the run's random id |
+| Fee and limits | In the new configuration, which old revisions would override | Only revisions change them |
+| Replacing the machine | An epoch tag on each event. One missed tag would sign an old engine's vote under the new epoch id | A mailbox and a task scope per epoch |
+| The leader order | From the new epoch's id. The last leader could search for an order, and nobody could connect in advance | From the previous epoch's id |
+| An unknown protocol version | Refusing it at the preparation. A final block would be valid for some programs only | Any version can be prepared. A program that lacks it sends no statement |
+
+## Results
+
+In the simulation, replacing all four validators and three collators in four epochs misses no tick, refuses no payment, nullifies no term and needs
+no recovery query. Neither do additions, removals and reassignments miss a tick.
+
+## Failures and wrong guesses
+
+- **Retired keys could finalize anything.** A proof took its keys from the epoch of the last descendant, and nothing kept that from being an earlier one. A review of the design found it.
+- **Retired keys could halt the chain,** with a forged old block as the evidence of a fork. Evidence no longer counts once the validators that have left an
+  epoch, together with the faulty ones that today's set tolerates, are a quorum of it. The first rule counted only those that had left, and missed a set that had grown.
+- **That whoever knows the start has the last block.** Only the leader assembles the finalization, and can pass on the start alone. Validators now commit the block
+  from their journals. A random seed then stopped a chain of one validator, whose successor had no such journal; it now asks the former validator.
+- **That a log is complete again once its validator votes.** It may have lost votes of the next epoch, and rejoined peers that missed the end of this one.
+- **That validators are enough to ask for epoch starts.** In a random seed, a validator was paused through five epochs, and the only current validator that it knew was down.
+  Any collator or verifier now serves the starts and the members.
