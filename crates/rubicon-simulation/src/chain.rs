@@ -258,6 +258,11 @@ impl TestChain {
             .collect()
     }
 
+    /// Returns every collator and verifier so far, including those that have left.
+    pub(crate) fn list_all_nodes(&self) -> Vec<NodeId> {
+        self.members.lock().placements.keys().copied().collect()
+    }
+
     /// Returns the preferred owner of `shard`, then its standby.
     pub fn list_collators(&self, shard: ShardId) -> Vec<NodeId> {
         let topology = self.get_current_topology();

@@ -173,7 +173,11 @@ impl Cluster {
                 self.kill_node(id)
             }
             Fault::PowerLoss => {
-                self.set_links_blocked(id, &Fault::create_partition(self.chain.list_nodes()), true);
+                self.set_links_blocked(
+                    id,
+                    &Fault::create_partition(self.chain.list_all_nodes()),
+                    true,
+                );
                 self.crash_node(id);
             }
             Fault::Pause => self.update_process(id, |process| process.set_paused(true)),
@@ -221,9 +225,11 @@ impl Cluster {
             | Fault::RollBackDevice { .. }
             | Fault::WipeDisk
             | Fault::DamageDisk { .. } => {}
-            Fault::PowerLoss => {
-                self.set_links_blocked(id, &Fault::create_partition(self.chain.list_nodes()), false)
-            }
+            Fault::PowerLoss => self.set_links_blocked(
+                id,
+                &Fault::create_partition(self.chain.list_all_nodes()),
+                false,
+            ),
             Fault::Pause => self.update_process(id, |process| process.set_paused(false)),
             Fault::Partition { .. } => self.set_links_blocked(id, fault, false),
             Fault::SlowNetwork(_) => self.set_node_conditions(id, LinkConditions::default()),
@@ -268,7 +274,7 @@ impl Cluster {
     }
 
     fn set_node_conditions(&self, id: NodeId, conditions: LinkConditions) {
-        for peer in self.chain.list_nodes() {
+        for peer in self.chain.list_all_nodes() {
             self.fabric.set_link_conditions(id, peer, conditions);
             self.fabric.set_link_conditions(peer, id, conditions);
         }
