@@ -255,7 +255,11 @@ async fn fetch_starts(chain: Arc<Chain>, peer: NodeId) {
 async fn fetch_members(chain: Arc<Chain>, peer: NodeId) {
     let proof: Option<StateProof> = request_peer(&chain, peer, EpochRequest::State).await;
     let verifier = chain.epochs.entered.clone();
-    let verify = move || proof?.verify_state(&verifier).ok();
+    // The keys of an earlier epoch may be retired.
+    let verify = move || {
+        (proof?.verify_state(&verifier).ok())
+            .filter(|state| state.config.epoch == verifier.latest_epoch().number())
+    };
     if let Some(state) = chain.runtime.compute(Priority::Consensus, verify).await {
         chain.update_membership(&state);
     }

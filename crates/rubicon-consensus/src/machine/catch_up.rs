@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use rubicon_master::ProvenBlock;
+use rubicon_master::{ProvenBlock, StateProof};
 use rubicon_runtime::Priority;
 
 use super::{
@@ -71,11 +71,20 @@ pub(super) fn verify_update(
             }
         }
         let checkpoint = checkpoint
-            .filter(|checkpoint| checkpoint.state.is_result_of(&checkpoint.block.block))
-            .filter(|checkpoint| checkpoint.state.has_epoch_config(&verifier))
+            .filter(|checkpoint| !verifier.is_retired(checkpoint.state.config.epoch))
             .and_then(|checkpoint| {
-                let verified = verify_block(&verifier, Arc::clone(&checkpoint.block))?;
-                Some((checkpoint, verified.proven))
+                let proof = StateProof::new(Arc::clone(&checkpoint.state), &checkpoint.block);
+                let height = checkpoint.state.height;
+                (proof.clone().verify_state(&verifier))
+                    .inspect_err(|error| tracing::warn!(height, %error, "master block refused"))
+                    .ok()?;
+                Some((
+                    checkpoint,
+                    ProvenBlock {
+                        state: None,
+                        ..proof.into()
+                    },
+                ))
             });
         Event::UpdateVerified(Box::new(VerifiedUpdate {
             request,
