@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rubicon_consensus::test_messages::encode_conflicting_proposal;
 use rubicon_master::ConsensusVerifier;
-use rubicon_network::{Channel, simulated::Delivery};
+use rubicon_network::{Channel, RequestError, simulated::Delivery};
 use rubicon_replica::protocol::Proposal;
 use rubicon_types::{NodeId, encode};
 
@@ -62,6 +62,30 @@ impl Cluster {
         }
         self.clear_filter();
         max_gap_ms
+    }
+
+    /// Waits until every node has read the flood of `id`. A recipient paces the connection of a
+    /// flooding peer, so the buffered part delays that peer's later messages.
+    pub(crate) async fn wait_for_flood_end(&self, id: NodeId) {
+        const TIMEOUT_MS: u64 = 120_000;
+        let (deadline_ms, Some(node)) = (self.get_elapsed_ms() + TIMEOUT_MS, self.get_node(id))
+        else {
+            return;
+        };
+        for peer in self.chain.list_nodes() {
+            let timeout = std::time::Duration::from_secs(1);
+            while node
+                .network
+                .request(peer, Channel::Clock, Bytes::new(), timeout)
+                .await
+                == Err(RequestError::Timeout)
+            {
+                assert!(
+                    self.get_elapsed_ms() < deadline_ms,
+                    "node {peer} still reads the flood of node {id} after {TIMEOUT_MS} ms"
+                );
+            }
+        }
     }
 
     fn start_flood(&self, id: NodeId, flood: Flood, duration_ms: u64) {

@@ -119,6 +119,9 @@ async fn check_progress_under_misbehavior(cluster: &Cluster, faulty_validators: 
         gap_ms <= MAX_GAP_MS,
         "no block for {gap_ms} ms under {misbehavior:?}"
     );
+    for &id in misbehavior.floods.keys() {
+        cluster.wait_for_flood_end(id).await;
+    }
 }
 
 fn draw_parameters(seed: u64) -> ChainParameters {
