@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use rubicon_archive::{Archive, ArchiveReader};
 use rubicon_ledger::PaymentsApplication;
 use rubicon_node::{
-    Confirmation, FIRST_START_FILE, NodeConfig, RoleKind, read_stored_heights, write_confirmation,
+    Confirmation, FIRST_START_FILE, NodeConfig, RoleKind, read_stored_chain, write_confirmation,
 };
-use rubicon_types::{Genesis, NodeId, Role, compute_quorum};
+use rubicon_types::{ApprovedEpochStart, Genesis, NodeId, Role, compute_quorum};
 
 use crate::Deployment;
 
@@ -46,20 +46,27 @@ pub fn confirm_local_start(deployment: &Deployment) -> Result<()> {
     if (deployment.topology.iter_all()).any(|(node, ..)| node >= NodeId::FIRST_JOINED) {
         return Ok(());
     }
-    let chain_id = deployment.genesis.compute_chain_id();
+    let (runtime, genesis) = (tokio::runtime::Runtime::new()?, &deployment.genesis);
+    let (mut configs, mut starts) = (Vec::new(), Vec::new());
     let nodes: Vec<_> = deployment.topology.iter().map(|(node, _)| node).collect();
     let (mut final_height, mut validator_heights) = (0, Vec::new());
     for &node in &nodes {
         let config_path = deployment.get_config_path(node);
         let config = NodeConfig::load(&config_path)?;
-        let heights = read_stored_heights(&config, chain_id)?;
-        final_height =
-            final_height.max(read_archived_height(&config, &deployment.genesis).unwrap_or(0));
+        let (heights, log_starts) = runtime
+            .block_on(read_stored_chain(&config, genesis))?
+            .unzip();
+        starts = std::cmp::max_by_key(starts, log_starts.unwrap_or_default(), Vec::len);
         final_height = final_height.max(heights.unwrap_or_default().final_height);
         if runs_consensus(deployment, node) {
             let is_unstarted = config_path.with_file_name(FIRST_START_FILE).exists();
             validator_heights.push(heights.or(is_unstarted.then(Default::default)));
         }
+        configs.push(config);
+    }
+    for config in &configs {
+        let archived_height = runtime.block_on(read_archived_height(config, genesis, &starts));
+        final_height = final_height.max(archived_height.unwrap_or(0));
     }
     let validator_count = validator_heights.len();
     let holder_count = (validator_heights.iter().flatten())
@@ -80,13 +87,17 @@ fn runs_consensus(deployment: &Deployment, node: NodeId) -> bool {
     matches!(role, Role::Verifier { runs_consensus, .. } if *runs_consensus)
 }
 
-/// Returns `None` if the archive is unreadable, which must not keep the chain from starting.
-fn read_archived_height(config: &NodeConfig, genesis: &Genesis) -> Option<u64> {
+/// The archived master height that `starts` have not dropped. The archive lacks a recovery's start until
+/// its archiver has run again. Returns `None` if it is unreadable, which must not keep the chain from starting.
+async fn read_archived_height(
+    config: &NodeConfig,
+    genesis: &Genesis,
+    starts: &[ApprovedEpochStart],
+) -> Option<u64> {
     let archive_config = (config.archive.as_ref()).filter(|_| config.role == RoleKind::Archiver)?;
-    tokio::runtime::Runtime::new().ok()?.block_on(async {
-        let archive = Archive::open(archive_config, genesis.compute_chain_id()).ok()?;
-        // Progress markers are the same for every application.
-        let reader = ArchiveReader::new(PaymentsApplication, archive, Arc::new(genesis.clone()));
-        reader.read_progress().await.ok()?.into_iter().max()
-    })
+    let archive = Archive::open(archive_config, genesis.compute_chain_id()).ok()?;
+    // Progress markers are the same for every application.
+    let reader = ArchiveReader::new(PaymentsApplication, archive, Arc::new(genesis.clone()));
+    reader.verifier().add_epoch_starts(starts).ok()?;
+    reader.read_progress().await.ok()?.into_iter().max()
 }

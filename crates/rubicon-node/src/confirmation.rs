@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use rubicon_api::get_unix_time_ms;
 use rubicon_consensus::StoredHeights;
 use rubicon_store::{Confirmation, FileDisk, Store};
-use rubicon_types::Hash;
+use rubicon_types::{ApprovedEpochStart, Genesis};
 
 use crate::{NodeConfig, RoleKind};
 
@@ -64,17 +64,24 @@ fn open_log(data_directory: &Path) -> Result<Option<FileDisk>> {
     Ok(rubicon_store::contains_log(&disk)?.then_some(disk))
 }
 
-/// The master heights in the log of the process with `config`, if it has a log.
-pub fn read_stored_heights(config: &NodeConfig, chain_id: Hash) -> Result<Option<StoredHeights>> {
+/// The master heights and the epoch starts in the log of the process with `config`, if it has a log.
+pub async fn read_stored_chain(
+    config: &NodeConfig,
+    genesis: &Genesis,
+) -> Result<Option<(StoredHeights, Vec<ApprovedEpochStart>)>> {
     if !matches!(config.role, RoleKind::Collator | RoleKind::Verifier) {
         return Ok(None);
     }
     let Some(disk) = open_log(&config.data_directory)? else {
         return Ok(None);
     };
-    let (_, records) = Store::open_read_only(Arc::new(disk), chain_id)
+    let (store, records) = Store::open_read_only(Arc::new(disk), genesis.compute_chain_id())
         .with_context(|| format!("cannot open {}", config.data_directory.display()))?;
-    Ok(Some(StoredHeights::new(&records)))
+    let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
+    Ok(Some((
+        StoredHeights::new(&records),
+        epochs.finality.list_epoch_starts(),
+    )))
 }
 
 #[cfg(test)]

@@ -33,7 +33,7 @@ pub use chain_files::{
 };
 pub use config::{LogFormat, NodeConfig, NodeSetup, RoleKind, TlsFiles, resolve_listen_address};
 pub use confirmation::{
-    FIRST_START_FILE, read_stored_heights, write_confirmation, write_first_start_expiry,
+    FIRST_START_FILE, read_stored_chain, write_confirmation, write_first_start_expiry,
 };
 pub use lifecycle::Service;
 pub use members_file::{MEMBERS_FILE, MembersFile};

@@ -61,6 +61,33 @@ fn archived_blocks_beyond_the_marker_are_kept_or_reported() {
 }
 
 #[test]
+fn devnet_start_is_confirmed_after_a_recovery_drops_archived_blocks() {
+    let chain = Chain::start(ChainSpec::for_test_chain(7, 2, 1));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    let [early_paths, all_paths] = [1, 20].map(|amount| {
+        chain.settle_payment(payer, payee, amount);
+        let get_status = || parse_json(&chain.run_client("status --json"));
+        let height = get_status()["master_height"].as_u64();
+        wait_until("the payment is archived", || {
+            get_status()["archivers"][0]["master_height"].as_u64() >= height
+        });
+        list_files(&chain, "epoch-1/shard-0/blocks/000000000")
+    });
+    chain.supervisor().stop_all().unwrap();
+    for role in [RoleKind::Collator, RoleKind::Verifier] {
+        chain.wipe_disks(&chain.list_nodes(role));
+    }
+    (all_paths.iter().filter(|path| !early_paths.contains(path)))
+        .try_for_each(fs::remove_file)
+        .unwrap();
+    assert!(rubicon_deploy::confirm_local_start(chain.deployment()).is_err());
+    chain.run_command("recover resume --drop-final-blocks");
+    rubicon_deploy::confirm_local_start(chain.deployment()).unwrap();
+    chain.start_all();
+    chain.assert_credits(payee, &[1]);
+}
+
+#[test]
 fn lost_idle_blocks_cost_no_payment_without_an_archive() {
     let chain = Chain::start(ChainSpec {
         committee_size: Some(1),
