@@ -63,6 +63,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Recovery](recovery.md) | Why a recovery replaces every store |
 | [Recovery evidence](recovery-evidence.md) | What a recovery accepts as proof that nothing was lost |
 | [Epoch changes](epoch-changes.md) | How a process enters a new epoch |
+| [Changing members](changing-members.md) | Identity and addresses of joining processes, and replacing every member under load |
 | [Readers across epochs](readers-across-epochs.md) | The archive, checkpoints and retired keys |
 | [Live epochs](live-epochs.md) | How consensus ends an epoch without a stop |
 | [Migration agreement](migration-agreement.md) | Agreeing on where epoch 1 starts |
@@ -138,7 +139,6 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Baseline](baseline.md) | The first working commit, against a later one |
 | [One machine, earlier releases](one-machine-earlier-releases.md) | The figures of releases 0.1.0 to 0.4.0 |
 | [One-machine targets](one-machine-targets.md) | The isolation and CPU targets, met and missed |
-| [Changing members](changing-members.md) | Identity and addresses of joining processes, and replacing every member under load |
 | [Cluster rehearsal](cluster-rehearsal.md) | The first run on ten machines |
 | [Rated load](rated-load.md) | 150,000 payments/s on 150 validators |
 | [Triple load](triple-load.md) | 450,000 payments/s on 150 validators |
