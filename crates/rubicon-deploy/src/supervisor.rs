@@ -210,7 +210,7 @@ impl Supervisor {
                 event.into_iter().try_for_each(&mut report)?;
             }
             if not_ready
-                .take_if(|pending| self.remove_ready_nodes(pending).is_none())
+                .take_if(|pending| member_count > 0 && self.remove_ready_nodes(pending).is_none())
                 .is_some()
             {
                 report(SupervisorEvent::Ready)?;

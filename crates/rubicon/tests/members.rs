@@ -233,6 +233,26 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
 
         // Collator 1 has stopped its replica of shard 0, and starts another.
         devnet.run_client("reconfigure --deployment chain --remove-validator 0");
+        let output = devnet.run_client("reconfigure members");
+        let rows = output.lines().skip(1).map(|line| {
+            let cells = Vec::from_iter(line.split_whitespace());
+            [cells[0], cells[1], cells[2], cells[4]].join(" ")
+        });
+        assert_eq!(
+            Vec::from_iter(rows),
+            [
+                "validator 0 verifier-1-0 0,1",
+                "validator 1 verifier-2-0 0,1",
+                "validator 2 verifier-3-0 0,1",
+                "validator 3 new-verifier-0 0,1",
+                "collator 0 collator-0 0,1",
+                "collator 1 collator-1 1",
+                "collator 2 new-collator-0 0",
+            ]
+        );
+        wait_until("the status names the new owner's process", || {
+            devnet.run_client("status").contains("new-collator-0")
+        });
         host.kill_processes();
         devnet.run_client("reconfigure --deployment chain --remove-validator 3 --remove-collator 2 --collators 0=1,0");
         wait_until("the host may no longer connect", || {

@@ -12,7 +12,10 @@ use rubicon_types::{Hash, PROTOCOL_VERSION};
 use crate::client_arguments::ApiArguments;
 use crate::output::{OutputArguments, format_table};
 use crate::{
-    commands::{reconfigure::difference::list_differences, sent::get_stored_result},
+    commands::{
+        reconfigure::{difference::list_differences, member_list::get_member_name},
+        sent::get_stored_result,
+    },
     payment_record::list_stored_payments,
     state_directory::StateDirectory,
 };
@@ -47,8 +50,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let now_ms = client.estimate_time_ms().await;
         let summary = client.get_summary().await?;
         let status = ChainStatusJson::new(&client, &summary, &indexers, now_ms);
-        let pending_change = describe_pending_change(&*client.get_state().await?)?;
-        let printed = arguments.output.print_value(&status, |status| format_chain(status) + &pending_change);
+        let state = client.get_state().await?;
+        let collator_names: Vec<_> = (state.config.collators.iter())
+            .map(|key| get_member_name(client.genesis(), &state, key))
+            .collect();
+        let pending_change = describe_pending_change(&state)?;
+        let printed = arguments.output.print_value(&status, |status| {
+            format_chain(status, &collator_names) + &pending_change
+        });
         let version = client.get_base_config().protocol_version;
         if version < PROTOCOL_VERSION {
             anstream::eprintln!("the chain runs protocol version {version}; its operators can approve version {PROTOCOL_VERSION} with `rubicon upgrade`");
@@ -136,7 +145,7 @@ pub fn format_result(result: &ResultJson) -> String {
     }
 }
 
-fn format_chain(status: &ChainStatusJson) -> String {
+fn format_chain(status: &ChainStatusJson, collator_names: &[String]) -> String {
     let header = [
         "SHARD",
         "STATE",
@@ -153,7 +162,9 @@ fn format_chain(status: &ChainStatusJson) -> String {
             shard.state.to_owned(),
             shard.height.to_string(),
             shard.age_ms.to_string(),
-            format!("collator-{}", shard.owner),
+            // An epoch with fewer collators may have started since `status` was read.
+            (collator_names.get(shard.owner as usize).cloned())
+                .unwrap_or_else(|| shard.owner.to_string()),
             shard.payment_count.to_string(),
             shard.backlog_count.to_string(),
             shard.open_range_count.to_string(),

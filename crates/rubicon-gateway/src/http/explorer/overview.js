@@ -58,7 +58,7 @@ function createShardTile(shard) {
     `${formatCompact(isStalled ? 0 : Math.round((shard.payment_count * 1000) / TICK_MS))}/s`,
     `#${shard.height}`,
     shard.state,
-    `collator-${shard.owner}`,
+    `collator ${shard.owner}`,
     `backlog ${isStalled ? "?" : formatCompact(shard.backlog_count)}`,
   ];
   const tile = createLink(`shards/${shard.shard}`, ...cells.map((text) => createElement("span", "", text)));

@@ -18,7 +18,7 @@ async function loadState(shard) {
     status.state === "stalled"
       ? `no final block for ${formatNumber(status.age_ms / 1000)} s, so the backlog is unknown. The last was `
       : `${formatCount(status.backlog_count, "queued message")} and ${formatCount(status.open_range_count, "open range")} after `;
-  return [createLine(status.state, status.state, `: ${summary}`, linkBlock(status), `. Its owner is collator-${status.owner}.`)];
+  return [createLine(status.state, status.state, `: ${summary}`, linkBlock(status), `. Its owner is collator ${status.owner}.`)];
 }
 
 /** @param {Block} block */

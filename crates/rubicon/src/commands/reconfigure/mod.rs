@@ -2,6 +2,7 @@
 
 mod change_file;
 pub mod difference;
+pub mod member_list;
 mod members;
 mod redraw;
 mod submission;
@@ -20,6 +21,7 @@ use self::{
         ChangeFile, combine_changes, print_change, read_change, validate_change, write_change,
     },
     difference::list_fields,
+    member_list::format_members,
     members::MemberArguments,
     redraw::{SeedShare, apply_redraw},
     submission::{WaitArguments, submit_change},
@@ -77,6 +79,11 @@ struct ValueArguments {
 
 #[derive(clap::Subcommand)]
 enum Step {
+    /// List the validators and collators in force, with their indexes, keys and shards.
+    Members {
+        #[command(flatten)]
+        api: ApiArguments,
+    },
     /// Write an unsigned change of the running chain's configuration to a file.
     Propose {
         /// The file to write
@@ -152,6 +159,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 fn run_step(step: Step) -> Result<()> {
     match step {
+        Step::Members { api } => api.run_command(async |client| {
+            let state = client.get_state().await?;
+            println!("{}", format_members(client.genesis(), &state));
+            Ok(())
+        }),
         Step::Propose {
             values,
             output,
