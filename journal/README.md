@@ -62,7 +62,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Fork detection](fork-detection.md) | Showing that a new tip descends from the known one |
 | [Recovery](recovery.md) | Why a recovery replaces every store |
 | [Recovery evidence](recovery-evidence.md) | What a recovery accepts as proof that nothing was lost |
-| [Epoch changes](epoch-changes.md) | How a process enters a new epoch |
+| [Epoch changes](epoch-changes.md) | Epoch ids, and entering an epoch of a stopped chain |
 | [Changing members](changing-members.md) | Identity and addresses of joining processes, and replacing every member under load |
 | [Readers across epochs](readers-across-epochs.md) | The archive, checkpoints and retired keys |
 | [Live epochs](live-epochs.md) | How consensus ends an epoch without a stop |

@@ -1,4 +1,4 @@
-# Changing members: identity, addresses and commands
+# Changing members
 
 ## Problem
 
