@@ -12,6 +12,9 @@ use crate::{
     recovery::Segment,
 };
 
+/// The offset of a record that a stopped queue has discarded.
+pub(crate) const DISCARDED_OFFSET: u32 = u32::MAX;
+
 /// A record that has a location and has not been written yet.
 #[derive(Clone)]
 pub(crate) struct PendingRecord {
@@ -116,7 +119,7 @@ impl WriteQueue {
         let length_bytes = payload.len() as u32;
         let mut location = Location {
             segment: self.get_current_segment(),
-            offset: u32::MAX,
+            offset: DISCARDED_OFFSET,
             length_bytes,
         };
         if self.stop_reason.is_none()

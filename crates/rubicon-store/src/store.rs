@@ -15,7 +15,7 @@ use crate::{
     error::IoContext,
     file_name::FileName,
     pruning::{Pruning, run_deleter},
-    queue::WriteQueue,
+    queue::{DISCARDED_OFFSET, WriteQueue},
     record::{HEADER_BYTES, SegmentId},
     recovery::{Recovery, evict_last_segment, recover_store},
     writer::{SegmentWriter, run_writer},
@@ -240,12 +240,16 @@ impl Store {
     ///
     /// # Errors
     ///
-    /// Returns [`StoreError::Pruned`], [`StoreError::Damaged`] or an I/O error.
+    /// Returns [`StoreError::Pruned`], [`StoreError::Damaged`] or an I/O error. For a record that was
+    /// appended after the store had stopped, it returns the reason of the stop.
     pub fn read(&self, location: Location) -> impl Future<Output = Result<Bytes>> + Send + use<> {
         let shared = self.shared.clone();
         async move {
             let segment_id = {
                 let queue = shared.queue.lock();
+                if location.offset == DISCARDED_OFFSET {
+                    queue.check_writable()?;
+                }
                 if let Some(payload) = queue.find_pending_payload(location) {
                     return Ok(payload);
                 }

@@ -52,6 +52,11 @@ async fn records_and_snapshots_are_visible_to_a_reader_and_after_reopening() {
         Err(StoreError::NotWritable)
     ));
     store.close().await.unwrap();
+    let discarded = store.append(create_key(99), Bytes::new());
+    assert!(matches!(
+        store.read(discarded).await,
+        Err(StoreError::NotWritable)
+    ));
     for (store, records) in [
         read_only,
         Store::open(runtime, disk, CHAIN_ID, config).unwrap(),
