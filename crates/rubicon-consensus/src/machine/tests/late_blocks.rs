@@ -2,6 +2,7 @@
 
 use rubicon_master::{Certificate, CertifiedHeader, OwnerEvent, Readiness};
 use rubicon_network::Channel;
+use rubicon_runtime::Priority;
 use rubicon_types::{Header, ShardId, TICK_MS};
 
 use super::fixture::{Fixture, Process, START_MS, derive_key};
@@ -188,6 +189,20 @@ fn submissions_wait_in_their_queue_while_a_batch_is_verified() {
     assert!(fixture.machine.is_reading(Channel::Consensus));
     fixture.run_jobs();
     assert!(fixture.machine.is_reading(Channel::Submission));
+}
+
+#[test]
+fn only_the_leader_verifies_certificates_ahead_of_shard_work() {
+    for (term, expected) in [(0, Priority::Consensus), (1, Priority::Critical)] {
+        let mut fixture = Fixture::start_voting(term);
+        fixture.holds_jobs = true;
+        fixture.receive_next_certificate();
+        let priorities = fixture.actions.iter().filter_map(|action| match action {
+            Action::Compute(priority, _) => Some(*priority),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(priorities), [expected]);
+    }
 }
 
 #[test]

@@ -190,11 +190,16 @@ impl Intake {
             forward_certificates(context, &certificates);
         }
         if self.batch.job_count == 0 {
-            // The check of the next proposal must not queue behind what any peer can submit.
+            // The leader's certificates arrive at a tick, so they would wait for all of that tick's builds.
+            // Elsewhere, the check of the next proposal must not queue behind what any peer can submit.
+            let priority = match context.members.is_local(context.get_leader()) {
+                true => Priority::Consensus,
+                false => Priority::Critical,
+            };
             self.batch.job_count = verify_certificates(
                 context,
                 &self.committees,
-                Priority::Critical,
+                priority,
                 &self.batch.certificates,
                 |valid, _| ConsensusEvent::CertificatesChecked(valid),
             );
