@@ -56,7 +56,33 @@ timed out as leaders in the third run, and each cost one second of 1,580 ms.
 
 ## The other rows
 
-The conditions and faults in `docs/performance.md` ran with the scaled reserve only, and the overload and the hot account before resignation. At 3c322ad, on other machines,
+These were the published figures of 0.4.0.
+
+| Load | Settled/s | p99 (ms) | Block interval: mean, max (ms) | Cores per validator; per collator |
+|---|---|---|---|---|
+| `rated_triple.toml`, 180 s | **450,194**, none refused | **1,430** | 600, 713 | 2.19; 0.17 |
+| The same before slow leaders resigned | 450,267, none refused | 2,563 | 600, 821 | 2.16; 0.17 |
+| 150,000/s, 40 s | All | 1,346 | 600, 622 | 0.95; 0.09 |
+| The same with 60 ms between any two servers, 25 s | All | 1,586 | 600, 630 | 0.97; 0.09 |
+| The same with 20 ms and 1% loss, 25 s | All | 1,434 | 600, 631 | 0.96; 0.09 |
+| 900,000/s offered for 60 s* | 488,559; the rest refused | 7,579 of the settled | 599, 1,056 | 2.49; 0.20 |
+| 200,000/s to one account beside 100,000/s, 25 s* | All but 491,419 to that account, refused in the first 10 s | The others: 1,387, and 1,355 afterwards | 601, 785 | 1.46; 0.12 |
+
+\* This run's audit did not pass: the export of one shard stopped during the overload, so that shard's later blocks are unchecked.
+
+The first row is near these machines' limit. Its 10 s of warm-up had a p99 of 1,969 ms, and its worst later second 1,590 ms. A validator
+pruned its log five times, and used 1.7 GiB of memory. Three sites and an MTU of 1,500 have not been measured; these runs had an MTU of 60,000.
+
+| Fault at 150,000/s | Worst p99 of a second |
+|---|---|
+| 49 validators lose power for 13 s | 1.85 s in one second, and 1.52 s as they return |
+| 15 validators' disks do 50 operations/s; their links add 100 ms | 1.37 s; 1.37 s |
+| Two collators of different shards lose power | 1.62 s |
+| Every server loses power, and restarts after 5 s | 14.3 s, and normal about 16 s after the restart. 27,256 payments are refused as `overloaded`, and none as congested |
+| Version 0.2.0: the master leader killed | 1.5 s |
+| Version 0.2.0: two halves cut apart for 6 s | 11.9 s; every shard resumes 0.7 s after the last machine is healed |
+
+The conditions and faults ran with the scaled reserve only, and the overload and the hot account before resignation. At 3c322ad, on other machines,
 p99 was 1,319 ms on a LAN, about 1,570 with 60 ms, and about 1,425 with loss, and the worst second with 49 validators down or returning was 1,524 ms. For about three seconds after the
 round trip steps to 60 ms, p99 is 2 s. With both collators of one shard down for 5 s, the worst second was 8.4 s. These power losses reset connections; a silent failure was not run.
 
