@@ -37,4 +37,4 @@ no recovery query. Neither do additions, removals and reassignments miss a tick.
   from their journals. A random seed then stopped a chain of one validator, whose successor had no such journal; it now asks the former validator.
 - **That a log is complete again once its validator votes.** It may have lost votes of the next epoch, and rejoined peers that missed the end of this one.
 - **That validators are enough to ask for epoch starts.** In a random seed, a validator was paused through five epochs, and the only current validator that it knew was down.
-  Any collator or verifier now serves the starts and the members.
+  Any collator or verifier now serves the starts and the members. A later seed found the same assumption in the archiver.

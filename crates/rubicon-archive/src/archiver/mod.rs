@@ -101,6 +101,10 @@ impl<A: Application> Archiver<A> {
         runtime.spawn("archiver_status", archiver.clone().report_status());
         runtime.spawn("archiver_marker", archiver.clone().watch_marker());
         runtime.spawn("archiver_reports", archiver.clone().serve_reports());
+        let history = archiver.history.clone();
+        runtime.spawn("archiver_members", async move {
+            match history.follow_members().await {}
+        });
         for scope in [Scope::Held, Scope::Pruned] {
             runtime.spawn("archive_scrubber", scrub_archive(archiver.clone(), scope));
         }

@@ -74,6 +74,18 @@ impl Peers {
         self.rank_replicas(&topology, Vec::new(), voters, others)
     }
 
+    /// The collator or verifier that has failed least recently.
+    pub fn select_any_replica(&self) -> Option<NodeId> {
+        let topology = self.network.get_topology();
+        let nodes = (topology.iter_all())
+            .filter(|(_, entry, _)| {
+                matches!(entry.role, Role::Collator { .. } | Role::Verifier { .. })
+            })
+            .map(|(node, ..)| node);
+        let ranked = self.rank_replicas(&topology, Vec::new(), Vec::new(), nodes.collect());
+        ranked.nodes.first().copied()
+    }
+
     /// Collators come first, the standby before the owner, because verifiers are the busier ones.
     /// Processes that join or leave the shard come last.
     pub fn list_shard_replicas(&self, shard: ShardId) -> ReplicaSet {

@@ -33,8 +33,16 @@ impl<A: Application> History<A> {
 
     /// The latest master state of one validator, if it sends a valid one from `min_height`.
     pub(crate) async fn fetch_master_state(&self, min_height: u64) -> Option<Arc<MasterState>> {
+        let peer = *self.0.peers.list_master_replicas().nodes.first()?;
+        self.request_master_state(peer, min_height).await
+    }
+
+    async fn request_master_state(
+        &self,
+        peer: NodeId,
+        min_height: u64,
+    ) -> Option<Arc<MasterState>> {
         let peers = &self.0.peers;
-        let peer = *peers.list_master_replicas().nodes.first()?;
         let state = match peers
             .send_request::<StateProof>(peer, &HistoryRequest::MasterState)
             .await
@@ -53,7 +61,7 @@ impl<A: Application> History<A> {
     }
 
     /// Keeps the network's peers those of the newest master state. If no known validator answers, it
-    /// reads the archive's, because all of them may have been replaced.
+    /// reads the archive's and asks any other replica, because all of them may have been replaced.
     pub async fn follow_members(&self) -> Infallible {
         let mut failure_count: u64 = 0;
         loop {
@@ -68,6 +76,9 @@ impl<A: Application> History<A> {
                     self.0.runtime.timeout(CHECKPOINT_TIMEOUT, read).await
                 {
                     self.update_membership(&state);
+                }
+                if let Some(peer) = self.0.peers.select_any_replica() {
+                    self.request_master_state(peer, 0).await;
                 }
             }
             self.0.runtime.sleep(MEMBERSHIP_INTERVAL).await;

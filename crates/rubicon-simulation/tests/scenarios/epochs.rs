@@ -281,3 +281,30 @@ fn only_validator_fetches_the_last_blocks_from_the_one_that_it_replaces() {
         cluster.wait_for_blocks(3, 10_000).await;
     });
 }
+
+#[test]
+fn archiver_that_missed_the_replacement_of_every_validator_learns_them_from_a_collator() {
+    let parameters = ChainParameters {
+        validator_count: 1,
+        committee_size: 1,
+        history_roles: vec![rubicon_types::Role::Archiver { shards: None }],
+        ..create_tiny_parameters()
+    };
+    run_scenario(11, parameters, async |cluster| {
+        let directory = rubicon_simulation::ArchiveDirectory::new();
+        directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+        change_epoch(cluster, &[ReplaceValidator(0)]).await;
+        let has_retired = || cluster.get_event_count("node retired") == 1;
+        cluster
+            .wait_until("the first validator retires", 5_000, has_retired)
+            .await;
+        let _archiver = directory.start_archiver(cluster, 0);
+        directory.assert_complete(cluster).await;
+        assert_eq!(
+            cluster.get_event_count("members refreshed by the operator"),
+            0
+        );
+    });
+}
