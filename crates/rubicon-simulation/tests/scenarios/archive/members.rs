@@ -23,8 +23,32 @@ async fn replace_members(cluster: &Cluster) {
 }
 
 async fn wait_for_retirements(cluster: &Cluster, expected_count: u64) {
+    // The traffic keeps ranges open, and members stay until those have passed their epoch's end.
+    let find_oldest_key = || {
+        let state = cluster.get_master_state();
+        let list_keys = |entry: &rubicon_master::ShardEntry| {
+            let progress = &entry.header.progress;
+            Vec::from_iter(
+                progress
+                    .oldest_ranges
+                    .iter()
+                    .map(|range| range.from)
+                    .chain([progress.executed_to]),
+            )
+        };
+        state.shards.iter().flat_map(list_keys).min()
+    };
+    while let Some((_, last_height)) = cluster.get_master_state().handover.previous
+        && cluster.get_master_state().retain_from_master_height() <= last_height
+    {
+        let key = find_oldest_key();
+        (cluster.wait_until("the oldest message executes", 5_000, || {
+            find_oldest_key() > key
+        }))
+        .await;
+    }
     let have_retired = || cluster.get_event_count("node retired") == expected_count;
-    (cluster.wait_until("the old members retire", 10_000, have_retired)).await;
+    (cluster.wait_until("the old members retire", 1_000, have_retired)).await;
 }
 
 #[test]
