@@ -19,6 +19,9 @@ use crate::workload::Class;
 
 /// The most submissions or results handled at once, which bounds how long a lock is held.
 const MAX_BATCH_LENGTH: usize = 512;
+/// How long before its send time a batch is signed.
+const SIGNING_LEAD_US: u64 = 50_000;
+const MAX_SIGNED_BATCH_COUNT: usize = 64;
 /// The SDK's limit on unanswered payments, over all shards of one generator. At the limit, sending
 /// waits, which shows as generator lag and counts as latency.
 const MAX_UNANSWERED_BYTES: u32 = 3 << 30;
@@ -37,15 +40,20 @@ pub(super) struct LoadContext {
 /// The submissions without an answer, by their SDK tag.
 type Unanswered = Arc<Mutex<Slab<Submission>>>;
 
-/// One shard's generator and its connections: those that classes name, then the one for duplicates.
-pub(super) struct Submitter {
+/// One shard's connections: those that classes name, then the one for duplicates.
+struct Connections {
     shard: ShardId,
-    generator: ShardGenerator,
     /// Each class's index in `senders`.
     class_connections: Vec<usize>,
     senders: Vec<PaymentSender>,
-    receivers: Vec<ResultReceiver>,
     unanswered: Unanswered,
+}
+
+/// One shard's generator and its connections.
+pub(super) struct Submitter {
+    generator: ShardGenerator,
+    connections: Connections,
+    receivers: Vec<ResultReceiver>,
     /// Takes the final answers to the audit.
     answers: mpsc::Sender<Vec<ClientAnswer>>,
 }
@@ -76,46 +84,43 @@ impl Submitter {
             senders[connection].connect_shard(shard)?;
         }
         Ok(Self {
-            shard,
             generator,
-            class_connections,
-            senders,
+            connections: Connections {
+                shard,
+                class_connections,
+                senders,
+                unanswered: Unanswered::default(),
+            },
             receivers,
-            unanswered: Unanswered::default(),
             answers,
         })
     }
 
     /// Sends the whole load and waits for every answer.
     pub async fn run(mut self, context: Arc<LoadContext>) -> Result<()> {
-        let mut receivers = JoinSet::new();
-        for receiver in self.receivers.drain(..) {
-            receivers.spawn(receive_answers(
+        let mut tasks = JoinSet::new();
+        for receiver in self.receivers {
+            tasks.spawn(receive_answers(
                 receiver,
-                self.unanswered.clone(),
+                self.connections.unanswered.clone(),
                 context.clone(),
                 self.answers.clone(),
             ));
         }
         context.clock.sleep_until(0.0).await;
-        while let Some(time_us) = self.generator.peek_time_us() {
-            let send_time_us = time_us.next_multiple_of(context.batch_interval_us);
-            match send_time_us > context.clock.get_elapsed_us() {
-                true => context.clock.sleep_until(send_time_us as f64 / 1e6).await,
-                false => tokio::task::yield_now().await,
-            }
-            self.send_due_submissions(&context).await?;
+        let (batch_sender, mut batches) = mpsc::channel(MAX_SIGNED_BATCH_COUNT);
+        tasks.spawn(sign_batches(self.generator, context.clone(), batch_sender));
+        while let Some((send_time_us, batch)) = batches.recv().await {
+            wait_until(&context.clock, send_time_us).await;
+            self.connections.send_batch(batch, &context).await?;
         }
-        self.senders.clear();
-        receivers.join_all().await.into_iter().collect()
+        drop(self.connections);
+        tasks.join_all().await.into_iter().collect()
     }
+}
 
-    async fn send_due_submissions(&mut self, context: &LoadContext) -> Result<()> {
-        let now_us = context.clock.get_elapsed_us();
-        let due: Vec<Submission> =
-            std::iter::from_fn(|| self.generator.take_due(context.clock.start_unix_ms, now_us))
-                .take(MAX_BATCH_LENGTH)
-                .collect();
+impl Connections {
+    async fn send_batch(&mut self, due: Vec<Submission>, context: &LoadContext) -> Result<()> {
         {
             let mut statistics = context.statistics.lock();
             let sent_us = context.clock.get_elapsed_us();
@@ -148,6 +153,33 @@ impl Submitter {
             sender.send_to_shard(self.shard, batch).await?;
         }
         Ok(())
+    }
+}
+
+/// Passes each batch to `batches` with its send time. It is a task of its own, because one thread
+/// cannot both sign and send the load of a busy shard (`journal/load-generator.md`).
+async fn sign_batches(
+    mut generator: ShardGenerator,
+    context: Arc<LoadContext>,
+    batches: mpsc::Sender<(u64, Vec<Submission>)>,
+) -> Result<()> {
+    while let Some(time_us) = generator.peek_time_us() {
+        let send_time_us = time_us.next_multiple_of(context.batch_interval_us);
+        wait_until(&context.clock, send_time_us.saturating_sub(SIGNING_LEAD_US)).await;
+        let batch =
+            std::iter::from_fn(|| generator.take_due(context.clock.start_unix_ms, send_time_us))
+                .take(MAX_BATCH_LENGTH)
+                .collect();
+        batches.send((send_time_us, batch)).await?;
+    }
+    Ok(())
+}
+
+/// Sleeps until `time_us` after the first phase's start, or yields once if that has passed.
+async fn wait_until(clock: &RunClock, time_us: u64) {
+    match time_us > clock.get_elapsed_us() {
+        true => clock.sleep_until(time_us as f64 / 1e6).await,
+        false => tokio::task::yield_now().await,
     }
 }
 

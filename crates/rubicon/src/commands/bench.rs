@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use rubicon_bench::{PartialReport, Report, RunOptions, Workload, run_workload};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Generating and sending cost a few microseconds per payment, and idle workers cost wake-ups.
-const MAX_WORKER_THREADS: usize = 8;
+/// A tick's results arrive together, and verifying them counts as latency. Idle workers cost wake-ups.
+const MAX_WORKER_THREADS: usize = 16;
 /// How long blocking work, such as generating a genesis, may delay the exit after a signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
