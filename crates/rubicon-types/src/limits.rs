@@ -102,7 +102,7 @@ impl Default for Limits {
         Self {
             max_block_work: 10_000_000,
             max_external_work: 5_000_000,
-            max_external_bytes: 24 << 20,
+            max_external_bytes: 28 << 20,
             message_overhead_work: 25,
             account_quota_work: 20_000,
             max_account_work: 1_000_000,

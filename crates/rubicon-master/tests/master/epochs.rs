@@ -265,6 +265,7 @@ fn genesis_and_epoch_start_keep_their_digests() {
     let mut genesis = create_genesis(2, 4, VoteScheme::Ed25519);
     genesis.config.protocol_version = 2;
     genesis.config.limits.max_account_work = 660_000;
+    genesis.config.limits.max_external_bytes = 24 << 20;
     let mut start = create_start(&genesis.first_epoch());
     Arc::make_mut(&mut start.config).protocol_version = 2;
     let approved = approve_start(start, &[0, 1, 2]);

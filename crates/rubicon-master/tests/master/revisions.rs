@@ -184,6 +184,7 @@ fn change_and_revisions_keep_their_digests() {
     let mut genesis = create_test_genesis();
     genesis.config.protocol_version = 2;
     genesis.config.limits.max_account_work = 660_000;
+    genesis.config.limits.max_external_bytes = 24 << 20;
     let signed = sign_change(create_fee_change(&genesis.first_epoch(), &revisions, 5), 3);
     revisions.record_change(7, &signed.change);
     let digests = [

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use rubicon_types::{Hash, Header, TICK_MS};
+use rubicon_engine::Segment;
+use rubicon_types::{CREDIT_WORK, Hash, Header, TICK_MS};
 
 use crate::{
     action::{Action, BlockSpace},
@@ -124,13 +125,10 @@ impl<B: BatchSummary> Draft<B> {
         {
             return None;
         }
-        // Before the tick, the queue must leave the externals all of their share of the block.
         let max_budget = match self.proposal.is_sealed {
             true => limits.max_block_work,
             false if self.expects_credits(context) => return None,
-            false => limits
-                .max_block_work
-                .saturating_sub(limits.max_external_work),
+            false => self.find_early_budget(context, work_budget)?,
         };
         let min_budget = limits.get_min_inbound_work();
         (min_budget <= max_budget).then(|| QueueAnnouncement {
@@ -141,6 +139,21 @@ impl<B: BatchSummary> Draft<B> {
             work_budget: work_budget.clamp(min_budget, max_budget),
             leading_batch_count: self.batches.len() as u16,
         })
+    }
+
+    /// The queue's limit before the tick, which leaves the externals all of `max_external_work`. `None` if
+    /// the new messages exceed it and `work_budget` is higher: at the tick, the queue also gets what the
+    /// externals did not use.
+    fn find_early_budget(&self, context: &Context<B>, work_budget: u64) -> Option<u64> {
+        let limits = context.get_limits(self.parent_master_ref);
+        let early_budget = (limits.max_block_work).saturating_sub(limits.max_external_work);
+        let reader_work = early_budget.saturating_sub(limits.get_reserved_range_work(early_budget));
+        let message_count: usize = iterate_segments_above(context, self.parent_master_ref)
+            .map(Segment::count_messages)
+            .sum();
+        let min_work = (limits.message_overhead_work.saturating_add(CREDIT_WORK))
+            .saturating_mul(message_count as u64);
+        (min_work <= reader_work || work_budget <= early_budget).then_some(early_budget)
     }
 
     /// Whether a final slice has not arrived, or a running shard's block of the last tick is not final.
@@ -156,11 +169,14 @@ impl<B: BatchSummary> Draft<B> {
 
 /// Whether the complete segments above `master_ref` have any messages.
 fn has_messages_above<B>(context: &Context<B>, master_ref: u64) -> bool {
-    let inbound = &context.inbound;
-    (master_ref + 1..=inbound.complete_master_height).any(|height| {
-        inbound
-            .queue
-            .get(height)
-            .is_some_and(|segment| !segment.slices.is_empty())
-    })
+    iterate_segments_above(context, master_ref).any(|segment| !segment.slices.is_empty())
+}
+
+/// The complete segments above `master_ref`.
+fn iterate_segments_above<B>(
+    context: &Context<B>,
+    master_ref: u64,
+) -> impl Iterator<Item = &Segment> {
+    (master_ref + 1..=context.inbound.complete_master_height)
+        .filter_map(|height| context.inbound.queue.get(height).map(Arc::as_ref))
 }

@@ -213,10 +213,15 @@ impl Replica {
 
     /// Delivers the last master block's segment, which has one slice.
     pub fn receive_segment(&mut self) -> String {
+        self.receive_slice(SliceContent::Unknown)
+    }
+
+    /// Like [`Self::receive_segment`], with `content` in its only slice.
+    pub fn receive_slice(&mut self, content: SliceContent) -> String {
         let slices = vec![InboundSlice {
             source_shard: ShardId(1),
             source_height: 1,
-            content: SliceContent::Unknown,
+            content,
         }];
         self.inbound
             .queue

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rubicon_engine::SliceContent;
 use rubicon_shard::{Event, Flush, window::FLUSH_OFFSETS_MS};
 use rubicon_types::{Header, TICK_MS};
 
@@ -62,6 +63,23 @@ fn queue_is_announced_once_its_slices_are_here_and_leaves_space_for_externals() 
         sealed.queue.unwrap().work_budget,
         limits.max_block_work - limits.max_external_work
     );
+}
+
+#[test]
+fn queue_that_exceeds_the_early_budget_gets_the_whole_block_at_the_tick() {
+    // With default limits, the reader's part of the early budget holds 129,310 credits.
+    for (message_count, expected_budgets) in [
+        (129_310, [Some(5_000_000); 4]),
+        (129_311, [None, None, None, Some(10_000_000)]),
+    ] {
+        let mut replica = Replica::start(OWNER);
+        replica.receive_slice(SliceContent::Length(message_count));
+        let budgets = [0, 1, 2, 3].map(|index| {
+            run_flush(&mut replica, index, &[]);
+            Some(replica.sent_proposal.as_ref()?.queue?.work_budget)
+        });
+        assert_eq!(budgets, expected_budgets);
+    }
 }
 
 #[test]
