@@ -134,7 +134,9 @@ async fn start_service(
     }
     if let Some(ValidatorParts { store, key, .. }) = &runner.validator {
         provider::start_providing(&chain);
-        if let Some(pruner) = vote_pruner.take_if(|_| is_migrating) {
+        // A validator that joined later starts in epoch 0 if its log is empty, and only follows there.
+        let is_member = epoch_chain.node.members.local_validator.is_some();
+        if let Some(pruner) = vote_pruner.take_if(|_| is_migrating && is_member) {
             v1::start_migration(&epoch_chain, store.clone(), pruner, records, key.clone()).await;
         } else {
             let commit = |checkpoint| runner.driver.apply_event(Event::BlockAdopted(checkpoint));
