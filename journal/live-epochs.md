@@ -28,6 +28,13 @@ They were rejected by reasoning, not by measurement.
 In the simulation, replacing all four validators and three collators in four epochs misses no tick, refuses no payment, nullifies no term and needs
 no recovery query. Neither do additions, removals and reassignments miss a tick.
 
+Two runs of 2,000 new random seeds each signed about 3,800 changes of members. Neither violated a safety check.
+
+| Seeds | Passed | The failure |
+|---|---|---|
+| 10000-11999 | 1,999 | An archiver never found the new validators. Fixed |
+| 20000-21999 | 1,999 | A collator was down through three epochs, and returned just as the only member that it still knew, its shard's other collator, was stopped. The shard stood still for those 15 s. Not fixed: it had no address to ask, and the simulation has no gateways |
+
 ## Failures and wrong guesses
 
 - **Retired keys could finalize anything.** A proof took its keys from the epoch of the last descendant, and nothing kept that from being an earlier one. A review of the design found it.
@@ -38,3 +45,5 @@ no recovery query. Neither do additions, removals and reassignments miss a tick.
 - **That a log is complete again once its validator votes.** It may have lost votes of the next epoch, and rejoined peers that missed the end of this one.
 - **That validators are enough to ask for epoch starts.** In a random seed, a validator was paused through five epochs, and the only current validator that it knew was down.
   Any collator or verifier now serves the starts and the members. A later seed found the same assumption in the archiver.
+- **That every consensus process belongs to the genesis's epoch.** On a chain of 0.3.0, a joining validator started in epoch 0 and panicked in the migration.
+  The random seeds all begin in version 3, so only the independent check on real processes found it.

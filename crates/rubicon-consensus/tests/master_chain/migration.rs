@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use futures::FutureExt;
+use rubicon_consensus::{MasterParts, start_validator};
 use rubicon_master::{
     ConsensusVerifier, FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState, Proposal,
-    QuorumCertificate, VoteSubject,
+    QuorumCertificate, VoteSubject, derive_validator_keys,
 };
 use rubicon_runtime::{SIMULATION_START_MS, SimulatedContext, simulate};
-use rubicon_store::{Confirmation, RecordKey, Store, StoreConfig, confirm_start};
-use rubicon_types::{Hash, encode};
+use rubicon_store::{Confirmation, MemoryDisk, RecordKey, Store, StoreConfig, confirm_start};
+use rubicon_types::{Hash, MemberProcess, MemberSet, NodeId, encode};
 
 use crate::cluster::{Cluster, derive_key};
 
@@ -273,5 +274,58 @@ fn validators_restored_to_before_the_migration_wait_for_a_witnessed_block() {
             assert!(reason.starts_with("a witness holds"), "{reason}");
             assert_eq!(restored.get_state().height, BLOCK_COUNT);
         }
+    });
+}
+
+#[test]
+fn joining_validator_with_an_empty_log_learns_the_migration_from_its_peers() {
+    simulate(1, |context| async move {
+        let mut chain = OldChain::new(context, [(12, 12); VALIDATOR_COUNT], 60_000).await;
+        chain.start_nodes(0..VALIDATOR_COUNT).await;
+        chain.run_for_ms(8_000).await;
+        chain.assert_migrated().await;
+
+        let (cluster, key) = (&chain.cluster, derive_key(99));
+        let (genesis, runtime) = (
+            Arc::clone(&cluster.genesis),
+            rubicon_runtime::SimulatedProcess::start(&cluster.context).runtime(),
+        );
+        let mut next = genesis.config.clone();
+        next.validators[3] = derive_validator_keys(&key);
+        let process = MemberProcess {
+            name: "newcomer".into(),
+            member_key: key.public_key(),
+            public_key: key.public_key(),
+            peer_address: "simulated:1".into(),
+            admin_address: "simulated:2".into(),
+            api_url: None,
+        };
+        let mut membership = cluster.get_chain(0).get_state().get_membership();
+        (membership.joined)
+            .admit_processes(&MemberSet::default(), &genesis.config, &next, &[process])
+            .unwrap();
+        membership.next = Some(MemberSet::from(&next));
+        // No block has this change, so no later state may replace it.
+        membership.master_height = u64::MAX;
+        for node in 0..VALIDATOR_COUNT {
+            (cluster.get_process(node).network).update_membership(&genesis, &membership);
+        }
+        let network = cluster.fabric.start_node(&runtime, NodeId::FIRST_JOINED);
+        network.update_membership(&genesis, &membership);
+
+        let (disk, chain_id) = (Arc::new(MemoryDisk::new(1)), genesis.compute_chain_id());
+        let (store, records) =
+            Store::open(runtime.clone(), disk, chain_id, StoreConfig::default()).unwrap();
+        let parts = MasterParts {
+            runtime,
+            network,
+            genesis,
+            supports_test_version: false,
+        };
+        let newcomer = start_validator(parts, store, &records, key).await;
+        let is_restart_due = || newcomer.wait_for_epoch_end().now_or_never().is_some();
+        cluster
+            .wait_until("logged migration", 2_000, is_restart_due)
+            .await;
     });
 }
