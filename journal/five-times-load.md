@@ -72,6 +72,7 @@ Each validator also forwards every overdue certificate to the leader, about 7 MB
 | 15 validators return and 5 restart empty | No second above 1.5 s; votes within 45 s | 2.6 s; 19 of 20. Missed, at 107% of the rate that holds where the target has 80% |
 | Overload with a slow tenth | 95% of the highest rate in every 10 s; idle within 15 s; the audit finishes | At least 459,000/s for 70 s, which is 102% of the rate that holds and 82% of the best 10 s. Idle within 12 s, and a clean audit |
 | As deployed, at 450,000/s | p99 1.5 s; history under 10 s behind | 1,376 ms, but with 10 validators |
+| Three sites at an MTU of 1,500 | The cadence holds; p99 2.6 s | 2,555 ms, but with 9 validators |
 | 49 validators lose power | No second above 1.5 s | 2.6 s: missed, and worse than the 1.85 s of 0.4.0 on other machines |
 | Every server loses power | None refused as congested; normal within 10 s | 89,800 refused as congested, where 0.4.0 refused none; 13 s. Missed |
 
