@@ -32,6 +32,7 @@ Runs are shortened, so first-touch page faults weigh more than in a long one. Th
 | `peak_500k` through two pruning cycles: p99 1.5 s | All settle, at 1,746 ms | Missed |
 | `single_shard` at 250,000/s: p99 1.5 s | 221,000/s settle, at 3,165 ms; then all, at 2,053 and 2,295 | Missed |
 | Proved reads: p99 3 ms | 10-13 ms through a gateway, where a call that does nothing takes 2-7 | Missed |
+| Random receipts: 2,000/s | 8,010/s, on a shared machine with a load average near 10. Two runs on the idle ones hit my timeouts of 45 and 50 s; exporting the sample takes 40 s, about a tick per shard | Met |
 
 ## Profiles
 
