@@ -28,12 +28,13 @@ They were rejected by reasoning, not by measurement.
 In the simulation, replacing all four validators and three collators in four epochs misses no tick, refuses no payment, nullifies no term and needs
 no recovery query. Neither do additions, removals and reassignments miss a tick.
 
-Two runs of 2,000 new random seeds each signed about 3,800 changes of members. Neither violated a safety check.
+Three runs had 2,000 new random seeds each, and none violated a safety check. The first two each signed about 3,800 changes of members.
 
 | Seeds | Passed | The failure |
 |---|---|---|
 | 10000-11999 | 1,999 | An archiver never found the new validators. Fixed |
 | 20000-21999 | 1,999 | A collator was down through three epochs, and returned just as the only member that it still knew, its shard's other collator, was stopped. The shard stood still for those 15 s. Not fixed: it had no address to ask, and the simulation has no gateways |
+| 30000-31999, at f2451a2 | 2,000 | |
 
 ## Failures and wrong guesses
 
