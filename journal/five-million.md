@@ -47,7 +47,7 @@ in the last two views of a term, which a nullified term never reaches. So one fa
 packet to a peer after 30 s without traffic, by up to seconds when many start together. I did not confirm either.
 
 Each process now contacts the upcoming leaders during every term (896ef45), and the leader verifies
-[late certificates](five-times-load.md#a-master-chain-that-is-late-stays-late) ahead of its builds. Neither change has run at this size.
+[late certificates](five-times-the-rated-load.md#a-master-chain-that-is-late-stays-late) ahead of its builds. Neither change has run at this size.
 
 I had not rehearsed this layout, because 0.4.0 had run 900 processes well. But those were on 150 four-core machines. The run cost 337 core-hours,
 which is why `scale_5m.toml` was not run at full size.
