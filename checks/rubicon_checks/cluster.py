@@ -45,7 +45,8 @@ class Node:
             self.set_paused(False)
 
     def erase_data(self) -> None:
-        shutil.rmtree(self.data_directory)
+        if self.data_directory.exists():
+            shutil.rmtree(self.data_directory)
 
     def restore_data(self) -> None:
         self.erase_data()

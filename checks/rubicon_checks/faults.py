@@ -65,9 +65,11 @@ class FaultInjector:
         changer.prepare_change()
         self.nodes += changer.joining
         plan = self.draw_round()
-        # These may have no admin port or data directory at the time of the fault.
+        # These may have no admin port at the time of the fault, and a joining one has no backup.
         for node in changer.joining + changer.leaving:
-            if node in plan:
+            if plan.get(node) in DISK_FAULTS:
+                plan[node] = "wipe" if node in changer.joining else plan[node]
+            elif node in plan:
                 plan[node] = self.random.choice(PROCESS_FAULTS)
         count = self.random.choice([0, 2, len(old_replicas) // 2, len(old_replicas)])
         for node in self.random.sample(old_replicas, count):
