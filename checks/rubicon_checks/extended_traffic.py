@@ -9,7 +9,7 @@ from .execution import get_fee_pool
 from .grpc_client import GrpcClient
 from .payments import MAX_AMOUNT, UNSAFE_ADDRESSES, Json, Wallet, decode_address
 from .record import FINAL_STATUSES, get_time_ms
-from .traffic import RESULT_TIMEOUT_S, Shapes, SharedState, require_constant_fee, transfer_to
+from .traffic import Shapes, SharedState, require_constant_fee, transfer_to
 
 
 class ExtendedShapes(Shapes):
@@ -25,7 +25,7 @@ class ExtendedShapes(Shapes):
         min_next_sequences: dict[str, int] | None = None,
     ) -> None:
         """Streams `payments`, then those without a final result again, in order."""
-        deadline = time.monotonic() + RESULT_TIMEOUT_S
+        sent_ms = get_time_ms()
         while True:
             results = self.grpc_client.submit_stream(
                 self.shared.chain_id, payments, wait, is_ordered, min_next_sequences or {}
@@ -40,8 +40,7 @@ class ExtendedShapes(Shapes):
             if not payments:
                 self.client.read_account(self.wallet.address)
                 return
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"{payments[0]} has no final result in {RESULT_TIMEOUT_S} s")
+            self.shared.check_deadline(payments[0], sent_ms)
             is_ordered = False
             time.sleep(min(max([200, *(r["retry_after_ms"] or 0 for r in results)]), 2000) / 1000)
 

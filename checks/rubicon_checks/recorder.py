@@ -69,6 +69,7 @@ class BlockFollower(threading.Thread):
         version = get_protocol_version(self.shared.genesis, block)
         self.shared.protocol_versions[self.shard] = version
         self.shared.master_refs[self.shard] = block["header"]["master_ref"]
+        self.shared.block_times_ms[self.shard].append(block["header"]["chain_time_ms"])
         self.height = block["height"]
         return True
 

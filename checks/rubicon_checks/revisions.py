@@ -9,12 +9,13 @@ from pathlib import Path
 
 from .grpc_client import GrpcClient
 from .record import wait_until
-from .traffic import RESULT_TIMEOUT_S, SharedState
+from .traffic import SharedState
 
 # The time in which the shapes that depend on the fee normally finish their iterations.
 DRAIN_DURATION_S = 14
 # Each second revision lowers the limit while ranges are open.
 OPEN_RANGE_LIMITS = (4, 2)
+REVISION_TIMEOUT_S = 60
 HEIGHT_MASK = 2**63 - 1
 
 
@@ -47,12 +48,12 @@ class Reviser:
                     subprocess.run(command, cwd=self.chain_directory, stdout=log, stderr=log)
             return self.find_height(proof, fee)
 
-        height = wait_until(submit_change, RESULT_TIMEOUT_S, f"changing the fee to {fee}")
+        height = wait_until(submit_change, REVISION_TIMEOUT_S, f"changing the fee to {fee}")
         self.shared.client.writer.write_event(
             "revision", master_height=height, fee=fee, max_open_ranges=max_open_ranges
         )
         description = f"waiting for the fee {fee} in every shard"
-        wait_until(lambda: min(self.shared.master_refs) >= height, RESULT_TIMEOUT_S, description)
+        wait_until(lambda: min(self.shared.master_refs) >= height, REVISION_TIMEOUT_S, description)
         self.shared.fee = fee
 
     def find_height(self, proof: bytes, fee: int) -> int | None:

@@ -2,6 +2,7 @@
 
 import random
 import time
+from bisect import bisect
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import wraps
@@ -14,7 +15,8 @@ from .record import FINAL_STATUSES, get_time_ms
 
 Client = TypeVar("Client", bound="Shapes")
 LONG_LIFETIME_MS = 3_600_000
-RESULT_TIMEOUT_S = 60
+# A result is due within 45 s of a running chain. Injected outages count only against the second.
+MAX_RESULT_BLOCKS, RESULT_TIMEOUT_MS = 75, 120_000
 
 
 class SharedState:
@@ -28,6 +30,7 @@ class SharedState:
         # By shard: the version and the `master_ref` of its last exported block.
         self.protocol_versions = [0] * chain["shard_count"]
         self.master_refs = [0] * chain["shard_count"]
+        self.block_times_ms: list[list[int]] = [[] for _ in range(chain["shard_count"])]
         self.chain_id: str = chain["chain_id"]
         self.fee = int(chain["fee"])
         self.fee_lock = ReadWriteLock()
@@ -41,6 +44,13 @@ class SharedState:
         ][:6]
         self.payments: list[Json] = []
         self.executor = ThreadPoolExecutor(96)
+
+    def check_deadline(self, payment: Json | None, sent_ms: int) -> None:
+        """Raises `TimeoutError` if the result of `payment`, first sent at `sent_ms`, is overdue."""
+        block_count = max(len(times) - bisect(times, sent_ms) for times in self.block_times_ms)
+        elapsed_ms = get_time_ms() - sent_ms
+        if block_count > MAX_RESULT_BLOCKS or elapsed_ms > RESULT_TIMEOUT_MS:
+            raise TimeoutError(f"no result in {block_count} blocks and {elapsed_ms} ms: {payment}")
 
     def has_version(self, version: int) -> bool:
         return min(self.protocol_versions) >= version
@@ -104,8 +114,8 @@ class Shapes:
 
     def wait_for_result(self, payment: Json, wait: str = "settled") -> str:
         """Resends `payment` until its result is final, then reads the accounts that it touched."""
-        deadline = time.monotonic() + RESULT_TIMEOUT_S
-        while time.monotonic() < deadline:
+        sent_ms = get_time_ms()
+        while True:
             answer = self.client.submit_payment(payment, wait)
             status: str = answer.get("status", "")
             if status in FINAL_STATUSES and (status != "debited" or wait == "debited"):
@@ -114,7 +124,7 @@ class Shapes:
                 self.client.read_account(payment["from"])
                 return status
             time.sleep(min(max(answer.get("retry_after_ms") or 0, 100), 2000) / 1000)
-        raise TimeoutError(f"payment {payment['id']} has no final result in {RESULT_TIMEOUT_S} s")
+            self.shared.check_deadline(payment, sent_ms)
 
     def wait_for_results(self, payments: list[Json]) -> list[str]:
         return list(self.shared.executor.map(self.wait_for_result, payments))
