@@ -124,6 +124,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [SDK in simulation](sdk-in-simulation.md) | Running the real client code under simulated faults |
 | [Audit](audit.md) | A streaming check of a run that splits by shard |
 | [Independent check](independent-check.md) | A checker written from the documents alone |
+| [Release check](release-check.md) | The independent check of protocol version 3 and of changes of members |
 | [Fuzzing](fuzzing.md) | Fuzzing the decoders |
 | [Library review](library-review.md) | The code against its libraries' documentation |
 | [Proof review](proof-review.md) | A second reading of proofs, payouts, codecs and retention |
