@@ -48,3 +48,11 @@ Three runs had 2,000 new random seeds each, and none violated a safety check. Th
   Any collator or verifier now serves the starts and the members. A later seed found the same assumption in the archiver.
 - **That every consensus process belongs to the genesis's epoch.** On a chain of 0.3.0, a joining validator started in epoch 0 and panicked in the migration.
   The random seeds all begin in version 3, so only the independent check on real processes found it.
+
+## Open
+
+A review raised these from the code alone. None has a test.
+
+- Fork evidence is tested for retired signers by the epoch of its block, and not by that of the descendant that was signed.
+- An indexer that learns a conflicting epoch start before it has observed its tip may roll back instead of halting.
+- The timeouts' measured slack starts from zero in each epoch.
