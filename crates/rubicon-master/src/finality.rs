@@ -4,6 +4,7 @@
 //! of its descendants, or approved an epoch start that follows it or one of its descendants.
 
 use std::{
+    collections::BTreeSet,
     iter,
     sync::{Arc, OnceLock},
 };
@@ -255,18 +256,23 @@ impl FinalityVerifier {
         })
     }
 
-    /// Whether the fault model no longer excludes a faulty quorum of `epoch`: its validators that have
-    /// left, and as many as may be faulty in the latest epoch.
+    /// Whether the fault model no longer excludes a forged block of `epoch`. A quorum of it or of a
+    /// later epoch, which can finalize a descendant, may then consist of validators that have left and
+    /// as many as may be faulty in the latest epoch.
     pub fn is_retired(&self, epoch: u32) -> bool {
         let latest = self.latest_epoch();
-        epoch != latest.number()
-            && self.get_epoch(epoch).is_some_and(|Epoch { config, .. }| {
-                let remaining = (config.validators.iter())
-                    .filter(|keys| latest.config.validators.contains(keys));
-                let [count, latest_count] =
-                    [config, &latest.config].map(|config| config.validators.len());
-                count - remaining.count() + latest_count - compute_quorum(latest_count)
-                    >= compute_quorum(count)
+        if epoch >= latest.number() {
+            return false;
+        }
+        let current_keys =
+            BTreeSet::from_iter(latest.config.validators.iter().map(|keys| keys.signing_key));
+        let faulty_count = current_keys.len() - compute_quorum(current_keys.len());
+        (self.iter_epochs())
+            .filter(|signer| (epoch..latest.number()).contains(&signer.number()))
+            .any(|Epoch { config, .. }| {
+                let former = (config.validators.iter())
+                    .filter(|keys| !current_keys.contains(&keys.signing_key));
+                former.count() + faulty_count >= compute_quorum(config.validators.len())
             })
     }
 

@@ -99,6 +99,17 @@ pub struct ForkEvidence {
 }
 
 impl ForkEvidence {
+    /// A reconfiguration that excludes the final block `known` is the other branch of a fork.
+    fn find_conflicting_start(verifier: &FinalityVerifier, known: &ProvenBlock) -> Option<Self> {
+        let approved = (verifier.iter_starts_after(known.summary.epoch).next())
+            .filter(|_| verifier.is_dropped(&known.summary))?;
+        let evidence = Self {
+            known: known.clone(),
+            conflicting: ProvenBlock::from_epoch_start(approved)?,
+        };
+        (!evidence.is_resolved(verifier)).then_some(evidence)
+    }
+
     /// Encodes the evidence, prefixed with its format version.
     pub fn encode(&self) -> Vec<u8> {
         encode(&(EVIDENCE_FORMAT_VERSION, self))
@@ -125,7 +136,10 @@ impl ForkEvidence {
                     .verify_signatures(&block.summary, &block.finality)
                     .is_ok()
         };
-        self.known.conflicts_with(&self.conflicting)
+        // Only the start shows that a block is past the end of its epoch.
+        let is_past_end = Self::find_conflicting_start(verifier, &self.known)
+            .is_some_and(|evidence| evidence.conflicting.summary == self.conflicting.summary);
+        (is_past_end || self.known.conflicts_with(&self.conflicting))
             && !self.is_resolved(verifier)
             && is_signed(&self.known)
             && is_signed(&self.conflicting)
@@ -174,7 +188,8 @@ impl ForkDetector {
             return Err(evidence);
         }
         if verifier.is_dropped(&block.summary) {
-            return Ok(());
+            self.evidence = ForkEvidence::find_conflicting_start(verifier, &block).map(Arc::new);
+            return self.evidence.clone().map_or(Ok(()), Err);
         }
         if let Some(known) = self.find_conflict(verifier, &block).cloned() {
             let conflicting = block;
@@ -232,22 +247,12 @@ impl ForkDetector {
         })
     }
 
-    /// A reconfiguration that excludes a known final block is the other branch of a fork.
-    fn find_conflicting_start(&self, verifier: &FinalityVerifier) -> Option<ForkEvidence> {
-        let known = (self.blocks.values()).find(|block| verifier.is_dropped(&block.summary))?;
-        let approved = (verifier.iter_starts())
-            .find(|approved| approved.start.config.epoch > known.summary.epoch)?;
-        let evidence = ForkEvidence {
-            known: known.clone(),
-            conflicting: ProvenBlock::from_epoch_start(approved)?,
-        };
-        (!evidence.is_resolved(verifier)).then_some(evidence)
-    }
-
     fn remove_dropped_blocks(&mut self, verifier: &FinalityVerifier) {
         let epoch = verifier.latest_epoch().number();
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
-            if let Some(evidence) = self.find_conflicting_start(verifier) {
+            if let Some(evidence) = (self.blocks.values())
+                .find_map(|block| ForkEvidence::find_conflicting_start(verifier, block))
+            {
                 self.evidence = Some(Arc::new(evidence));
             }
             (self.blocks).retain(|_, block| !verifier.is_dropped(&block.summary));

@@ -1,5 +1,7 @@
 //! A lagging or paused indexer, a fork, and a recovery that drops final blocks.
 
+use std::sync::Arc;
+
 use rubicon_client::{
     Client, ClientError, Code,
     proto::{
@@ -7,6 +9,8 @@ use rubicon_client::{
         rubicon_server::Rubicon,
     },
 };
+use rubicon_indexer::Indexer;
+use rubicon_master::{EpochEnd, FinalMasterBlock, FinalityVerifier};
 use rubicon_types::{ApprovedEpochStart, EpochStart, Hash, ShardSet, StartReason};
 use tempfile::tempdir;
 use tokio::net::TcpListener;
@@ -153,6 +157,37 @@ async fn fork_halts_the_indexer_across_restarts_until_a_recovery_drops_its_branc
     let error = read_amounts(&client, &cursor).await.unwrap_err();
     let point = error.resume_point.unwrap();
     assert_eq!((point.height, point.cursor), (0, Vec::new()));
+}
+
+#[tokio::test]
+async fn reconfiguration_that_excludes_the_stored_tip_halts_a_starting_indexer() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    chain.run_ticks(6);
+    let cluster = &chain.cluster;
+    let create_config = || cluster.create_config(directory.path());
+    cluster.start_indexer(create_config()).await.stop().await;
+
+    // The other branch ends the epoch at height 3.
+    let verifier = FinalityVerifier::new(&cluster.genesis);
+    let mut block = (cluster.replica.lock().unwrap().master_blocks[2].block).clone();
+    block.epoch_end = Some(Arc::new(EpochEnd {
+        config: verifier.latest_epoch().config.create_successor().into(),
+        statements: Vec::new(),
+    }));
+    let proof = verifier.sign_proof(&[get_key(VALIDATOR_KEY_INDEX)], 3, block.hash());
+    let start = FinalMasterBlock { block, proof }.to_epoch_start(verifier.latest_epoch());
+
+    // The second run has only the stored evidence.
+    for known_starts in [start.as_slice(), &[]] {
+        let history = cluster.create_history();
+        history.verifier().add_epoch_starts(known_starts).unwrap();
+        let indexer = Indexer::open(create_config(), history).unwrap();
+        let is_halted = || (indexer.check_readiness()).is_err_and(|error| error.contains("halted"));
+        let shutdown =
+            wait_until(async || (is_halted() || indexer.get_master_height() < 6).then_some(()));
+        indexer.follow_chain(shutdown).await.unwrap();
+        assert_eq!((is_halted(), indexer.get_master_height()), (true, 6));
+    }
 }
 
 /// Gives the replica of `chain` the blocks of `kept`, and starts epoch 2 after the last of them.

@@ -25,8 +25,12 @@ fn start_chain() -> Chain {
     chain
 }
 
+fn set_validator(config: &mut EpochConfig, index: usize, key_index: u16) {
+    config.validators[index] = derive_validator_keys(&create_validator_key(key_index));
+}
+
 fn replace_validator(config: &mut EpochConfig) {
-    config.validators[3] = derive_validator_keys(&create_validator_key(NEW_KEY));
+    set_validator(config, 3, NEW_KEY);
 }
 
 fn create_change(
@@ -111,13 +115,18 @@ fn end_epoch(
     (state.complete_block(&state.config, 0, content)).map_err(|error| error.to_string())
 }
 
-/// The keys of validators 0 to 2, which are a quorum.
-fn list_quorum_keys() -> Vec<SecretKey> {
-    (0..3).map(create_validator_key).collect()
+/// The keys of validators 0 to 2 of the latest epoch, which are a quorum.
+fn list_quorum_keys(verifier: &FinalityVerifier) -> Vec<SecretKey> {
+    (verifier.latest_epoch().config.validators[..3].iter())
+        .filter_map(|keys| {
+            ((0..=NEW_KEY + 1).map(create_validator_key))
+                .find(|key| key.public_key() == keys.signing_key)
+        })
+        .collect()
 }
 
 fn finalize_block(verifier: &FinalityVerifier, block: MasterBlock) -> FinalMasterBlock {
-    let proof = verifier.sign_proof(&list_quorum_keys(), 1, block.hash());
+    let proof = verifier.sign_proof(&list_quorum_keys(verifier), 1, block.hash());
     FinalMasterBlock { block, proof }
 }
 
@@ -145,7 +154,7 @@ fn unsafe_changes_are_refused_with_the_reason() {
         (
             |config| {
                 replace_validator(config);
-                config.validators[0] = derive_validator_keys(&create_validator_key(NEW_KEY + 1));
+                set_validator(config, 0, NEW_KEY + 1);
             },
             "2 validators would join the validator set",
         ),
@@ -205,7 +214,7 @@ fn approval_covers_the_processes_and_works_once() {
     );
     let mut signed =
         SignedConfigChange::from(create_change(&chain.state, &verifier, replace_validator));
-    for key in list_quorum_keys() {
+    for key in (0..3).map(create_validator_key) {
         signed.sign_with_key(&key).unwrap();
     }
     assert_eq!(decode(&encode(&signed)).as_ref(), Ok(&signed));
@@ -417,8 +426,12 @@ fn keys_of_an_ended_epoch_finalize_nothing_after_it() {
         parent_hash: forged.hash(),
         ..forged
     };
-    let mut finality =
-        Finality::decode(&old_verifier.sign_proof(&list_quorum_keys(), 1, child.hash())).unwrap();
+    let mut finality = Finality::decode(&old_verifier.sign_proof(
+        &list_quorum_keys(&old_verifier),
+        1,
+        child.hash(),
+    ))
+    .unwrap();
     finality.descendants.push(child);
     let result = verifier.verify_proof(&forged, &finality.encode());
     assert!(matches!(result, Err(FinalityError::Unlinked { .. })));
@@ -470,8 +483,63 @@ fn retired_keys_cannot_halt_the_chain() {
     assert!(evidence.verify(&verifier));
 
     let (.., start) = run_change(&state, &verifier, |config| {
-        config.validators[2] = derive_validator_keys(&create_validator_key(NEW_KEY + 1));
+        set_validator(config, 2, NEW_KEY + 1);
     });
     verifier.add_epoch_starts(&[start]).unwrap();
     assert!(!evidence.verify(&verifier));
+}
+
+#[test]
+fn block_that_a_known_start_excludes_is_a_fork_at_any_distance() {
+    let chain = start_chain();
+    for distance in [0, 1, 500] {
+        let verifier = FinalityVerifier::new(&chain.genesis);
+        let (last, _, start) = run_change(&chain.state, &verifier, replace_validator);
+        let excluded = MasterBlock {
+            height: last.block.height + distance,
+            time_ms: last.block.time_ms + distance * TICK_MS,
+            epoch_end: None,
+            ..last.block
+        };
+        let excluded = ProvenBlock::from(&finalize_block(&verifier, excluded));
+        verifier.add_epoch_starts(&[start]).unwrap();
+        let result = ForkDetector::default().observe_block(&verifier, excluded);
+        assert!(result.unwrap_err().verify(&verifier), "{distance}");
+    }
+}
+
+#[test]
+fn retired_keys_cannot_halt_the_chain_through_an_ancestor_of_an_earlier_epoch() {
+    let chain = start_chain();
+    let (verifier, mut state) = (FinalityVerifier::new(&chain.genesis), chain.state.clone());
+    let known = ProvenBlock::from(&finalize_block(&verifier, chain.blocks[0].clone()));
+    let forged = BlockSummary {
+        state_hash: Hash::ZERO,
+        ..known.summary
+    };
+    let child = BlockSummary {
+        epoch: 3,
+        height: forged.height + 1,
+        parent_hash: forged.hash(),
+        ..forged
+    };
+    let mut change_members = |edit_config: Edit| {
+        let start;
+        (_, state, start) = run_change(&state, &verifier, edit_config);
+        verifier.add_epoch_starts(&[start]).unwrap();
+    };
+    change_members(replace_validator);
+    change_members(|config| set_validator(config, 2, NEW_KEY + 1));
+    let proof = verifier.sign_proof(&list_quorum_keys(&verifier), 1, child.hash());
+    let mut finality = Finality::decode(&proof).unwrap();
+    finality.descendants.push(child);
+    // Epoch 5 has the validators of epoch 1, and only two of epoch 3.
+    change_members(|config| set_validator(config, 3, 3));
+    change_members(|config| set_validator(config, 2, 2));
+
+    let conflicting = ProvenBlock::new(forged, finality.encode());
+    assert!(conflicting.is_valid(&verifier) && conflicting.conflicts_with(&known));
+    assert!(!ForkEvidence { known, conflicting }.verify(&verifier));
+    let actual = [1, 2, 3, 4, 5].map(|epoch| verifier.is_retired(epoch));
+    assert_eq!(actual, [true, true, true, false, false]);
 }
