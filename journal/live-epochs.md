@@ -49,10 +49,14 @@ Three runs had 2,000 new random seeds each, and none violated a safety check. Th
 - **That every consensus process belongs to the genesis's epoch.** On a chain of 0.3.0, a joining validator started in epoch 0 and panicked in the migration.
   The random seeds all begin in version 3, so only the independent check on real processes found it.
 
-## Open
+## Three findings of a review
 
-A review raised these from the code alone. None has a test.
+A review raised them from the code alone. A test confirmed each before its fix.
 
-- Fork evidence is tested for retired signers by the epoch of its block, and not by that of the descendant that was signed.
-- An indexer that learns a conflicting epoch start before it has observed its tip may roll back instead of halting.
-- The timeouts' measured slack starts from zero in each epoch.
+| Finding | What the test showed | Fix |
+|---|---|---|
+| Retired signers were tested by the block's epoch, but a proof is signed by its last descendant's | Epoch 5 had the validators of epoch 1 again, so only epoch 3 was retired. Its keys signed a child of a forged block of epoch 1, and the evidence of a fork verified | An epoch is retired if a later one is. Testing the signer's epoch in the fork evidence alone would have left the same mistake in the SDK's checks of results and states |
+| An indexer that knew a conflicting start before it observed its tip rolled back | It deleted its index of 6 blocks and did not halt. The detector compared starts only with blocks that it already had | It compares in both orders. The evidence of a tip far above the epoch's end also verifies now: the two blocks alone need not conflict, so the halted indexer would have refused its own file at a restart |
+| The timeouts' slack started from zero in each epoch | At a round trip of 420 ms, no term was nullified before the change and 12 in the 5 s after it. Probes time out after 400 ms plus the slack, so none measured the delay again | The new machine inherits the slack. No term is nullified |
+
+A process still starts without slack, so it cannot measure a round trip that is already over 400 ms.

@@ -76,7 +76,7 @@ impl ReplicaLink {
 
 pub(crate) struct Driver {
     pub chain: Arc<Chain>,
-    machine: MasterMachine,
+    pub machine: MasterMachine,
     /// Each with its channel, if the machine can suspend reading it.
     sources: Vec<(Option<Channel>, BoxStream<'static, Delivery>)>,
     /// The started actions. Each ends with an event, or without one.

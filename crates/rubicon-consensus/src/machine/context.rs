@@ -36,6 +36,8 @@ pub(super) struct Context {
     pub is_clock_set: bool,
     pub is_log_complete: bool,
     pub unreachable_validators: BTreeSet<u16>,
+    /// The allowance for measured network and CPU delay that extends a validator's timeouts.
+    pub slack_ms: u64,
     /// The number of jobs that can run in parallel.
     pub thread_count: usize,
     pub actions: VecDeque<Action>,
@@ -59,6 +61,7 @@ impl Context {
             is_clock_set: false,
             is_log_complete: false,
             unreachable_validators: BTreeSet::new(),
+            slack_ms: 0,
             thread_count,
             actions: VecDeque::new(),
             deadline_ms: None,

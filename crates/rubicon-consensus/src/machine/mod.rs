@@ -107,6 +107,12 @@ impl MasterMachine {
         }
     }
 
+    /// Takes over the timeouts' slack from the machine of the `previous` epoch. Without it, a probe
+    /// on a slow network times out, and so never measures the delay again.
+    pub fn inherit_slack(&mut self, previous: Self) {
+        self.context.slack_ms = previous.context.slack_ms;
+    }
+
     /// Records `event`. Most decisions wait for [`Self::poll_action`], so that messages which arrive
     /// together are verified as one batch.
     pub fn handle_event(&mut self, now: Now, event: Event) {

@@ -1,8 +1,10 @@
 //! Changes of the members and the protocol version on a running chain.
 
+use std::time::Duration;
+
 use rubicon_consensus::decode_vote;
 use rubicon_master::VoteSubject;
-use rubicon_network::Channel;
+use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_simulation::{
     ChainParameters, Cluster, Fault,
     MemberChange::{
@@ -306,5 +308,26 @@ fn archiver_that_missed_the_replacement_of_every_validator_learns_them_from_a_co
             cluster.get_event_count("members refreshed by the operator"),
             0
         );
+    });
+}
+
+#[test]
+fn new_epoch_keeps_the_timeouts_of_a_slow_network() {
+    run_scenario(12, create_tiny_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        // The last round trip exceeds the timeout of a probe without slack.
+        for latency_ms in [50, 210] {
+            cluster.fabric.set_conditions(LinkConditions {
+                latency: Duration::from_millis(latency_ms),
+                ..LinkConditions::default()
+            });
+            cluster.sleep_ms(3_000).await;
+        }
+        prepare_epoch(cluster, &[]).await;
+        cluster.wait_for_activation(20_000).await;
+        assert_eq!(cluster.get_event_count("master term nullified"), 0);
+        cluster.sleep_ms(5_000).await;
+        assert_eq!(cluster.get_event_count("master term nullified"), 0);
+        cluster.fabric.set_conditions(LinkConditions::default());
     });
 }

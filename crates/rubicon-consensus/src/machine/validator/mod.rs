@@ -273,9 +273,7 @@ impl Validator {
                         .map(Reply::Proposal)
                 }
                 Call::Verification(verification) => {
-                    let slack_ms = voting.prober.get_slack_ms();
-                    let verdict =
-                        verification.poll_verdict(context, &mut voting.proposals, intake, slack_ms);
+                    let verdict = verification.poll_verdict(context, &mut voting.proposals, intake);
                     if verdict == Some(false) {
                         voting.abandon_view(verification.view);
                     }

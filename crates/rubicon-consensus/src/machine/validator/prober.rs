@@ -25,7 +25,6 @@ const MAX_SLACK_MS: u64 = 3_000;
 pub(super) struct Prober {
     /// The upcoming leaders that failed their last probe.
     suspects: BTreeSet<u16>,
-    slack_ms: u64,
     is_probing: bool,
     probe_at_ms: MonotonicMs,
     /// The head's height at the start of the current comparison interval, and the interval's end.
@@ -34,11 +33,6 @@ pub(super) struct Prober {
 }
 
 impl Prober {
-    /// The allowance for measured network and CPU delay that extends every timeout.
-    pub fn get_slack_ms(&self) -> u64 {
-        self.slack_ms
-    }
-
     /// Whether `validator` is probably unable to lead or to collect votes.
     pub fn is_suspected(&self, context: &Context, validator: u16) -> bool {
         !context.members.is_local(validator)
@@ -49,7 +43,7 @@ impl Prober {
         self.suspects.remove(&validator);
     }
 
-    pub fn handle_results(&mut self, context: &Context, results: &[ProbeResult]) {
+    pub fn handle_results(&mut self, context: &mut Context, results: &[ProbeResult]) {
         self.is_probing = false;
         // Only its own messages change the suspicion of the current leader.
         let current_leader = context.get_leader();
@@ -61,8 +55,8 @@ impl Prober {
         let round_trips_ms = (results.iter())
             .filter_map(|result| result.is_voting.map(|_| result.round_trip_ms))
             .collect();
-        self.slack_ms = compute_slack_ms(self.slack_ms, round_trips_ms);
-        metrics::gauge!("rubicon_master_timeout_slack_seconds").set(self.slack_ms as f64 / 1e3);
+        context.slack_ms = compute_slack_ms(context.slack_ms, round_trips_ms);
+        metrics::gauge!("rubicon_master_timeout_slack_seconds").set(context.slack_ms as f64 / 1e3);
     }
 
     pub fn make_decisions(&mut self, context: &mut Context) {
@@ -76,7 +70,7 @@ impl Prober {
                 .collect();
             context.push_action(ConsensusAction::ProbeLeaders {
                 leaders,
-                timeout_ms: PROBE_TIMEOUT_MS + self.slack_ms,
+                timeout_ms: PROBE_TIMEOUT_MS + context.slack_ms,
             });
         }
         // While the head stands still, it is compared with a peer's. The others may be on a fork

@@ -62,13 +62,12 @@ impl Verification {
         self.job_error = self.job_error.take().or(result.err());
     }
 
-    /// Returns whether the proposal is accepted, once that is decided. `slack_ms` extends each timeout.
+    /// Returns whether the proposal is accepted, once that is decided.
     pub fn poll_verdict(
         &mut self,
         context: &mut Context,
         proposals: &mut Proposals,
         intake: &mut Intake,
-        slack_ms: u64,
     ) -> Option<bool> {
         // The epoch's last block has no child, so it is proposed again until it is final. A quorum
         // has already accepted it, whatever its age is now.
@@ -76,7 +75,7 @@ impl Verification {
             let parent = proposals.poll_state(context, self.parent_hash)?;
             return Some(parent.config.epoch > context.members.epoch.number());
         }
-        match self.advance_checks(context, proposals, intake, slack_ms) {
+        match self.advance_checks(context, proposals, intake) {
             Ok(false) => None,
             Ok(true) => {
                 let Transition { block, state, .. } = self.transition.take()?;
@@ -102,21 +101,18 @@ impl Verification {
         context: &mut Context,
         proposals: &mut Proposals,
         intake: &Intake,
-        slack_ms: u64,
     ) -> Result<bool, String> {
         if self.transition.is_none()
             && context.is_clock_set
             && let Some(block) = proposals.get_block(&self.block_hash)
             && let Some(parent) = proposals.poll_state(context, self.parent_hash)
         {
-            self.transition = Some(Transition::new(
-                context, intake, self.view, parent, block, slack_ms,
-            )?);
+            self.transition = Some(Transition::new(context, intake, self.view, parent, block)?);
         }
         let Some(transition) = &mut self.transition else {
             return Ok(false);
         };
-        if !transition.check_failovers(context, intake, self.view, slack_ms)? {
+        if !transition.check_failovers(context, intake, self.view)? {
             return Ok(false);
         }
         let start_jobs = || transition.start_signature_checks(context, intake, self.call);
@@ -137,16 +133,15 @@ impl Transition {
         view: u64,
         parent: Arc<MasterState>,
         block: Arc<MasterBlock>,
-        slack_ms: u64,
     ) -> Result<Self, String> {
         let (now_ms, time_ms) = (context.now.chain_ms, block.time_ms);
-        let max_lag_ms = MAX_TIME_LAG_MS + slack_ms;
+        let max_lag_ms = MAX_TIME_LAG_MS + context.slack_ms;
         if now_ms.saturating_sub(time_ms) > max_lag_ms {
             return Err(format!(
                 "time_ms {time_ms} is over {max_lag_ms} ms behind the clock ({now_ms})"
             ));
         }
-        let timeout_ms = INCLUSION_TIMEOUT_MS + slack_ms;
+        let timeout_ms = INCLUSION_TIMEOUT_MS + context.slack_ms;
         let omitted_shards = intake.list_omitted_shards(context, view, &parent, &block, timeout_ms);
         if let Some(shard) = omitted_shards.iter().next() {
             return Err(format!("it omits an overdue certificate of shard {shard}"));
@@ -176,9 +171,8 @@ impl Transition {
         context: &mut Context,
         intake: &Intake,
         view: u64,
-        slack_ms: u64,
     ) -> Result<bool, String> {
-        let timeout_ms = FAILOVER_INCLUSION_TIMEOUT_MS + slack_ms;
+        let timeout_ms = FAILOVER_INCLUSION_TIMEOUT_MS + context.slack_ms;
         while let Some(&(shard, timeout_at_ms)) = self.failovers.front()
             && context.poll_chain_time(timeout_at_ms)
         {

@@ -330,7 +330,7 @@ impl Voting {
         let leader = context.members.schedule.get_leader(view);
         let conditions = Conditions {
             is_leader_suspected: self.prober.is_suspected(context, leader),
-            slack_ms: self.prober.get_slack_ms(),
+            slack_ms: context.slack_ms,
         };
         let routing = (self.pacemaker).poll_nullify(conditions, context.now.monotonic_ms);
         context.poll_deadline(self.pacemaker.get_deadline_ms(conditions));
