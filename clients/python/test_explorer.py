@@ -282,6 +282,24 @@ def test_updates_keep_the_focus_and_slow_clicks(page: Page) -> None:
         expect(page.locator("#page h2")).to_have_text(re.compile(title_pattern))
 
 
+def test_owner_is_shown_by_its_collator_index(page: Page) -> None:
+    # After a change of members, the index matches neither the shard nor a process's name.
+    def replace_owners(route: Route) -> None:
+        status = route.fetch().json()
+        for shard in status["shards"]:
+            shard["owner"] = 100 + shard["shard"]
+        route.fulfill(json=status)
+
+    expect(page.locator(".shard").get_by_text(re.compile(r"^collator [0-3]$"))).to_have_count(4)
+    page.route("**/v1/status", replace_owners)
+    expected_labels = [f"collator {index}" for index in range(100, 104)]
+    expect(page.locator(".shard").get_by_text("collator")).to_have_text(expected_labels)
+    check_layout(page, "owners")
+    page.locator(".shard").nth(2).click()
+    expect(page.locator("#page")).to_contain_text("Its owner is collator 102.")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_tiles_fit_heights_of_eight_digits(page: Page) -> None:
     def replace_heights(route: Route) -> None:
         status = route.fetch().json()

@@ -3,7 +3,7 @@
 mod common;
 
 use std::{
-    fs,
+    fs, io,
     path::Path,
     process::{Child, Stdio},
     sync::mpsc::{self, TryRecvError},
@@ -45,7 +45,7 @@ impl NewHost {
 
     fn start_processes(&mut self, directory: &Path) {
         let mut command = create_command(directory, &format!("host {}", self.arguments));
-        self.process = Some(command.stdout(Stdio::null()).spawn().unwrap());
+        self.process = Some(command.stdout(Stdio::piped()).spawn().unwrap());
     }
 
     fn kill_processes(&mut self) {
@@ -55,12 +55,14 @@ impl NewHost {
         }
     }
 
-    fn wait_for_exit(&mut self) {
+    /// Returns the standard output of `rubicon host`.
+    fn wait_for_exit(&mut self) -> String {
         let process = self.process.as_mut().unwrap();
         wait_until("the host has left", || {
             process.try_wait().unwrap().is_some()
         });
         assert!(process.wait().unwrap().success());
+        io::read_to_string(process.stdout.take().unwrap()).unwrap()
     }
 }
 
@@ -260,7 +262,18 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
             topology.find_named_node("new-verifier-0").is_none()
         });
         host.start_processes(directory);
-        host.wait_for_exit();
+        let output = host.wait_for_exit();
+        let mut lines = Vec::from_iter(output.lines());
+        lines.sort_unstable();
+        // No process became ready, so the host must not print `ready`.
+        assert_eq!(
+            lines,
+            [
+                "new-collator-0 has left the chain",
+                "new-verifier-0 has left the chain",
+                "started 2 processes",
+            ]
+        );
     });
     assert_eq!(get_status(&devnet)["validator_count"], 3);
 }
