@@ -33,7 +33,7 @@ Three runs had 2,000 new random seeds each, and none violated a safety check. Th
 | Seeds | Passed | The failure |
 |---|---|---|
 | 10000-11999 | 1,999 | An archiver never found the new validators. Fixed |
-| 20000-21999 | 1,999 | A collator was down through three epochs, and returned just as the only member that it still knew, its shard's other collator, was stopped. The shard stood still for those 15 s. Not fixed: it had no address to ask, and the simulation has no gateways |
+| 20000-21999 | 1,999 | A collator was down through three epochs, and returned just as the only member that it still knew, its shard's other collator, was stopped. The shard stood still for those 15 s. [Fixed later](#a-member-that-knows-no-running-member) |
 | 30000-31999, at f2451a2 | 2,000 | |
 
 ## Failures and wrong guesses
@@ -48,6 +48,22 @@ Three runs had 2,000 new random seeds each, and none violated a safety check. Th
   Any collator or verifier now serves the starts and the members. A later seed found the same assumption in the archiver.
 - **That every consensus process belongs to the genesis's epoch.** On a chain of 0.3.0, a joining validator started in epoch 0 and panicked in the migration.
   The random seeds all begin in version 3, so only the independent check on real processes found it.
+
+## A member that knows no running member
+
+In seed 21730, the current members knew the returning collator and dialed it five times a second. It refused each handshake, because it did not know them.
+A directed scenario stalls the same way.
+
+| Option | Verdict |
+|---|---|
+| Ask a gateway, as real processes do after 5 s | Too late for P4, and it needs a running gateway. It stays, for a process that has left and that nobody dials |
+| Keep leaving members until every member has seen the new epoch | One stopped process would block every removal |
+| Dial an address that the unknown dialer names | Anyone could make the process connect anywhere |
+| Accept the dialer under the id that it claims | Once the topology listed that id, a connection with another key would pass for it |
+| **Accept it under one reserved id, and take only responses** | Chosen. The scenario's shard has two new final blocks within 5 s of the start |
+
+Starts and states prove themselves. Whoever could forge them holds validator keys of the process's epoch, and so could already connect. That is not true
+after the loss of the log, when the process knows only the genesis, so it then accepts no such dialer. A stranger can occupy the one slot, which leaves the gateways.
 
 ## Three findings of a review
 

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rubicon_master::{FinalityVerifier, ProvenBlock, StateProof};
-use rubicon_network::{Channel, Requests};
+use rubicon_network::{Channel, Requests, UNLISTED_NODE};
 use rubicon_runtime::Priority;
 use rubicon_store::{Location, Pruner, RecordKey, Store};
 use rubicon_types::{ApprovedEpochStart, Genesis, NodeId, Role, StartReason, decode, encode};
@@ -29,6 +29,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SHORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Without a recent block, one in this many polls may go to a process that runs no consensus.
 const POLLS_PER_REPLICA_POLL: u64 = 4;
+/// A process whose head is older also asks the dialers that its topology lacks.
+const MIN_OUTDATED_HEAD_AGE_MS: u64 = 2_000;
+/// Bounds the work that such dialers, which can be anyone, cause.
+const UNLISTED_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a process that has learned a start waits for the block before it.
 const LAST_BLOCK_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -150,9 +154,10 @@ pub(crate) fn start_serving(chain: &Arc<CommittedChain>) {
     }
 }
 
-/// Starts asking random validators for later starts.
+/// Starts asking peers for later starts.
 pub(crate) fn start_polling(chain: &Arc<Chain>) {
     (chain.node.runtime).spawn("epoch_poll", poll_peers(Arc::clone(chain)));
+    (chain.node.runtime).spawn("unlisted_poll", poll_unlisted_peers(Arc::clone(chain)));
 }
 
 /// Returns whether the record is durable. The store reports its own failure.
@@ -212,6 +217,28 @@ async fn poll_peers(chain: Arc<Chain>) {
             false => SHORT_POLL_INTERVAL,
         };
         runtime.sleep(interval).await;
+    }
+}
+
+/// Learns the starts and the members from the processes that joined while this one was away, since
+/// none that it knows may be running.
+async fn poll_unlisted_peers(chain: Arc<Chain>) {
+    let (runtime, network) = (&chain.node.runtime, &chain.network);
+    loop {
+        let head_age_ms = (runtime.now_ms()).saturating_sub(chain.get_head().state.time_ms);
+        // After the loss of the log, only the topology excludes the holders of retired keys.
+        let is_epoch_known = (network.get_topology().get_membership())
+            .is_none_or(|known| known.epoch <= chain.node.members.epoch.number());
+        if head_age_ms > MIN_OUTDATED_HEAD_AGE_MS && is_epoch_known {
+            let Some(_peer) = network.accept_unlisted_peer(UNLISTED_POLL_INTERVAL).await else {
+                continue;
+            };
+            fetch_starts(Arc::clone(&chain), UNLISTED_NODE).await;
+            if !chain.node.members.is_complete {
+                fetch_members(Arc::clone(&chain), UNLISTED_NODE).await;
+            }
+        }
+        runtime.sleep(UNLISTED_POLL_INTERVAL).await;
     }
 }
 

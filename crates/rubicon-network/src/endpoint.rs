@@ -13,6 +13,7 @@ use rubicon_types::{MemberStatus, NodeId, Topology};
 use tokio::sync::{oneshot, watch};
 
 use crate::channel::count_dropped_message;
+use crate::connection::Direction;
 use crate::delay_line::DelayLine;
 use crate::delivery::{Delivery, DeliveryFilter, DeliveryKind};
 use crate::early_messages::EarlyMessages;
@@ -22,7 +23,8 @@ use crate::inbox::{ReplySender, Responder, Router};
 use crate::link::{LinkHost, Peer};
 use crate::reassembly::ReassemblyBudget;
 use crate::relays::MulticastState;
-use crate::transport::{Dialer, PeerAddress};
+use crate::transport::{Dialer, DialerClaim, PeerAddress, RecordStream};
+use crate::unlisted::{UNLISTED_NODE, UnlistedSlot};
 use crate::{Channel, EpochScope, Identity, Lane, RequestError};
 
 /// What the simulation charges for receiving and decoding a message, besides its cost per byte.
@@ -48,6 +50,7 @@ pub(crate) struct Endpoint {
     pub(crate) topology: watch::Sender<Arc<Topology>>,
     /// The processes of `topology`.
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
+    pub(crate) unlisted: UnlistedSlot,
     next_request_id: AtomicU64,
     is_partitioned: AtomicBool,
     delay_line: RwLock<Option<DelayLine<(NodeId, Frame)>>>,
@@ -82,6 +85,7 @@ impl Endpoint {
             early_messages: Mutex::default(),
             topology: watch::Sender::new(topology.clone()),
             peers: RwLock::default(),
+            unlisted: UnlistedSlot::default(),
             // Random, so that a response to an earlier incarnation matches no request.
             next_request_id: AtomicU64::new(runtime.random_u64()),
             is_partitioned: AtomicBool::new(false),
@@ -127,7 +131,40 @@ impl Endpoint {
     }
 
     pub(crate) fn get_peer(&self, id: NodeId) -> Option<Arc<Peer>> {
+        match id {
+            UNLISTED_NODE => self.unlisted.get_peer(),
+            _ => self.get_listed_peer(id),
+        }
+    }
+
+    fn get_listed_peer(&self, id: NodeId) -> Option<Arc<Peer>> {
         self.peers.read().get(&id).cloned()
+    }
+
+    /// Whether a dialer may connect, once it has proved its key.
+    pub(crate) fn accepts_dialer(&self, dialer: &DialerClaim) -> bool {
+        match self.get_listed_peer(dialer.id) {
+            Some(peer) => peer.address.public_key == dialer.public_key,
+            None => {
+                dialer.id >= NodeId::FIRST_JOINED
+                    && dialer.lane == Lane::Control
+                    && self.unlisted.is_open()
+            }
+        }
+    }
+
+    /// Starts the connection of an accepted `dialer`. The topology may have changed during its handshake.
+    pub(crate) fn add_dialer(self: &Arc<Self>, dialer: DialerClaim, stream: RecordStream) {
+        let add_connection = |peer: &Peer| {
+            (peer.get_link(dialer.lane)).add_connection(self, Direction::Accepted, stream);
+        };
+        match self.get_listed_peer(dialer.id) {
+            Some(peer) if peer.address.public_key == dialer.public_key => add_connection(&peer),
+            None if self.accepts_dialer(&dialer) => {
+                (self.unlisted).admit_dialer(dialer.public_key, add_connection);
+            }
+            _ => {}
+        }
     }
 
     pub(crate) fn count_peers(&self) -> usize {
@@ -384,12 +421,13 @@ impl LinkHost for Endpoint {
 
     fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) -> Result<(), Rejection> {
         match frame.kind {
-            FrameKind::Message => self.deliver_message(sender, frame),
-            FrameKind::Request => self.deliver_request(sender, frame),
             FrameKind::Response | FrameKind::Refusal => {
                 self.deliver_response(sender, frame);
                 Ok(())
             }
+            _ if sender == UNLISTED_NODE => Err(Rejection::WrongRole),
+            FrameKind::Message => self.deliver_message(sender, frame),
+            FrameKind::Request => self.deliver_request(sender, frame),
             FrameKind::Relay | FrameKind::Forward => (self.multicast_handler)(self, sender, frame),
         }
     }

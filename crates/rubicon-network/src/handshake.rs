@@ -18,12 +18,12 @@ use rubicon_types::{Hash, NodeId, PublicKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::transport::create_invalid_data_error;
+use crate::transport::{DialerClaim, create_invalid_data_error};
 use crate::{Identity, Lane};
 
 /// A version covers the record and frame formats, and every channel's messages.
 const SUPPORTED_VERSIONS: RangeInclusive<u16> = 3..=3;
-const HELLO_BYTES: usize = 5;
+const HELLO_BYTES: usize = 37;
 /// The final confirmation proves freshness, so connecting does not depend on clocks.
 const ACCEPTED_TIMESTAMPS: Range<u64> = 0..1;
 const DIALER_KEY_LABEL: &[u8] = b"dialer_key";
@@ -33,8 +33,7 @@ const LISTENER_KEY_LABEL: &[u8] = b"listener_key";
 struct Hello {
     /// The dialer's highest version.
     max_version: u16,
-    dialer: NodeId,
-    lane: Lane,
+    dialer: DialerClaim,
 }
 
 pub(crate) struct SessionKeys {
@@ -47,6 +46,7 @@ pub(crate) struct SessionKeys {
 pub(crate) struct Authenticator {
     chain_id: Hash,
     local_id: NodeId,
+    public_key: PublicKey,
     signing_key: SigningKey,
     versions: RangeInclusive<u16>,
 }
@@ -56,6 +56,7 @@ impl Authenticator {
         Ok(Self {
             chain_id: identity.chain_id,
             local_id: identity.local_id,
+            public_key: identity.secret_key.public_key(),
             signing_key: decode_value(&identity.secret_key.to_seed())?,
             versions: SUPPORTED_VERSIONS,
         })
@@ -70,8 +71,11 @@ impl Authenticator {
     ) -> io::Result<SessionKeys> {
         let hello = Hello {
             max_version: *self.versions.end(),
-            dialer: self.local_id,
-            lane,
+            dialer: DialerClaim {
+                id: self.local_id,
+                lane,
+                public_key: self.public_key,
+            },
         };
         let (state, syn) = sake::dial_start(rand::rng(), self.create_context(hello, peer_key)?);
         socket
@@ -90,21 +94,24 @@ impl Authenticator {
         })
     }
 
-    /// `find_peer` returns the key that the dialer must prove, with a value to return if it does.
-    pub(crate) async fn authenticate_as_listener<P>(
+    /// Refuses a dialer before any costly work, unless its claim `is_accepted`.
+    pub(crate) async fn authenticate_as_listener(
         &self,
         socket: &mut TcpStream,
-        find_peer: impl FnOnce(NodeId) -> Option<(PublicKey, P)>,
-    ) -> io::Result<(P, Lane, SessionKeys)> {
+        is_accepted: impl FnOnce(&DialerClaim) -> bool,
+    ) -> io::Result<(DialerClaim, SessionKeys)> {
         let mut hello_bytes = [0; HELLO_BYTES];
         socket.read_exact(&mut hello_bytes).await?;
         let hello = Hello::try_from_slice(&hello_bytes)?;
         let version = hello.max_version.min(*self.versions.end());
-        self.check_version(hello.dialer, version)?;
-        let (peer_key, peer) = find_peer(hello.dialer).ok_or_else(|| {
-            create_invalid_data_error(format!("node {} is unknown or retired", hello.dialer))
-        })?;
-        let context = self.create_context(hello, peer_key)?;
+        self.check_version(hello.dialer.id, version)?;
+        if !is_accepted(&hello.dialer) {
+            return Err(create_invalid_data_error(format!(
+                "node {} is unknown, is retired or has another key",
+                hello.dialer.id
+            )));
+        }
+        let context = self.create_context(hello, hello.dialer.public_key)?;
         let syn = read_value(socket).await?;
         let (state, syn_ack) =
             sake::listen_start(rand::rng(), context, syn).map_err(create_invalid_data_error)?;
@@ -118,7 +125,7 @@ impl Authenticator {
             send_key: derive_key(&transcript, LISTENER_KEY_LABEL, version),
             receive_key: derive_key(&transcript, DIALER_KEY_LABEL, version),
         };
-        Ok((peer, hello.lane, keys))
+        Ok((hello.dialer, keys))
     }
 
     /// `version` is the lower of the two sides' highest versions.
@@ -211,12 +218,11 @@ mod tests {
         };
         let accept = async {
             let (mut socket, _) = port.accept().await?;
-            let find_peer = |_| Some((create_key(0).public_key(), ()));
             io::Result::Ok(
                 listener
-                    .authenticate_as_listener(&mut socket, find_peer)
+                    .authenticate_as_listener(&mut socket, |_| true)
                     .await?
-                    .2,
+                    .1,
             )
         };
         <[_; 2]>::from(tokio::join!(dial, accept)).map(|keys| Some(keys.ok()?.version))

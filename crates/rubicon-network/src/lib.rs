@@ -27,6 +27,7 @@ pub mod simulated;
 mod table;
 mod tcp;
 mod transport;
+mod unlisted;
 
 use std::future::Future;
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub use gate::MUTE_DURATION_MS;
 pub use identity::Identity;
 pub use inbox::{Inbox, Receiver, Requests, Responder};
 pub use table::Channel;
+pub use unlisted::{UNLISTED_NODE, UnlistedPeer};
 
 /// One process's handle to its peers. Cloning is cheap.
 #[derive(Clone)]
@@ -108,6 +110,13 @@ impl Network {
                 .is_none_or(|known| membership.supersedes(known))
                 .then(|| topology.apply_membership(genesis, membership))
         });
+    }
+
+    /// Waits up to `timeout` for a dialer that claims a joined process's id which the topology lacks.
+    /// Requests to [`UNLISTED_NODE`] then reach it. It is not authenticated, so verify its responses.
+    pub async fn accept_unlisted_peer(&self, timeout: Duration) -> Option<UnlistedPeer> {
+        let peer = self.endpoint.unlisted.open();
+        self.endpoint.runtime.timeout(timeout, peer).await?.ok()
     }
 
     /// Starts receiving `channel`'s messages, replacing any earlier inbox. Messages that arrive

@@ -33,13 +33,14 @@ use rubicon_runtime::Runtime;
 use rubicon_types::{Hash, MonotonicUs, NodeEntry, NodeId, PublicKey, Role, SecretKey, Topology};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::connection::Direction;
 pub use crate::delivery::{Delivery, DeliveryKind};
 use crate::endpoint::Endpoint;
 use crate::gate::Gate;
 use crate::link::LinkHost;
 use crate::multicast;
-use crate::transport::{Dialer, PeerAddress, RecordReader, RecordStream, RecordWriter};
+use crate::transport::{
+    Dialer, DialerClaim, PeerAddress, RecordReader, RecordStream, RecordWriter,
+};
 use crate::{Identity, Lane, Network};
 
 const RETRANSMISSION_DELAY_US: u64 = 200_000;
@@ -148,7 +149,7 @@ impl Fabric {
             .insert(id, (runtime.clone(), sender));
         runtime.spawn(
             "network_listener",
-            run_listener(Arc::clone(&endpoint), receiver),
+            run_listener(self.clone(), Arc::clone(&endpoint), receiver),
         );
         Network { endpoint }
     }
@@ -226,6 +227,13 @@ impl Fabric {
         self.state.lock().filter = Some(Arc::new(filter));
     }
 
+    fn get_public_key(&self, id: NodeId) -> PublicKey {
+        let keys = &mut self.state.lock().public_keys;
+        *keys
+            .entry(id)
+            .or_insert_with(|| derive_node_key(id).public_key())
+    }
+
     fn apply_filter(&self, delivery: Delivery) -> Option<Bytes> {
         let filter = self.state.lock().filter.clone();
         match filter {
@@ -252,14 +260,22 @@ fn derive_node_key(id: NodeId) -> SecretKey {
     SecretKey::from_seed(&Hash::of_value("rubicon/fabric-key", &id).0)
 }
 
-async fn run_listener(endpoint: Arc<Endpoint>, mut dials: mpsc::UnboundedReceiver<DialRequest>) {
-    while let Some((dialer, lane, stream, confirmation)) = dials.recv().await {
-        if let Some(peer) = endpoint.get_peer(dialer)
+async fn run_listener(
+    fabric: Fabric,
+    endpoint: Arc<Endpoint>,
+    mut dials: mpsc::UnboundedReceiver<DialRequest>,
+) {
+    while let Some((id, lane, stream, confirmation)) = dials.recv().await {
+        let dialer = DialerClaim {
+            id,
+            lane,
+            public_key: fabric.get_public_key(id),
+        };
+        if endpoint.accepts_dialer(&dialer)
             && !endpoint.is_partitioned()
             && confirmation.send(()).is_ok()
         {
-            peer.get_link(lane)
-                .add_connection(&endpoint, Direction::Accepted, stream);
+            endpoint.add_dialer(dialer, stream);
         }
     }
 }
@@ -331,10 +347,7 @@ struct FabricDialer {
 
 impl Dialer for FabricDialer {
     fn get_public_key(&self, id: NodeId, _entry: &NodeEntry) -> PublicKey {
-        let keys = &mut self.fabric.state.lock().public_keys;
-        *keys
-            .entry(id)
-            .or_insert_with(|| derive_node_key(id).public_key())
+        self.fabric.get_public_key(id)
     }
 
     fn dial<'a>(

@@ -18,7 +18,6 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 
-use crate::connection::Direction;
 use crate::endpoint::Endpoint;
 use crate::gate::Gate;
 use crate::handshake::{Authenticator, SessionKeys};
@@ -189,17 +188,11 @@ async fn accept_connection(
     mut socket: TcpStream,
 ) -> io::Result<()> {
     configure_socket(&socket)?;
-    let find_peer = |id| {
-        endpoint
-            .get_peer(id)
-            .map(|peer| (peer.address.public_key, peer))
-    };
     let handshake = transport
         .authenticator
-        .authenticate_as_listener(&mut socket, find_peer);
-    let (peer, lane, keys) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    peer.get_link(lane)
-        .add_connection(endpoint, Direction::Accepted, create_stream(socket, keys));
+        .authenticate_as_listener(&mut socket, |dialer| endpoint.accepts_dialer(dialer));
+    let (dialer, keys) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    endpoint.add_dialer(dialer, create_stream(socket, keys));
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::BoxFuture;
 use rubicon_types::{NodeEntry, NodeId, PublicKey};
 
@@ -19,6 +20,14 @@ pub(crate) struct PeerAddress {
     pub(crate) id: NodeId,
     pub(crate) public_key: PublicKey,
     pub(crate) host_and_port: String,
+}
+
+/// What a dialer says about itself. The handshake proves only that it holds `public_key`.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DialerClaim {
+    pub(crate) id: NodeId,
+    pub(crate) lane: Lane,
+    pub(crate) public_key: PublicKey,
 }
 
 /// Opens authenticated connections.

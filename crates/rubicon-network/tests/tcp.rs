@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rubicon_network::{Channel, Identity, MAX_MESSAGE_BYTES, Network, RequestError};
+use rubicon_network::{Channel, Identity, MAX_MESSAGE_BYTES, Network, RequestError, UNLISTED_NODE};
 use rubicon_runtime::Runtime;
 use rubicon_types::{
     EpochConfig, Genesis, Hash, MemberProcess, Membership, NodeEntry, NodeId, Role, SecretKey,
@@ -122,6 +122,28 @@ async fn malformed_handshakes_are_closed_and_do_not_block_peers() {
     );
 }
 
+async fn assert_unlisted_peer_only_responds(server: &Network, unlisted: &Network) {
+    const CHANNEL: Channel = Channel::Epoch;
+    let (mut inbox, mut server_requests) = (server.register(CHANNEL), server.serve(CHANNEL));
+    let mut requests = unlisted.serve(CHANNEL);
+    let send_frames = async {
+        unlisted.send(server.local_id(), CHANNEL, "message".into());
+        (unlisted.request(server.local_id(), CHANNEL, "request".into(), TIMEOUT)).await
+    };
+    let query_peer = async {
+        let _peer = server.accept_unlisted_peer(TIMEOUT).await.unwrap();
+        let response = server.request(UNLISTED_NODE, CHANNEL, "query".into(), TIMEOUT);
+        let (_, payload, responder) = requests.recv().await.unwrap();
+        responder.respond(payload);
+        response.await
+    };
+    assert_eq!(
+        tokio::join!(query_peer, send_frames),
+        (Ok("query".into()), Err(RequestError::Unreachable))
+    );
+    assert!(inbox.try_recv().is_none() && server_requests.try_recv().is_none());
+}
+
 /// Node 0 serves. Node 1 is replaced by a process with a new key and address.
 #[tokio::test]
 async fn access_follows_the_membership_without_a_restart() {
@@ -186,6 +208,7 @@ async fn access_follows_the_membership_without_a_restart() {
     let (active, read_only) = ([None; 2], [None, Some(RequestError::Refused)]);
     let disconnected = [Some(RequestError::Unreachable); 2];
     assert_eq!(list_errors(&newcomer).await, disconnected);
+    assert_unlisted_peer_only_responds(&server, &newcomer).await;
 
     let activated = Membership {
         master_height: 1,

@@ -331,3 +331,26 @@ fn new_epoch_keeps_the_timeouts_of_a_slow_network() {
         cluster.fabric.set_conditions(LinkConditions::default());
     });
 }
+
+#[test]
+fn collator_that_knows_no_running_member_learns_them_from_one_that_dials_it() {
+    run_scenario(13, create_tiny_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        let collators = cluster.chain.list_collators(SOURCE);
+        let other_index = (0..3).find(|index| !collators.contains(&NodeId(*index)));
+        cluster.kill_node(collators[0]);
+        change_epoch(cluster, &[ReplaceCollator(other_index.unwrap())]).await;
+        for index in 0..4 {
+            change_epoch(cluster, &[ReplaceValidator(index)]).await;
+        }
+        let have_retired = || cluster.get_event_count("node retired") == 5;
+        (cluster.wait_until("the first members retire", 5_000, have_retired)).await;
+        cluster.kill_node(collators[1]);
+        cluster.start_node(collators[0]);
+        cluster.wait_for_blocks(2, 5_000).await;
+        assert_eq!(
+            cluster.get_event_count("members refreshed by the operator"),
+            0
+        );
+    });
+}
