@@ -73,6 +73,8 @@ A review raised them from the code alone. A test confirmed each before its fix.
 |---|---|---|
 | Retired signers were tested by the block's epoch, but a proof is signed by its last descendant's | Epoch 5 had the validators of epoch 1 again, so only epoch 3 was retired. Its keys signed a child of a forged block of epoch 1, and the evidence of a fork verified | An epoch is retired if a later one is. Testing the signer's epoch in the fork evidence alone would have left the same mistake in the SDK's checks of results and states |
 | An indexer that knew a conflicting start before it observed its tip rolled back | It deleted its index of 6 blocks and did not halt. The detector compared starts only with blocks that it already had | It compares in both orders. The evidence of a tip far above the epoch's end also verifies now: the two blocks alone need not conflict, so the halted indexer would have refused its own file at a restart |
-| The timeouts' slack started from zero in each epoch | At a round trip of 420 ms, no term was nullified before the change and 12 in the 5 s after it. Probes time out after 400 ms plus the slack, so none measured the delay again | The new machine inherits the slack. No term is nullified |
+| The timeouts' slack started from zero in each epoch | At a round trip of 420 ms, no term was nullified before the change and 3 in the 5 s after it. Probes time out after 400 ms plus the slack, so none measured the delay again | The new machine inherits the slack. No term is nullified |
 
-A process still starts without slack, so it cannot measure a round trip that is already over 400 ms.
+Inheriting the slack fixed one case of a wider fault: a restart, or a sudden step in the delay, also left every probe unanswered. After a simulated step to a round trip of
+800 ms and 6 s of adaptation, 15 s had 12 nullified terms and 4 master blocks. The probes' timeout now doubles while most of them reach it, which gives 0 terms and 19 blocks.
+Raising the slack itself on a timeout would have let silent validators lengthen every failover.

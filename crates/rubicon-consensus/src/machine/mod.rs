@@ -107,8 +107,8 @@ impl MasterMachine {
         }
     }
 
-    /// Takes over the timeouts' slack from the machine of the `previous` epoch. Without it, a probe
-    /// on a slow network times out, and so never measures the delay again.
+    /// Takes over the timeouts' slack from the machine of the `previous` epoch. On a slow network,
+    /// the first terms would otherwise time out before a probe has measured the delay.
     pub fn inherit_slack(&mut self, previous: Self) {
         self.context.slack_ms = previous.context.slack_ms;
     }

@@ -311,16 +311,35 @@ fn archiver_that_missed_the_replacement_of_every_validator_learns_them_from_a_co
     });
 }
 
+fn set_latency(cluster: &Cluster, latency_ms: u64) {
+    cluster.fabric.set_conditions(LinkConditions {
+        latency: Duration::from_millis(latency_ms),
+        ..LinkConditions::default()
+    });
+}
+
+#[test]
+fn timeouts_adapt_to_a_sudden_round_trip_above_the_probe_timeout() {
+    run_scenario(14, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        set_latency(cluster, 400);
+        cluster.sleep_ms(6_000).await;
+        let count_nullified = || cluster.get_event_count("master term nullified");
+        let (expected_count, height) = (count_nullified(), cluster.get_master_state().height);
+        cluster.sleep_ms(15_000).await;
+        assert_eq!(count_nullified(), expected_count);
+        assert!(cluster.get_master_state().height >= height + 10);
+        set_latency(cluster, 1);
+    });
+}
+
 #[test]
 fn new_epoch_keeps_the_timeouts_of_a_slow_network() {
     run_scenario(12, create_tiny_parameters(), async |cluster| {
         start_traffic(cluster).await;
         // The last round trip exceeds the timeout of a probe without slack.
         for latency_ms in [50, 210] {
-            cluster.fabric.set_conditions(LinkConditions {
-                latency: Duration::from_millis(latency_ms),
-                ..LinkConditions::default()
-            });
+            set_latency(cluster, latency_ms);
             cluster.sleep_ms(3_000).await;
         }
         prepare_epoch(cluster, &[]).await;
@@ -328,7 +347,7 @@ fn new_epoch_keeps_the_timeouts_of_a_slow_network() {
         assert_eq!(cluster.get_event_count("master term nullified"), 0);
         cluster.sleep_ms(5_000).await;
         assert_eq!(cluster.get_event_count("master term nullified"), 0);
-        cluster.fabric.set_conditions(LinkConditions::default());
+        set_latency(cluster, 1);
     });
 }
 

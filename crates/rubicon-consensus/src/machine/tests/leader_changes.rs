@@ -121,6 +121,33 @@ fn timeouts_are_extended_by_eight_median_round_trips_up_to_3_s() {
 }
 
 #[test]
+fn probe_timeout_doubles_only_if_most_probes_time_out_and_adds_no_slack() {
+    for (round_trips_ms, expected_probe_ms, expected_leader_ms) in [
+        ([None, Some(0), Some(0)], 400, 30),
+        ([None, None, Some(0)], 800, 30),
+        ([None; 3], 800, 400),
+    ] {
+        let mut fixture = Fixture::start_voting(3);
+        let leaders = [1, 2, 0].map(|term| fixture.get_term_leader(term));
+        fixture.answer_probes(&Vec::from_iter(leaders.into_iter().zip(round_trips_ms)));
+        let (_, timeouts_ms) = fixture.wait_until(|fixture| {
+            fixture.take_actions(|action| match action {
+                Action::Consensus(ConsensusAction::ProbeLeaders { timeout_ms, .. }) => {
+                    Some(*timeout_ms)
+                }
+                _ => None,
+            })
+        });
+        assert_eq!(timeouts_ms, [expected_probe_ms]);
+        fixture.report_certificate(Nullify(1));
+        assert_eq!(
+            fixture.measure_timeout_ms(TERM_LENGTH + 1),
+            expected_leader_ms
+        );
+    }
+}
+
+#[test]
 fn next_six_leaders_are_probed_twice_a_second() {
     let mut fixture = Fixture::start_voting_among(3, 10);
     let expected = [1, 2, 4, 5, 6, 7].map(|term| fixture.get_term_leader(term));

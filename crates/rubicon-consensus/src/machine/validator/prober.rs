@@ -27,6 +27,9 @@ pub(super) struct Prober {
     suspects: BTreeSet<u16>,
     is_probing: bool,
     probe_at_ms: MonotonicMs,
+    /// The timeout of the last round of probes, and whether most of them reached it.
+    timeout_ms: u64,
+    have_most_timed_out: bool,
     /// The head's height at the start of the current comparison interval, and the interval's end.
     compared_height: Option<u64>,
     compare_at_ms: MonotonicMs,
@@ -45,6 +48,15 @@ impl Prober {
 
     pub fn handle_results(&mut self, context: &mut Context, results: &[ProbeResult]) {
         self.is_probing = false;
+        let has_timed_out = |result: &&ProbeResult| {
+            result.is_voting.is_none() && result.round_trip_ms >= self.timeout_ms
+        };
+        let timeout_count = results.iter().filter(has_timed_out).count();
+        self.have_most_timed_out = 2 * timeout_count > results.len();
+        // If all are late, the cause is the timeout, and not any one leader.
+        if timeout_count > 1 && timeout_count == results.len() {
+            return;
+        }
         // Only its own messages change the suspicion of the current leader.
         let current_leader = context.get_leader();
         let failed_leaders = (results.iter())
@@ -68,9 +80,15 @@ impl Prober {
                 .filter(|&leader| !members.is_local(leader))
                 .take(PROBED_LEADER_COUNT)
                 .collect();
+            // Only an answer measures the delay, so the timeout doubles until most arrive.
+            let backoff_ms = u64::from(self.have_most_timed_out) * 2 * self.timeout_ms;
+            self.timeout_ms = backoff_ms.clamp(
+                PROBE_TIMEOUT_MS + context.slack_ms,
+                PROBE_TIMEOUT_MS + MAX_SLACK_MS,
+            );
             context.push_action(ConsensusAction::ProbeLeaders {
                 leaders,
-                timeout_ms: PROBE_TIMEOUT_MS + context.slack_ms,
+                timeout_ms: self.timeout_ms,
             });
         }
         // While the head stands still, it is compared with a peer's. The others may be on a fork
