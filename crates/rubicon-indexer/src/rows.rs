@@ -121,16 +121,7 @@ pub(crate) struct StoredPayment<'a> {
 impl StoredPayment<'_> {
     /// The leaf of this row, whose bytes are `payment`, in a block of `epoch`.
     pub fn to_leaf(&self, epoch: u32, payment: &SignedPayment) -> OutcomeLeaf {
-        let (id, sender, sequence) = (*payment.id(), payment.sequence_owner(), payment.sequence());
-        OutcomeLeaf::new(
-            epoch,
-            id,
-            sender,
-            sequence,
-            self.lt,
-            self.outcome.into(),
-            self.charge,
-        )
+        payment.to_leaf(epoch, self.lt, self.outcome.into(), self.charge)
     }
 }
 

@@ -1,11 +1,20 @@
 //! The commitments of a payments block, derived from its trace.
 
 use rubicon_types::{
-    BlockTrace, Bounce, BounceList, DecodeError, OutcomeLeaf, TraceEvent, TracedMessage,
+    BlockTrace, Bounce, BounceList, Charge, DecodeError, OutcomeLeaf, TraceEvent, TracedMessage,
     TracedSource, v1,
 };
 
 use crate::{Outcome, SignedPayment};
+
+impl SignedPayment {
+    /// The leaf of this payment's execution at logical time `lt`, in a block of `epoch`.
+    #[inline]
+    pub fn to_leaf(&self, epoch: u32, lt: u64, outcome: u8, charge: Charge) -> OutcomeLeaf {
+        let (id, sender, sequence) = (*self.id(), self.sequence_owner(), self.sequence());
+        OutcomeLeaf::new(epoch, id, sender, sequence, lt, outcome, charge)
+    }
+}
 
 /// The leaf of the external `message`, which is `payment`, in a block of `epoch`.
 #[inline]
@@ -14,16 +23,7 @@ pub fn create_outcome_leaf(
     epoch: u32,
     payment: &SignedPayment,
 ) -> OutcomeLeaf {
-    let (id, sender, sequence) = (*payment.id(), payment.sequence_owner(), payment.sequence());
-    OutcomeLeaf::new(
-        epoch,
-        id,
-        sender,
-        sequence,
-        message.lt,
-        message.outcome,
-        message.charge,
-    )
+    payment.to_leaf(epoch, message.lt, message.outcome, message.charge)
 }
 
 /// The bounces of a payments block. Empty in epoch 0, whose headers commit to none.

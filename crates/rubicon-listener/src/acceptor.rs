@@ -15,7 +15,7 @@ use rubicon_api::credential::verify_credential;
 use rubicon_types::{Hash, NodeId, Topology};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
-    net::{TcpListener, TcpSocket},
+    net::TcpListener,
     task::JoinSet,
     time::{Instant, sleep},
 };
@@ -126,13 +126,7 @@ impl Port {
 
 /// Listens on `address`, with a queue that holds a burst of connections. Needs a Tokio runtime.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    rubicon_runtime::socket::bind_listener(address, LISTEN_BACKLOG)
 }
 
 /// Accepts HTTP/1 and HTTP/2 connections. Clones share the limits.

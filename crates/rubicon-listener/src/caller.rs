@@ -2,7 +2,7 @@
 
 use std::{
     hash::{BuildHasher, RandomState},
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    net::{IpAddr, Ipv4Addr},
     sync::{
         Arc, LazyLock,
         atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -32,11 +32,7 @@ pub(crate) type ClientId = u32;
 
 fn identify_client(address: IpAddr) -> ClientId {
     static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    let prefix = match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
-    };
-    HASHER.hash_one(prefix) as ClientId
+    HASHER.hash_one(rubicon_runtime::socket::get_client_prefix(address)) as ClientId
 }
 
 /// The state of a TCP connection that decides whether it is closed to make room for another.

@@ -65,12 +65,12 @@ async fn measure_transport() {
             SecretKey::generate(),
         );
         nodes.push(NodeEntry {
-            name: index.to_string(),
-            role: Role::Collator { index: 0 },
-            public_key: secret_key.public_key(),
             peer_address: listener.local_addr().unwrap().to_string(),
-            admin_address: String::new(),
-            api_url: None,
+            ..NodeEntry::new(
+                index.to_string(),
+                Role::Collator { index: 0 },
+                secret_key.public_key(),
+            )
         });
         endpoints.push((
             Identity {

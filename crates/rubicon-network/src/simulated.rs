@@ -245,14 +245,7 @@ impl Fabric {
 
 /// A topology of `node_count` processes whose roles, keys and addresses are not used.
 pub(crate) fn create_topology(node_count: usize) -> Topology {
-    let entry = NodeEntry {
-        name: String::new(),
-        role: Role::Gateway,
-        public_key: PublicKey([0; 32]),
-        peer_address: String::new(),
-        admin_address: String::new(),
-        api_url: None,
-    };
+    let entry = NodeEntry::new(String::new(), Role::Gateway, PublicKey([0; 32]));
     Topology::new(vec![entry; node_count])
 }
 

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,11 +11,11 @@ use aws_lc_rs::aead::{Aad, LessSafeKey, Nonce};
 use bytes::Buf;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rubicon_runtime::Runtime;
+use rubicon_runtime::{Runtime, socket};
 use rubicon_types::Topology;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
 use crate::endpoint::Endpoint;
@@ -41,13 +41,7 @@ const LISTEN_BACKLOG: u32 = 2048;
 const READ_BUFFER_BYTES: usize = 4 << 10;
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    socket::bind_listener(address, LISTEN_BACKLOG)
 }
 
 pub(crate) fn start_endpoint(
@@ -134,10 +128,7 @@ struct PendingHandshakes(BTreeMap<IpAddr, VecDeque<JoinHandle<()>>>);
 
 impl PendingHandshakes {
     fn insert(&mut self, address: IpAddr, handshake: JoinHandle<()>) {
-        let client = match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
+        let client = socket::get_client_prefix(address);
         self.0.entry(client).or_default().push_back(handshake);
         self.0.retain(|_, handshakes| {
             handshakes.retain(|handshake| !handshake.is_finished());
@@ -277,7 +268,7 @@ mod tests {
         let peer = IpAddr::from([127, 0, 0, 1]);
         handshakes.insert(peer, tokio::spawn(std::future::pending()));
         for suffix in 0..2 * MAX_PENDING_HANDSHAKES as u128 {
-            let address = Ipv6Addr::from_bits(suffix).into();
+            let address = std::net::Ipv6Addr::from_bits(suffix).into();
             handshakes.insert(address, tokio::spawn(std::future::pending()));
         }
         let counts: Vec<_> = handshakes.0.values().map(VecDeque::len).collect();

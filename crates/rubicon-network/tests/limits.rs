@@ -20,13 +20,12 @@ fn run_test(test: impl AsyncFnOnce(Runtime, Vec<Network>)) {
         shards: ShardSet::all(1),
         runs_consensus: true,
     });
-    let create_entry = |role| NodeEntry {
-        name: String::new(),
-        role,
-        public_key: SecretKey::from_seed(&[0; 32]).public_key(),
-        peer_address: String::new(),
-        admin_address: String::new(),
-        api_url: None,
+    let create_entry = |role| {
+        NodeEntry::new(
+            String::new(),
+            role,
+            SecretKey::from_seed(&[0; 32]).public_key(),
+        )
     };
     let topology = Topology::new(
         validators

@@ -11,6 +11,7 @@ mod production;
 mod scope;
 mod simulated;
 mod simulated_cpu;
+pub mod socket;
 
 use std::future::Future;
 use std::sync::Arc;

@@ -343,14 +343,8 @@ fn create_topology(genesis: &Genesis, parameters: &ChainParameters) -> Topology 
     });
     let history_nodes = (parameters.history_roles.iter().enumerate())
         .map(|(index, role)| (format!("history-{index}"), *role));
-    let create_entry = |(name, role)| NodeEntry {
-        name,
-        role,
-        public_key: derive_role_key(role).public_key(),
-        peer_address: String::new(),
-        admin_address: String::new(),
-        api_url: None,
-    };
+    let create_entry =
+        |(name, role)| NodeEntry::new(name, role, derive_role_key(role).public_key());
     Topology::new(
         collators
             .chain(verifiers)

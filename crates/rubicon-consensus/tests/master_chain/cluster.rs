@@ -126,13 +126,12 @@ fn create_topology(validator_count: usize) -> Topology {
     });
     let collators = (0..COLLATOR_COUNT as u16).map(|index| Role::Collator { index });
     let roles = validators.chain(collators).chain([Role::Gateway]);
-    let create_entry = |(index, role)| NodeEntry {
-        name: format!("node-{index}"),
-        role,
-        public_key: derive_key(index).public_key(),
-        peer_address: String::new(),
-        admin_address: String::new(),
-        api_url: None,
+    let create_entry = |(index, role)| {
+        NodeEntry::new(
+            format!("node-{index}"),
+            role,
+            derive_key(index).public_key(),
+        )
     };
     Topology::new(roles.enumerate().map(create_entry).collect())
 }

@@ -168,12 +168,8 @@ impl Cluster {
                 SecretKey::from_seed(&[index; 32]),
             );
             nodes.push(NodeEntry {
-                name: format!("node-{index}"),
-                role,
-                public_key: secret_key.public_key(),
                 peer_address: listener.local_addr().unwrap().to_string(),
-                admin_address: String::new(),
-                api_url: None,
+                ..NodeEntry::new(format!("node-{index}"), role, secret_key.public_key())
             });
             let (chain_id, local_id) = (genesis.compute_chain_id(), NodeId(index.into()));
             endpoints.push((

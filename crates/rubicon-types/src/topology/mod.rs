@@ -101,6 +101,20 @@ pub struct NodeEntry {
     pub api_url: Option<String>,
 }
 
+impl NodeEntry {
+    /// A process without addresses, as on a simulated network.
+    pub fn new(name: String, role: Role, public_key: PublicKey) -> Self {
+        Self {
+            name,
+            role,
+            public_key,
+            peer_address: String::new(),
+            admin_address: String::new(),
+            api_url: None,
+        }
+    }
+}
+
 /// Every process of a deployment. Stored as JSON.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -34,14 +34,9 @@ fn create_chain() -> (Genesis, Topology) {
         Role::Collator { index: 0 },
         Role::Gateway,
     ];
-    let nodes = (0..).zip(roles).map(|(key, role)| NodeEntry {
-        name: format!("process-{key}"),
-        role,
-        public_key: PublicKey([key; 32]),
-        peer_address: String::new(),
-        admin_address: String::new(),
-        api_url: None,
-    });
+    let nodes = (0..)
+        .zip(roles)
+        .map(|(key, role)| NodeEntry::new(format!("process-{key}"), role, PublicKey([key; 32])));
     let genesis = Genesis {
         name: String::new(),
         is_test_chain: true,

@@ -93,13 +93,12 @@ fn create_chain(validator_count: u16) -> (Genesis, Topology) {
     let roles = ((0..validator_count).map(|validator| create_verifier(validator, true)))
         .chain([0, 1].map(|index| Role::Collator { index }))
         .chain([create_verifier(0, false)]);
-    let create_entry = |(index, role)| NodeEntry {
-        name: format!("node-{index}"),
-        role,
-        public_key: derive_key(index).public_key(),
-        peer_address: String::new(),
-        admin_address: String::new(),
-        api_url: None,
+    let create_entry = |(index, role)| {
+        NodeEntry::new(
+            format!("node-{index}"),
+            role,
+            derive_key(index).public_key(),
+        )
     };
     let topology = Topology::new((0..).zip(roles).map(create_entry).collect());
     (genesis, topology)
