@@ -6,7 +6,7 @@ use rubicon_types::{decode, encode};
 
 use crate::message::{
     Acknowledgement, ConsensusMessage, EpochRequest, LeaderMessage, PeerRequest, ProviderRequest,
-    RecoveryQueryResponse, Submission, TickMessage, Update,
+    RecoveryQueryResponse, StoredBlockReport, Submission, TickMessage, Update,
 };
 use crate::witness::{Comparison, WitnessReport};
 
@@ -31,6 +31,7 @@ pub fn reencode_messages(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
         reencode_value::<Update>(bytes),
         reencode_value::<LeaderMessage>(bytes),
         reencode_value::<TickMessage>(bytes),
+        reencode_value::<StoredBlockReport>(bytes),
         reencode_value::<Acknowledgement>(bytes),
         reencode_value::<WitnessReport>(bytes),
         reencode_value::<Comparison>(bytes),

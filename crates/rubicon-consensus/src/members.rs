@@ -124,6 +124,10 @@ impl Members {
         self.epoch.config.protocol_version == 1
     }
 
+    pub fn is_collator(&self) -> bool {
+        self.collator_nodes.contains(&self.local_id)
+    }
+
     pub fn is_local(&self, validator: u16) -> bool {
         self.local_validator == Some(validator)
     }

@@ -50,6 +50,14 @@ pub(crate) enum TickMessage {
     Header(Box<Header>),
 }
 
+/// Tells a validator's consensus process that another of its processes has stored a block.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredBlockReport {
+    pub header: Header,
+    /// The signature of the validator's tick vote for this block alone.
+    pub signature: Signature,
+}
+
 /// Tells a shard's owner that the sending verifier has stored a block that is late to become final.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Acknowledgement {

@@ -90,7 +90,8 @@ struct ConnectionState {
     next_ping_at_us: MonotonicUs,
     /// The send time of the oldest ping since the last received record.
     unanswered_since_us: Option<MonotonicUs>,
-    is_reply_due: bool,
+    /// Whether a record is written even without data, as a reply or a keepalive.
+    is_record_due: bool,
 }
 
 impl Connection {
@@ -106,6 +107,11 @@ impl Connection {
 
     pub(crate) fn wake_writer(&self) {
         self.writer_signal.notify_one();
+    }
+
+    pub(crate) fn send_keepalive(&self) {
+        self.state.lock().is_record_due = true;
+        self.wake_writer();
     }
 
     pub(crate) fn close(&self) {
@@ -183,7 +189,7 @@ impl Connection {
         let mut state = self.state.lock();
         state.next_ping_at_us = context.runtime.monotonic_us() + PING_INTERVAL_US;
         state.unanswered_since_us = None;
-        state.is_reply_due |= header.is_reply_requested;
+        state.is_record_due |= header.is_reply_requested;
         state.peer_incarnation = header.incarnation.or(state.peer_incarnation);
         drop(state);
         if header.is_reply_requested {
@@ -218,7 +224,7 @@ impl Connection {
         }
     }
 
-    /// Returns the next record, or `None` if there is neither data nor a reply to send.
+    /// Returns the next record, or `None` if there is no data and no empty record is due.
     fn build_record(
         self: &Arc<Self>,
         owner: &dyn ConnectionOwner,
@@ -234,7 +240,7 @@ impl Connection {
         let header_length = record.len();
         encoder.fill_record(&mut record, || owner.dequeue_frame(self, now_us));
         let mut state = self.state.lock();
-        if !std::mem::take(&mut state.is_reply_due) && record.len() == header_length {
+        if !std::mem::take(&mut state.is_record_due) && record.len() == header_length {
             return None;
         }
         if header.is_reply_requested {

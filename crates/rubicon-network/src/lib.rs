@@ -205,10 +205,13 @@ impl Network {
         self.endpoint.gate.is_muted(origin, channel, now_us)
     }
 
-    /// Starts one attempt to connect to `peer` on `lane`, ahead of the first message.
+    /// Starts one attempt to connect to `peer` on `lane`, ahead of the first message. An open connection
+    /// gets an empty record instead, because firewalls and tunnels discard the state of an idle one.
     pub fn connect(&self, peer: NodeId, lane: Lane) {
         if let Some(peer) = self.endpoint.get_peer(peer) {
-            peer.get_link(lane).connect(&self.endpoint);
+            let link = peer.get_link(lane);
+            link.send_keepalive();
+            link.connect(&self.endpoint);
         }
     }
 

@@ -181,6 +181,12 @@ impl Link {
         !self.state.lock().connections.is_empty()
     }
 
+    pub(crate) fn send_keepalive(&self) {
+        if let Some(connection) = self.state.lock().connections.first() {
+            connection.send_keepalive();
+        }
+    }
+
     pub(crate) fn insert_request(
         &self,
         request_id: u64,

@@ -114,4 +114,6 @@ declare_channels! {
     ArchiveObject: Indexers, Bulk, Direct, AnyEpoch, 64 * MIB, 50, 1, 500;
     /// A replica's statement that it is ready for the next epoch, to the leader.
     SyncStatement: Holders, Control, Direct, SameEpoch, KIB, 50, 2, 10;
+    /// A block that a verifier process has stored, to its validator's consensus process.
+    StoredBlock: Verifiers, Control, Direct, SameEpoch, 64 * KIB, 100, 4, 30;
 }

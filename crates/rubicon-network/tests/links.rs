@@ -170,6 +170,23 @@ fn idle_link_is_silent_and_partition_is_detected_on_use() {
 }
 
 #[test]
+fn connect_checks_an_idle_connection() {
+    simulate(1, |context| async move {
+        let (fabric, client, _server) = start_pair(&context);
+        request_echo(&client, SERVER).await.unwrap();
+        for expected in [true, false] {
+            client.runtime.sleep(60 * SECOND).await;
+            client
+                .network
+                .connect(SERVER, rubicon_network::Lane::Control);
+            client.runtime.sleep(SECOND).await;
+            assert_eq!(client.network.is_reachable(SERVER), expected);
+            fabric.partition(&[SERVER]);
+        }
+    });
+}
+
+#[test]
 fn partition_hook_cuts_both_directions() {
     simulate(1, |context| async move {
         let (_, client, server) = start_pair(&context);

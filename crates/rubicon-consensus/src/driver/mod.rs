@@ -143,6 +143,7 @@ impl Driver {
         if members.local_validator.is_some() {
             for channel in [
                 Channel::Consensus,
+                Channel::StoredBlock,
                 Channel::Tick,
                 Channel::Submission,
                 Channel::ConfigChange,

@@ -16,17 +16,13 @@ use super::{
     action::Action,
     event::{Event, Now},
 };
-use crate::{
-    head::Head,
-    members::Members,
-    schedule::{TERM_LENGTH, compute_next_term_start},
-};
+use crate::{head::Head, members::Members, schedule::compute_next_term_start};
 
 /// In this many last views of a term, the next leader also gets the tick votes and headers.
 const HANDOVER_VIEW_COUNT: u64 = 2;
 
-/// The number of upcoming leaders to which every process connects during a term.
-const CONNECTED_LEADER_COUNT: usize = 6;
+/// The number of upcoming leaders to which a collator stays connected.
+const CONNECTED_LEADER_COUNT: u64 = 6;
 
 pub(super) struct Context {
     pub members: Arc<Members>,
@@ -111,17 +107,13 @@ impl Context {
         leaders
     }
 
-    /// Connects to at most one upcoming leader, selected by the head's view and the local id. A leader
-    /// that follows a failed one then has its connections, and their handshakes were spread over a term.
+    /// Connects a collator to one of the upcoming leaders, in turn. A leader that follows a failed one
+    /// then has its connections. Those of the validators are opened by their probes.
     pub fn connect_upcoming_leader(&mut self) {
-        let (members, view) = (&self.members, self.head.view + 1);
-        let index = (view + u64::from(members.local_id.0)) % TERM_LENGTH;
-        let leader = (members
-            .schedule
-            .list_next_leaders(view)
-            .take(CONNECTED_LEADER_COUNT))
-        .nth(index as usize);
-        if let Some(leader) = leader.filter(|&leader| !members.is_local(leader)) {
+        let members = &self.members;
+        let index = self.get_height() % CONNECTED_LEADER_COUNT;
+        let leader = (members.schedule.list_next_leaders(self.head.view + 1)).nth(index as usize);
+        if let Some(leader) = leader.filter(|_| members.is_collator()) {
             self.push_action(Action::Connect(self.members.get_node(leader)));
         }
     }

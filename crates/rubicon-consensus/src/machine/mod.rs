@@ -93,13 +93,14 @@ impl MasterMachine {
         seed: u64,
     ) -> Self {
         let mut context = Context::new(Arc::clone(&members), head, now, thread_count, seed);
-        let is_collator = members.collator_nodes.contains(&members.local_id);
         Self {
             chain: FinalChain::new(&mut context),
             fork_exchange: ForkExchange::default(),
             roles: Roles {
                 follower: (members.local_validator.is_none()).then(|| Follower::new(&context)),
-                certifier: is_collator.then(|| Certifier::new(&members.epoch)),
+                certifier: members
+                    .is_collator()
+                    .then(|| Certifier::new(&members.epoch)),
                 ..Roles::default()
             },
             has_new_events: true,
@@ -167,7 +168,7 @@ impl MasterMachine {
                 if let Some(Role::Verifier { validator, .. }) =
                     context.members.get_role(context.members.local_id)
                 {
-                    roles.voter = Some(Voter::new(validator, *signer));
+                    roles.voter = Some(Voter::new(&context.members.epoch, validator, *signer));
                 }
             }
             Event::BlockStored(header, owner) => {
@@ -259,6 +260,11 @@ impl MasterMachine {
             }
             (Channel::Leader, Some(follower)) => {
                 follower.handle_leader_message(context, origin, &payload);
+            }
+            (Channel::StoredBlock, _) => {
+                if let Some(voter) = &mut roles.voter {
+                    voter.handle_report(context, origin, &payload);
+                }
             }
             (Channel::Acknowledgement, _) => {
                 if let Some(certifier) = &mut roles.certifier {

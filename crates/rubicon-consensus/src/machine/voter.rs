@@ -1,16 +1,19 @@
 //! A verifier process's votes: one tick vote to the leader, and an acknowledgement to the owner of
 //! each block that is late to become final.
+//!
+//! A validator's other processes report their blocks to its consensus process, which votes for all of
+//! them. The leader's work then grows with the validators, and not with their processes.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rubicon_master::{StoredBlocks, VoteSigner};
+use rubicon_master::{BlockHashes, Committees, StoredBlocks, TickVote, VoteSigner};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
-use rubicon_types::{Header, NodeId, ShardId, encode};
+use rubicon_types::{Epoch, Header, NodeId, Role, ShardId, decode, encode};
 
 use super::{action::Action, context::Context, event::Event};
-use crate::message::{Acknowledgement, TickMessage};
+use crate::message::{Acknowledgement, StoredBlockReport, TickMessage};
 
 /// How long after its tick a block is acknowledged. Most are final by then and need no signature of
 /// their own, and the owner of any other still has a certificate before the next tick.
@@ -19,23 +22,24 @@ pub const ACKNOWLEDGEMENT_DELAY_MS: u64 = 400;
 pub(super) struct Voter {
     signer: VoteSigner,
     validator: u16,
+    committees: Committees,
     pub stored_blocks: StoredBlocks,
     /// The leaders that have been sent the current vote.
     supplied_leaders: Vec<u16>,
     /// When that vote was first sent, on the chain clock.
     voted_at_ms: u64,
     /// Each shard's last block, until its acknowledgement is due.
-    reports: BTreeMap<ShardId, Report>,
+    unacknowledged: BTreeMap<ShardId, UnacknowledgedBlock>,
     is_signing: bool,
 }
 
-struct Report {
+struct UnacknowledgedBlock {
     header: Header,
     owner: NodeId,
     stored_at_ms: u64,
 }
 
-impl Report {
+impl UnacknowledgedBlock {
     fn get_due_time_ms(&self) -> u64 {
         self.header.chain_time_ms.min(self.stored_at_ms) + ACKNOWLEDGEMENT_DELAY_MS
     }
@@ -52,26 +56,63 @@ impl Report {
 }
 
 impl Voter {
-    pub fn new(validator: u16, signer: VoteSigner) -> Self {
+    pub fn new(epoch: &Epoch, validator: u16, signer: VoteSigner) -> Self {
         Self {
             signer,
             validator,
+            committees: Committees::new(epoch),
             stored_blocks: StoredBlocks::default(),
             supplied_leaders: Vec::new(),
             voted_at_ms: 0,
-            reports: BTreeMap::new(),
+            unacknowledged: BTreeMap::new(),
             is_signing: false,
         }
     }
 
-    pub fn handle_stored_block(&mut self, context: &Context, header: Header, owner: NodeId) {
-        (self.stored_blocks).insert_block(header.clone(), header.hash(), context.now.monotonic_ms);
-        let report = Report {
+    pub fn handle_stored_block(&mut self, context: &mut Context, header: Header, owner: NodeId) {
+        let hash = header.hash();
+        (self.stored_blocks).insert_block(header.clone(), hash, context.now.monotonic_ms);
+        if !context.members.is_local(self.validator) {
+            let blocks = BlockHashes::from([(header.shard, hash)]);
+            let report = StoredBlockReport {
+                header: header.clone(),
+                signature: self.signer.sign_tick_vote(self.validator, blocks).signature,
+            };
+            context.send(&[self.validator], Channel::StoredBlock, &report);
+        }
+        let block = UnacknowledgedBlock {
             header,
             owner,
             stored_at_ms: context.now.chain_ms,
         };
-        self.reports.insert(report.header.shard, report);
+        self.unacknowledged.insert(block.header.shard, block);
+    }
+
+    /// Adds a block of another process of this validator to the next vote. The signature shows that the
+    /// origin could have voted for the block itself.
+    pub fn handle_report(&mut self, context: &mut Context, origin: NodeId, payload: &[u8]) {
+        let Ok(StoredBlockReport { header, signature }) = decode(payload) else {
+            return context.mute(Channel::StoredBlock, origin, "malformed block report");
+        };
+        let is_assigned = matches!(
+            context.members.get_role(origin),
+            Some(Role::Verifier { validator, shards, .. })
+                if validator == self.validator && shards.contains(header.shard)
+        );
+        if !is_assigned {
+            return;
+        }
+        let hash = header.hash();
+        let vote = TickVote {
+            validator: self.validator,
+            blocks: BlockHashes::from([(header.shard, hash)]),
+            signature,
+        };
+        context.push_action(Action::ChargeSignatureChecks(1));
+        match self.committees.verify_tick_votes([&vote]) {
+            true => (self.stored_blocks).insert_block(header, hash, context.now.monotonic_ms),
+            false => context.mute(Channel::StoredBlock, origin, "invalid block report"),
+        }
     }
 
     pub fn handle_signed_batch(&mut self, context: &mut Context, batch: Vec<(NodeId, Bytes)>) {
@@ -82,7 +123,9 @@ impl Voter {
     }
 
     pub fn make_decisions(&mut self, context: &mut Context) {
-        self.send_tick_vote(context);
+        if context.members.is_local(self.validator) || !context.is_reachable(self.validator) {
+            self.send_tick_vote(context);
+        }
         if !self.is_signing {
             self.sign_acknowledgements(context);
         }
@@ -119,11 +162,12 @@ impl Voter {
     /// Signs in a job, because 64 BLS votes take 10 ms.
     fn sign_acknowledgements(&mut self, context: &mut Context) {
         let state = &context.head.state;
-        (self.reports)
-            .retain(|shard, report| !state.has_final_height(*shard, report.header.height));
-        let is_due =
-            |_: &ShardId, report: &mut Report| context.poll_chain_time(report.get_due_time_ms());
-        let batch = Vec::from_iter(self.reports.extract_if(.., is_due));
+        (self.unacknowledged)
+            .retain(|shard, block| !state.has_final_height(*shard, block.header.height));
+        let is_due = |_: &ShardId, block: &mut UnacknowledgedBlock| {
+            context.poll_chain_time(block.get_due_time_ms())
+        };
+        let batch = Vec::from_iter(self.unacknowledged.extract_if(.., is_due));
         if batch.is_empty() {
             return;
         }
@@ -131,7 +175,7 @@ impl Voter {
         self.is_signing = true;
         let signer = self.signer.clone();
         context.start_job(Priority::Critical, move || {
-            let sign = |(_, report): (_, Report)| report.sign_acknowledgement(&signer);
+            let sign = |(_, block): (_, UnacknowledgedBlock)| block.sign_acknowledgement(&signer);
             Event::AcknowledgementsSigned(batch.into_iter().map(sign).collect())
         });
     }

@@ -43,7 +43,7 @@ pub enum Process {
     Leader(u64),
     /// The owner of the even shards, and the standby of the others.
     Collator,
-    /// A process of validator 0 that does not run consensus.
+    /// A process of validator 0 that verifies shard 3, and does not run consensus.
     Verifier,
 }
 
@@ -87,7 +87,10 @@ fn create_chain(validator_count: u16) -> (Genesis, Topology) {
     };
     let create_verifier = |validator, runs_consensus| Role::Verifier {
         validator,
-        shards: ShardSet::all(MAX_SHARDS),
+        shards: match (validator, runs_consensus) {
+            (0, true) => ShardSet(0b0111),
+            _ => ShardSet::all(MAX_SHARDS),
+        },
         runs_consensus,
     };
     let roles = ((0..validator_count).map(|validator| create_verifier(validator, true)))

@@ -357,20 +357,22 @@ fn only_valid_evidence_from_a_peer_halts_the_process() {
 }
 
 #[test]
-fn process_connects_to_each_of_the_next_six_leaders_once_per_term() {
-    let mut fixture = Fixture::new(Process::Verifier, 10);
-    let mut peers = Vec::new();
-    for view in 1..crate::TERM_LENGTH {
-        fixture.commit_block(view, &[]);
-        let connected = fixture.take_actions(|action| match action {
+fn only_a_collator_connects_to_each_of_the_next_six_leaders_in_turn() {
+    for (process, terms) in [
+        (Process::Collator, &[2, 3, 4, 5, 6, 1][..]),
+        (Process::Verifier, &[]),
+    ] {
+        let mut fixture = Fixture::new(process, 10);
+        for view in 1..=6 {
+            fixture.commit_block(view, &[]);
+        }
+        let peers = fixture.take_actions(|action| match action {
             Action::Connect(peer) => Some(peer.0),
             _ => None,
         });
-        assert!(connected.len() <= 1);
-        peers.extend(connected);
+        assert_eq!(
+            peers,
+            Vec::from_iter(terms.iter().map(|&term| fixture.get_term_leader(term)))
+        );
     }
-    assert_eq!(
-        peers,
-        Vec::from_iter((1..=6).map(|term| fixture.get_term_leader(term)))
-    );
 }

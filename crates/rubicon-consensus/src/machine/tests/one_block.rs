@@ -12,7 +12,7 @@ use rubicon_types::{Address, Header, NodeId, OpenRange, QueueKey, ShardId, TICK_
 use super::fixture::{CALL, Fixture, Process, SHARD_COUNT, START_MS, create_proposal};
 use crate::{
     machine::{Action, ConsensusAction, ConsensusEvent, Event, JournalRecord, Reply},
-    message::{ConsensusMessage, LeaderMessage, TickMessage},
+    message::{ConsensusMessage, LeaderMessage, StoredBlockReport, TickMessage},
     schedule::TERM_LENGTH,
 };
 
@@ -49,6 +49,13 @@ impl Fixture {
         let blocks = headers.iter().map(|header| (header.shard, header.hash()));
         self.create_signer(validator)
             .sign_tick_vote(validator, blocks.collect())
+    }
+
+    fn receive_report(&mut self, origin: u16, signer: u16, shard: usize) {
+        let header = self.create_header(shard);
+        let signature = (self.sign_tick_vote(signer, std::slice::from_ref(&header))).signature;
+        let report = StoredBlockReport { header, signature };
+        self.receive_message(Channel::StoredBlock, origin, &report);
     }
 
     fn receive_tick_messages(&mut self, messages: Vec<(u16, TickMessage)>) {
@@ -122,9 +129,15 @@ fn wrap_vote(vote: TickVote) -> TickMessage {
     }
 }
 
-/// A verifier at the second tick, whose four shards all had a block in the first.
+/// The process of validator 0 that does not run consensus, among four validators.
+const SECOND_PROCESS: u16 = 6;
+
+/// Validator 0's consensus process at the second tick. All four shards had a block in the first.
 fn start_verifier() -> Fixture {
-    let mut fixture = Fixture::new(Process::Verifier, 4);
+    let mut fixtures = (0..4).map(|term| Fixture::new(Process::Leader(term), 4));
+    let mut fixture = fixtures
+        .find(|fixture| fixture.members.is_local(0))
+        .unwrap();
     fixture.start_voter();
     fixture.store_blocks(&[0, 1, 2, 3]);
     fixture.commit_block(1, &[0, 1, 2, 3]);
@@ -175,6 +188,55 @@ fn verifier_waits_25_ms_for_the_last_quarter_and_votes_again_for_it() {
 }
 
 #[test]
+fn second_process_reports_each_block_and_votes_only_while_its_consensus_process_is_unreachable() {
+    let mut fixture = Fixture::new(Process::Verifier, 4);
+    fixture.start_voter();
+    fixture.store_blocks(&[0, 1]);
+    let reports = fixture.take_messages::<StoredBlockReport>(Channel::StoredBlock);
+    assert_eq!(reports.len(), 2);
+    for (recipients, StoredBlockReport { header, signature }) in reports {
+        assert_eq!(recipients, [0]);
+        assert_eq!(signature, fixture.sign_tick_vote(0, &[header]).signature);
+    }
+    fixture.advance_to(300);
+    assert_eq!(fixture.take_tick_messages(), []);
+    fixture.set_unreachable(&[0]);
+    let [(recipients, block_count)] = &fixture.take_tick_messages()[..] else {
+        panic!("the process has not sent exactly one vote");
+    };
+    assert_eq!(
+        (recipients[0], *block_count),
+        (fixture.get_term_leader(0), 2)
+    );
+}
+
+#[test]
+fn one_vote_lists_the_blocks_of_all_processes_of_a_validator() {
+    let mut fixture = start_verifier();
+    fixture.store_blocks(&[0, 1, 2]);
+    assert_eq!(fixture.take_tick_messages(), []);
+    fixture.receive_report(SECOND_PROCESS, 0, 3);
+    assert_eq!(
+        fixture.take_tick_messages(),
+        [(vec![fixture.get_term_leader(0)], 4)]
+    );
+}
+
+#[test]
+fn vote_omits_a_report_with_a_wrong_origin_shard_or_key() {
+    let mut fixture = start_verifier();
+    fixture.store_blocks(&[0, 1]);
+    fixture.receive_report(1, 0, 3);
+    fixture.receive_report(SECOND_PROCESS, 0, 2);
+    fixture.receive_report(SECOND_PROCESS, 1, 3);
+    assert_eq!(
+        fixture.take_mutes(),
+        [(Channel::StoredBlock, SECOND_PROCESS)]
+    );
+    assert_eq!(fixture.wait_until(Fixture::take_tick_messages).1[0].1, 2);
+}
+
+#[test]
 fn no_block_waits_over_150_ms_for_its_vote() {
     let mut fixture = start_verifier();
     fixture.store_blocks(&[0]);
@@ -188,7 +250,7 @@ fn no_block_waits_over_150_ms_for_its_vote() {
 fn votes_and_headers_go_to_the_successor_of_an_unreachable_or_ending_leader_and_to_each_new_one() {
     let mut collator = Fixture::new(Process::Collator, 4);
     collator.handle_event(Event::HeaderSubmitted(Box::new(collator.create_header(0))));
-    let mut verifier = Fixture::new(Process::Verifier, 4);
+    let mut verifier = Fixture::new(Process::Leader(1), 4);
     verifier.start_voter();
     verifier.store_blocks(&[0]);
     for mut fixture in [collator, verifier] {

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use rubicon_master::{CompactBlock, MasterBlock, Mempool, QuorumCertificate, VoteSubject};
 use rubicon_network::Channel;
-use rubicon_types::{Role, ShardSet, encode};
+use rubicon_types::{ShardSet, encode};
 
 use crate::{
     machine::{
@@ -131,7 +131,7 @@ fn send_to_validators(context: &mut Context, message: &ConsensusMessage) -> bool
     is_direct
 }
 
-/// Sends each validator the block without the headers that its consensus process has voted for,
+/// Sends each validator the block without the headers that it has voted for,
 /// if that is small enough. The relayed block follows a hop later.
 fn send_compact_proposals(
     context: &mut Context,
@@ -141,11 +141,7 @@ fn send_compact_proposals(
 ) {
     let mut recipients_by_shards: BTreeMap<u64, Vec<_>> = BTreeMap::new();
     for (validator, &recipient) in (0..).zip(&context.members.validator_nodes) {
-        let Some(Role::Verifier { shards, .. }) = context.members.get_role(recipient) else {
-            continue;
-        };
-        let voted_shards = mempool.list_voted_shards(validator, &block.tick_votes.default_hashes);
-        let known_shards = ShardSet(voted_shards.0 & shards.0);
+        let known_shards = mempool.list_voted_shards(validator, &block.tick_votes.default_hashes);
         // Omitting under half of the headers gains too little to encode the block again.
         if known_shards.len() * 2 > block.headers.len() {
             (recipients_by_shards.entry(known_shards.0).or_default()).push(recipient);
