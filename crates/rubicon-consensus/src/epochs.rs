@@ -92,7 +92,7 @@ pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochS
             .verified
             .add_epoch_starts(std::slice::from_ref(approved))
         {
-            tracing::error!(%error, "epoch start refused");
+            tracing::warn!(%error, "epoch start refused");
             break;
         }
     }

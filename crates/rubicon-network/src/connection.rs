@@ -190,12 +190,16 @@ impl Connection {
         state.next_ping_at_us = context.runtime.monotonic_us() + PING_INTERVAL_US;
         state.unanswered_since_us = None;
         state.is_record_due |= header.is_reply_requested;
-        state.peer_incarnation = header.incarnation.or(state.peer_incarnation);
+        // One connection is one run, so it cannot pass for two processes with one key.
+        let incarnation = header
+            .incarnation
+            .filter(|_| state.peer_incarnation.is_none());
+        state.peer_incarnation = state.peer_incarnation.or(incarnation);
         drop(state);
         if header.is_reply_requested {
             self.wake_writer();
         }
-        context.owner.handle_record(header.incarnation);
+        context.owner.handle_record(incarnation);
     }
 
     async fn run_writer(

@@ -420,12 +420,14 @@ impl LinkHost for Endpoint {
     }
 
     fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) -> Result<(), Rejection> {
+        if sender == UNLISTED_NODE && !self.unlisted.is_awaited_response(&frame) {
+            return Err(Rejection::WrongRole);
+        }
         match frame.kind {
             FrameKind::Response | FrameKind::Refusal => {
                 self.deliver_response(sender, frame);
                 Ok(())
             }
-            _ if sender == UNLISTED_NODE => Err(Rejection::WrongRole),
             FrameKind::Message => self.deliver_message(sender, frame),
             FrameKind::Request => self.deliver_request(sender, frame),
             FrameKind::Relay | FrameKind::Forward => (self.multicast_handler)(self, sender, frame),

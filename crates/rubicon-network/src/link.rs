@@ -199,6 +199,10 @@ impl Link {
             .insert(request_id, (now_us, sender));
     }
 
+    pub(crate) fn has_request(&self, request_id: u64) -> bool {
+        self.state.lock().pending_requests.contains_key(&request_id)
+    }
+
     pub(crate) fn remove_request(&self, request_id: u64) -> Option<ResponseSender> {
         let (_, sender) = self.state.lock().pending_requests.remove(&request_id)?;
         Some(sender)

@@ -2,7 +2,7 @@
 //!
 //! A process that has missed several epochs may know no running member, while the current members
 //! know it and dial it. It can ask such a dialer for data that proves itself. Anyone can be that
-//! dialer, so it is known only as [`UNLISTED_NODE`], and can send nothing but responses.
+//! dialer, so it is known only as [`UNLISTED_NODE`], and can send nothing but awaited responses.
 
 use std::sync::{Arc, Weak};
 
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rubicon_types::{NodeId, PublicKey};
 use tokio::sync::oneshot;
 
+use crate::frame::{Frame, FrameKind};
 use crate::link::Peer;
 use crate::transport::PeerAddress;
 
@@ -51,6 +52,13 @@ impl UnlistedSlot {
         self.0.lock().peer.upgrade()
     }
 
+    pub(crate) fn is_awaited_response(&self, frame: &Frame) -> bool {
+        let lane = frame.channel.get_lane();
+        matches!(frame.kind, FrameKind::Response | FrameKind::Refusal)
+            && (self.get_peer())
+                .is_some_and(|peer| peer.get_link(lane).has_request(frame.request_id))
+    }
+
     /// If the slot is open, fills it with a new peer, which `add_connection` connects.
     pub(crate) fn admit_dialer(&self, public_key: PublicKey, add_connection: impl FnOnce(&Peer)) {
         let mut state = self.0.lock();
@@ -66,5 +74,26 @@ impl UnlistedSlot {
         add_connection(&peer);
         state.peer = Arc::downgrade(&peer);
         let _ = acceptor.send(UnlistedPeer(peer));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_runtime::{SimulatedProcess, simulate};
+
+    use super::*;
+    use crate::{Channel, link::LinkHost, simulated::Fabric};
+
+    #[test]
+    fn unsolicited_response_is_rejected_so_that_its_sender_is_slowed_down() {
+        simulate(1, |context| async move {
+            let runtime = SimulatedProcess::start(&context).runtime();
+            let endpoint = Fabric::new(2).start_node(&runtime, NodeId(0)).endpoint;
+            let results = [NodeId(1), UNLISTED_NODE].map(|sender| {
+                let frame = Frame::new(FrameKind::Response, Channel::Epoch, "late".into());
+                endpoint.handle_frame(sender, frame).is_ok()
+            });
+            assert_eq!(results, [true, false]);
+        });
     }
 }
