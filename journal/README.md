@@ -144,5 +144,6 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Rated load](rated-load.md) | 150,000 payments/s on 150 validators |
 | [Triple load](triple-load.md) | 450,000 payments/s on 150 validators |
 | [Five times the rated load](five-times-the-rated-load.md) | The missed target of 750,000 payments/s, and a master chain that stayed late |
+| [The clients' backlog after a restart](backlog-after-a-restart.md) | Why it was refused as congested, and how windows start after an outage |
 | [Scale-out](scale-out.md) | 2 million payments/s with committees |
 | [Five million](five-million.md) | A quarter of `scale_5m.toml`, and a failed run on 972 machines |

@@ -76,4 +76,5 @@ Each validator also forwards every overdue certificate to the leader, about 7 MB
 | 49 validators lose power | No second above 1.5 s | 2.6 s: missed, and worse than the 1.85 s of 0.4.0 on other machines |
 | Every server loses power | None refused as congested; normal within 10 s | 89,800 refused as congested, where 0.4.0 refused none; 13 s. Missed |
 
-After that power loss, the first blocks took over a second to certify, so windows decayed. The busiest recipient's shard then opened a range. That probably caused the refusals.
+After that power loss, the first blocks took over a second to certify, so windows decayed. I blamed the range that the busiest recipient's shard then opened.
+[The owners' logs point to the decay itself](backlog-after-a-restart.md).

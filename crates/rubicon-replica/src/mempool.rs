@@ -30,7 +30,7 @@ impl<A: Application> SharedMempool<A> {
         let process = &chain.blocks.process;
         let (master, now) = (process.master.get_state(), process.read_clocks());
         let stalled_shard_count = (master.shards.iter())
-            .filter(|entry| is_stalled(now, entry.header.chain_time_ms))
+            .filter(|entry| entry.header.height > 0 && is_stalled(now, entry.header.chain_time_ms))
             .count();
         Self {
             term,

@@ -12,6 +12,8 @@ const MIN_WINDOW_DIVISOR: u64 = 500;
 /// backlog. A backlog is spent at once, before a lower grant could arrive.
 const EXTERNAL_GROWTH_FACTOR: f64 = 2.0;
 const INBOUND_GROWTH_FACTOR: f64 = 1.125;
+/// After an outage of several shards, their clients' backlogs arrive and are spent during this many blocks.
+const RESUME_BLOCK_COUNT: u64 = 16;
 /// A grant near a block's size shows, for this long, that the verifiers lack cores and not bandwidth.
 const GRANT_BOUND_MEMORY_MS: u64 = 20 * TICK_MS;
 /// A certificate this soon after the tick then shows that they have their cores again.
@@ -95,7 +97,9 @@ pub struct Window {
     shard_count: u64,
     /// The number of shards that may start to spend a backlog at the same time as this one.
     contender_count: u64,
-    /// The external work of the last block, if it left a backlog.
+    /// The remaining blocks of [`RESUME_BLOCK_COUNT`].
+    resume_block_count: u64,
+    /// The external work of the last block, if it left a backlog or one may still arrive.
     saturated_external_work: Option<u64>,
     inbound_usage: InboundUsage,
     decayed_work: u64,
@@ -123,6 +127,7 @@ impl Window {
             quorum_grant: Grant::MAX,
             shard_count: shard_count.into(),
             contender_count: stalled_shard_count.max(1) as u64,
+            resume_block_count: u64::from(stalled_shard_count > 1) * RESUME_BLOCK_COUNT,
             saturated_external_work: Some(0),
             inbound_usage: InboundUsage::default(),
             decayed_work: u64::MAX,
@@ -203,6 +208,10 @@ impl Window {
                 .inbound_work
                 .min(self.owner_grant.inbound_work),
         );
+        // The first blocks are late whatever their size, and their credits arrive together.
+        if self.resume_block_count > 0 {
+            return granted_work.max(self.min_inbound_work);
+        }
         let InboundUsage {
             work, is_saturated, ..
         } = self.inbound_usage;
@@ -226,8 +235,9 @@ impl Window {
             BindingLimit::OwnerChecks => self.proven_external_work.max(size.total_work),
             _ => size.total_work,
         };
-        self.saturated_external_work =
-            (limit != BindingLimit::None).then_some(self.proven_external_work);
+        self.resume_block_count = self.resume_block_count.saturating_sub(1);
+        self.saturated_external_work = (limit != BindingLimit::None || self.resume_block_count > 0)
+            .then_some(self.proven_external_work);
         if u64::from(self.quorum_grant.external_work) / 2 <= size.total_work {
             self.grant_bound_until_ms = chain_time_ms + GRANT_BOUND_MEMORY_MS;
         }
@@ -279,7 +289,7 @@ impl Window {
     /// validators were running, so the oldest block may have been too large for them.
     pub fn abandon_blocks(&mut self, is_master_live: bool) {
         if let Some(block) = self.pending.front().filter(|_| is_master_live) {
-            self.decayed_work = block.work / 2;
+            (self.decayed_work, self.resume_block_count) = (block.work / 2, 0);
         }
         self.saturated_external_work = Some(0);
         self.pending.clear();
@@ -333,13 +343,36 @@ mod tests {
     }
 
     #[test]
-    fn step_from_idle_gets_the_whole_grant() {
+    fn step_from_idle_gets_the_whole_grant_except_just_after_a_common_outage() {
+        let whole_grant = (GRANTED_WORK, BindingLimit::QuorumGrant);
+        for (stalled_shard_count, idle_block_count, expected) in [
+            (1, 1, whole_grant),
+            (
+                64,
+                RESUME_BLOCK_COUNT - 1,
+                (GRANTED_WORK / 64, BindingLimit::Growth),
+            ),
+            (64, RESUME_BLOCK_COUNT, whole_grant),
+        ] {
+            let mut owner = Owner::new(stalled_shard_count);
+            for _ in 0..idle_block_count {
+                owner.run_block(0, 50);
+            }
+            assert_eq!(owner.run_block(u64::MAX, 50), expected);
+        }
+    }
+
+    #[test]
+    fn late_blocks_after_a_common_outage_keep_the_inbound_grant_unless_one_times_out() {
         let mut owner = Owner::new(64);
-        owner.run_block(0, 50);
-        assert_eq!(
-            owner.run_block(u64::MAX, 50),
-            (GRANTED_WORK, BindingLimit::QuorumGrant)
-        );
+        for latency_ms in [1_100, 1_400] {
+            owner.run_block(20_000, latency_ms);
+        }
+        assert_eq!(owner.0.find_external_limit().1, BindingLimit::Decay);
+        assert_eq!(owner.0.get_inbound_budget(), GRANTED_WORK);
+        owner.build_block(20_000);
+        owner.0.abandon_blocks(true);
+        assert_eq!(owner.0.get_inbound_budget(), owner.0.min_inbound_work);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Blocks stay within what the verifiers' cores can check and execute in a tick.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rubicon_client::proto::{PaymentStatus, Reason};
@@ -40,12 +40,16 @@ fn create_parameters(nominal_percent: u64) -> ChainParameters {
 }
 
 /// Payments from every shard at a fixed rate, whatever the answers.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Load {
     /// The rate to all shards but shard 0, in percent of the capacity.
     ordinary_percent: u64,
     /// The rate to shard 0. These payments share their sessions with the ordinary ones.
     flood_percent: u64,
+    /// The share of the ordinary payments that go to shard 1 in addition.
+    skew_percent: u64,
+    /// The payments of this much earlier time are submitted at the start.
+    backlog_ms: u64,
     duration_ms: u64,
 }
 
@@ -67,7 +71,8 @@ impl Answers {
 
 async fn run_load(cluster: &Cluster, load: Load) -> Answers {
     let answers = Arc::new(Mutex::new(Answers::default()));
-    let shards = (0..SHARD_COUNT).map(|shard| submit_load(cluster, ShardId(shard), load, &answers));
+    let shards = (cluster.chain.list_shards().into_iter())
+        .map(|shard| submit_load(cluster, shard, load, &answers));
     futures::future::join_all(shards).await;
     let is_complete = || answers.lock().unanswered_count == 0;
     (cluster.wait_until("every payment is answered", 20_000, is_complete)).await;
@@ -96,10 +101,11 @@ async fn submit_load(cluster: &Cluster, shard: ShardId, load: Load, answers: &Ar
             }
         }
     });
+    let shard_count = u64::from(cluster.chain.parameters.shard_count);
     let total_percent = load.ordinary_percent + load.flood_percent;
     for elapsed_ms in (0..load.duration_ms).step_by(SUBMIT_INTERVAL_MS as usize) {
-        let due_count =
-            elapsed_ms * CAPACITY_PER_S * total_percent / (100_000 * u64::from(SHARD_COUNT));
+        let due_count = (load.backlog_ms + elapsed_ms) * CAPACITY_PER_S * total_percent
+            / (100_000 * shard_count);
         let sequences = submitted.lock().len() as u64..due_count;
         let create_payment = |sequence| {
             let draw_below = |bound| cluster.runtime.random_u64() % bound;
@@ -109,7 +115,10 @@ async fn submit_load(cluster: &Cluster, shard: ShardId, load: Load, answers: &Ar
                 .push(is_ordinary.then(|| cluster.runtime.now_ms()));
             answers.lock().unanswered_count += 1;
             let destination =
-                u8::from(is_ordinary) * (1 + draw_below(u64::from(SHARD_COUNT) - 1) as u8);
+                match is_ordinary && load.skew_percent > 0 && draw_below(100) < load.skew_percent {
+                    true => 1,
+                    false => u8::from(is_ordinary) * (1 + draw_below(shard_count - 1) as u8),
+                };
             let address =
                 (cluster.chain).get_address(ShardId(destination), 1 + draw_below(15) as usize);
             let key = &cluster.chain.accounts[shard.index()][1 + draw_below(15) as usize];
@@ -156,8 +165,8 @@ fn step_from_idle_to_three_quarters_of_the_capacity_is_not_throttled() {
         cluster.wait_for_blocks(4, 10_000).await;
         let load = Load {
             ordinary_percent: 75,
-            flood_percent: 0,
             duration_ms: 8 * TICK_MS,
+            ..Load::default()
         };
         let mut answers = run_load(cluster, load).await;
         assert_eq!(answers.refusals, []);
@@ -174,8 +183,8 @@ fn overload_keeps_the_cadence_and_the_throughput_whatever_the_nominal_speed() {
             let (start_ms, duration_ms) = (cluster.runtime.now_ms(), 12 * TICK_MS);
             let load = Load {
                 ordinary_percent,
-                flood_percent: 0,
                 duration_ms: duration_ms * 110 / ordinary_percent,
+                ..Load::default()
             };
             let answers = run_load(cluster, load).await;
             let (max_interval_ms, rate) = measure_blocks(cluster, start_ms, duration_ms);
@@ -200,6 +209,7 @@ fn flood_into_one_shard_is_shed_and_spares_other_payments() {
                 ordinary_percent: 30,
                 flood_percent: 150,
                 duration_ms,
+                ..Load::default()
             },
         )
         .await;
@@ -225,10 +235,47 @@ fn backlog_after_a_stall_is_not_refused() {
         };
         let load = Load {
             ordinary_percent: 40,
-            flood_percent: 0,
             duration_ms: 20 * TICK_MS,
+            ..Load::default()
         };
         let (answers, ()) = futures::join!(run_load(cluster, load), stall_network);
+        assert_eq!(answers.refusals, []);
+    });
+}
+
+#[test]
+fn skewed_backlog_after_a_power_loss_of_every_node_is_not_refused() {
+    let parameters = ChainParameters {
+        shard_count: 32,
+        ..create_parameters(100)
+    };
+    run_scenario(4, parameters, async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let nodes = cluster.chain.list_nodes();
+        cluster.inject_fault(&nodes, Fault::PowerLoss, 12_000).await;
+        let is_ready = |id: &NodeId| cluster.get_node(*id).is_some_and(|node| node.is_ready());
+        let deadline_ms = cluster.get_elapsed_ms() + 10_000;
+        while !nodes.iter().all(is_ready) {
+            assert!(cluster.get_elapsed_ms() < deadline_ms);
+            cluster.sleep_ms(1).await;
+        }
+        // No grant covers this delay, so several blocks of debits become final together.
+        let delay_votes = async {
+            for delay in [700, 150].map(Duration::from_millis) {
+                for node in cluster.chain.list_verifiers(ShardId(0)) {
+                    cluster.get_disk(node).set_sync_delay(delay..=delay);
+                }
+                cluster.sleep_ms(3 * TICK_MS).await;
+            }
+        };
+        let load = Load {
+            ordinary_percent: 35,
+            skew_percent: 5,
+            backlog_ms: 13_000,
+            duration_ms: 25 * TICK_MS,
+            ..Load::default()
+        };
+        let (answers, ()) = futures::join!(run_load(cluster, load), delay_votes);
         assert_eq!(answers.refusals, []);
     });
 }
@@ -261,8 +308,8 @@ fn verifier_at_a_quarter_of_the_speed_follows_the_chain_and_votes_again() {
         );
         let load = Load {
             ordinary_percent: 70,
-            flood_percent: 0,
             duration_ms: 36 * TICK_MS,
+            ..Load::default()
         };
         let watch_lags = async {
             for _ in 0..26 {
@@ -297,8 +344,8 @@ fn returning_verifier_takes_one_snapshot_and_two_slice_requests_per_shard() {
         });
         let load = Load {
             ordinary_percent: 60,
-            flood_percent: 0,
             duration_ms: 16 * TICK_MS,
+            ..Load::default()
         };
         let watch_votes = async {
             cluster.sleep_ms(10 * TICK_MS).await;
