@@ -483,7 +483,7 @@ pub(crate) fn size_resident_memory(
     let (mib_per_core, max_mib) = match (role, is_alone_on_host) {
         _ if account_count < MIN_ACCOUNT_COUNT => (0, 0),
         (RoleKind::Collator, false) => (320, 384),
-        (RoleKind::Collator, true) => (400, 1600),
+        (RoleKind::Collator, true) => (800, 2400),
         (RoleKind::Verifier, false) => (320, 768),
         (RoleKind::Verifier, true) => (640, 3840),
         _ => (0, 0),
@@ -499,5 +499,11 @@ pub(crate) fn size_thread_pools(config: &mut NodeConfig, core_count: usize, sibl
         .max(2)
         .min(core_count);
     config.compute_thread_count = NonZeroUsize::new(compute_thread_count);
-    config.worker_thread_count = NonZeroUsize::new((compute_thread_count / 2).clamp(1, 4));
+    // Nearly half of a collator's work is async, so one thread would saturate before its cores do.
+    let min_worker_count = match config.role {
+        RoleKind::Collator => (core_count / sibling_count).clamp(1, 2),
+        _ => 1,
+    };
+    config.worker_thread_count =
+        NonZeroUsize::new((compute_thread_count / 2).clamp(min_worker_count, 4));
 }
