@@ -77,12 +77,13 @@ impl<V: Copy> FifoMultimap<V> {
         }
     }
 
-    /// The positions and values of the entries with `key`, newest first.
-    pub fn find_entries(&self, key: u64) -> impl Iterator<Item = (u64, V)> {
+    /// The positions and values of the entries with `key` from `min_position`, newest first.
+    pub fn find_entries(&self, key: u64, min_position: u64) -> impl Iterator<Item = (u64, V)> {
         let first = self.follow_link(self.end, self.buckets[self.find_bucket(key)]);
         std::iter::successors(first, |(position, entry)| {
             self.follow_link(*position, entry.previous)
         })
+        .take_while(move |(position, _)| *position >= min_position)
         .filter(move |(_, entry)| entry.key == key)
         .map(|(position, entry)| (position, entry.value))
     }
@@ -115,13 +116,17 @@ mod tests {
         for value in 0..10_000u64 {
             chain.insert(value % 100, value);
             chain.evict_to((first + value).saturating_sub(2_499));
-            let oldest = value.saturating_sub(2_499);
+            let min_value = value % 2 * value.saturating_sub(700);
+            let oldest = value.saturating_sub(2_499).max(min_value);
             let key = value * 7 % 131;
             let expected: Vec<u64> = (oldest..=value)
                 .rev()
                 .filter(|value| value % 100 == key)
                 .collect();
-            let found: Vec<u64> = chain.find_entries(key).map(|(_, value)| value).collect();
+            let found: Vec<u64> = chain
+                .find_entries(key, first + min_value)
+                .map(|(_, value)| value)
+                .collect();
             assert_eq!(found, expected, "key {key} after value {value}");
         }
         assert_eq!(chain.len(), 2_500);

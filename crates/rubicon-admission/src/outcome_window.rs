@@ -203,7 +203,10 @@ impl OutcomeWindow {
     }
 
     pub fn find_execution(&self, id: &Hash) -> Option<Execution> {
-        let (position, value) = self.ids.find_entries(self.hasher.hash_one(id.0)).next()?;
+        let (position, value) = self
+            .ids
+            .find_entries(self.hasher.hash_one(id.0), 0)
+            .next()?;
         let segment = self
             .segments
             .partition_point(|segment| segment.id_end <= position);
@@ -220,9 +223,23 @@ impl OutcomeWindow {
         (self.segments.back()).map_or(0, |segment| segment.get_fee(index))
     }
 
-    /// The heights at which `sender` consumed sequence numbers, in no particular order.
-    fn list_ranges(&self, sender: Address) -> impl Iterator<Item = (u64, SequenceRange)> {
-        let entries = self.senders.find_entries(self.hasher.hash_one(sender.0));
+    /// The heights above `height` at which `sender` consumed sequence numbers, in no particular order.
+    fn list_ranges_above(
+        &self,
+        sender: Address,
+        height: u64,
+    ) -> impl Iterator<Item = (u64, SequenceRange)> {
+        // A bucket of a full window has dozens of entries, each a cache miss.
+        let older_segments = self
+            .segments
+            .iter()
+            .take_while(|segment| segment.height <= height);
+        let min_position = older_segments
+            .last()
+            .map_or(0, |segment| segment.sender_end);
+        let entries = self
+            .senders
+            .find_entries(self.hasher.hash_one(sender.0), min_position);
         entries
             .map(|(position, range)| {
                 let segment = self
@@ -230,7 +247,7 @@ impl OutcomeWindow {
                     .partition_point(|segment| segment.sender_end <= position);
                 (self.segments[segment].height, range)
             })
-            .filter(|(height, _)| *height > self.floor_height)
+            .filter(move |(range_height, _)| *range_height > height)
     }
 
     /// Decides the external with `summary`, given its sender's `next_sequence` in the final state after `state_block`.
@@ -247,7 +264,7 @@ impl OutcomeWindow {
             return Resolution::Undecided;
         }
         if state_block.height < self.last_block.height {
-            let ranges = self.list_ranges(summary.sender);
+            let ranges = self.list_ranges_above(summary.sender, state_block.height);
             next_sequence = next_sequence.max(ranges.map(|(_, range)| range.last + 1).max());
         }
         if next_sequence.is_none_or(|next| summary.sequence >= next) {
@@ -274,7 +291,7 @@ impl OutcomeWindow {
 
     /// The block that took or skipped the payment's sequence number, if it is in the window.
     fn find_consuming_block(&self, summary: &ExternalSummary) -> Option<&BlockSummary> {
-        let mut ranges = self.list_ranges(summary.sender);
+        let mut ranges = self.list_ranges_above(summary.sender, self.floor_height);
         let (height, _) =
             ranges.find(|(_, range)| (range.first..=range.last).contains(&summary.sequence))?;
         self.blocks.get(&height)
@@ -291,7 +308,7 @@ mod tests {
     /// Each payment that uses its sequence number skips those after its sender's previous one.
     fn insert(window: &mut OutcomeWindow, height: u64, payments: &[(&SignedPayment, Outcome)]) {
         let create_leaf = |payment: &SignedPayment, outcome: Outcome| {
-            let ranges = window.list_ranges(payment.sender());
+            let ranges = window.list_ranges_above(payment.sender(), window.floor_height);
             let lowest_sequence = if window.floor_height == 0 {
                 0
             } else {
