@@ -100,16 +100,6 @@ impl<A: Application> ShardHandle<A> {
         self.mempool.borrow().clone()
     }
 
-    /// Runs `job`, which returns its output and its work, and counts it in the process's capacity.
-    pub async fn compute_in_background<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> (T, u64) + Send + 'static,
-    ) -> T {
-        (self.chain.blocks.process.capacity)
-            .compute(Priority::Background, job)
-            .await
-    }
-
     /// Returns the final block at `height` (from 1), waiting for it if necessary. It comes from
     /// memory, the log or a peer.
     pub async fn read_final_block(&self, height: u64) -> Result<Arc<FinalBlock<A>>, ReadError> {
