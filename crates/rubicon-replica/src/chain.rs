@@ -166,6 +166,7 @@ impl<A: Application> SharedChain<A> {
             chain_time_ms: status.chain_time_ms,
             work: status.inbound_work,
             is_saturated: status.inbound_work >= work_budget,
+            is_congested: status.is_congested,
         });
     }
 

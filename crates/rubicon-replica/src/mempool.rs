@@ -77,6 +77,8 @@ impl<A: Application> SharedMempool<A> {
             mempool.set_limits(engine.limits());
             mempool.reject_oversized(ExternalSummary::new::<A>);
         }
+        mempool.limit_block_work(space.external_work);
+        let expected_external_work = mempool.predict_block_work();
         let batches: Vec<_> =
             std::iter::from_fn(|| mempool.take_batch(space.chain_time_ms, max_size))
                 .take(space.batch_count)
@@ -95,8 +97,8 @@ impl<A: Application> SharedMempool<A> {
                 .iter()
                 .map(|(externals, _)| shard.codec.encode_batch(externals))
                 .collect(),
-
             inbound_work_budget,
+            expected_external_work,
             binding_limit: limit.as_str(),
         }
     }

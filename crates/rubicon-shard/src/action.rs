@@ -134,4 +134,6 @@ pub struct BlockSpace {
     pub is_last_flush: bool,
     /// The remainder of `MAX_BLOCK_BATCHES`.
     pub batch_count: usize,
+    /// What the announced queue leaves of `max_block_work`, for all of the block's externals.
+    pub external_work: u64,
 }

@@ -81,6 +81,8 @@ pub struct Flush<B> {
     pub batches: Vec<Arc<B>>,
     /// The work that the block's inbound messages may take.
     pub inbound_work_budget: u64,
+    /// The declared work that the block's externals are expected to reach; at least their work so far.
+    pub expected_external_work: u64,
     /// The name of the limit that kept further externals out, for the log.
     pub binding_limit: &'static str,
 }

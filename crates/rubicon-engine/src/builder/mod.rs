@@ -45,6 +45,8 @@ pub struct BuildStatus {
     pub queue: Option<QueueInputs>,
     /// The work that the queue used. Its last step may exceed the budget.
     pub inbound_work: u64,
+    /// Whether the queue left more messages unexecuted than it executed.
+    pub is_congested: bool,
     /// The declared work that further externals may have.
     pub remaining_external_work: u64,
 }
@@ -222,6 +224,7 @@ impl<E: Executor> Engine<E> {
             self.get_queue_work(u64::MAX, status.external_work) - plan.used_work.min(queue_work);
         status.remaining_external_work = status.remaining_external_work.min(unused_work);
         (status.queue, status.inbound_work) = (Some(inputs), plan.used_work);
+        status.is_congested = plan.progress.backlog_count > u64::from(plan.internal_count);
         let (block, accounts) = state.require_open_block_mut()?;
         block.header.leading_external_count = block.status.external_count;
         block.header.master_ref = inputs.master_ref;

@@ -68,6 +68,10 @@ pub struct Mempool<X> {
     /// The externals of the unfinished block, and its chain time.
     block_size: Size,
     block_time_ms: u64,
+    /// See [`Self::limit_block_work`].
+    block_work_limit: u64,
+    /// The declared work of the last finished block's externals.
+    previous_block_work: u64,
     /// A free space that no queued external fitted in, since the last step.
     unusable_space: Option<Size>,
     /// What kept due externals out at the last step of the schedule.
@@ -95,6 +99,8 @@ impl<X> Mempool<X> {
             ready_size: Size::default(),
             block_size: Size::default(),
             block_time_ms: 0,
+            block_work_limit: u64::MAX,
+            previous_block_work: 0,
             unusable_space: None,
             binding_limit: BindingLimit::None,
         }
@@ -443,10 +449,32 @@ impl<X> Mempool<X> {
         (self.full_batch - self.ready_size).is_exhausted()
     }
 
+    /// Limits the declared work of all externals of the unfinished block, in addition to the window.
+    pub fn limit_block_work(&mut self, declared_work: u64) {
+        self.block_work_limit = declared_work;
+    }
+
+    /// The declared work that the unfinished block's externals are expected to reach: an eighth above the
+    /// previous block's, or that of all which have arrived if it is higher.
+    pub fn predict_block_work(&self) -> u64 {
+        let arrived_size =
+            self.block_size + self.ready_size + self.checking_size + self.queue.size();
+        (arrived_size.declared_work).max(self.previous_block_work + self.previous_block_work / 8)
+    }
+
+    /// What the unfinished block may still take.
+    fn get_block_space(&self) -> Size {
+        let block_limit = Size {
+            declared_work: self.block_work_limit,
+            ..Size::MAX
+        };
+        self.window.get_limit().min(block_limit) - self.block_size
+    }
+
     /// Removes the next externals for the block at `chain_time_ms`, within the window and `max_size`.
     /// The last external of a block may exceed the window, but no protocol limit.
     pub fn take_batch(&mut self, chain_time_ms: u64, max_size: Size) -> Option<(Vec<X>, Size)> {
-        let space = self.window.get_limit() - self.block_size;
+        let space = self.get_block_space();
         let max_size = Size {
             total_work: u64::MAX,
             ..space.min(max_size)
@@ -467,13 +495,12 @@ impl<X> Mempool<X> {
 
     /// Ends the block at `chain_time_ms`, and returns what kept further externals out of it.
     pub fn finish_block(&mut self, chain_time_ms: u64) -> BindingLimit {
-        let size = std::mem::take(&mut self.block_size);
+        let (space, size) = (self.get_block_space(), std::mem::take(&mut self.block_size));
+        self.previous_block_work = size.declared_work;
         let mut limit = std::mem::replace(&mut self.binding_limit, BindingLimit::None);
         if let Some(next) = (self.ready.front()).filter(|next| next.released_at_ms <= chain_time_ms)
         {
-            limit = self
-                .window
-                .find_binding_limit(self.window.get_limit() - size, next.size);
+            limit = self.window.find_binding_limit(space, next.size);
         }
         self.window.finish_block(chain_time_ms, size, limit);
         limit

@@ -113,6 +113,18 @@ fn each_block_names_its_limit_and_the_excess_stays_unchecked() {
 }
 
 #[test]
+fn externals_that_the_queue_budget_kept_out_are_expected_in_the_next_block() {
+    let mut owner = Owner::new();
+    owner.submit_externals(1, 0..90);
+    owner.mempool.limit_block_work(20);
+    owner.assert_next_block(0..20, BindingLimit::BlockWork);
+    assert_eq!(owner.mempool.predict_block_work(), 70);
+    owner.mempool.limit_block_work(70);
+    owner.assert_next_block(20..90, BindingLimit::None);
+    assert_eq!(owner.mempool.predict_block_work(), 78);
+}
+
+#[test]
 fn lower_grant_and_abandoned_block_keep_the_order() {
     let mut owner = Owner::new();
     owner.submit_externals(1, 0..90);

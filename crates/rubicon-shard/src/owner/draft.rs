@@ -67,11 +67,14 @@ impl<B: BatchSummary> Draft<B> {
         };
         if is_due {
             self.proposal.is_sealed = is_last_flush;
+            let max_block_work = context.get_limits(self.parent_master_ref).max_block_work;
+            let queue_work = self.proposal.queue.map_or(0, |queue| queue.work_budget);
             context.push_action(Action::TakeExternals(BlockSpace {
                 chain_time_ms,
                 is_last_flush,
                 parent_master_ref: self.parent_master_ref,
                 batch_count: MAX_BLOCK_BATCHES - self.batches.len(),
+                external_work: max_block_work.saturating_sub(queue_work),
             }));
         }
     }
@@ -90,7 +93,7 @@ impl<B: BatchSummary> Draft<B> {
         (self.flushed_at_ms, self.has_ready_externals) = (context.now.chain_ms, false);
         self.binding_limit = flush.binding_limit;
         self.batches.extend(flush.batches.iter().cloned());
-        let queue = self.choose_queue(context, flush.inbound_work_budget);
+        let queue = self.choose_queue(context, flush);
         let (last_batch, other_batches) = flush.batches.split_last().unzip();
         for batch in other_batches.unwrap_or_default() {
             self.proposal.batch_hashes.push(batch.hash());
@@ -119,7 +122,7 @@ impl<B: BatchSummary> Draft<B> {
 
     /// A new announcement, which puts the queue after the batches so far. It is made once no further
     /// credits are expected before the tick, and replaced if some arrive nevertheless.
-    fn choose_queue(&self, context: &Context<B>, work_budget: u64) -> Option<QueueAnnouncement> {
+    fn choose_queue(&self, context: &Context<B>, flush: &Flush<B>) -> Option<QueueAnnouncement> {
         let limits = context.get_limits(self.parent_master_ref);
         if (self.proposal.queue).is_some_and(|queue| !has_messages_above(context, queue.master_ref))
         {
@@ -128,7 +131,7 @@ impl<B: BatchSummary> Draft<B> {
         let max_budget = match self.proposal.is_sealed {
             true => limits.max_block_work,
             false if self.expects_credits(context) => return None,
-            false => self.find_early_budget(context, work_budget)?,
+            false => self.find_early_budget(context, flush)?,
         };
         let min_budget = limits.get_min_inbound_work();
         (min_budget <= max_budget).then(|| QueueAnnouncement {
@@ -136,24 +139,30 @@ impl<B: BatchSummary> Draft<B> {
                 .inbound
                 .complete_master_height
                 .max(self.parent_master_ref),
-            work_budget: work_budget.clamp(min_budget, max_budget),
+            work_budget: flush.inbound_work_budget.clamp(min_budget, max_budget),
             leading_batch_count: self.batches.len() as u16,
         })
     }
 
-    /// The queue's limit before the tick, which leaves the externals all of `max_external_work`. `None` if
-    /// the new messages exceed it and `work_budget` is higher: at the tick, the queue also gets what the
-    /// externals did not use.
-    fn find_early_budget(&self, context: &Context<B>, work_budget: u64) -> Option<u64> {
+    /// The queue's limit before the tick. It leaves the externals all of `max_external_work`, unless the new
+    /// messages need more and the window allows it. Both then get half of the block's spare work. `None` if
+    /// there is none: at the tick, the queue gets what the externals did not use.
+    fn find_early_budget(&self, context: &Context<B>, flush: &Flush<B>) -> Option<u64> {
         let limits = context.get_limits(self.parent_master_ref);
         let early_budget = (limits.max_block_work).saturating_sub(limits.max_external_work);
-        let reader_work = early_budget.saturating_sub(limits.get_reserved_range_work(early_budget));
         let message_count: usize = iterate_segments_above(context, self.parent_master_ref)
             .map(Segment::count_messages)
             .sum();
         let min_work = (limits.message_overhead_work.saturating_add(CREDIT_WORK))
             .saturating_mul(message_count as u64);
-        (min_work <= reader_work || work_budget <= early_budget).then_some(early_budget)
+        let compute_spare_work = |budget: u64| {
+            (budget.saturating_sub(limits.get_reserved_range_work(budget))).checked_sub(min_work)
+        };
+        if compute_spare_work(early_budget).is_some() || flush.inbound_work_budget <= early_budget {
+            return Some(early_budget);
+        }
+        let max_budget = (limits.max_block_work).saturating_sub(flush.expected_external_work);
+        Some(max_budget - compute_spare_work(max_budget)? / 2)
     }
 
     /// Whether a final slice has not arrived, or a running shard's block of the last tick is not final.

@@ -13,8 +13,8 @@ use super::{
     size::{Size, compute_paced_fraction},
 };
 
-/// Under overload, a shard's inbound messages get one share for every this many shards. A shard that
-/// is sent more builds a backlog, so back-pressure sheds that flood and spares other traffic.
+/// Under overload, a shard's inbound messages get one share for every this many shards, rounded up. A shard
+/// that is sent more builds a backlog, so back-pressure sheds that flood and spares other traffic.
 pub(super) const SHARDS_PER_INBOUND_SHARE: usize = 8;
 
 #[derive(Default)]
@@ -124,7 +124,7 @@ impl Load {
                     )
                 })
                 .collect(),
-            inbound_share_count: (demands.len() / SHARDS_PER_INBOUND_SHARE).max(1) as f64,
+            inbound_share_count: demands.len().div_ceil(SHARDS_PER_INBOUND_SHARE).max(1) as f64,
             uncharged_fraction: (inbound_work - emitted_work).max(0.0) / inbound_work.max(1.0),
         }
     }
@@ -202,6 +202,17 @@ mod tests {
     #[test]
     fn heavy_shards_share_equally_and_spare_light_ones() {
         assert_eq!(compute_share(&[100, 5_000, 200, 400]), 350);
+    }
+
+    #[test]
+    fn inbound_grant_under_overload_is_at_least_an_eighth_of_the_capacity() {
+        let grants = [8, 10, 16].map(|shard_count| {
+            create_allocator(&vec![8_000; shard_count]).compute_grant(TICK_MS, 8_000)
+        });
+        assert_eq!(
+            grants.map(|grant| grant.inbound_work),
+            [1_000, 1_600, 1_000]
+        );
     }
 
     #[test]

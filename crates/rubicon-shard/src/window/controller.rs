@@ -65,6 +65,8 @@ pub struct InboundUsage {
     pub work: u64,
     /// Whether they used up their budget.
     pub is_saturated: bool,
+    /// Whether more messages remain than the block executed.
+    pub is_congested: bool,
 }
 
 impl InboundUsage {
@@ -213,12 +215,19 @@ impl Window {
             return granted_work.max(self.min_inbound_work);
         }
         let InboundUsage {
-            work, is_saturated, ..
+            work,
+            is_saturated,
+            is_congested,
+            ..
         } = self.inbound_usage;
-        grow_work(is_saturated.then_some(work), INBOUND_GROWTH_FACTOR)
-            .clamp(granted_work / SHARDS_PER_INBOUND_SHARE as u64, granted_work)
-            .min(self.decayed_work)
-            .max(self.min_inbound_work)
+        // A shorter backlog must be executed at once, or it grows until the sources refuse payments.
+        grow_work(
+            (is_saturated && is_congested).then_some(work),
+            INBOUND_GROWTH_FACTOR,
+        )
+        .clamp(granted_work / SHARDS_PER_INBOUND_SHARE as u64, granted_work)
+        .min(self.decayed_work)
+        .max(self.min_inbound_work)
     }
 
     /// Records what the inbound messages of the newest block took, before or after it was finished.
@@ -453,6 +462,20 @@ mod tests {
     }
 
     #[test]
+    fn inbound_budget_grows_slowly_only_while_the_shard_is_congested() {
+        for (is_congested, expected) in [(false, GRANTED_WORK), (true, 1_800_000)] {
+            let mut owner = Owner::new(1);
+            owner.0.record_inbound_usage(InboundUsage {
+                chain_time_ms: 0,
+                work: 1_600_000,
+                is_saturated: true,
+                is_congested,
+            });
+            assert_eq!(owner.0.get_inbound_budget(), expected);
+        }
+    }
+
+    #[test]
     fn retries_halve_the_inbound_budget_only_while_the_master_chain_runs() {
         for (is_master_live, expected) in [(true, GRANTED_WORK / 4), (false, GRANTED_WORK)] {
             let mut owner = Owner::new(1);
@@ -463,6 +486,7 @@ mod tests {
                     chain_time_ms: owner.1,
                     work,
                     is_saturated: true,
+                    is_congested: true,
                 });
                 owner.0.abandon_blocks(is_master_live);
             }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rubicon_engine::{InboundSlice, Segment, SliceContent};
 use rubicon_master::{MasterState, derive_validator_keys};
 use rubicon_shard::{
-    Action, BatchSummary, BuildStep, Event, FinalBlockId, FinalTip, Finality, InboundView, Now,
-    Proposal, QueueAnnouncement, ShardConfig, ShardMachine,
+    Action, BatchSummary, BlockSpace, BuildStep, Event, FinalBlockId, FinalTip, Finality,
+    InboundView, Now, Proposal, QueueAnnouncement, ShardConfig, ShardMachine,
 };
 use rubicon_types::{
     EpochConfig, Genesis, GenesisShard, Hash, Header, MonotonicMs, NodeId, SecretKey,
@@ -83,6 +83,8 @@ pub struct Replica {
     pub master: MasterState,
     /// The last proposal that the replica sent.
     pub sent_proposal: Option<Proposal>,
+    /// The argument of the last `TakeExternals`.
+    pub block_space: Option<BlockSpace>,
     inbound: InboundView,
     elapsed_ms: u64,
 }
@@ -119,6 +121,7 @@ impl Replica {
             config,
             master,
             sent_proposal: None,
+            block_space: None,
             inbound: InboundView::default(),
             elapsed_ms: 0,
         };
@@ -142,6 +145,9 @@ impl Replica {
             if let Action::MulticastBatch(proposal, _) | Action::SendProposal(proposal, _) = &action
             {
                 self.sent_proposal = Some(proposal.clone());
+            }
+            if let Action::TakeExternals(space) = action {
+                self.block_space = Some(space);
             }
             if !matches!(action, Action::StoreBatch(_)) {
                 descriptions.push(describe_action(&action));

@@ -15,6 +15,7 @@ pub fn supply_batches(replica: &mut Replica, names: &[u8]) -> String {
             .map(|name| Arc::new(TestBatch(*name)))
             .collect(),
         inbound_work_budget: u64::MAX,
+        expected_external_work: 1_000_000,
         binding_limit: "none",
     }))
 }
@@ -66,11 +67,13 @@ fn queue_is_announced_once_its_slices_are_here_and_leaves_space_for_externals() 
 }
 
 #[test]
-fn queue_that_exceeds_the_early_budget_gets_the_whole_block_at_the_tick() {
-    // With default limits, the reader's part of the early budget holds 129,310 credits.
-    for (message_count, expected_budgets) in [
-        (129_310, [Some(5_000_000); 4]),
-        (129_311, [None, None, None, Some(10_000_000)]),
+fn large_queue_shares_the_spare_work_or_gets_the_whole_block_at_the_tick() {
+    // With default limits, the reader's part of a budget of 5,000,000 holds 129,310 credits.
+    for (message_count, expected_budgets, expected_external_work) in [
+        (129_310, [Some(5_000_000); 4], 5_000_000),
+        (200_000, [Some(8_525_000); 4], 1_475_000),
+        (232_758, [Some(8_999_991); 4], 1_000_009),
+        (232_759, [None, None, None, Some(10_000_000)], 10_000_000),
     ] {
         let mut replica = Replica::start(OWNER);
         replica.receive_slice(SliceContent::Length(message_count));
@@ -79,6 +82,10 @@ fn queue_that_exceeds_the_early_budget_gets_the_whole_block_at_the_tick() {
             Some(replica.sent_proposal.as_ref()?.queue?.work_budget)
         });
         assert_eq!(budgets, expected_budgets);
+        assert_eq!(
+            replica.block_space.unwrap().external_work,
+            expected_external_work
+        );
     }
 }
 
