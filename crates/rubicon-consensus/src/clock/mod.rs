@@ -14,7 +14,7 @@ use rubicon_master::compute_quorum;
 use rubicon_network::{Channel, Requests};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::encode;
+use rubicon_types::{Role, encode};
 
 use crate::{
     chain::Chain,
@@ -262,11 +262,20 @@ impl Clock {
     }
 
     /// Prefers the leader, which rotates, so that two wrong clocks cannot keep confirming each other.
-    fn select_next_peer(&self, peer: u16) -> u16 {
-        let (node, leader) = (&self.chain.node, self.chain.get_leader());
+    /// A validator's other processes spare the leader, and prefer its consensus process.
+    fn select_next_peer(&self, fallback_peer: u16) -> u16 {
+        let node = &self.chain.node;
+        let peer = match node.members.get_role(node.members.local_id) {
+            Some(Role::Verifier {
+                validator,
+                runs_consensus: false,
+                ..
+            }) => validator,
+            _ => self.chain.get_leader(),
+        };
         let is_usable =
-            node.members.get_node(leader) != node.network.local_id() && node.is_reachable(leader);
-        if is_usable { leader } else { peer }
+            node.members.get_node(peer) != node.network.local_id() && node.is_reachable(peer);
+        if is_usable { peer } else { fallback_peer }
     }
 
     async fn step_to_quorum(&self) {
