@@ -341,6 +341,23 @@ impl Mempool {
                 && !parent.shards.iter().any(is_awaited))
     }
 
+    /// Each shard that a held certificate extends in `parent`, with the earliest arrival of one.
+    pub fn list_certified_shards<'a>(
+        &'a self,
+        parent: &'a MasterState,
+    ) -> impl Iterator<Item = (ShardId, u64)> {
+        let shards = (0..)
+            .map(ShardId)
+            .zip(self.shards.iter().zip(&parent.shards));
+        shards.filter_map(|(shard, (pending, entry))| {
+            let children = pending.list_children(&entry.header, entry.header_hash, parent.height);
+            let arrivals_ms = children
+                .filter(|(_, child)| child.certified.certificate.is_standalone())
+                .map(|(_, child)| child.received_at_ms);
+            Some((shard, arrivals_ms.min()?))
+        })
+    }
+
     /// The shards that `block` omits although a certificate that extends them has been held since
     /// `held_since_ms`.
     pub fn list_omitted_shards(
@@ -349,16 +366,9 @@ impl Mempool {
         block: &MasterBlock,
         held_since_ms: u64,
     ) -> ShardSet {
-        let shards = (0..)
-            .map(ShardId)
-            .zip(self.shards.iter().zip(&parent.shards));
-        shards
-            .filter(|(shard, (pending, entry))| {
-                block.get_shard_headers(*shard).is_empty()
-                    && pending
-                        .list_children(&entry.header, entry.header_hash, parent.height)
-                        .filter(|(_, child)| child.certified.certificate.is_standalone())
-                        .any(|(_, child)| child.received_at_ms <= held_since_ms)
+        self.list_certified_shards(parent)
+            .filter(|&(shard, received_at_ms)| {
+                received_at_ms <= held_since_ms && block.get_shard_headers(shard).is_empty()
             })
             .map(|(shard, _)| shard)
             .collect()

@@ -431,7 +431,13 @@ async fn fetch_update(chain: Arc<Chain>, request: UpdateRequest) -> Event {
     let message = ProviderRequest::Update {
         height: request.height,
         block_hash: request.block_hash,
-        is_subscribing: matches!(request.purpose, UpdatePurpose::Subscription(_)),
+        is_subscribing: matches!(
+            request.purpose,
+            UpdatePurpose::Subscription {
+                is_subscribing: true,
+                ..
+            }
+        ),
     };
     let response: Option<Update> =
         (node.request(provider, Channel::Provider, message, FETCH_TIMEOUT)).await;

@@ -39,7 +39,7 @@ pub(super) struct Context {
     pub actions: VecDeque<Action>,
     /// The earliest monotonic time that a pending decision waits for.
     pub deadline_ms: Option<MonotonicMs>,
-    random: StdRng,
+    pub random: StdRng,
 }
 
 impl Context {

@@ -152,8 +152,11 @@ pub(crate) struct UpdateRequest {
 /// What waits for an update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum UpdatePurpose {
-    /// The follower's attempt with this number. The request also subscribes.
-    Subscription(u64),
+    /// The follower's attempt with this number.
+    Subscription {
+        number: u64,
+        is_subscribing: bool,
+    },
     /// A pushed block was above the child of the head.
     Gap,
     /// The provider lacks this proposal, perhaps because it is final.

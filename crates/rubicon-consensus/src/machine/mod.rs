@@ -293,7 +293,7 @@ impl MasterMachine {
             (UpdatePurpose::Call(call), ..) => {
                 context.push_action(Action::Reply(call, Reply::Verdict(is_current)));
             }
-            (UpdatePurpose::Subscription(number), Some(follower), _) => {
+            (UpdatePurpose::Subscription { number, .. }, Some(follower), _) => {
                 (follower.subscription).handle_response(
                     context,
                     &mut self.chain,

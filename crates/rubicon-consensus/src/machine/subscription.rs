@@ -8,7 +8,7 @@ use super::{
 use crate::message::SUBSCRIPTION_DURATION_MS;
 
 const RENEWAL_INTERVAL_MS: u64 = SUBSCRIPTION_DURATION_MS / 3;
-/// Without a new block for this long, the follower also subscribes to another provider.
+/// Without a new block for this long, the follower polls another validator.
 const PROVIDER_TIMEOUT_MS: u64 = TICK_MS + 100;
 const CHECK_INTERVAL_MS: u64 = 100;
 /// How long a follower waits for an update. A later response still advances the head.
@@ -26,8 +26,8 @@ pub(super) struct Subscription {
     height: u64,
     progress_at_ms: MonotonicMs,
     renew_at_ms: MonotonicMs,
-    /// A new provider is kept until then, even without a block.
-    switch_at_ms: MonotonicMs,
+    /// No other validator is polled until then, even without a block.
+    poll_at_ms: MonotonicMs,
     /// When `attempt` fails, or without one, when the next check is due.
     deadline_ms: MonotonicMs,
     attempt: Option<Attempt>,
@@ -40,6 +40,9 @@ enum Attempt {
     /// From a substitute to the preferred provider.
     Return,
     Substitution(u16),
+    /// Does not subscribe, because the whole chain may be late. Every follower would then gain
+    /// providers, and the copies of the next blocks would keep the validators late.
+    Poll(u16),
 }
 
 impl Subscription {
@@ -60,7 +63,7 @@ impl Subscription {
             height: 0,
             progress_at_ms: context.now.monotonic_ms,
             renew_at_ms: MonotonicMs::ZERO,
-            switch_at_ms: MonotonicMs::ZERO,
+            poll_at_ms: MonotonicMs::ZERO,
             deadline_ms: MonotonicMs::ZERO,
             attempt: None,
             attempt_count: 0,
@@ -93,7 +96,7 @@ impl Subscription {
                     self.start_attempt(context, chain, Attempt::Return);
                 }
             }
-            (Attempt::Renewal, false) => self.ask_substitute(context, chain),
+            (Attempt::Renewal, false) => self.ask_substitute(context, chain, Attempt::Substitution),
             (Attempt::Return, true) => {
                 (self.provider, self.last_asked) =
                     (self.preferred_provider, self.preferred_provider);
@@ -102,9 +105,17 @@ impl Subscription {
             (Attempt::Substitution(candidate), true) => {
                 tracing::debug!(self.provider, candidate, "master provider replaced");
                 self.provider = candidate;
-                self.switch_at_ms = context.now.monotonic_ms + PROVIDER_TIMEOUT_MS / 2;
+                self.poll_at_ms = context.now.monotonic_ms + PROVIDER_TIMEOUT_MS / 2;
             }
-            (Attempt::Substitution(_), false) => self.renew_at_ms = MonotonicMs::ZERO,
+            (Attempt::Poll(candidate), true) if context.get_height() > self.height => {
+                self.start_attempt(context, chain, Attempt::Substitution(candidate));
+            }
+            (Attempt::Poll(_), true) => {
+                self.poll_at_ms = context.now.monotonic_ms + PROVIDER_TIMEOUT_MS / 2;
+            }
+            (Attempt::Substitution(_) | Attempt::Poll(_), false) => {
+                self.renew_at_ms = MonotonicMs::ZERO
+            }
         }
     }
 
@@ -119,10 +130,11 @@ impl Subscription {
         if context.get_height() > self.height {
             (self.height, self.progress_at_ms) = (context.get_height(), now_ms);
         }
-        let is_silent =
-            now_ms >= (self.progress_at_ms + PROVIDER_TIMEOUT_MS).max(self.switch_at_ms);
-        if is_silent || !context.is_reachable(self.provider) {
-            self.ask_substitute(context, chain);
+        let is_silent = now_ms >= (self.progress_at_ms + PROVIDER_TIMEOUT_MS).max(self.poll_at_ms);
+        if !context.is_reachable(self.provider) {
+            self.ask_substitute(context, chain, Attempt::Substitution);
+        } else if is_silent {
+            self.ask_substitute(context, chain, Attempt::Poll);
         } else if now_ms >= self.renew_at_ms {
             (self.renew_at_ms, self.last_asked) = (now_ms + RENEWAL_INTERVAL_MS, self.provider);
             self.start_attempt(context, chain, Attempt::Renewal);
@@ -131,16 +143,21 @@ impl Subscription {
         }
     }
 
-    fn ask_substitute(&mut self, context: &mut Context, chain: &FinalChain) {
+    fn ask_substitute(
+        &mut self,
+        context: &mut Context,
+        chain: &FinalChain,
+        create_attempt: fn(u16) -> Attempt,
+    ) {
         self.last_asked = context.select_peer(Some(self.last_asked));
-        self.start_attempt(context, chain, Attempt::Substitution(self.last_asked));
+        self.start_attempt(context, chain, create_attempt(self.last_asked));
     }
 
     fn start_attempt(&mut self, context: &mut Context, chain: &FinalChain, attempt: Attempt) {
         let provider = match attempt {
             Attempt::Renewal => self.provider,
             Attempt::Return => self.preferred_provider,
-            Attempt::Substitution(candidate) => candidate,
+            Attempt::Substitution(candidate) | Attempt::Poll(candidate) => candidate,
         };
         let timeout_ms = match chain.is_synced() && context.is_clock_set {
             true => UPDATE_TIMEOUT_MS,
@@ -151,7 +168,10 @@ impl Subscription {
         request_update(
             context,
             provider,
-            UpdatePurpose::Subscription(self.attempt_count),
+            UpdatePurpose::Subscription {
+                number: self.attempt_count,
+                is_subscribing: !matches!(attempt, Attempt::Poll(_)),
+            },
         );
     }
 }

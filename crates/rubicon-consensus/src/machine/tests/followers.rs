@@ -27,6 +27,16 @@ fn create_update(height: u64) -> Update {
     }
 }
 
+fn is_subscribing(request: UpdateRequest) -> bool {
+    matches!(
+        request.purpose,
+        UpdatePurpose::Subscription {
+            is_subscribing: true,
+            ..
+        }
+    )
+}
+
 fn forge_proof(mut checkpoint: Checkpoint) -> Checkpoint {
     *Arc::make_mut(&mut checkpoint.block)
         .proof
@@ -67,7 +77,7 @@ impl Fixture {
         let (elapsed_ms, requests) = self.wait_until(Self::take_update_requests);
         assert!(matches!(
             requests[0].purpose,
-            UpdatePurpose::Subscription(_)
+            UpdatePurpose::Subscription { .. }
         ));
         (elapsed_ms, requests[0])
     }
@@ -140,6 +150,10 @@ fn follower_changes_provider_after_700_ms_without_a_block_and_returns_when_it_ca
     assert!(elapsed_ms == 700 && request.provider != 0);
     let substitute = request.provider;
     fixture.answer_update(request, &[fixture.create_block(1, &[])]);
+    let (elapsed_ms, request) = fixture.wait_for_subscription();
+    assert_eq!((elapsed_ms, request.provider), (700, substitute));
+    assert!(is_subscribing(request));
+    fixture.answer_update(request, &[]);
     for expected in [(1_000, substitute), (1_000, 0)] {
         let (elapsed_ms, request) = fixture.wait_for_subscription();
         assert_eq!((elapsed_ms, request.provider), expected);
@@ -148,6 +162,20 @@ fn follower_changes_provider_after_700_ms_without_a_block_and_returns_when_it_ca
     fixture.advance_to(1_500);
     fixture.commit_block(4, &[]);
     assert_eq!(fixture.wait_for_subscription().1.provider, 0);
+}
+
+#[test]
+fn follower_polls_other_validators_but_keeps_one_provider_while_the_chain_stalls() {
+    let (mut fixture, mut poll_count) = (start_follower(), 0);
+    while fixture.elapsed_ms < 4_000 {
+        let (_, request) = fixture.wait_for_subscription();
+        match is_subscribing(request) {
+            true => assert_eq!(request.provider, 0),
+            false => poll_count += 1,
+        }
+        fixture.answer_update(request, &[]);
+    }
+    assert!(poll_count >= 8, "{poll_count} polls");
 }
 
 #[test]

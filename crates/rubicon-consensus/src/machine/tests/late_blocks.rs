@@ -181,6 +181,32 @@ fn validator_forwards_a_new_certificate_to_the_leader_and_again_to_the_next() {
 }
 
 #[test]
+fn validator_of_a_large_set_forwards_and_requires_only_some_shards_at_a_time() {
+    for (included_count, expected) in [(2, true), (1, false)] {
+        let mut fixture = Fixture::start_voting_among(1, 256);
+        let take_shards = |fixture: &mut Fixture| {
+            let messages = fixture.take_messages(Channel::Submission).into_iter();
+            let certificates = messages.flat_map(|(_, submission)| match submission {
+                Submission::Certificates(certificates) => certificates,
+                Submission::Readiness(_) => Vec::new(),
+            });
+            Vec::from_iter(certificates.map(|certified| certified.header.shard.index()))
+        };
+        let certificates = (0..4).map(|shard| fixture.certify_header(fixture.create_header(shard)));
+        fixture.receive_certificates(0, certificates.collect());
+        let forwarded = take_shards(&mut fixture);
+        assert_eq!(forwarded.len(), 2);
+        fixture.advance_to(TICK_MS);
+        let block = fixture.create_block(1, &forwarded[..included_count]);
+        assert_eq!(fixture.verify_proposal(1, &block.block.block).1, expected);
+        fixture.handle_event(Event::BlockAdopted(block));
+        let replacements = take_shards(&mut fixture);
+        assert_eq!(replacements.len(), included_count);
+        assert!(replacements.iter().all(|shard| !forwarded.contains(shard)));
+    }
+}
+
+#[test]
 fn submissions_wait_in_their_queue_while_a_batch_is_verified() {
     let mut fixture = Fixture::start_voting(1);
     fixture.holds_jobs = true;

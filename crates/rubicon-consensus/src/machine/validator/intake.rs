@@ -1,13 +1,13 @@
-//! Verifies submitted certificates in batches, fills the mempool, and keeps the leader supplied.
+//! Verifies submitted certificates in batches, and fills the mempool.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use rubicon_master::{CertifiedHeader, Committees, MasterBlock, MasterState, Mempool, Readiness};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
-use rubicon_types::{Hash, MonotonicMs, NodeId, Role, ShardSet, SignedConfigChange, decode};
+use rubicon_types::{Hash, NodeId, Role, ShardSet, SignedConfigChange, decode};
 
-use super::shard_certificates::verify_certificates;
+use super::{forwarder::Forwarder, shard_certificates::verify_certificates};
 use crate::{
     machine::{context::Context, event::ConsensusEvent},
     message::Submission,
@@ -24,8 +24,7 @@ pub(super) struct Intake {
     is_verifying_change: bool,
     /// The height of the state with which the mempool was last pruned.
     pruned_height: Option<u64>,
-    /// The leader to which the mempool was last forwarded, and when, on the monotonic clock.
-    supplied_leader: (u16, MonotonicMs),
+    pub forwarder: Forwarder,
 }
 
 #[derive(Default)]
@@ -49,7 +48,7 @@ impl Intake {
             is_verifying_readiness: false,
             is_verifying_change: false,
             pruned_height: None,
-            supplied_leader: (context.get_leader(), context.now.monotonic_ms),
+            forwarder: Forwarder::new(context),
         }
     }
 
@@ -138,8 +137,7 @@ impl Intake {
                 new_certificates.push(certified);
             }
         }
-        // This validator will refuse proposals that omit them, so the leader must have them.
-        forward_certificates(context, &new_certificates);
+        (self.forwarder).forward_certificates(context, &self.mempool, new_certificates);
     }
 
     pub fn handle_checked_readiness(
@@ -183,11 +181,7 @@ impl Intake {
     pub fn make_decisions(&mut self, context: &mut Context) {
         if self.pruned_height.replace(context.get_height()) != self.pruned_height {
             self.mempool.prune(&context.head.state);
-        }
-        if context.get_leader() != self.supplied_leader.0 {
-            self.supplied_leader = (context.get_leader(), context.now.monotonic_ms);
-            let certificates = Vec::from_iter(self.mempool.list_certificates().cloned());
-            forward_certificates(context, &certificates);
+            (self.forwarder).forward_certificates(context, &self.mempool, Vec::new());
         }
         if self.batch.job_count == 0 {
             // The leader's certificates arrive at a tick, so they would wait for all of that tick's builds.
@@ -206,8 +200,8 @@ impl Intake {
         }
     }
 
-    /// The inclusion duty: the shards that `block` omits although the leader of `view` has had
-    /// `timeout_ms` to receive their certificates from this validator.
+    /// The shards that `block` omits, although this validator has held their certificates for
+    /// `timeout_ms` of the term of `view`.
     pub fn list_omitted_shards(
         &self,
         context: &Context,
@@ -216,22 +210,13 @@ impl Intake {
         block: &MasterBlock,
         timeout_ms: u64,
     ) -> ShardSet {
-        let (leader, supplied_at_ms) = self.supplied_leader;
+        let (leader, leads_since_ms) = self.forwarder.leader;
         if leader != context.members.schedule.get_leader(view)
-            || context.now.monotonic_ms < supplied_at_ms + timeout_ms
+            || context.now.monotonic_ms < leads_since_ms + timeout_ms
         {
             return ShardSet::default();
         }
         let held_since_ms = context.now.chain_ms.saturating_sub(timeout_ms);
         (self.mempool).list_omitted_shards(parent, block, held_since_ms)
-    }
-}
-
-fn forward_certificates(context: &mut Context, certificates: &[CertifiedHeader]) {
-    let leader = context.get_leader();
-    if !context.members.is_local(leader) {
-        for submission in Submission::split_certificates(certificates) {
-            context.send(&[leader], Channel::Submission, &submission);
-        }
     }
 }

@@ -6,7 +6,8 @@
 //!
 //! | Module | Decides |
 //! |---|---|
-//! | `intake`, `tick_intake`, `statement_intake` | What enters the mempool, and what the leader is sent |
+//! | `intake`, `tick_intake`, `statement_intake` | What enters the mempool |
+//! | `forwarder` | Which certificates the leader is sent |
 //! | `proposer` | When the leader builds a block |
 //! | `verification` | Which proposals a validator accepts |
 //! | `proposals` | Which unfinalized blocks are fetched, and which are committed |
@@ -14,6 +15,7 @@
 //! | `outbox` | When and how a vote or certificate is sent |
 //! | `pacemaker`, `resignation`, `prober` | When a leader is abandoned |
 
+mod forwarder;
 mod intake;
 mod outbox;
 mod pacemaker;

@@ -143,7 +143,9 @@ impl Transition {
         }
         let timeout_ms = INCLUSION_TIMEOUT_MS + context.slack_ms;
         let omitted_shards = intake.list_omitted_shards(context, view, &parent, &block, timeout_ms);
-        if let Some(shard) = omitted_shards.iter().next() {
+        let is_forwarded =
+            |&shard: &ShardId| intake.forwarder.has_forwarded(context, shard, timeout_ms);
+        if let Some(shard) = omitted_shards.iter().find(is_forwarded) {
             return Err(format!("it omits an overdue certificate of shard {shard}"));
         }
         let state = (parent.apply(&context.members.epoch.config, &block))
