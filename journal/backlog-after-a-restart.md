@@ -23,6 +23,8 @@ The verifiers' syncs take 700 ms for three ticks, and then 150 ms. Each row has 
 | The equal share lasts for 16 blocks | 308 | 0 | 0 |
 | **And the inbound credits get their whole grant for those blocks** | 0 | 193 | 6 |
 
+The last row is from cc79c04. A review then found that it kept an idle shard's decay for the 16 blocks, and gave two restarting shards of 64 only a 64th each. Both are fixed.
+
 The simulation showed a second fault first. Shards that restart together began with an equal share of the grant, but one block without a backlog ended that.
 If clients reconnected just after the first block, every shard took the whole grant at once. With verifiers at a third of their speed for three ticks, that block
 was never certified: the shards that I looked at failed over twice, and had no block for 9 s. With the equal share, the slowest block of the busiest shard took 783 ms.

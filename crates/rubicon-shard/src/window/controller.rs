@@ -101,7 +101,7 @@ pub struct Window {
     contender_count: u64,
     /// The remaining blocks of [`RESUME_BLOCK_COUNT`].
     resume_block_count: u64,
-    /// The external work of the last block, if it left a backlog or one may still arrive.
+    /// The external work of the last block, if it left a backlog.
     saturated_external_work: Option<u64>,
     inbound_usage: InboundUsage,
     decayed_work: u64,
@@ -193,7 +193,11 @@ impl Window {
                 self.owner_grant.external_work.into(),
                 BindingLimit::OwnerGrant,
             ));
-        let grown_work = grow_work(self.saturated_external_work, EXTERNAL_GROWTH_FACTOR);
+        let resumed_work = (self.resume_block_count > 0).then_some(self.proven_external_work);
+        let grown_work = grow_work(
+            self.saturated_external_work.or(resumed_work),
+            EXTERNAL_GROWTH_FACTOR,
+        );
         let (work, limit) = granted
             .min((
                 grown_work.max(granted.0 / self.contender_count),
@@ -245,12 +249,14 @@ impl Window {
             _ => size.total_work,
         };
         self.resume_block_count = self.resume_block_count.saturating_sub(1);
-        self.saturated_external_work = (limit != BindingLimit::None || self.resume_block_count > 0)
-            .then_some(self.proven_external_work);
+        self.saturated_external_work =
+            (limit != BindingLimit::None).then_some(self.proven_external_work);
         if u64::from(self.quorum_grant.external_work) / 2 <= size.total_work {
             self.grant_bound_until_ms = chain_time_ms + GRANT_BOUND_MEMORY_MS;
         }
-        self.contender_count = self.shard_count;
+        if self.resume_block_count == 0 {
+            self.contender_count = self.shard_count;
+        }
         if self.pending.len() > MAX_UNFINALIZED_BLOCKS {
             self.pending.pop_front();
         }
@@ -368,6 +374,21 @@ mod tests {
                 owner.run_block(0, 50);
             }
             assert_eq!(owner.run_block(u64::MAX, 50), expected);
+        }
+    }
+
+    #[test]
+    fn idle_blocks_after_a_common_outage_end_the_decay_and_keep_the_share() {
+        for stalled_shard_count in [2, 64] {
+            let mut owner = Owner::new(stalled_shard_count);
+            for latency_ms in [1_100, 1_400, 50] {
+                owner.run_block(0, latency_ms);
+            }
+            let expected_work = GRANTED_WORK / stalled_shard_count as u64;
+            assert_eq!(
+                owner.run_block(u64::MAX, 50),
+                (expected_work, BindingLimit::Growth)
+            );
         }
     }
 
