@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rubicon_consensus::decode_vote;
 use rubicon_master::VoteSubject;
-use rubicon_network::{Channel, simulated::LinkConditions};
+use rubicon_network::{Channel, UNLISTED_NODE, simulated::LinkConditions};
 use rubicon_simulation::{
     ChainParameters, Cluster, Fault,
     MemberChange::{
@@ -351,25 +351,55 @@ fn new_epoch_keeps_the_timeouts_of_a_slow_network() {
     });
 }
 
+/// Stops the first collator of `SOURCE`, replaces every member but the second, and stops that too.
+/// Returns the first.
+async fn isolate_collator(cluster: &Cluster) -> NodeId {
+    let collators = cluster.chain.list_collators(SOURCE);
+    let other_index = (0..3).find(|index| !collators.contains(&NodeId(*index)));
+    cluster.kill_node(collators[0]);
+    change_epoch(cluster, &[ReplaceCollator(other_index.unwrap())]).await;
+    for index in 0..4 {
+        change_epoch(cluster, &[ReplaceValidator(index)]).await;
+    }
+    let have_retired = || cluster.get_event_count("node retired") == 5;
+    (cluster.wait_until("the first members retire", 5_000, have_retired)).await;
+    cluster.kill_node(collators[1]);
+    collators[0]
+}
+
 #[test]
 fn collator_that_knows_no_running_member_learns_them_from_one_that_dials_it() {
     run_scenario(13, create_tiny_parameters(), async |cluster| {
         start_traffic(cluster).await;
-        let collators = cluster.chain.list_collators(SOURCE);
-        let other_index = (0..3).find(|index| !collators.contains(&NodeId(*index)));
-        cluster.kill_node(collators[0]);
-        change_epoch(cluster, &[ReplaceCollator(other_index.unwrap())]).await;
-        for index in 0..4 {
-            change_epoch(cluster, &[ReplaceValidator(index)]).await;
-        }
-        let have_retired = || cluster.get_event_count("node retired") == 5;
-        (cluster.wait_until("the first members retire", 5_000, have_retired)).await;
-        cluster.kill_node(collators[1]);
-        cluster.start_node(collators[0]);
+        cluster.start_node(isolate_collator(cluster).await);
         cluster.wait_for_blocks(2, 5_000).await;
         assert_eq!(
             cluster.get_event_count("members refreshed by the operator"),
             0
+        );
+    });
+}
+
+#[test]
+fn collator_that_lost_its_known_epoch_trusts_no_unlisted_dialer() {
+    run_scenario(13, create_tiny_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        change_epoch(cluster, &[]).await;
+        let collator = isolate_collator(cluster).await;
+        cluster.set_filter(move |delivery| {
+            assert_ne!(
+                (delivery.origin, delivery.recipient),
+                (UNLISTED_NODE, collator)
+            );
+            Some(delivery.payload)
+        });
+        cluster
+            .inject_fault(&[collator], Fault::WipeDisk, 100)
+            .await;
+        cluster.sleep_ms(5_000).await;
+        assert_eq!(
+            cluster.get_node(collator).unwrap().master.epoch().number(),
+            1
         );
     });
 }
