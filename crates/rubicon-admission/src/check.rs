@@ -7,9 +7,8 @@ use rubicon_replica::ShardHandle;
 use rubicon_runtime::Priority;
 use rubicon_shard::{
     mempool::{Batching, Candidate},
-    window::{FLUSH_OFFSETS_MS, SIGNATURE_WORK},
+    window::SIGNATURE_WORK,
 };
-use rubicon_types::TICK_MS;
 
 use crate::{
     context::AdmissionContext,
@@ -105,21 +104,20 @@ pub(crate) async fn check_batch<A: Application>(
             _ => check.refusal,
         };
     }
-    for step in CHECK_STEPS {
-        let signature_count = checks
-            .iter()
-            .filter(|check| step.includes_check(check))
-            .count();
-        if signature_count > 0 {
-            let job = move || {
-                step.check_signatures::<A>(&mut checks);
-                (checks, signature_count as u64 * SIGNATURE_WORK)
-            };
-            let priority = step.choose_priority(context.runtime.now_ms());
-            // These jobs are not metered: slow checks limit the externals by themselves, and a lower
-            // grant would limit the inbound messages too.
-            checks = context.runtime.compute_work(priority, job, drop).await;
-        }
+    let signature_count = checks
+        .iter()
+        .filter(|check| check.needs_signature())
+        .count();
+    if signature_count > 0 {
+        let job = move || {
+            check_signatures::<A>(&mut checks);
+            (checks, signature_count as u64 * SIGNATURE_WORK)
+        };
+        // This job is not metered: slow checks limit the externals by themselves, and a lower
+        // grant would limit the inbound messages too (`journal/hot-shard.md`).
+        checks = (context.runtime)
+            .compute_work(Priority::Background, job, drop)
+            .await;
     }
     CheckedBatch {
         state_block,
@@ -127,58 +125,24 @@ pub(crate) async fn check_batch<A: Application>(
     }
 }
 
-/// One pass over the candidates of a batch that have `batching`.
-#[derive(Clone, Copy)]
-struct CheckStep {
-    batching: Batching,
-    /// The signatures that get one verdict.
-    signature_count: usize,
-    /// The step that takes them if any is invalid.
-    next_batching: Batching,
-}
-
 /// A signature is in at most three checks: a shared batch, a small batch, and alone.
-const CHECK_STEPS: [CheckStep; 3] = [
-    CheckStep::new(Batching::Shared, usize::MAX, Batching::Small),
-    CheckStep::new(Batching::Small, SMALL_BATCH_COUNT, Batching::Single),
-    CheckStep::new(Batching::Single, 1, Batching::Single),
-];
-
-impl CheckStep {
-    const fn new(batching: Batching, signature_count: usize, next_batching: Batching) -> Self {
-        Self {
-            batching,
-            signature_count,
-            next_batching,
-        }
-    }
-
-    fn includes_check<X>(self, check: &Check<X>) -> bool {
-        check.candidate.batching == self.batching && check.needs_signature()
-    }
-
-    /// From a tick's first flush, the next block waits for the checks, so they precede exports and the
-    /// standby. Isolating forgeries is slow, and must not delay a build.
-    fn choose_priority(self, now_ms: u64) -> Priority {
-        match self.batching == Batching::Shared && now_ms % TICK_MS >= FLUSH_OFFSETS_MS[0] {
-            true => Priority::Critical,
-            false => Priority::Background,
-        }
-    }
-
-    fn check_signatures<A: Application>(self, checks: &mut [Check<ExternalOf<A>>]) {
-        let mut selected: Vec<_> = checks
-            .iter_mut()
-            .filter(|check| self.includes_check(check))
+fn check_signatures<A: Application>(checks: &mut [Check<ExternalOf<A>>]) {
+    let steps = [
+        (Batching::Shared, usize::MAX, Batching::Small),
+        (Batching::Small, SMALL_BATCH_COUNT, Batching::Single),
+        (Batching::Single, 1, Batching::Single),
+    ];
+    for (batching, batch_size, next_batching) in steps {
+        let mut selected: Vec<_> = (checks.iter_mut())
+            .filter(|check| check.candidate.batching == batching && check.needs_signature())
             .collect();
-        for batch in selected.chunks_mut(self.signature_count) {
+        for batch in selected.chunks_mut(batch_size) {
             let is_valid = A::verify_signatures_at_admission(
                 batch.iter().map(|check| &check.candidate.external),
             );
             let verdict = (is_valid || batch.len() == 1).then_some(is_valid);
             for check in batch {
-                (check.is_signature_valid, check.candidate.batching) =
-                    (verdict, self.next_batching);
+                (check.is_signature_valid, check.candidate.batching) = (verdict, next_batching);
             }
         }
     }
@@ -191,17 +155,6 @@ mod tests {
 
     use super::*;
     use crate::test_payments::{create_payment, sign_content, summarize_payment};
-
-    #[test]
-    fn only_shared_checks_after_the_first_flush_are_critical() {
-        use Priority::{Background, Critical};
-        let list_priorities = |now_ms| CHECK_STEPS.map(|step| step.choose_priority(now_ms));
-        assert_eq!(
-            list_priorities(2 * TICK_MS - 1),
-            [Critical, Background, Background]
-        );
-        assert_eq!(list_priorities(2 * TICK_MS), [Background; 3]);
-    }
 
     #[test]
     fn isolates_exactly_the_forged_signatures() {
@@ -229,9 +182,7 @@ mod tests {
                 }
             };
             let mut checks: Vec<_> = (0..200).map(create_check).collect();
-            for step in CHECK_STEPS {
-                step.check_signatures::<PaymentsApplication>(&mut checks);
-            }
+            check_signatures::<PaymentsApplication>(&mut checks);
             for (index, check) in (0..).zip(&checks) {
                 assert_eq!(
                     check.is_signature_valid,
