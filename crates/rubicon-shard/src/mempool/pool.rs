@@ -285,7 +285,7 @@ impl<X> Mempool<X> {
             used += self.block_size;
         }
         let (limit, (paced_fraction, max_fraction)) =
-            (self.window.get_limit(), self.schedule.get_fractions());
+            (self.get_block_limit(), self.schedule.get_fractions());
         Allowance {
             paced_space: limit.scale_by(paced_fraction) - used,
             max_space: Size {
@@ -462,19 +462,19 @@ impl<X> Mempool<X> {
         (arrived_size.declared_work).max(self.previous_block_work + self.previous_block_work / 8)
     }
 
-    /// What the unfinished block may still take.
-    fn get_block_space(&self) -> Size {
+    /// The limit on the externals of the unfinished block.
+    fn get_block_limit(&self) -> Size {
         let block_limit = Size {
             declared_work: self.block_work_limit,
             ..Size::MAX
         };
-        self.window.get_limit().min(block_limit) - self.block_size
+        self.window.get_limit().min(block_limit)
     }
 
     /// Removes the next externals for the block at `chain_time_ms`, within the window and `max_size`.
     /// The last external of a block may exceed the window, but no protocol limit.
     pub fn take_batch(&mut self, chain_time_ms: u64, max_size: Size) -> Option<(Vec<X>, Size)> {
-        let space = self.get_block_space();
+        let space = self.get_block_limit() - self.block_size;
         let max_size = Size {
             total_work: u64::MAX,
             ..space.min(max_size)
@@ -495,8 +495,9 @@ impl<X> Mempool<X> {
 
     /// Ends the block at `chain_time_ms`, and returns what kept further externals out of it.
     pub fn finish_block(&mut self, chain_time_ms: u64) -> BindingLimit {
-        let (space, size) = (self.get_block_space(), std::mem::take(&mut self.block_size));
-        self.previous_block_work = size.declared_work;
+        let size = std::mem::take(&mut self.block_size);
+        let space = self.get_block_limit() - size;
+        (self.block_work_limit, self.previous_block_work) = (u64::MAX, size.declared_work);
         let mut limit = std::mem::replace(&mut self.binding_limit, BindingLimit::None);
         if let Some(next) = (self.ready.front()).filter(|next| next.released_at_ms <= chain_time_ms)
         {

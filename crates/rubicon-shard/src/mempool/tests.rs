@@ -118,6 +118,7 @@ fn externals_that_the_queue_budget_kept_out_are_expected_in_the_next_block() {
     owner.submit_externals(1, 0..90);
     owner.mempool.limit_block_work(20);
     owner.assert_next_block(0..20, BindingLimit::BlockWork);
+    assert_eq!(owner.mempool.queued_count(), 70);
     assert_eq!(owner.mempool.predict_block_work(), 70);
     owner.mempool.limit_block_work(70);
     owner.assert_next_block(20..90, BindingLimit::None);
