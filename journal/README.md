@@ -147,3 +147,4 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [The clients' backlog after a restart](backlog-after-a-restart.md) | Why it was refused as congested, and how windows start after an outage |
 | [Scale-out](scale-out.md) | 2 million payments/s with committees |
 | [Five million](five-million.md) | A quarter of `scale_5m.toml`, and a failed run on 972 machines |
+| [The hottest shard, and a slow collator](hot-shard.md) | Why credits fell behind at 5 million payments/s, and what limits a three-core collator |

@@ -507,3 +507,23 @@ pub(crate) fn size_thread_pools(config: &mut NodeConfig, core_count: usize, sibl
     config.worker_thread_count =
         NonZeroUsize::new((compute_thread_count / 2).clamp(min_worker_count, 4));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn collator_with_two_cores_of_its_own_gets_two_async_threads() {
+        for (role, core_count, sibling_count, expected) in [
+            (RoleKind::Collator, 1, 1, 1),
+            (RoleKind::Collator, 2, 1, 2),
+            (RoleKind::Collator, 3, 1, 2),
+            (RoleKind::Collator, 32, 64, 1),
+            (RoleKind::Verifier, 3, 1, 1),
+        ] {
+            let mut config = deployment::create_default_config(String::new(), role);
+            size_thread_pools(&mut config, core_count, sibling_count);
+            assert_eq!(config.worker_thread_count, NonZeroUsize::new(expected));
+        }
+    }
+}
