@@ -24,6 +24,8 @@ const MAX_QUEUED_VOTES: usize = 256;
 /// The most that the direct copies of one message to all validators add up to: 30 ms at 100 MB/s.
 /// A larger message is faster through relays (`journal/tick-votes.md`).
 const MAX_DIRECT_BYTES: usize = 3 << 20;
+/// The same for a process with one core, which sends a certificate to 150 validators slower than relays do.
+const MAX_SINGLE_CORE_DIRECT_BYTES: usize = 512 << 10;
 
 /// Where a vote goes.
 pub(super) enum Route {
@@ -117,7 +119,11 @@ fn send_proposal(context: &mut Context, mempool: &Mempool, vote: Vote, block: &A
 }
 
 fn can_send_directly(context: &Context, payload: &[u8]) -> bool {
-    payload.len() * context.members.validator_nodes.len() <= MAX_DIRECT_BYTES
+    let max_bytes = match context.thread_count {
+        1 => MAX_SINGLE_CORE_DIRECT_BYTES,
+        _ => MAX_DIRECT_BYTES,
+    };
+    payload.len() * context.members.validator_nodes.len() <= max_bytes
 }
 
 /// Returns whether `message` went directly, and not through relays.
