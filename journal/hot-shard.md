@@ -54,16 +54,18 @@ Each row is one run, and the host's share varied more than the builds differ. So
 pairs with e3fd27d, and lost seven runs to start times that were too early or had passed. **A collator that loses a quarter of its time holds p99 only if its host takes
 little more**, at least on the hottest shard.
 
-## Costs elsewhere
+## Other workloads
 
 Alternated, on a shared machine with a load average of 50 to 150:
 
 | Workload | Before | After |
 |---|---|---|
 | `shard_flood`, 8 cores, 18 s: p99 of unrelated payments, of which none was refused. With checks at the builds' priority | 1,571; 1,738 ms | 1,446; 2,359 ms |
+| The same, with the kept changes | 1,722; 1,503 ms | 1,680; 2,403 ms |
+| `single_shard --rate 250000`, 12 s: p99 | 2,159; 2,449; 1,353 ms | 1,336; 2,046; 1,303 ms |
 | `peak --rate 160000`, 6 cores: thousands settled per second, with metered and unmetered checks | 168; 132; 66; 102; 84 | 123; 98; 71; 84; 100 |
 
-The second row's means are 110 and 95, which this noise cannot separate.
+The last row's means are 110 and 95, which this noise cannot separate. `shard_flood` may be worse: two of four new runs exceeded 2.3 s, and no old one did.
 
 ## What did not help
 
