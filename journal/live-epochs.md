@@ -36,7 +36,7 @@ Three runs had 2,000 new random seeds each, and none violated a safety check. Th
 | 20000-21999 | 1,999 | A collator was down through three epochs, and returned just as the only member that it still knew, its shard's other collator, was stopped. The shard stood still for those 15 s. [Fixed later](#a-member-that-knows-no-running-member) |
 | 30000-31999, at f2451a2 | 2,000 | |
 
-After the fixes below, seeds 40000-40799 and 21730 passed at cc79c04.
+After the fixes below, seeds 40000-40799 and 21730 passed at cc79c04, and 41000-42199 at 2e125b1.
 
 ## Failures and wrong guesses
 
