@@ -113,14 +113,13 @@ impl VoteGuard {
     }
 
     /// Ends an abstention without a finalization. In the views that forgotten votes could cover,
-    /// only nullify votes are allowed; they suffice to reach a later term. `may_have_finalized`
-    /// also rules out that vote in the abstention's own view.
-    pub fn resume_after_stall(&mut self, may_have_finalized: bool) {
+    /// only nullify votes are allowed; they suffice to reach a later term. They are ruled out too
+    /// through `nullify_view`, the highest view in which a finalize vote may have been forgotten.
+    pub fn resume_after_stall(&mut self, nullify_view: u64) {
         if let Participation::AbstainingThrough(highest_view) = self.participation {
             let (floors, covered_view) = (&mut self.floors, compute_next_term_start(highest_view));
             floors.notarize_view = floors.notarize_view.max(covered_view);
             floors.finalize_view = floors.finalize_view.max(covered_view);
-            let nullify_view = highest_view - u64::from(!may_have_finalized);
             floors.nullify_view = floors.nullify_view.max(nullify_view);
             self.participation = Participation::Voting;
         }
@@ -274,7 +273,7 @@ mod tests {
     fn stall_allows_only_nullify_through_the_next_term_start() {
         let mut guard = VoteGuard::new(VoteFloors::default());
         guard.abstain_through(10);
-        guard.resume_after_stall(false);
+        guard.resume_after_stall(9);
         assert_eq!(guard.check_vote(Nullify(9)), Refused);
         assert_eq!(guard.check_vote(Nullify(10)), Allowed);
         for create_vote in [Notarize, Finalize] {

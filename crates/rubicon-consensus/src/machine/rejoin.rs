@@ -117,7 +117,12 @@ impl RecoveryQuery {
             if may_have_finalized && self.highest_view <= view {
                 return RecoveryQueryOutcome::Blocked;
             }
-            guard.resume_after_stall(may_have_finalized);
+            // A complete log has every finalize vote. Its validator may have to nullify an earlier
+            // view than `view`, if the only copy of that view's notarized block has been lost.
+            guard.resume_after_stall(match self.is_log_complete {
+                true => 0,
+                false => view - u64::from(!may_have_finalized),
+            });
         }
         RecoveryQueryOutcome::Rejoining
     }

@@ -150,6 +150,22 @@ fn stale_or_incomplete_log_abstains_until_a_finalization_above_the_highest_view(
 }
 
 #[test]
+fn only_a_complete_log_nullifies_a_view_below_the_highest_after_a_stall() {
+    for is_log_complete in [true, false] {
+        let mut fixture = restart_validator(is_log_complete);
+        fixture.complete_query(6, STALLED_REPORT, is_log_complete);
+        assert!(fixture.has_started_voting());
+        fixture.enter_view(5);
+        fixture.advance_to(3_000);
+        let has_nullified = fixture
+            .take_votes()
+            .iter()
+            .any(|(_, vote)| *vote == Nullify(5));
+        assert_eq!(has_nullified, is_log_complete);
+    }
+}
+
+#[test]
 fn query_counts_only_with_over_a_third_of_the_logs_complete() {
     let mut fixture = restart_validator(true);
     let report = PeerReport {
