@@ -128,7 +128,11 @@ impl Display for Report {
                 self.audit.blocks, self.audit.messages
             ),
             (0, false) => write!(output, "INCOMPLETE"),
-            (count, _) => write!(output, "AUDIT FAILED ({count} violations)"),
+            (count, true) => write!(output, "AUDIT FAILED ({count} violations)"),
+            (count, false) => write!(
+                output,
+                "AUDIT FAILED ({count} violations) and INCOMPLETE; missing blocks also cause violations"
+            ),
         }
     }
 }
