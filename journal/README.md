@@ -146,5 +146,5 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Five times the rated load](five-times-the-rated-load.md) | The missed target of 750,000 payments/s, and a master chain that stayed late |
 | [The clients' backlog after a restart](backlog-after-a-restart.md) | Why it was refused as congested, and how windows start after an outage |
 | [Scale-out](scale-out.md) | 2 million payments/s with committees |
-| [Five million](five-million.md) | A quarter of `scale_5m.toml`, and a failed run on 972 machines |
+| [Five million](five-million.md) | Up to half of `scale_5m.toml`, and why one-core leaders fall behind on 1,000 machines |
 | [The hottest shard, and a slow collator](hot-shard.md) | Why credits fell behind at 5 million payments/s, and what limits a three-core collator |

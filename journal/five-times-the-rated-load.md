@@ -62,7 +62,11 @@ Ten two-core validators with BLS votes were offered 330,000/s for 32 s, and four
 | Settled/s | 236,000; 241,000; 214,000 | 232,000; 240,000; 230,000 |
 
 So one old run had such an episode and no new one did, and otherwise they tie. That is weak evidence, and the change has not run on 150 validators.
-Each validator also forwards every overdue certificate to the leader, about 7 MB per tick at that size (computed). I left that, since the inclusion duty depends on it.
+Each validator also forwards every overdue certificate to the leader, about 7 MB per tick at that size (computed). I left that at first, since the inclusion duty depends on it;
+it is now [bounded](five-million.md#what-kept-the-leaders-late).
+
+At efb1e97, `rated_triple.toml` ran with 16 four-core validators, and four collators on each of 16 four-core machines: 450,000/s for 180 s, p99 1,401 ms, none refused and
+a clean audit. The 150 validators have not run again since 87cfe2d, because the round's machine time was spent.
 
 ## Targets
 
