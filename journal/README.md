@@ -140,6 +140,7 @@ An entry's title is its subject as a short noun phrase. Its file name is that ti
 | [Baseline](baseline.md) | The first working commit, against a later one |
 | [One machine, earlier releases](one-machine-earlier-releases.md) | The figures of releases 0.1.0 to 0.4.0 |
 | [One-machine targets](one-machine-targets.md) | The isolation and CPU targets, met and missed |
+| [Release measurements](release-measurements.md) | Every single-machine workload on 0.5.0, and its comparison with three earlier releases |
 | [Cluster rehearsal](cluster-rehearsal.md) | The first run on ten machines |
 | [Rated load](rated-load.md) | 150,000 payments/s on 150 validators |
 | [Triple load](triple-load.md) | 450,000 payments/s on 150 validators |

@@ -10,6 +10,7 @@ No run gave a wrong or changed answer, lost a final block, or forked. These rema
 
 - A payment that release 0.3.0 skipped reads `pruned` ([residual risks](../docs/residual-risks.md)). The check exempts it.
 - A host that waits for its admission has no admin port, so `/health` fails. That is documented.
+- A copy of a payment on a second connection can supersede its predecessors, and `many_ranges.toml` opens no range ([measurements](release-measurements.md#unexpected-results)).
 
 ## What the check gained
 
@@ -28,16 +29,18 @@ protocol version on a running chain. The simulation, `peer_floods` and the proce
 Every run from 9601 on had 8 shards, 7 validators at its start and two gateways, and all but 9623 a lost quorum and a recovery. Payments are the
 recorded ones, beside 500 or 600 per second in the background. Gaps are outside fault rounds.
 
-On 11 virtual machines with real power loss: validators of 1 core, collator and gateway hosts of 2, and a recorder of 3 or 5. Committees had 4 members.
-A step took up to 7 s, so the last round came up to 23 s late. A round's end is marked 0.6 to 1.3 s after its last step, and 1 s was subtracted.
+On 11 virtual machines with real power loss: validators of 1 core, collator and gateway hosts of 2, and a recorder of 3 to 5. Committees had 4 members.
+A step took up to 9 s, so the last round came up to 23 s late. A round's end is marked 0.6 to 1.3 s after its last step, and 1 s was subtracted.
 The machines of the first row are not known.
 
 | Commit | Seed | Epochs | Payments | Longest block, settlement gap | Result |
 |---|---|---|---|---|---|
 | 0.4.0, then one before 9610ada | 9521 | | | | Clean. Its commit and figures were not recorded |
 | 0.4.0, then 94296d5 | 9622 | 7 | 29,643 | 1,400, 1,767 ms | Clean; finding 11. Three of seven validators had entered an epoch when all lost power |
-| 0.3.0, then 7272396, the last fix | 9631 | 5 | 30,747 | 2,011, 2,572 ms | Clean. Under floods, every checked tick had every block, and no process exceeded 428 MiB |
+| 0.3.0, then 7272396 | 9631 | 5 | 30,747 | 2,011, 2,572 ms | Clean. Under floods, every checked tick had every block, and no process exceeded 428 MiB |
 | 0.4.0, then 7272396 | 9632 | 7 | 27,958 | 2,823, 3,033 ms | Clean |
+| 0.3.0, then 5e0e03b, the last fix | 9641 | 7 | 24,219 | 2,083, 2,841 ms | Clean. Half of the collators missed four epochs |
+| 0.4.0, then 5e0e03b | 9642 | 5 | 21,730 | 613, 1,755 ms | Clean, under floods. A quorum restarted at a round trip of 440 ms |
 
 On one shared 32-core machine, at load averages of up to 116. Kills keep the page cache, so these do not test `fdatasync`.
 
@@ -62,6 +65,34 @@ On one shared 32-core machine, at load averages of up to 116. Kills keep the pag
 | 0.4.0, then aabbd9c | 9632 | Its schedule | 7 | 4 rounds | 33,558 | 963, 1,335 ms | Clean |
 | 0.3.0, then aabbd9c | 9631 | Its schedule | 4 | 5 rounds | 34,684 | 1,548, 1,688 ms | **Finding 12**; mistake 5 |
 | 0.3.0, then 7272396 | 9631 | Its schedule | 5 | 5 rounds | 34,762 | 643, 1,188 ms | Clean |
+| 0.3.0, then efb1e97 | 9641 | Its schedule | 7 | 4 rounds | 34,233 | 1,721, 1,867 ms | Clean |
+| 0.4.0, then efb1e97 | 9642 | Its schedule | 5 | 4 rounds | 29,610 | 1,326, 1,418 ms | Clean |
+| efb1e97 | 9643 | Member changes, floods, bursts | 10 | 93 | 33,115 | 669, 1,206 ms | Clean |
+| efb1e97 | 9644 | Member changes, committees of 7 | 11 | 82 | 33,303 | 835, 1,429 ms | Clean |
+
+Four rehearsals of those, with seeds 9651 to 9653 on e3fd27d and cc79c04, were clean too, at load averages of up to 290.
+
+## The release candidate
+
+A second model that wrote none of the product made the runs from 9641 on, and these checks.
+
+| Check | Commit | Result |
+|---|---|---|
+| Simulation seeds 60000-61999, which were new | efb1e97 | 1,999 pass. Seed 61555 is **finding 13** |
+| Seeds 40000-41999, most of which had run on earlier commits | efb1e97 | All pass |
+| Every single-machine workload but `replacement.toml`, and the comparison with three releases | efb1e97 | Clean audits; see [Release measurements](release-measurements.md) |
+| The explorer's 13 tests, in Chromium 156 | e3fd27d | All pass |
+| The manual's examples for keys, statements, revisions, a change of members, checkpoints, exports, a deployment and its recovery | e3fd27d | One failed: a statement's period was still open. Corrected |
+| `cargo install --locked --git` from a local URL, with an empty target directory | efb1e97 | Every code block of the quick start succeeds. `smoke.toml` has a clean audit, and a p99 of about 1,220 ms |
+| The archive of `scripts/release.sh`, of 20 MB, with its own manual, client and workloads | efb1e97 and 442f10c | The same |
+
+Reading the last changes to epochs and to the window gave six findings:
+
+| Finding | Fix |
+|---|---|
+| A probe that timed out gave no sample, so after a restart validators never measured a round trip above 400 ms | 3ab81b9 |
+| A dialer without any key could raise the alert `DuplicateKey`, have its unsolicited responses read at full speed, and cause error logs | f75fb5e |
+| For 16 blocks after an outage, an idle shard kept its decayed window, and two restarting shards of 64 got a 64th of the grant each | 2e125b1 |
 
 ## Findings
 
@@ -81,6 +112,7 @@ The first five come from the work around seed 9521. Its records were lost, so th
 | 10 | `rubicon recover resume` failed in a directory that still held a retired validator's key. Its author had fixed that meanwhile | 4453086 |
 | 11 | A read of a record that was appended after the store had failed or closed was logged and counted as damage | 4051d6e |
 | 12 | **No validator could join a chain that began under 0.3.0.** With an empty log it starts in epoch 0, tried to take part in the migration, and panicked at every start. The change stayed pending, and the chain ran on | 7272396 |
+| 13 | **The master chain could stall for good within the fault model.** Three of four validators crashed before they logged a notarized block, and its leader was wiped. One of them had learned of the next view, so it refused to nullify the lost block's. The simulation found it | 5e0e03b |
 
 ## The checker's mistakes
 
