@@ -53,7 +53,7 @@ One run each, while low-priority builds and tests shared five of the cores. A p9
 | `costly_overload` | 0.6; 8 | 12,800 of 60,000 transfers/s settle, and 219 of 1,000 payouts/s. Blocks are up to 1,255 ms apart. In the next 7 s, 7% are refused; p99 8.0 s |
 | `slow_blocks` | 1; 4 | Every accepted payment settles; p99 8.7 s. Blocks are up to 1,734 ms apart |
 
-`replacement.toml` was not run again.
+`replacement.toml` ran on 5e0e03b, through `scripts/replace_members.py` at 30,000/s, on a busy machine. Every payment settled. During the changes, p99 was 1,252 ms, and blocks were at most 617 ms apart.
 
 ## Unexpected results
 
