@@ -61,7 +61,7 @@ The first three were run again on the idle machine, beside e3fd27d, which preced
 
 | Workload | Further runs | Conclusion |
 |---|---|---|
-| `catch_up` | The worst second has 1,829 ms, at the cut, and the return stays under 1,400. e3fd27d has 1,578, at the return | The target of 1.5 s is still missed. So few runs cannot show a regression |
+| `catch_up` | The worst second has 1,829 ms, at the cut, and the return stays under 1,400. e3fd27d has 1,578, at the return | The target of 1.5 s is met in only some runs. Three further alternated pairs show no regression: 1,351, 1,476 and 1,580 ms for 5e0e03b, against 1,774, 1,767 and 1,867 |
 | `costly_overload` | After the payouts, 0.4% are refused, at a p99 of 6.7 s. With e3fd27d, 6% are, at 6.7 s | The first run was probably disturbed |
 | `many_ranges` | 0.4.0 and e3fd27d also open no range, and take 34 s | **The workload no longer [reaches the limit](many-ranges.md).** The cause was not diagnosed. Only tests with small limits cover it |
 | `restart_replay` | On contended cores, e3fd27d superseded 24, 4 and 16 payments, and 0.4.0 52 and 5. In the first of those runs, most were scheduled far from a restart | Probably the [known race](admission.md#resends-overtake-their-predecessors) of a copy on a second connection. The API page now states it |

@@ -117,8 +117,9 @@ impl RecoveryQuery {
             if may_have_finalized && self.highest_view <= view {
                 return RecoveryQueryOutcome::Blocked;
             }
-            // A complete log has every finalize vote. Its validator may have to nullify an earlier
-            // view than `view`, if the only copy of that view's notarized block has been lost.
+            // A complete log has every finalize vote, unless an undetected restore has made its
+            // validator faulty. It may have to nullify an earlier view than `view`, if the only
+            // copy of that view's notarized block has been lost.
             guard.resume_after_stall(match self.is_log_complete {
                 true => 0,
                 false => view - u64::from(!may_have_finalized),
