@@ -391,13 +391,16 @@ fn only_a_collator_connects_to_each_of_the_next_six_leaders_in_turn() {
         (Process::Verifier, &[]),
     ] {
         let mut fixture = Fixture::new(process, 10);
+        let mut peers = Vec::new();
         for view in 1..=6 {
             fixture.commit_block(view, &[]);
+            let connected = fixture.take_actions(|action| match action {
+                Action::Connect(peer) => Some(peer.0),
+                _ => None,
+            });
+            assert!(connected.len() <= 1);
+            peers.extend(connected);
         }
-        let peers = fixture.take_actions(|action| match action {
-            Action::Connect(peer) => Some(peer.0),
-            _ => None,
-        });
         assert_eq!(
             peers,
             Vec::from_iter(terms.iter().map(|&term| fixture.get_term_leader(term)))
