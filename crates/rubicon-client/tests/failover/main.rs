@@ -3,6 +3,7 @@
 mod age;
 mod byzantine;
 mod exports;
+mod known_issues;
 #[path = "../mock/mod.rs"]
 mod mock;
 mod retired_keys;

@@ -53,7 +53,7 @@ fn create_checkpoint(seed: u8) -> Checkpoint {
     serde_json::from_value(serde_json::to_value(verifier.create_checkpoint()).unwrap()).unwrap()
 }
 
-fn create_informed_verifier() -> Verifier {
+pub fn create_informed_verifier() -> Verifier {
     let verifier = create_verifier();
     verifier.trust_checkpoint(&create_checkpoint(8)).unwrap();
     verifier

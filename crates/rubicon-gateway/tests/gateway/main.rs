@@ -2,6 +2,7 @@
 
 mod byzantine;
 mod exports;
+mod known_issues;
 #[path = "../../../rubicon-client/tests/mock/mod.rs"]
 mod mock;
 mod resends;

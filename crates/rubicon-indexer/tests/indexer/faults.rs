@@ -191,7 +191,7 @@ async fn reconfiguration_that_excludes_the_stored_tip_halts_a_starting_indexer()
 }
 
 /// Gives the replica of `chain` the blocks of `kept`, and starts epoch 2 after the last of them.
-fn recover_onto(chain: &MockChain, kept: &MockChain, dropped_blocks: Vec<Hash>) {
+pub fn recover_onto(chain: &MockChain, kept: &MockChain, dropped_blocks: Vec<Hash>) {
     let mut recovered = std::mem::take(&mut *kept.cluster.replica.lock().unwrap());
     let (previous, parent) = (
         chain.cluster.genesis.first_epoch(),
@@ -213,7 +213,7 @@ fn recover_onto(chain: &MockChain, kept: &MockChain, dropped_blocks: Vec<Hash>) 
 }
 
 /// The amounts of the entries of account 1 after `cursor`.
-async fn read_amounts(client: &Client, cursor: &[u8]) -> Result<Vec<u64>, ClientError> {
+pub async fn read_amounts(client: &Client, cursor: &[u8]) -> Result<Vec<u64>, ClientError> {
     let mut request = create_statement_request(1);
     request.cursor = cursor.to_vec().into();
     let entries = client.get_statement(&request).await?.entries;

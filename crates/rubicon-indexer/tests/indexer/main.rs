@@ -5,6 +5,7 @@ mod cluster;
 mod damage;
 mod evidence;
 mod faults;
+mod known_issues;
 mod migration;
 mod rebuild;
 mod statements;

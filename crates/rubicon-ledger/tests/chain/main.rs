@@ -6,6 +6,7 @@ mod fees;
 mod formats;
 mod harness;
 mod keys;
+mod known_issues;
 mod money;
 mod payments;
 mod pieces;

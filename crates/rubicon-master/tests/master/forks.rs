@@ -10,7 +10,7 @@ use rubicon_types::{ApprovedEpochStart, EpochStart, Hash, StartReason, VoteSchem
 
 use crate::fixture::{START_MS, create_genesis, create_validator_key};
 
-fn create_verifier() -> FinalityVerifier {
+pub fn create_verifier() -> FinalityVerifier {
     FinalityVerifier::new(&create_genesis(1, 1, VoteScheme::Ed25519))
 }
 
@@ -35,14 +35,14 @@ fn extend_chain(prefix: &[ProvenBlock], gaps_ms: &[u64]) -> Vec<ProvenBlock> {
 }
 
 /// A chain of 40 blocks, and a branch of 100 that resumes from its tenth after `gap_ms`.
-fn create_fork(gap_ms: u64) -> [Vec<ProvenBlock>; 2] {
+pub fn create_fork(gap_ms: u64) -> [Vec<ProvenBlock>; 2] {
     let original = extend_chain(&[], &[600; 40]);
     let branch = extend_chain(&original[..10], &[&[gap_ms][..], &[600; 89]].concat());
     [original, branch]
 }
 
 /// Starts an epoch after `parent` that lists no dropped block.
-fn recover_chain(verifier: &FinalityVerifier, parent: &ProvenBlock) {
+pub fn recover_chain(verifier: &FinalityVerifier, parent: &ProvenBlock) {
     let start = EpochStart {
         previous_id: verifier.latest_epoch().id,
         reason: StartReason::Recovery,

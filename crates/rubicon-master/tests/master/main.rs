@@ -7,6 +7,7 @@ mod epochs;
 mod fixture;
 mod forks;
 mod handover;
+mod known_issues;
 mod mempool;
 mod ownership;
 mod revisions;

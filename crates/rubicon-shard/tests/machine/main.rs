@@ -3,6 +3,7 @@
 mod builds;
 mod epochs;
 mod fixture;
+mod known_issues;
 mod owner;
 mod standby;
 mod sync;

@@ -21,7 +21,7 @@ const CAPACITY_PER_S: u64 = WORK_PER_MS * 1000 / PAYMENT_WORK;
 const SUBMIT_INTERVAL_MS: u64 = 23;
 
 /// The processes assume that they have `nominal_percent` of their real speed.
-fn create_parameters(nominal_percent: u64) -> ChainParameters {
+pub fn create_parameters(nominal_percent: u64) -> ChainParameters {
     ChainParameters {
         shard_count: SHARD_COUNT,
         limits: Limits {
@@ -41,35 +41,35 @@ fn create_parameters(nominal_percent: u64) -> ChainParameters {
 
 /// Payments from every shard at a fixed rate, whatever the answers.
 #[derive(Clone, Copy, Default)]
-struct Load {
+pub struct Load {
     /// The rate to all shards but shard 0, in percent of the capacity.
-    ordinary_percent: u64,
+    pub ordinary_percent: u64,
     /// The rate to shard 0. These payments share their sessions with the ordinary ones.
-    flood_percent: u64,
+    pub flood_percent: u64,
     /// The share of the ordinary payments that go to shard 1 in addition.
-    skew_percent: u64,
+    pub skew_percent: u64,
     /// The payments of this much earlier time are submitted at the start.
-    backlog_ms: u64,
-    duration_ms: u64,
+    pub backlog_ms: u64,
+    pub duration_ms: u64,
 }
 
 /// The answers to the ordinary payments.
 #[derive(Default)]
-struct Answers {
+pub struct Answers {
     unanswered_count: u64,
     /// From submission to the final debit. The credit takes one more tick.
-    latencies_ms: Vec<u64>,
-    refusals: Vec<Reason>,
+    pub latencies_ms: Vec<u64>,
+    pub refusals: Vec<Reason>,
 }
 
 impl Answers {
-    fn compute_p99_ms(&mut self) -> u64 {
+    pub fn compute_p99_ms(&mut self) -> u64 {
         self.latencies_ms.sort_unstable();
         self.latencies_ms[self.latencies_ms.len() * 99 / 100]
     }
 }
 
-async fn run_load(cluster: &Cluster, load: Load) -> Answers {
+pub async fn run_load(cluster: &Cluster, load: Load) -> Answers {
     let answers = Arc::new(Mutex::new(Answers::default()));
     let shards = (cluster.chain.list_shards().into_iter())
         .map(|shard| submit_load(cluster, shard, load, &answers));

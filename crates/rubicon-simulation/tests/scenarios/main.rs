@@ -13,6 +13,7 @@ mod evidence;
 mod failover;
 mod floods;
 mod keys;
+mod known_issues;
 mod mock_collator;
 mod providers;
 mod queues;

@@ -148,7 +148,7 @@ fn record_that_a_failed_sync_left_in_the_cache_is_not_recovered() {
     });
 }
 
-async fn take_file_incompleteness(runtime: &Runtime, directory: &Path) -> bool {
+pub async fn take_file_incompleteness(runtime: &Runtime, directory: &Path) -> bool {
     loop {
         // The previous store's tasks, or a child process before its `exec`, may still hold the lock.
         match FileDisk::open(directory.join("data")) {

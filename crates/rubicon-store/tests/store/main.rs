@@ -6,6 +6,7 @@ mod damage;
 mod file_disk;
 mod fixture;
 mod format;
+mod known_issues;
 mod log;
 mod pruning;
 mod snapshot;

@@ -4,6 +4,7 @@
 mod chain;
 #[path = "../common/mod.rs"]
 mod common;
+mod known_issues;
 mod loss;
 
 use std::{fs, time::Duration};

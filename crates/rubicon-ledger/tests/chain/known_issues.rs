@@ -1,0 +1,94 @@
+//! Expected failures for the README's known issues.
+
+use rubicon_ledger::{Outcome, PaymentContent, Verdict, decide_payment, verify_trace};
+use rubicon_types::{Hash, Limits, v1};
+
+use crate::harness::{Chain, EXECUTOR, create_transfers, seal};
+
+/// Whether the trace of a block in `epoch` verifies after the amount of its credit is altered.
+fn accepts_altered_credit(epoch: u32) -> bool {
+    const AMOUNT: u64 = 987_653;
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    chain.set_epoch(epoch);
+    chain.submit(0, create_transfers([(1, AMOUNT)]));
+    chain.run_tick();
+    let inputs = chain.take_inputs(0);
+    let shard = &mut chain.shards[0];
+    let block = shard
+        .engine
+        .build_block(&mut shard.state, &inputs, &shard.queue, None)
+        .unwrap();
+    let (parent, position) = (shard.state.final_header(), shard.state.final_position());
+    let mut trace = shard
+        .engine
+        .trace_block(parent, position, &block, &shard.queue)
+        .unwrap()
+        .to_vec();
+    verify_trace(trace.clone().into(), &block.header, &Hash::ZERO, 1).unwrap();
+    let offset = trace
+        .windows(8)
+        .position(|bytes| bytes == AMOUNT.to_le_bytes())
+        .unwrap();
+    trace[offset] ^= 1;
+    verify_trace(trace.into(), &block.header, &Hash::ZERO, 1).is_ok()
+}
+
+/// known-11: before protocol version 3, a header does not commit to the content of its credits.
+#[test]
+#[should_panic(expected = "a version 2 trace with an altered credit verifies")]
+fn altered_credit_in_a_version_2_export_is_refused() {
+    assert!(!accepts_altered_credit(2));
+    assert!(
+        !accepts_altered_credit(1),
+        "a version 2 trace with an altered credit verifies"
+    );
+}
+
+/// known-13: a version 1 leaf does not list the sequence numbers that its payment skipped.
+#[test]
+#[should_panic(expected = "a payment that version 1 skipped has no verdict")]
+fn payment_skipped_in_version_1_is_superseded() {
+    let decide_skipped_payment = |epoch| {
+        let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+        chain.set_epoch(epoch);
+        let skipped = seal(&chain.create_content(0, create_transfers([(1, 5)])));
+        chain.submit(0, create_transfers([(1, 6)]));
+        let block = chain.run_tick().remove(0);
+        assert_eq!(block.outcomes[0], u8::from(Outcome::Executed));
+        decide_payment(
+            &block.get_outcome_leaf(0),
+            &skipped,
+            block.header.chain_time_ms,
+        )
+    };
+    let expected = Some(Verdict::Superseded);
+    assert_eq!(decide_skipped_payment(1), expected);
+    assert_eq!(
+        decide_skipped_payment(v1::EPOCH),
+        expected,
+        "a payment that version 1 skipped has no verdict"
+    );
+}
+
+/// known-13: version 1 let a payment use the account's last sequence number.
+#[test]
+#[should_panic(expected = "an account with next_sequence 2^64 - 1 cannot pay")]
+fn account_that_version_1_left_at_the_last_sequence_can_pay() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    chain.set_epoch(v1::EPOCH);
+    let mut content = PaymentContent {
+        sequence: u64::MAX - 1,
+        ..chain.create_content(0, create_transfers([(1, 5)]))
+    };
+    chain.submit_content(&content);
+    assert_eq!(chain.run_tick()[0].outcomes[0], u8::from(Outcome::Executed));
+    chain.set_epoch(2);
+    (content.sequence, content.allow_gaps) = (chain.get_account(0).unwrap().next_sequence, false);
+    let payment = content.seal(&Hash::ZERO, |_| rubicon_types::Signature([0; 64]));
+    chain.shards[0].pool.extend(payment);
+    assert_eq!(
+        chain.run_tick()[0].outcomes[..],
+        [u8::from(Outcome::Executed)],
+        "an account with next_sequence 2^64 - 1 cannot pay"
+    );
+}

@@ -1,0 +1,94 @@
+//! Expected failures for the README's known issues.
+
+use rubicon_master::{Congestion, VoteSigner};
+use rubicon_types::{
+    Address, CongestedAccount, ForwardingEdge, Hash, Progress, ShardId, TICK_MS, VoteScheme,
+};
+
+use crate::{
+    fixture::{Chain, START_MS, create_child, create_genesis, create_validator_key},
+    forks::{create_fork, create_verifier, recover_chain},
+};
+
+/// suspected-4: below its parent, an epoch start excludes only the blocks that it lists.
+#[test]
+#[should_panic(expected = "an abandoned block verifies as final")]
+fn unlisted_abandoned_block_fails_verification() {
+    let ([abandoned, kept], verifier) = (create_fork(45_000), create_verifier());
+    recover_chain(&verifier, &kept[99]);
+    let [kept_result, abandoned_result] = [&kept[30], &abandoned[30]]
+        .map(|block| verifier.verify_proof(&block.summary, &block.finality));
+    assert_eq!(kept_result, Ok(()));
+    assert!(
+        abandoned_result.is_err(),
+        "an abandoned block verifies as final"
+    );
+}
+
+/// engine-4: the master state holds only 2,048 forwarders.
+#[test]
+#[should_panic(expected = "forwarders into the backlog are not throttled")]
+fn every_forwarder_into_a_backlog_is_throttled() {
+    let create_address = |index: usize| Address(Hash::of(&index.to_le_bytes()).0);
+    let target = create_address(0);
+    let forwarders = Vec::from_iter((1..=2_560).map(create_address));
+    let mut chain = Chain::start(1);
+    for accounts in forwarders.chunks(Progress::MAX_LISTED) {
+        chain.run_ticks(1, |_, header| {
+            header.progress.congested_accounts.push(CongestedAccount {
+                account: target,
+                admit_count: 0,
+            });
+            let edges = accounts
+                .iter()
+                .map(|&from| ForwardingEdge { from, to: target });
+            header.progress.forwarding_edges.extend(edges);
+            true
+        });
+    }
+    let congestion = Congestion::new(&chain.state);
+    let is_admitted = |account: &&Address| congestion.check_destination(account).is_ok();
+    let admitted_count = forwarders.iter().filter(is_admitted).count();
+    assert!(admitted_count < forwarders.len());
+    assert!(
+        admitted_count == 0,
+        "{admitted_count} forwarders into the backlog are not throttled"
+    );
+}
+
+/// known-15: a validator's tick vote replaces its previous one, which a late leader still needs.
+#[test]
+#[should_panic(expected = "a block with a quorum of tick votes is not certified")]
+fn tick_vote_counts_after_the_same_validator_votes_for_the_child() {
+    let count_headers = |has_child_vote: bool| {
+        let Chain {
+            genesis,
+            state,
+            mut mempool,
+            ..
+        } = Chain::from_genesis(create_genesis(1, 4, VoteScheme::Ed25519));
+        let header = create_child(&state.shards[0].header, START_MS, 0);
+        let child = create_child(&header, START_MS + TICK_MS, 0);
+        let now_ms = START_MS + TICK_MS + 100;
+        mempool.insert_header(&state.config, 0, header.clone(), START_MS);
+        let mut votes = vec![(0, &header), (1, &header), (2, &header)];
+        if has_child_vote {
+            votes.insert(2, (0, &child));
+        }
+        for (validator, block) in votes {
+            let signer = VoteSigner::new(&genesis.first_epoch(), &create_validator_key(validator));
+            let vote = signer.sign_tick_vote(validator, [(ShardId(0), block.hash())].into());
+            mempool.insert_tick_vote(&(&genesis.config).into(), vote, block.chain_time_ms, now_ms);
+        }
+        mempool
+            .build_block(&state.config, &state, now_ms)
+            .0
+            .headers
+            .len()
+    };
+    assert_eq!(count_headers(false), 1);
+    assert!(
+        count_headers(true) > 0,
+        "a block with a quorum of tick votes is not certified"
+    );
+}

@@ -1,0 +1,84 @@
+//! Expected failures for the README's known issues.
+
+use std::cell::RefCell;
+
+use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
+use rubicon_shard::Event;
+use rubicon_types::TICK_MS;
+
+use crate::{
+    fixture::{OWNER, Replica, create_tip},
+    owner::supply_batches,
+};
+
+/// Records the `outcome` label of each increment of `rubicon_attempts_total`.
+#[derive(Default)]
+struct OutcomeRecorder(RefCell<Vec<String>>);
+
+impl Recorder for OutcomeRecorder {
+    fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_gauge(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_histogram(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+
+    fn register_counter(&self, key: &Key, _: &Metadata<'_>) -> Counter {
+        if key.name() == "rubicon_attempts_total" {
+            let labels = key.labels().filter(|label| label.key() == "outcome");
+            self.0
+                .borrow_mut()
+                .extend(labels.map(|label| label.value().to_owned()));
+        }
+        Counter::noop()
+    }
+
+    fn register_gauge(&self, _: &Key, _: &Metadata<'_>) -> Gauge {
+        Gauge::noop()
+    }
+
+    fn register_histogram(&self, _: &Key, _: &Metadata<'_>) -> Histogram {
+        Histogram::noop()
+    }
+}
+
+/// Lets an owner build block 2, which `finalize_block` then makes final.
+fn assert_final_block_is_not_abandoned(finalize_block: impl FnOnce(&mut Replica)) {
+    let recorder = OutcomeRecorder::default();
+    metrics::with_local_recorder(&recorder, || {
+        let mut replica = Replica::start(OWNER);
+        assert_eq!(replica.resume_at(TICK_MS), "TakeExternals");
+        supply_batches(&mut replica, &[1]);
+        replica.finish_block(2);
+        assert!(recorder.0.borrow().is_empty());
+        finalize_block(&mut replica);
+    });
+    let outcomes = recorder.0.into_inner();
+    assert!(
+        outcomes.iter().all(|outcome| outcome != "abandoned"),
+        "a final block is reported as abandoned: {outcomes:?}"
+    );
+}
+
+/// known-10: a leader can finalize a block from its tick votes, although the owner never submitted it.
+#[test]
+#[should_panic(expected = "a final block is reported as abandoned")]
+fn unsubmitted_final_block_is_not_reported_as_abandoned() {
+    assert_final_block_is_not_abandoned(|replica| {
+        assert!(
+            replica
+                .advance_to(4 * TICK_MS)
+                .contains("ReturnExternals[1]")
+        );
+        replica.finalize_in_master(&[0], 2);
+        replica.list_final_block(2);
+    });
+}
+
+/// known-10: a snapshot above the owner's block counts as a lost race.
+#[test]
+#[should_panic(expected = "a final block is reported as abandoned")]
+fn final_block_below_a_snapshot_is_not_reported_as_abandoned() {
+    assert_final_block_is_not_abandoned(|replica| {
+        replica.finalize_in_master(&[0], 2);
+        replica.finalize_in_master(&[0], 3);
+        replica.handle_event(Event::StateReplaced(Some(create_tip(3))));
+    });
+}

@@ -1,0 +1,168 @@
+//! Hostile members and clients.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use rubicon_client::proto::PaymentStatus;
+use rubicon_network::{Channel, simulated::DeliveryKind};
+use rubicon_simulation::{
+    ArchiveDirectory, ChainParameters, Fault, MemberChange, Traffic, run_scenario,
+};
+use rubicon_types::{
+    ApprovedEpochStart, EpochStart, Hash, Role, StartReason, TICK_MS, decode, encode,
+};
+
+use super::poll_until;
+use crate::{
+    SOURCE,
+    admission::get_admission,
+    create_pruning_parameters, create_tiny_parameters,
+    epochs::change_epoch,
+    get_header,
+    sync::{wait_for_pruning, wait_until_ready},
+    wait_for_answer, warm_up,
+};
+
+/// known-12: a replica with an empty log trusts the validators of the genesis. The simulation's
+/// check of each node's epochs fails once the replica enters the forged one.
+#[test]
+#[should_panic(expected = "all nodes have the same epochs: EpochError { epoch: 2")]
+fn wiped_replica_refuses_an_epoch_start_of_retired_keys() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let first_epoch = cluster.chain.genesis.first_epoch();
+        let start = EpochStart {
+            previous_id: first_epoch.id,
+            reason: StartReason::Recovery,
+            config: Arc::new(first_epoch.config.create_successor()),
+            parent_height: 1,
+            parent_hash: Hash::of(b"forged parent"),
+            dropped_blocks: Vec::new(),
+        };
+        let approvals = (0..)
+            .zip(cluster.chain.list_verifiers(SOURCE))
+            .map(|(index, id)| start.approve(index, &cluster.chain.get_signing_key(id)))
+            .collect();
+        let forged_response = encode(&vec![ApprovedEpochStart::new(start, approvals)]);
+        for index in 0..4 {
+            change_epoch(cluster, &[MemberChange::ReplaceValidator(index)]).await;
+        }
+        let collator = cluster.chain.list_collators(SOURCE)[1];
+        // The first peer that responds is the faulty one.
+        let mut forged_response = Some(forged_response);
+        cluster
+            .inject_fault(&[collator], Fault::WipeDisk, 100)
+            .await;
+        cluster.set_filter(move |delivery| {
+            let is_epoch_response = (delivery.recipient, delivery.channel, delivery.kind)
+                == (collator, Channel::Epoch, DeliveryKind::Response)
+                && decode::<Vec<ApprovedEpochStart>>(&delivery.payload).is_ok();
+            Some(
+                forged_response
+                    .take_if(|_| is_epoch_response)
+                    .map_or(delivery.payload, Into::into),
+            )
+        });
+        wait_until_ready(cluster, collator, 30_000).await;
+    });
+}
+
+/// known-21: long absence proofs are built one at a time, and each waits at most 2 s.
+#[test]
+#[should_panic(expected = "a flood of absence proofs denies another reader")]
+fn absence_in_a_filled_bucket_is_proved_during_a_flood() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        // The shard and the bucket depend only on an address's first 10 bytes.
+        let mut addresses = (0u32..).map(|index| {
+            let mut address = cluster.chain.get_address(SOURCE, 1);
+            address.0[16..20].copy_from_slice(&index.to_le_bytes());
+            address
+        });
+        for _ in 0..9 {
+            let payment =
+                cluster.submit_payment(SOURCE, &Vec::from_iter(addresses.by_ref().take(250)), 1);
+            wait_for_answer(cluster, payment, PaymentStatus::Settled, 5_000).await;
+        }
+        let admission = get_admission(cluster);
+        let [flood_address, address] = [(); 2].map(|()| addresses.next().unwrap());
+        admission
+            .prove_current_account(address, Some(0))
+            .await
+            .unwrap();
+        let read_after = async |delay_ms, address| {
+            cluster.sleep_ms(delay_ms).await;
+            admission
+                .prove_current_account(address, Some(0))
+                .await
+                .err()
+        };
+        let flood = join_all((0..4_000).map(|delay_ms| read_after(delay_ms, flood_address)));
+        let reads = join_all((10..20).map(|index| read_after(index * 100, address)));
+        let (_, errors) = futures::join!(flood, reads);
+        let error_count = errors.iter().flatten().count();
+        assert!(
+            error_count == 0,
+            "a flood of absence proofs denies another reader {error_count} of 10 reads"
+        );
+    });
+}
+
+/// known-22: a verifier with a new disk adopts the lowest floor that any peer reports.
+#[test]
+#[should_panic(expected = "one false floor keeps a new disk unready")]
+fn false_floor_does_not_block_the_readiness_of_a_new_disk() {
+    let directory = ArchiveDirectory::new();
+    let parameters = ChainParameters {
+        history_roles: vec![Role::Archiver { shards: None }],
+        ..create_pruning_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        directory.start_archiver(cluster, 0);
+        warm_up(cluster, Traffic::default()).await;
+        wait_for_pruning(cluster).await;
+        cluster.wait_for_blocks(60, 60_000).await;
+        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+        let validators = cluster.chain.list_verifiers(SOURCE);
+        let (wiped, faulty) = (validators[0], validators[1]);
+        cluster.inject_fault(&[wiped], Fault::WipeDisk, 100).await;
+        wait_until_ready(cluster, wiped, 30_000).await;
+        cluster.set_filter(move |delivery| {
+            if (delivery.origin, delivery.channel) == (faulty, Channel::Storage)
+                && let Ok((other_fields, _floor_height)) =
+                    decode::<([u8; 11], Option<u64>)>(&delivery.payload)
+            {
+                return Some(encode(&(other_fields, Some(0u64))).into());
+            }
+            Some(delivery.payload)
+        });
+        cluster.inject_fault(&[wiped], Fault::WipeDisk, 100).await;
+        let is_ready = || cluster.get_node(wiped).is_some_and(|node| node.is_ready());
+        assert!(
+            poll_until(cluster, 30_000, is_ready).await,
+            "one false floor keeps a new disk unready for 30 s"
+        );
+    });
+}
+
+/// known-22: a leader that stays just within the timeouts keeps its term.
+#[test]
+#[should_panic(expected = "a slow leader delays finality by over a tick")]
+fn leader_that_delays_every_block_is_replaced() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let leader = cluster.get_node(cluster.find_leader().unwrap()).unwrap();
+        let is_on_time =
+            || cluster.runtime.now_ms() < get_header(cluster, SOURCE).chain_time_ms + TICK_MS;
+        cluster
+            .wait_until("a block is final within its tick", 2_000, is_on_time)
+            .await;
+        leader.network.set_send_delay(Duration::from_millis(400));
+        cluster.sleep_ms(2 * TICK_MS).await;
+        assert!(
+            poll_until(cluster, 8_000, is_on_time).await,
+            "a slow leader delays finality by over a tick for 8 s"
+        );
+        leader.network.set_send_delay(Duration::ZERO);
+    });
+}
