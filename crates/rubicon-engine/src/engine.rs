@@ -182,7 +182,7 @@ impl<E: Executor> Engine<E> {
     }
 
     /// Derives the plan of `block` again from its parent's position, without executing it, and
-    /// checks it against the block's header.
+    /// checks it against the block's header. The engine must be that of the block's epoch and revision.
     pub fn replan(
         &self,
         parent_header: &Header,
@@ -193,16 +193,11 @@ impl<E: Executor> Engine<E> {
         let header = &block.header;
         check_parent(header, parent_header.hash())?;
         let plan = self.plan_block(parent_header, parent_position, block, queue)?;
-        let mut groups_hash = plan.compute_groups_hash(self.has_v3_rules);
-        // The protocol version of another epoch is unknown here. The two encodings never coincide.
-        if groups_hash != header.groups_hash && header.epoch != self.epoch {
-            groups_hash = plan.compute_groups_hash(!self.has_v3_rules);
-        }
         check_field(
             "groups_hash",
             header.height,
             header.groups_hash,
-            groups_hash,
+            plan.compute_groups_hash(self.has_v3_rules),
         )?;
         check_field(
             "position_hash",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Engine, EngineOf};
 use rubicon_master::MasterState;
-use rubicon_types::ShardId;
+use rubicon_types::{BaseConfig, ShardId};
 
 use crate::process::Process;
 
@@ -39,29 +39,42 @@ impl<A: Application> EngineSelector<A> {
         }
     }
 
-    /// The engine that plans and executes a block whose parent has `parent_master_ref`. `None`
+    /// The engine that plans and executes a new block whose parent has `parent_master_ref`. `None`
     /// while the local master chain is below that height, because a revision may be unknown.
     pub fn get_engine(&self, parent_master_ref: u64) -> Option<Arc<EngineOf<A>>> {
         let master = self.process.master.get_state();
-        (parent_master_ref <= master.height).then(|| self.select_engine(&master, parent_master_ref))
+        (parent_master_ref <= master.height)
+            .then(|| self.select_engine(&master, &master.config, parent_master_ref))
+    }
+
+    /// Like [`Self::get_engine`], for a block of `epoch`, whose protocol version may be older.
+    pub fn get_epoch_engine(&self, epoch: u32, parent_master_ref: u64) -> Option<Arc<EngineOf<A>>> {
+        let master = self.process.master.get_state();
+        let config = &self.process.master.finality().get_epoch(epoch)?.config;
+        (parent_master_ref <= master.height)
+            .then(|| self.select_engine(&master, config, parent_master_ref))
     }
 
     /// The engine of the latest known revision.
     pub fn get_latest_engine(&self) -> Arc<EngineOf<A>> {
-        self.select_engine(&self.process.master.get_state(), u64::MAX)
+        let master = self.process.master.get_state();
+        self.select_engine(&master, &master.config, u64::MAX)
     }
 
-    fn select_engine(&self, master: &MasterState, master_height: u64) -> Arc<EngineOf<A>> {
+    fn select_engine(
+        &self,
+        master: &MasterState,
+        config: &BaseConfig,
+        master_height: u64,
+    ) -> Arc<EngineOf<A>> {
         let revision = master.revisions.find_revision(master_height);
         let key = (
-            master.config.epoch,
+            config.epoch,
             revision.map(|revision| revision.master_height),
         );
         let mut cached = self.cached_engine.lock();
         if cached.0 != key {
-            let config = master
-                .revisions
-                .revise_config(&master.config, master_height);
+            let config = master.revisions.revise_config(config, master_height);
             let executor = self.application.create_executor(&config);
             *cached = (key, Arc::new(Engine::new(executor, self.shard, &config)));
         }

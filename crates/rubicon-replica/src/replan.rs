@@ -44,7 +44,10 @@ pub(crate) async fn replan_block<A: Application, T: Send + 'static>(
     });
     let final_block = shard.read_final_block(height).await?;
     let runtime = &shard.process.runtime;
-    let engine = (shard.engines.get_engine(parent.0.master_ref)).ok_or(ReadError::Unavailable)?;
+    let engine = (shard
+        .engines
+        .get_epoch_engine(final_block.block.header.epoch, parent.0.master_ref))
+    .ok_or(ReadError::Unavailable)?;
     let mut queue = inbound.get_queue_with_history();
     loop {
         let arguments = (

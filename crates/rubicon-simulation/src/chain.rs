@@ -10,8 +10,8 @@ use rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES;
 use rubicon_runtime::SimulatedCpu;
 use rubicon_types::{
     Address, EpochConfig, Genesis, GenesisShard, Hash, Issuer, Limits, MemberStatus, Membership,
-    MoneyConfig, NodeEntry, NodeId, Placement, PublicKey, Role, SecretKey, ShardAssignment,
-    ShardId, ShardSet, Topology, VoteScheme,
+    MoneyConfig, NodeEntry, NodeId, PROTOCOL_VERSION, Placement, PublicKey, Role, SecretKey,
+    ShardAssignment, ShardId, ShardSet, Topology, VoteScheme,
 };
 
 /// The opening balance of every funded account.
@@ -32,6 +32,8 @@ pub struct ChainParameters {
     pub accounts_per_shard: usize,
     /// The scheme of shard certificates.
     pub vote_scheme: VoteScheme,
+    /// The protocol version of the genesis.
+    pub protocol_version: u32,
     /// The hash rounds of each message.
     pub execution_rounds: u32,
     /// The block limits.
@@ -55,6 +57,7 @@ impl Default for ChainParameters {
             verifiers_per_validator: 1,
             accounts_per_shard: 16,
             vote_scheme: VoteScheme::Ed25519,
+            protocol_version: PROTOCOL_VERSION,
             execution_rounds: 0,
             limits: Limits::default(),
             cpu: SimulatedCpu::default(),
@@ -159,6 +162,7 @@ impl TestChain {
             name: "simulation".into(),
             is_test_chain: true,
             config: EpochConfig {
+                protocol_version: parameters.protocol_version,
                 execution_rounds: parameters.execution_rounds,
                 limits: parameters.limits.clone(),
                 vote_scheme: parameters.vote_scheme,

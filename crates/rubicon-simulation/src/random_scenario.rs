@@ -167,6 +167,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         } else {
             VoteScheme::Ed25519
         },
+        protocol_version: rubicon_types::PROTOCOL_VERSION,
         execution_rounds: 0,
         limits: if rng.random_bool(0.7) {
             tiny_limits

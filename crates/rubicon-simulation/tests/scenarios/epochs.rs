@@ -1,8 +1,8 @@
 //! Changes of the members and the protocol version on a running chain.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use rubicon_consensus::decode_vote;
+use rubicon_consensus::{append_epoch_starts, decode_vote};
 use rubicon_master::VoteSubject;
 use rubicon_network::{Channel, UNLISTED_NODE, simulated::LinkConditions};
 use rubicon_simulation::{
@@ -13,7 +13,8 @@ use rubicon_simulation::{
     },
     Traffic, run_scenario,
 };
-use rubicon_types::{NodeId, TICK_MS};
+use rubicon_store::Store;
+use rubicon_types::{ApprovedEpochStart, EpochStart, NodeId, SizeBounds, StartReason, TICK_MS};
 
 use crate::{
     SOURCE, assert_event, create_hot_traffic, create_pruning_parameters, create_tiny_parameters,
@@ -238,6 +239,70 @@ fn version_rises_once_a_quorum_supports_it_and_stops_an_older_program() {
             .wait_until("the old program exits again", 2_000, has_exited)
             .await;
         restart_node(verifiers[1], true).await;
+    });
+}
+
+/// Stops every node between two master blocks, logs an upgrade's start, and starts them again.
+async fn upgrade_stopped_chain(cluster: &Cluster) {
+    let (chain, nodes) = (&cluster.chain, cluster.chain.list_nodes());
+    cluster.wait_for_blocks(1, 5_000).await;
+    cluster.sleep_ms(TICK_MS / 2).await;
+    nodes.iter().for_each(|node| cluster.kill_node(*node));
+    let (previous, parent) = (cluster.get_epoch(1), cluster.get_master_state());
+    let start = EpochStart {
+        previous_id: previous.id,
+        reason: StartReason::Migration,
+        config: Arc::new(previous.config.create_successor()),
+        parent_height: parent.height,
+        parent_hash: parent.block_hash,
+        dropped_blocks: Vec::new(),
+    };
+    let validators = (0..).zip(chain.list_verifiers(SOURCE));
+    let approve = |(index, node)| start.approve(index, &chain.get_signing_key(node));
+    let approvals = validators.map(approve).collect();
+    let starts = [ApprovedEpochStart::new(start, approvals)];
+    for node in &nodes {
+        let (runtime, disk) = (cluster.runtime.clone(), Arc::new(cluster.get_disk(*node)));
+        let (store, _) = Store::open(runtime, disk, chain.chain_id, Default::default()).unwrap();
+        append_epoch_starts(&store, &starts, 2);
+        store.close().await.unwrap();
+    }
+    nodes.iter().for_each(|node| cluster.start_node(*node));
+    cluster.wait_for_blocks(2, 10_000).await;
+}
+
+#[test]
+fn blocks_of_version_2_are_replanned_with_their_own_limits_in_version_3() {
+    let mut parameters = ChainParameters {
+        protocol_version: 2,
+        ..create_tiny_parameters()
+    };
+    // The highest `max_open_ranges` of version 2, with which version 3 tightens the other limits.
+    let [old_bounds, new_bounds] = [2, 3].map(|version| SizeBounds::from_payment_rules(version, 1));
+    parameters.execution_rounds = 1;
+    let limits = &mut parameters.limits;
+    while old_bounds.check_limits(limits).is_ok() {
+        limits.max_open_ranges += 1;
+    }
+    limits.max_open_ranges -= 1;
+    assert_ne!(new_bounds.fit_limits(limits), *limits);
+    run_scenario(15, parameters, async |cluster| {
+        let traffic = Traffic {
+            payments_per_s: 120,
+            hot_percent: 100,
+            ..create_hot_traffic(cluster, &[SOURCE], 14)
+        };
+        warm_up(cluster, traffic).await;
+        cluster.stop_traffic();
+        cluster.wait_for_blocks(10, 10_000).await;
+        let height = cluster.get_height(SOURCE);
+        upgrade_stopped_chain(cluster).await;
+        let replica = cluster
+            .get_replica(cluster.get_owner(SOURCE), SOURCE)
+            .unwrap();
+        for height in 1..=height {
+            replica.trace_block(height).await.unwrap();
+        }
     });
 }
 
