@@ -1,6 +1,5 @@
 """A client of the Rubicon Pay HTTP API. `docs/api.md` specifies the signing format."""
 
-import contextlib
 import functools
 import json
 import math
@@ -15,11 +14,11 @@ import urllib.parse
 import urllib.request
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
-from typing import Any, Self
+from typing import IO, Any, Self
 
 from bech32m.codecs import Encoding, bech32_decode, bech32_encode, convertbits
 from blake3 import blake3
@@ -29,7 +28,12 @@ JsonObject = dict[str, Any]
 
 NAMESPACE = b"rubicon-payment-v1"
 REQUEST_TIMEOUT_S = 30
+# What a submission gets however near its deadline is. Settling takes over a second.
+MIN_REQUEST_TIMEOUT_S = 5
+# Enough to read a response that has already arrived.
+POLL_TIMEOUT_S = 0.002
 MIN_RESEND_DELAY_MS = 100
+ERROR_RETRY_DELAY_MS = 1000
 SUBMIT_TIMEOUT_S = 60
 PREDECESSOR_TIMEOUT_S = 5
 # Half of the usual limit on a process's open files.
@@ -37,6 +41,8 @@ MAX_OPEN_CONNECTIONS = 512
 # How long `send_payments` uses one read of the sender's state.
 MAX_BATCH_STATE_AGE_S = 5
 PREPARED_LIFETIME_S = 3600
+# Far more than one client can prepare while the chain reports one time.
+MAX_PREPARED_EXPIRIES = 4096
 DEFAULT_MAX_FEE_FACTOR = 2
 # Bech32m in Python costs more than the signature.
 ADDRESS_CACHE_SIZE = 1024
@@ -59,13 +65,58 @@ class HistoryDroppedError(Exception):
         self.resume_cursor: str = answer["resume_cursor"]
 
 
-def _check_answer(url: str, answer: JsonObject) -> JsonObject:
-    """Return `answer`, or raise the error in it."""
+def _check_answer(url: str, answer: object, *, is_success: bool = True) -> JsonObject:
+    """Return `answer`, or raise the error in it. It may be any JSON value that a proxy made."""
+    if not isinstance(answer, dict):
+        raise ApiError(f"{url}: the response is {answer!r}; expected a JSON object")
     if answer.get("error") == "history_dropped":
         raise HistoryDroppedError(answer)
-    if "error" in answer:
-        raise ApiError(f"{url}: {answer['message']}")
+    if "error" in answer or not (is_success or _is_payment_result(answer)):
+        raise ApiError(f"{url}: {answer.get('message', answer)}")
     return answer
+
+
+def _is_payment_result(answer: JsonObject) -> bool:
+    return {"status", "is_debited"} <= answer.keys()
+
+
+def _read_answer(url: str, open_response: Callable[[], IO[bytes]]) -> JsonObject:
+    """Return the checked body of a response. Raise ApiError if there is none."""
+    try:
+        try:
+            response, is_success = open_response(), True
+        except urllib.error.HTTPError as error:
+            response, is_success = error, False
+        with response:
+            answer = json.load(response)
+    except (OSError, HTTPException, ValueError) as error:
+        raise ApiError(f"{url}: {error}") from error
+    return _check_answer(url, answer, is_success=is_success)
+
+
+def _read_result(
+    body: JsonObject, previous: JsonObject, read_answer: Callable[[], JsonObject]
+) -> JsonObject:
+    """Return what is known of the signed `body` after one more submission. It never raises."""
+    try:
+        result = read_answer()
+        if not _is_payment_result(result):
+            raise ApiError(f"the response is {result}; expected a payment's result")
+    except ApiError as error:
+        result = {"id": body["id"], "status": "unknown", "is_debited": None}
+        result |= {"message": str(error), "retry_after_ms": ERROR_RETRY_DELAY_MS}
+    if result["is_debited"] is not None:
+        return result
+    return previous if previous.get("is_debited") else result | {"signed_payment": body}
+
+
+def _get_resend_delay_s(result: JsonObject) -> float:
+    """Return how long to wait before a resend, or infinity if none can change `result`."""
+    return float(max(result.get("retry_after_ms", math.inf), MIN_RESEND_DELAY_MS)) / 1000
+
+
+def _get_request_timeout_s(deadline: float, min_timeout_s: float = POLL_TIMEOUT_S) -> float:
+    return max(min(deadline - time.monotonic(), REQUEST_TIMEOUT_S), min_timeout_s)
 
 
 class ProofError(Exception):
@@ -149,8 +200,21 @@ class SetKeys:
     threshold: int
 
 
+@dataclass(frozen=True)
+class Close:
+    """Closes the account for good, so that later credits bounce."""
+
+
+@dataclass(frozen=True)
+class SetForwarding:
+    """Sends `share_basis_points` / 10,000 of each later credit on to the account `to`."""
+
+    to: str
+    share_basis_points: int
+
+
 # Each transfer is an (address, amount) pair.
-Action = Sequence[tuple[str, int]] | Mint | Burn | SetKeys
+Action = Sequence[tuple[str, int]] | Mint | Burn | SetKeys | Close | SetForwarding
 
 
 def _encode_action(action: Action) -> tuple[bytes, JsonObject]:
@@ -164,6 +228,11 @@ def _encode_action(action: Action) -> tuple[bytes, JsonObject]:
         case SetKeys(keys, threshold):
             content = bytes([5, threshold]) + _encode_keys(keys)
             return content, {"set_keys": {"threshold": threshold, "keys": list(keys)}}
+        case Close():
+            return bytes([1]), {"close": True}
+        case SetForwarding(to, share_basis_points):
+            content = struct.pack("<B32sH", 2, decode_address(to), share_basis_points)
+            return content, {"forwarding": {"to": to, "share_basis_points": share_basis_points}}
     content = bytes([0, len(action)])
     content += b"".join(struct.pack("<32sQ", decode_address(to), amount) for to, amount in action)
     return content, {"transfers": [{"to": to, "amount": str(amount)} for to, amount in action]}
@@ -179,7 +248,11 @@ def _decode_action(body: JsonObject) -> Action:
             return Burn(int(amount))
         case {"set_keys": {"keys": keys, "threshold": threshold}}:
             return SetKeys(keys, threshold)
-    raise ValueError("expected a body with transfers, mint, burn or set_keys")
+        case {"close": True}:
+            return Close()
+        case {"forwarding": {"to": to, "share_basis_points": share_basis_points}}:
+            return SetForwarding(to, share_basis_points)
+    raise ValueError("expected a body with transfers, mint, burn, set_keys, close or forwarding")
 
 
 def _sign_id(payment_id: str, key: Ed25519PrivateKey) -> str:
@@ -188,7 +261,7 @@ def _sign_id(payment_id: str, key: Ed25519PrivateKey) -> str:
 
 @dataclass(frozen=True)
 class Payment:
-    """The signed fields of a payment. `transfers` can also be a Mint, a Burn or a SetKeys."""
+    """The signed fields of a payment. `transfers` can also be any other Action."""
 
     transfers: Action
     sequence: int
@@ -292,7 +365,7 @@ class _SendOrder:
 class _SequenceAllocator:
     """Gives the concurrent payments of one account distinct sequence numbers."""
 
-    def __init__(self, fetch_state: Callable[[], JsonObject]) -> None:
+    def __init__(self, fetch_state: Callable[[float], JsonObject]) -> None:
         self._fetch_state = fetch_state
         self._lock = threading.Lock()
         self._state: JsonObject = {}
@@ -301,13 +374,27 @@ class _SequenceAllocator:
         self._last_sent: threading.Event | None = None
 
     def allocate_payment(
-        self, action: Action, reference: str, max_fee: int | None, max_age_s: float = 0
+        self,
+        action: Action,
+        reference: str,
+        max_fee: int | None,
+        deadline: float,
+        max_age_s: float = 0,
     ) -> tuple[Payment, _SendOrder]:
-        """Return the next payment. It shares any read that started after `max_age_s` ago."""
+        """Return the next payment, or raise ApiError at the monotonic time `deadline`.
+
+        It shares any read that started after `max_age_s` ago. An empty `reference` becomes a random
+        one, so that equal payments have different ids.
+        """
         request_time = time.monotonic() - max_age_s
-        with self._lock:
+        timeout_error = ApiError("the sender's state was not read in time, so nothing was signed")
+        if not self._lock.acquire(timeout=max(deadline - time.monotonic(), 0)):
+            raise timeout_error
+        try:
             if self._fetch_time <= request_time:
-                self._fetch_time, self._state = time.monotonic(), self._fetch_state()
+                self._fetch_time, self._state = time.monotonic(), self._fetch_state(deadline)
+            if time.monotonic() >= deadline:
+                raise timeout_error
             state = self._state
             has_version_3 = state.get("protocol_version", 2) >= 3
             if uses_key_sequence := has_version_3 and isinstance(action, SetKeys):
@@ -317,6 +404,9 @@ class _SequenceAllocator:
                 # With gaps, a predecessor that is refused cannot block this payment.
                 allow_gaps, order = sequence > state["next_sequence"], _SendOrder(self._last_sent)
                 self._next_sequence, self._last_sent = sequence + 1, order.sent
+        finally:
+            self._lock.release()
+        reference = reference or secrets.token_hex(8)
         if has_version_3 and max_fee is None:
             fee_count = len(action) if isinstance(action, Sequence) else 1
             max_fee = min(DEFAULT_MAX_FEE_FACTOR * fee_count * int(state["fee"]), 2**64 - 1)
@@ -328,6 +418,117 @@ class _SequenceAllocator:
         return payment, order
 
 
+class _Submission:
+    """A request on its own connection, whose response is read later."""
+
+    def __init__(self, url: str, body: JsonObject, deadline: float) -> None:
+        parts = urllib.parse.urlsplit(url)
+        connection_class = HTTPSConnection if parts.scheme == "https" else HTTPConnection
+        self._url = url
+        self._connection = connection_class(parts.netloc, timeout=_get_request_timeout_s(deadline))
+        self._deadline = time.monotonic() + REQUEST_TIMEOUT_S
+        self.send_error: OSError | None = None
+        try:
+            headers = {"Content-Type": "application/json"}
+            self._connection.request("POST", parts.path, json.dumps(body), headers)
+        except OSError as error:
+            self.send_error = error
+            self._connection.close()
+
+    def read_answer(self, deadline: float) -> JsonObject:
+        """Return the response, or raise ApiError, and close the connection."""
+        if self.send_error:
+            raise ApiError(f"{self._url}: {self.send_error}")
+        try:
+            self._connection.sock.settimeout(_get_request_timeout_s(min(deadline, self._deadline)))
+            return _read_answer(self._url, self._connection.getresponse)
+        finally:
+            self._connection.close()
+
+
+class _BatchPayer:
+    """The state of one `send_payments` call. Each payment is known by its index in the input."""
+
+    def __init__(
+        self,
+        url: str,
+        allocator: _SequenceAllocator,
+        sign_payment: Callable[[Payment], JsonObject],
+        actions: Sequence[Action],
+    ) -> None:
+        self._url, self._allocator, self._sign_payment = url, allocator, sign_payment
+        self._actions = actions
+        self._results: list[JsonObject] = [
+            {"status": "unsent", "is_debited": False, "message": "timed out before signing"}
+            for _ in actions
+        ]
+        self._bodies: dict[int, JsonObject] = {}
+        self._unsigned = deque(range(len(actions)))
+        self._pending: deque[tuple[int, _Submission]] = deque()
+        # They are resent together, because the wait for one response would delay the others.
+        self._resends: list[int] = []
+        self._resend_time = math.inf
+        self._next_signing_time = -math.inf
+        self._deadline = time.monotonic() + SUBMIT_TIMEOUT_S
+
+    def pay_actions(self) -> list[JsonObject]:
+        """Return one result per action. Raise only if nothing was sent."""
+        while self._unsigned or self._pending or self._resends:
+            now = time.monotonic()
+            has_capacity = len(self._pending) + len(self._resends) < MAX_OPEN_CONNECTIONS
+            signing_time = self._next_signing_time if self._unsigned and has_capacity else math.inf
+            if self._resend_time <= now < self._deadline:
+                for index in self._resends:
+                    self._start_submission(index)
+                self._resends, self._resend_time = [], math.inf
+            elif signing_time <= now < self._deadline:
+                self._sign_next_action()
+            elif self._pending:
+                self._finish_submission(*self._pending.popleft())
+            elif max(now, next_time := min(self._resend_time, signing_time)) < self._deadline:
+                time.sleep(next_time - now)
+            else:
+                break
+        return self._results
+
+    def _sign_next_action(self) -> None:
+        max_age_s = MAX_BATCH_STATE_AGE_S if self._pending else 0
+        try:
+            payment, order = self._allocator.allocate_payment(
+                self._actions[self._unsigned[0]], "", None, self._deadline, max_age_s
+            )
+        except ApiError:
+            if not self._bodies:
+                raise
+            self._delay_signing()
+            return
+        index = self._unsigned.popleft()
+        self._bodies[index] = self._sign_payment(payment)
+        self._start_submission(index)
+        order.sent.set()
+
+    def _delay_signing(self) -> None:
+        self._next_signing_time = time.monotonic() + ERROR_RETRY_DELAY_MS / 1000
+
+    def _start_submission(self, index: int) -> None:
+        submission = _Submission(self._url, self._bodies[index], self._deadline)
+        self._pending.append((index, submission))
+        if submission.send_error:
+            self._delay_signing()
+
+    def _finish_submission(self, index: int, submission: _Submission) -> None:
+        read_answer = functools.partial(submission.read_answer, self._deadline)
+        result = _read_result(self._bodies[index], self._results[index], read_answer)
+        self._results[index] = result
+        if math.isfinite(delay_s := _get_resend_delay_s(result)):
+            self._resends.append(index)
+            self._resend_time = min(self._resend_time, time.monotonic() + delay_s)
+        elif result["status"] == "superseded":
+            self._unsigned.append(index)
+        elif result["is_debited"]:
+            self._deadline = time.monotonic() + SUBMIT_TIMEOUT_S
+
+
 class Client:
     """Calls one gateway, which verifies every result. This client trusts it to do so."""
 
@@ -337,6 +538,7 @@ class Client:
         # An account has an allocator only while it has payments in progress.
         self._allocators = weakref.WeakValueDictionary[str, _SequenceAllocator]()
         self._allocators_lock = threading.Lock()
+        self._prepared_expiries: deque[tuple[str, int]] = deque(maxlen=MAX_PREPARED_EXPIRIES)
         self.chain_id: str = self.get_chain()["chain_id"]
         if chain_id not in (None, self.chain_id):
             raise ApiError(f"the gateway's chain_id is {self.chain_id}; expected {chain_id}")
@@ -406,19 +608,22 @@ class Client:
     def submit_payment(self, body: JsonObject, timeout_s: float = SUBMIT_TIMEOUT_S) -> JsonObject:
         """Resend a signed payment until it has a result that a resend cannot change.
 
-        After `timeout_s`, return the last result, whose `is_debited` may be None.
+        After `timeout_s`, return the last result. If its `is_debited` is None, the payment may
+        still execute, and its `signed_payment` is the body to submit again.
         """
         return self._submit_in_order(body, timeout_s, _SendOrder())
 
     def _submit_in_order(self, body: JsonObject, timeout_s: float, order: _SendOrder) -> JsonObject:
         deadline = time.monotonic() + timeout_s
+
+        def submit_body() -> JsonObject:
+            request_timeout_s = _get_request_timeout_s(deadline, MIN_REQUEST_TIMEOUT_S)
+            return self._send_request("/v1/payments", body, order, request_timeout_s)
+
+        result: JsonObject = {}
         while True:
-            try:
-                result = self._send_request("/v1/payments", body, order)
-            except ApiError as error:
-                result = {"id": body["id"], "status": "unknown", "is_debited": None}
-                result |= {"message": str(error), "retry_after_ms": 1000}
-            delay_s = max(result.get("retry_after_ms", math.inf), MIN_RESEND_DELAY_MS) / 1000
+            result = _read_result(body, result, submit_body)
+            delay_s = _get_resend_delay_s(result)
             if time.monotonic() + delay_s > deadline:
                 return result
             time.sleep(delay_s)
@@ -435,38 +640,30 @@ class Client:
 
         Threads may call this concurrently for one account. A superseded payment is signed again.
         `max_fee` is the highest total fee; by default, twice the current one.
+        Nothing is signed after 60 s, and a signed payment has the timeout of `submit_payment`.
+        An exception means that nothing was paid or can be.
         """
         return self.send_action(get_address(key), [key], [(to, amount)], reference, max_fee)
 
     def send_payments(
-        self, key: Ed25519PrivateKey, transfers: Sequence[tuple[str, int]]
+        self, key: Ed25519PrivateKey, transfers: Iterable[tuple[str, int]]
     ) -> list[JsonObject]:
         """Like `send_payment` for each (address, amount) pair, concurrently but without threads.
 
-        Return the results in the same order. It connects directly, whatever the proxy settings.
+        Return the results in the same order. An exception means that nothing was sent. The call
+        ends after 60 s without a paid pair; a pair that was never signed has the status `unsent`.
+        It connects directly, whatever the proxy settings.
         """
-        allocator = self._get_allocator(get_address(key))
         # An invalid pair must fail the call before any payment is sent.
-        actions = [[transfer] for transfer in transfers]
+        actions = [[(to, amount)] for to, amount in transfers]
         for action in actions:
             _encode_action(action)
-        results: list[JsonObject] = []
-        pending: deque[tuple[JsonObject, HTTPConnection]] = deque()
-        for action in actions:
-            if len(pending) == MAX_OPEN_CONNECTIONS:
-                results.append(self._finish_submission(*pending.popleft()))
-            max_age_s = MAX_BATCH_STATE_AGE_S if pending else 0
-            payment, order = allocator.allocate_payment(
-                action, secrets.token_hex(8), None, max_age_s
-            )
-            body = payment.sign(self.chain_id, key)
-            pending.append((body, self._start_submission(body)))
-            order.sent.set()
-        results += [self._finish_submission(*submission) for submission in pending]
-        return [
-            self.send_payment(key, *transfer) if result["status"] == "superseded" else result
-            for transfer, result in zip(transfers, results, strict=True)
-        ]
+        return _BatchPayer(
+            f"{self.url}/v1/payments",
+            self._get_allocator(get_address(key)),
+            lambda payment: payment.sign(self.chain_id, key),
+            actions,
+        ).pay_actions()
 
     def send_action(
         self,
@@ -478,10 +675,9 @@ class Client:
     ) -> JsonObject:
         """Like `send_payment`, for any action of an account that `keys` control."""
         allocator = self._get_allocator(account)
-        reference = reference or secrets.token_hex(8)
         deadline = time.monotonic() + SUBMIT_TIMEOUT_S
         while True:
-            payment, order = allocator.allocate_payment(action, reference, max_fee)
+            payment, order = allocator.allocate_payment(action, reference, max_fee, deadline)
             try:
                 body = self._sign_payment(payment, account, keys)
                 result = self._submit_in_order(body, SUBMIT_TIMEOUT_S, order)
@@ -506,42 +702,40 @@ class Client:
         reference: str = "",
         lifetime_s: int = PREPARED_LIFETIME_S,
     ) -> JsonObject:
-        """Return a body with the next sequence number, which `signers` have yet to sign."""
-        state = self._fetch_sender_state(account)
-        payment, _ = _SequenceAllocator(lambda: state).allocate_payment(action, reference, None)
-        payment = replace(payment, expires_at_ms=state["time_ms"] + 1000 * lifetime_s)
+        """Return a body with the next sequence number, which `signers` have yet to sign.
+
+        The default reference is random, so that two equal actions are two payments.
+        """
+        deadline = time.monotonic() + SUBMIT_TIMEOUT_S
+        state = self._fetch_sender_state(account, deadline)
+        allocator = _SequenceAllocator(lambda _: state)
+        payment, _ = allocator.allocate_payment(action, reference, None, deadline)
+        expires_at_ms = state["time_ms"] + 1000 * lifetime_s
+        # Equal actions with one reference differ only in their expiry.
+        with self._allocators_lock:
+            while (account, expires_at_ms) in self._prepared_expiries:
+                expires_at_ms -= 1
+            self._prepared_expiries.append((account, expires_at_ms))
+        payment = replace(payment, expires_at_ms=expires_at_ms)
         return payment.prepare(self.chain_id, account, signers)
 
     def _get_allocator(self, account: str) -> _SequenceAllocator:
-        allocator = _SequenceAllocator(lambda: self._fetch_sender_state(account))
+        allocator = _SequenceAllocator(functools.partial(self._fetch_sender_state, account))
         with self._allocators_lock:
             return self._allocators.setdefault(account, allocator)
 
-    def _start_submission(self, body: JsonObject) -> HTTPConnection:
-        """Send `body` on a new connection. A failure shows when its response is read."""
-        url = urllib.parse.urlsplit(self.url)
-        connection_class = HTTPSConnection if url.scheme == "https" else HTTPConnection
-        connection = connection_class(url.netloc, timeout=REQUEST_TIMEOUT_S)
-        headers = {"Content-Type": "application/json"}
-        with contextlib.suppress(OSError):
-            connection.request("POST", f"{url.path}/v1/payments", json.dumps(body), headers)
-        return connection
-
-    def _finish_submission(self, body: JsonObject, connection: HTTPConnection) -> JsonObject:
-        """Return the result on `connection`, or that of a resend if it has no lasting one."""
-        with (
-            contextlib.closing(connection),
-            contextlib.suppress(OSError, HTTPException, ValueError),
-        ):
-            result: JsonObject = json.load(connection.getresponse())
-            if "status" in result and "retry_after_ms" not in result:
-                return result
-        return self.submit_payment(body)
-
-    def _fetch_sender_state(self, account: str) -> JsonObject:
+    def _fetch_sender_state(self, account: str, deadline: float) -> JsonObject:
         """Return the fields of the chain and of `account`, with the chain's `time_ms`."""
-        state = self.get_chain() | self.get_account(account, allow_stale=True)
-        return state | {"time_ms": self._send_request("/v1/status")["time_ms"]}
+
+        def fetch_object(path: str, required_field: str) -> JsonObject:
+            answer = self._send_request(path, timeout_s=_get_request_timeout_s(deadline))
+            if required_field not in answer:
+                raise ApiError(f"{self.url}{path}: the response has no {required_field}")
+            return answer
+
+        state = fetch_object("/v1/chain", "fee")
+        state |= fetch_object(f"/v1/accounts/{account}?allow_stale=true", "next_sequence")
+        return state | {"time_ms": fetch_object("/v1/status", "time_ms")["time_ms"]}
 
     def _sign_payment(
         self, payment: Payment, account: str, keys: Sequence[Ed25519PrivateKey]
@@ -560,7 +754,11 @@ class Client:
         return self._send_request(f"{path}?{urllib.parse.urlencode(values)}")
 
     def _send_request(
-        self, path: str, body: JsonObject | None = None, order: _SendOrder | None = None
+        self,
+        path: str,
+        body: JsonObject | None = None,
+        order: _SendOrder | None = None,
+        timeout_s: float = REQUEST_TIMEOUT_S,
     ) -> JsonObject:
         request = urllib.request.Request(self.url + path)
         if body is not None:
@@ -568,13 +766,6 @@ class Client:
             request.data = order.iterate_body(data) if order else data
             request.add_header("Content-Type", "application/json")
             request.add_header("Content-Length", str(len(data)))
-        try:
-            try:
-                response = urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S)
-            except urllib.error.HTTPError as error:
-                response = error
-            with response:
-                answer: JsonObject = json.load(response)
-        except (OSError, HTTPException, ValueError) as error:
-            raise ApiError(f"{request.full_url}: {error}") from error
-        return _check_answer(request.full_url, answer)
+        return _read_answer(
+            request.full_url, lambda: urllib.request.urlopen(request, timeout=timeout_s)
+        )

@@ -58,11 +58,7 @@ def test_signing_matches_the_transfer_vectors() -> None:
 def test_vectors_can_be_read_for_signing() -> None:
     for vector in VECTORS:
         body = vector["payment"]
-        if {"close", "forwarding"} & body.keys():
-            with pytest.raises(ValueError, match="expected a body with"):
-                Payment.from_body(body)
-        else:
-            assert Payment.from_body(body).sequence == body["sequence"]
+        assert Payment.from_body(body).sequence == body["sequence"]
 
 
 def test_address_typo_is_refused() -> None:
