@@ -73,8 +73,9 @@ impl Client {
     /// Concurrent calls for one account, on this client and its clones, get consecutive numbers.
     /// If another payment takes or skips the number, a replacement is signed, but only after
     /// evidence has shown that the original is superseded. `on_signed` sees each payment before it
-    /// is sent, and can store it or fail.
-    /// An error means that nothing was executed or can be.
+    /// is sent, and can store it or fail. If it fails with [`Code::AlreadyExists`], the payment is
+    /// signed again with another expiry, and so another id.
+    /// An error means that nothing was executed or can be. Nothing is signed after the timeout.
     pub async fn execute_action(
         &self,
         signer: impl Into<AccountSigner>,
@@ -86,26 +87,49 @@ impl Client {
         let deadline = tokio::time::Instant::now() + options.timeout;
         let reference = (options.reference.clone())
             .unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()).into_bytes());
+        let create_timeout_error = || {
+            let message = format!(
+                "the state of account {} was not read within {:?}",
+                signer.address(),
+                options.timeout
+            );
+            ClientError::new(Code::DeadlineExceeded, message)
+        };
         let shared_allocator = self.sequence_allocators().get_allocator(signer.address());
         loop {
-            let request_time = tokio::time::Instant::now();
-            let mut allocator = shared_allocator.lock().await;
-            let mut content = allocator
-                .allocate_content(self, signer.address(), action.clone(), request_time)
-                .await?;
-            content.reference.clone_from(&reference);
-            content.max_fee = options.max_fee.or(content.max_fee);
-            let timeout = deadline.saturating_duration_since(tokio::time::Instant::now());
-            // The random expiry also separates equal payments that carry the same reference.
-            let lifetime = timeout.mul_f64(rand::random_range(0.5..0.75));
-            let max_lifetime_ms = self.get_base_config().max_payment_lifetime_ms / 2;
-            content.expires_at_ms =
-                self.estimate_time_ms().await + max_lifetime_ms.min(lifetime.as_millis() as u64);
-            let payment = signer.sign_content(self.chain_id(), &content)?;
-            (payment.check_rules())
-                .map_err(|error| ClientError::new(Code::InvalidArgument, error.to_string()))?;
-            on_signed(&payment)?;
-            drop(allocator);
+            let signing = async {
+                let request_time = tokio::time::Instant::now();
+                let mut allocator = shared_allocator.lock().await;
+                let mut content = allocator
+                    .allocate_content(self, signer.address(), action.clone(), request_time)
+                    .await?;
+                content.reference.clone_from(&reference);
+                content.max_fee = options.max_fee.or(content.max_fee);
+                let max_lifetime_ms = self.get_base_config().max_payment_lifetime_ms / 2;
+                loop {
+                    let time_ms = self.estimate_time_ms().await;
+                    let timeout = deadline.saturating_duration_since(tokio::time::Instant::now());
+                    if timeout.is_zero() {
+                        return Err(create_timeout_error());
+                    }
+                    // The random expiry also separates equal payments that carry the same reference.
+                    let lifetime = timeout.mul_f64(rand::random_range(0.5..0.75));
+                    content.expires_at_ms =
+                        time_ms + max_lifetime_ms.min(lifetime.as_millis() as u64);
+                    let payment = signer.sign_content(self.chain_id(), &content)?;
+                    (payment.check_rules()).map_err(|error| {
+                        ClientError::new(Code::InvalidArgument, error.to_string())
+                    })?;
+                    match on_signed(&payment) {
+                        Err(error) if error.code == Code::AlreadyExists => {
+                            tokio::time::sleep(Duration::from_millis(1)).await
+                        }
+                        outcome => return outcome.map(|()| (payment, timeout)),
+                    }
+                }
+            };
+            let (payment, timeout) = (tokio::time::timeout_at(deadline, signing).await)
+                .map_err(|_| create_timeout_error())??;
             let result = self
                 .submit_until_final(&payment, options.wait_level, timeout)
                 .await;

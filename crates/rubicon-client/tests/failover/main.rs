@@ -6,6 +6,7 @@ mod exports;
 mod known_issues;
 #[path = "../mock/mod.rs"]
 mod mock;
+mod pay_timeout;
 mod retired_keys;
 
 use std::{sync::Arc, time::Duration};
