@@ -11,6 +11,7 @@ use crate::spreadsheet::parse_amount;
 use crate::{
     chain_pins::ChainPin,
     checkpoint_file::{CheckpointArguments, load_checkpoint, save_checkpoint},
+    output::print_warning,
     state_directory::StateDirectory,
 };
 
@@ -46,7 +47,7 @@ impl ApiArguments {
         (path.iter()).try_for_each(|path| load_checkpoint(&verifier, path))?;
         let result = runtime.block_on(command(client));
         if let Some(Err(error)) = path.map(|path| save_checkpoint(&verifier, &path)) {
-            eprintln!("warning: cannot save the chain's epochs: {error:#}");
+            print_warning(format_args!("cannot save the chain's epochs: {error:#}"));
         }
         result
     }

@@ -10,6 +10,11 @@ use std::{
 use anyhow::{Context, Result, bail};
 use serde::{Serialize, de::DeserializeOwned};
 
+/// Another process has the file open.
+#[derive(Debug, thiserror::Error)]
+#[error("another process is making the same payments")]
+pub struct LogLocked;
+
 /// A file of entries of type `T`, locked while it is open.
 pub struct JsonLog<T> {
     file: File,
@@ -21,7 +26,7 @@ impl<T: Serialize + DeserializeOwned> JsonLog<T> {
     pub fn open(path: &Path) -> Result<(Self, Vec<T>)> {
         let mut file = (File::options().read(true).append(true).create(true)).open(path)?;
         match file.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another process is making the same payments"),
+            Err(TryLockError::WouldBlock) => bail!(LogLocked),
             outcome => outcome?,
         }
         let mut contents = Vec::new();

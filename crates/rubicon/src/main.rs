@@ -9,6 +9,7 @@ mod chain_pins;
 mod checkpoint_file;
 mod client_arguments;
 mod commands;
+mod expiry_claims;
 mod interruption;
 mod journal;
 mod json_log;

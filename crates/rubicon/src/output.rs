@@ -61,6 +61,12 @@ pub fn print_json(value: &impl Serialize) -> Result<()> {
     print_line(&serde_json::to_string(value)?)
 }
 
+/// Prints a warning. Unlike `eprintln`, it cannot change the exit code if standard error is on a
+/// full disk, so it may follow a payment.
+pub fn print_warning(message: impl std::fmt::Display) {
+    let _ = writeln!(io::stderr(), "warning: {message}");
+}
+
 fn print_line(line: &str) -> Result<()> {
     writeln!(io::stdout(), "{line}").map_err(|error| match error.kind() {
         io::ErrorKind::BrokenPipe => OutputClosed.into(),

@@ -1,6 +1,6 @@
 //! Pays at most once under an idempotency key, with a [journal](crate::journal) of one row.
 
-use std::{io, path::PathBuf};
+use std::{fs::File, io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rubicon_client::{
@@ -10,20 +10,27 @@ use rubicon_client::{
 };
 use rubicon_ledger::{AccountSigner, Action, PaymentContent, SignedPayment};
 use rubicon_types::{Address, Hash};
+use tokio::time::{Instant, sleep};
 
 pub use crate::journal::StoredPayment;
 use crate::{
+    expiry_claims::ExpiryClaims,
     journal::{Attempt, FORMAT_VERSION, Journal, JournalState, Step},
+    json_log::LogLocked,
     sender_state::{SenderState, get_recovery_epoch},
     state_directory::StateDirectory,
 };
 
 const SUBDIRECTORY: &str = "payments";
+/// An empty file with this extension omits the record of the same name from listings.
+const REPORTED_EXTENSION: &str = "reported";
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The locked journal of one chain, sender and idempotency key.
 pub struct PaymentRecord {
     path: PathBuf,
     journal: Journal,
+    expiry_claims: ExpiryClaims,
     chain_id: Hash,
     idempotency_key: String,
     /// The payment of each signing.
@@ -31,12 +38,13 @@ pub struct PaymentRecord {
 }
 
 impl PaymentRecord {
-    /// Opens or creates the record.
-    pub fn open(
+    /// Opens or creates the record. Waits up to `timeout` for another command that has it open.
+    pub async fn open(
         directory: &StateDirectory,
         chain_id: &Hash,
         sender: &Address,
         idempotency_key: &str,
+        timeout: Duration,
     ) -> Result<Self> {
         let name = Hash::of_value(
             "rubicon/idempotency-key",
@@ -45,8 +53,15 @@ impl PaymentRecord {
         let path = directory
             .create_subdirectory(SUBDIRECTORY)?
             .join(format!("{name}.jsonl"));
-        let journal =
-            Journal::open(&path, None, &[]).with_context(|| path.display().to_string())?;
+        let deadline = Instant::now() + timeout;
+        let journal = loop {
+            match Journal::open(&path, None, &[]) {
+                Err(error) if error.is::<LogLocked>() && Instant::now() < deadline => {
+                    sleep(LOCK_RETRY_INTERVAL).await
+                }
+                outcome => break outcome.with_context(|| path.display().to_string())?,
+            }
+        };
         let payments = (journal.state().payments.iter())
             .map(|stored| stored.payment.to_payment())
             .collect::<Result<_, _>>()
@@ -54,6 +69,7 @@ impl PaymentRecord {
         Ok(Self {
             path,
             journal,
+            expiry_claims: ExpiryClaims::open(directory, sender)?,
             chain_id: *chain_id,
             idempotency_key: idempotency_key.to_owned(),
             payments,
@@ -127,14 +143,7 @@ impl PaymentRecord {
                 (Step::Done | Step::Sign, Some(sent)) => return Ok(sent),
                 (Step::Done, None) => unreachable!("a debit ends the loop"),
                 (Step::Sign, None) => {
-                    let store_payment = |payment: &_| {
-                        self.store_payment(payment).map_err(|error| {
-                            ClientError::new(
-                                Code::Aborted,
-                                format!("cannot store the payment: {error:#}"),
-                            )
-                        })
-                    };
+                    let store_payment = |payment: &_| self.store_new_payment(payment);
                     let sent = client
                         .execute_action(signer.clone(), action.clone(), options, store_payment)
                         .await?;
@@ -188,6 +197,23 @@ impl PaymentRecord {
             .await
     }
 
+    /// Stores `payment`, unless another command may have signed the same one.
+    fn store_new_payment(&mut self, payment: &SignedPayment) -> Result<(), ClientError> {
+        let abort = |error: anyhow::Error| {
+            ClientError::new(
+                Code::Aborted,
+                format!("cannot store the payment: {error:#}"),
+            )
+        };
+        match (self.expiry_claims.try_claim(payment.expires_at_ms())).map_err(abort)? {
+            true => self.store_payment(payment).map_err(abort),
+            false => Err(ClientError::new(
+                Code::AlreadyExists,
+                "expires_at_ms is claimed",
+            )),
+        }
+    }
+
     fn store_payment(&mut self, payment: &SignedPayment) -> Result<()> {
         self.journal.record_payment(StoredPayment {
             format_version: FORMAT_VERSION,
@@ -198,13 +224,14 @@ impl PaymentRecord {
         Ok(())
     }
 
-    /// Deletes a record whose key nobody will use again. One that remains is harmless.
-    pub fn delete(self) {
-        let _ = std::fs::remove_file(self.path);
+    /// Omits the record from [`list_stored_payments`]. The record stays, because an earlier listing
+    /// may have published its key. One that stays listed is harmless.
+    pub fn mark_reported(self) {
+        let _ = File::create(self.path.with_extension(REPORTED_EXTENSION));
     }
 }
 
-/// Every payment of every record of `chain_id`, in order of expiry.
+/// Every payment of every unreported record of `chain_id`, in order of expiry.
 pub fn list_stored_payments(
     directory: &StateDirectory,
     chain_id: &Hash,
@@ -216,6 +243,9 @@ pub fn list_stored_payments(
     let mut payments = Vec::new();
     for file in files {
         let path = file?.path();
+        if path.with_extension(REPORTED_EXTENSION).exists() {
+            continue;
+        }
         let state =
             JournalState::read(&path, None, &[]).with_context(|| path.display().to_string())?;
         payments.extend(state.payments);

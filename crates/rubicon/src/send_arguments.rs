@@ -16,8 +16,9 @@ use serde::Serialize;
 use crate::{
     batch::{SignatureSource, seal_unsigned},
     client_arguments::{ApiArguments, KeyArguments},
+    expiry_claims::ExpiryClaims,
     interruption::run_until_interrupted,
-    output::{OutputArguments, print_json},
+    output::{OutputArguments, print_json, print_warning},
     payment_record::PaymentRecord,
     sender_state::SenderState,
     spreadsheet::parse_amount,
@@ -151,7 +152,9 @@ impl SendArguments {
                 client.chain_id(),
                 &signer.address(),
                 &idempotency_key,
-            )?;
+                options.timeout,
+            )
+            .await?;
             record.check_arguments(&action, options.reference.as_deref())?;
             let earlier_payments = record.payments().to_vec();
             let currency = client.fetch_config().await?.money.currency;
@@ -169,8 +172,7 @@ impl SendArguments {
                 }
             })?;
             let is_resent = earlier_payments.contains(&sent.payment);
-            // The exit code reports the payment, even if nobody reads the output.
-            let printed = print_result(
+            let is_printed = print_result(
                 &self.session.output,
                 client.chain_id(),
                 &sent,
@@ -184,10 +186,10 @@ impl SendArguments {
                 bail!("{error}. To retry safely with other keys, add --idempotency-key {idempotency_key}");
             }
             check_settled(&sent, &advice)?;
-            if self.idempotency_key.is_none() {
-                record.delete();
+            if self.idempotency_key.is_none() && is_printed {
+                record.mark_reported();
             }
-            printed
+            Ok(())
         })
     }
 
@@ -198,7 +200,8 @@ impl SendArguments {
             let mut content = client.create_content(sender, action).await?;
             content.sequence = self.sequence.unwrap_or(content.sequence);
             content.max_fee = max_fee.or(content.max_fee);
-            content.expires_at_ms = client.estimate_time_ms().await + self.get_lifetime_ms();
+            content.expires_at_ms = ExpiryClaims::open(&self.session.state, &sender)?
+                .claim_latest(client.estimate_time_ms().await + self.get_lifetime_ms())?;
             content.reference = reference.unwrap_or_default().into_bytes();
             let (state, signers) = (
                 SenderState::fetch(&client, sender).await?,
@@ -233,14 +236,15 @@ pub fn parse_max_fee(text: Option<&str>, api: &ApiArguments) -> Result<Option<u6
     .context("--max-fee")
 }
 
-/// Prints the result of `sent`.
+/// Prints the result of `sent`, and returns whether that succeeded. A failure is only a warning,
+/// because the exit code reports the payment.
 pub fn print_result(
     output: &OutputArguments,
     chain_id: &Hash,
     sent: &SentPayment,
     is_resent: bool,
     currency: Option<&Currency>,
-) -> Result<()> {
+) -> bool {
     let report = Report {
         result: ResultJson {
             fee: None,
@@ -251,7 +255,14 @@ pub fn print_result(
         payment: PaymentJson::new(chain_id, &sent.payment),
         is_resent,
     };
-    output.print_value(&report, |report| format_report(report, currency))
+    let printed = output.print_value(&report, |report| format_report(report, currency));
+    if let Err(error) = &printed {
+        let ResultJson { id, status, .. } = &report.result;
+        print_warning(format_args!(
+            "payment {id} is {status}, but its report was not printed: {error:#}"
+        ));
+    }
+    printed.is_ok()
 }
 
 /// The lines for the action of `payment` that its credits do not show.

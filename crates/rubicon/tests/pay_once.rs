@@ -4,7 +4,9 @@ mod common;
 
 use std::{fs, path::Path, process::Stdio, thread};
 
-use common::{Devnet, create_address, create_command, parse_json, run_command, wait_until};
+use common::{
+    Devnet, create_address, create_command, parse_json, read_address, run_command, wait_until,
+};
 use rubicon_client::{Client, StreamOptions, Submission, json::PaymentJson};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -27,11 +29,6 @@ fn repeated_commands_pay_once() {
         scope.spawn(|| check_failed_payment_is_retried(&devnet, directory));
     });
     check_fee_increase_stops_a_batch(&devnet, directory);
-}
-
-fn read_address(directory: &Path, account_index: u64) -> String {
-    let arguments = format!("address chain/accounts/{account_index}.key");
-    run_command(directory, &arguments).trim_end().to_owned()
 }
 
 fn check_currency_column_is_obeyed(devnet: &Devnet, directory: &Path) {

@@ -29,9 +29,20 @@ pub struct Signing {
     journal_id: Option<u64>,
     /// The journal's number of signings.
     signing_count: u64,
+    /// The expiry of the journal's newest signing, which tells diverged copies apart. Releases up
+    /// to 0.5.0 omit it.
+    expires_at_ms: Option<u64>,
 }
 
 impl Signing {
+    /// Whether the journal in `state` has this signing.
+    fn is_in_journal(&self, state: &JournalState) -> bool {
+        let index = (self.signing_count as usize).saturating_sub(1);
+        (state.signings.get(index)).is_some_and(|terms| {
+            (self.expires_at_ms).is_none_or(|expires_at_ms| expires_at_ms == terms.expires_at_ms)
+        })
+    }
+
     /// Says when and from which file the rows were paid.
     pub fn describe(&self) -> String {
         let time = self.started_at_ms.map_or("earlier".to_owned(), |time_ms| {
@@ -97,20 +108,19 @@ impl History {
     }
 
     /// Fails if paying from a journal in `state` could pay a row for a second time, unless the
-    /// journal is new and `is_repeat`.
+    /// journal is new to the history and `is_repeat`. A journal that has signed can be new too,
+    /// because a run can end between the two writes.
     pub fn check_journal(&self, state: &JournalState, is_repeat: bool) -> Result<()> {
-        let mut signings = self.signings.iter().rev();
-        if state.signings.is_empty() {
-            if let Some(signing) = signings.next().filter(|_| !is_repeat) {
+        let is_own = |signing: &&Signing| signing.journal_id == state.get_journal_id();
+        let mut own_signings = self.signings.iter().rev().filter(is_own).peekable();
+        if own_signings.peek().is_none() {
+            if let Some(signing) = self.signings.last().filter(|_| !is_repeat) {
                 bail!(
                     "{}. To finish or review that batch, run it from that path. To pay everyone again, add --repeat",
                     signing.describe()
                 );
             }
-        } else if let Some(signing) = signings.find(|signing| {
-            signing.journal_id == state.get_journal_id()
-                && signing.signing_count > state.signings.len() as u64
-        }) {
+        } else if let Some(signing) = own_signings.find(|signing| !signing.is_in_journal(state)) {
             bail!(
                 "the journal is an outdated copy: {}. Use that file's newest journal",
                 signing.describe()
@@ -119,8 +129,11 @@ impl History {
         Ok(())
     }
 
-    /// Durably records the journal's newest signing. Call it before sending those payments.
+    /// Durably records the journal's newest signing, if any. Call it before sending those payments.
     pub fn record_signing(&mut self, state: &JournalState) -> Result<()> {
+        let Some(terms) = state.signings.last() else {
+            return Ok(());
+        };
         let signing = Signing {
             format_version: FORMAT_VERSION,
             chain_id: self.chain_id,
@@ -128,6 +141,7 @@ impl History {
             started_at_ms: state.started_at_ms,
             journal_id: state.get_journal_id(),
             signing_count: state.signings.len() as u64,
+            expires_at_ms: Some(terms.expires_at_ms),
         };
         if self.signings.last() != Some(&signing) {
             self.log.append(&signing)?;

@@ -23,9 +23,10 @@ use self::{
 };
 use crate::{
     client_arguments::ApiArguments,
+    expiry_claims::ExpiryClaims,
     interruption::run_until_interrupted,
     journal::{BatchIdentity, Journal, JournalState},
-    output::{format_table, format_time},
+    output::{format_table, format_time, print_warning},
     send_arguments::SessionArguments,
     sender_state::get_recovery_epoch,
     spreadsheet::{PAYOUTS, Row, Sheet, read_sheet},
@@ -53,7 +54,12 @@ pub struct BatchOptions<'a> {
 
 /// The value of `--results`, or else the default for `batch_path`.
 pub fn select_results_path(batch_path: &Path, results: Option<PathBuf>) -> PathBuf {
-    results.unwrap_or_else(|| batch_path.with_extension("results.csv"))
+    // Any other extension may be all that tells two batches apart, as in `pay.2026-05`.
+    let is_csv = (batch_path.extension()).is_some_and(|text| text.eq_ignore_ascii_case("csv"));
+    results.unwrap_or_else(|| match is_csv {
+        true => batch_path.with_extension("results.csv"),
+        false => batch_path.with_added_extension("results.csv"),
+    })
 }
 
 /// What earlier runs of the same file did.
@@ -176,14 +182,16 @@ impl Batch {
                 &source.list_signers(),
             )
             .with_context(|| self.describe_journal())?;
-            ensure!(
-                !matches!(source, SignatureSource::Files(_))
-                    || !journal.state().signings.is_empty(),
-                "{} is empty; submit a batch where it was prepared",
-                self.describe_journal()
-            );
-            let history = History::open(&arguments.state, chain_id, &sender, rows, &self.path)?;
+            let payments = RowPayments {
+                chain_id,
+                sender,
+                rows,
+                source,
+            };
+            (payments.check_files(journal.state())).with_context(|| self.describe_journal())?;
+            let mut history = History::open(&arguments.state, chain_id, &sender, rows, &self.path)?;
             history.check_journal(journal.state(), self.is_repeat)?;
+            history.record_signing(journal.state())?;
             journal.record_recovery(get_recovery_epoch(&client))?;
             let earlier_runs = EarlierRuns::summarize(journal.state());
             // The journal exists by now, so its path can be resolved.
@@ -201,12 +209,8 @@ impl Batch {
                 ProgressStyle::with_template("{wide_bar} {pos}/{len} rows settled, {elapsed}")?;
             let mut payer = Payer {
                 client: &client,
-                payments: RowPayments {
-                    chain_id,
-                    sender,
-                    rows,
-                    source,
-                },
+                payments,
+                expiry_claims: ExpiryClaims::open(&arguments.state, &sender)?,
                 results_path,
                 max_fee,
                 last_progress: tokio::time::Instant::now(),
@@ -231,8 +235,15 @@ impl Batch {
             }
             let printed = (arguments.output)
                 .print_value(&summary, |summary| format_summary(summary, currency));
+            // The exit code reports the payments.
+            if let Err(error) = printed {
+                let path = results_path.display();
+                print_warning(format_args!(
+                    "the summary of {path} was not printed: {error:#}"
+                ));
+            }
             outcome.map_err(|error| anyhow!("{error:#}. {RERUN_ADVICE}"))?;
-            summary.check_settled().and(printed)
+            summary.check_settled()
         })
     }
 

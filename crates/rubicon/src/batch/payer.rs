@@ -19,6 +19,7 @@ use super::{
     results::write_results,
 };
 use crate::{
+    expiry_claims::ExpiryClaims,
     journal::{Attempt, Journal, Step, Terms},
     output::print_json,
     sender_state::{SenderState, get_recovery_epoch},
@@ -27,7 +28,7 @@ use crate::{
 const PAYMENTS_PER_REQUEST: usize = 1024;
 const MAX_UNANSWERED_BYTES: u32 = 16 << 20;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
-/// Random, so that equal rows of two concurrent batches do not share a payment id.
+/// Random, so that equal rows of batches with different state directories seldom share a payment id.
 const LIFETIME_MS: std::ops::Range<u64> = 240_000..300_000;
 const MIN_ROUND_DELAY_MS: u32 = 50;
 /// After this long without a result, the payer checks whether the remaining rows can still be paid.
@@ -41,6 +42,7 @@ pub struct Payer<'a> {
     pub payments: RowPayments<'a>,
     pub journal: Journal,
     pub history: History,
+    pub expiry_claims: ExpiryClaims,
     pub results_path: &'a Path,
     /// The highest fee of one row.
     pub max_fee: u64,
@@ -212,8 +214,9 @@ impl Payer<'_> {
             ),
         };
         sender.check_lifetime(lifetime_ms)?;
+        let max_expires_at_ms = self.client.estimate_time_ms().await + lifetime_ms;
         let terms = Terms {
-            expires_at_ms: self.client.estimate_time_ms().await + lifetime_ms,
+            expires_at_ms: self.expiry_claims.claim_latest(max_expires_at_ms)?,
             max_fee: (config.protocol_version >= 3).then_some(self.max_fee),
             signers: self.payments.source.list_signers(),
         };

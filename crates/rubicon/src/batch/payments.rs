@@ -1,12 +1,15 @@
 //! Derives a batch's payments from its rows and its journal.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rubicon_ledger::{AccountSigner, Action, PaymentContent, Recipient, SignedPayment};
 use rubicon_types::{Address, Hash, Signature};
 
-use crate::{journal::Terms, spreadsheet::Row};
+use crate::{
+    journal::{JournalState, Terms},
+    spreadsheet::Row,
+};
 
 /// Where the signatures of a batch's payments come from.
 pub enum SignatureSource {
@@ -72,6 +75,25 @@ impl RowPayments<'_> {
             &self.create_content(index, sequence, terms),
             &terms.signers,
         )
+    }
+
+    /// Fails if a submitted file has a payment that is no attempt in `state`, and so would not be sent.
+    pub fn check_files(&self, state: &JournalState) -> Result<()> {
+        let SignatureSource::Files(payments) = self.source else {
+            return Ok(());
+        };
+        let mut unknown_ids = BTreeSet::from_iter(payments.keys());
+        for (index, attempt) in state.list_attempts() {
+            let payment =
+                self.create_unsigned(index, attempt.sequence, state.get_terms(attempt))?;
+            unknown_ids.remove(payment.id());
+        }
+        match unknown_ids.first() {
+            Some(id) => bail!(
+                "payment {id} was not prepared from this batch, so nothing was sent. Name its own CSV file with --batch, where it was prepared"
+            ),
+            None => Ok(()),
+        }
     }
 
     /// Whether [`create_signed`](Self::create_signed) has the signatures.

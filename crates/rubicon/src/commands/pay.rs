@@ -26,7 +26,7 @@ pub struct Arguments {
     /// resumes from CSV_FILE.journal and pays nobody twice
     #[arg(long, value_name = "CSV_FILE", conflicts_with_all = ["to", "amount", "reference", "idempotency_key"])]
     batch: Option<PathBuf>,
-    /// Where to write each row's result [default: CSV_FILE with the extension .results.csv]
+    /// Where to write each row's result [default: CSV_FILE without .csv, plus .results.csv]
     #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount"])]
     results: Option<PathBuf>,
     /// Check the batch and print its rows and total, without paying

@@ -25,7 +25,7 @@ pub struct Arguments {
     /// The file from which `rubicon pay --batch --prepare` made the payments
     #[arg(long, value_name = "CSV_FILE")]
     batch: Option<PathBuf>,
-    /// Where to write each row's result [default: CSV_FILE with the extension .results.csv]
+    /// Where to write each row's result [default: CSV_FILE without .csv, plus .results.csv]
     #[arg(long, value_name = "FILE", requires = "batch")]
     results: Option<PathBuf>,
     #[command(flatten)]
@@ -70,8 +70,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             result: submission.await,
             payment,
         };
-        let printed = print_result(&session.output, &chain_id, &sent, false, currency.as_ref());
-        check_copy_result(&sent).and(printed)
+        print_result(&session.output, &chain_id, &sent, false, currency.as_ref());
+        check_copy_result(&sent)
     })
 }
 

@@ -246,6 +246,12 @@ impl JournalState {
             })
     }
 
+    /// Every attempt, with its row's index.
+    pub fn list_attempts(&self) -> impl Iterator<Item = (usize, &Attempt)> {
+        (self.rows.iter().enumerate())
+            .flat_map(|(index, attempts)| attempts.iter().map(move |attempt| (index, attempt)))
+    }
+
     /// The attempt that gives each row its status: the debited one, or else the newest undecided
     /// one, or else the newest.
     pub fn list_results(&self) -> impl Iterator<Item = Option<Attempt>> {

@@ -176,6 +176,12 @@ pub fn run_pinned_command(directory: &Path, arguments: &str, chain_id: Hash) -> 
     String::from_utf8(accepted.stdout).unwrap()
 }
 
+/// The address of one of a devnet's funded accounts.
+pub fn read_address(directory: &Path, account_index: u64) -> String {
+    let arguments = format!("address chain/accounts/{account_index}.key");
+    run_command(directory, &arguments).trim_end().to_owned()
+}
+
 pub fn create_address(index: u64) -> Address {
     Address(Hash::of(&index.to_le_bytes()).0)
 }
