@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anstream::eprintln;
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use rubicon_client::{AccountSigner, Client, DEFAULT_API_URL, is_key_file_exposed, read_key_file};
 use rubicon_types::{Address, Currency, Hash, SecretKey};
 
@@ -52,11 +52,9 @@ impl ApiArguments {
         result
     }
 
-    /// Connects, and returns the chain's currency.
-    pub fn fetch_currency(&self) -> Result<Currency> {
-        self.run_command(async |client| {
-            (client.fetch_config().await?.money.currency).context("the chain declares no currency")
-        })
+    /// Connects, and returns the chain's currency, if it declares one.
+    pub fn fetch_currency(&self) -> Result<Option<Currency>> {
+        self.run_command(async |client| Ok(client.fetch_config().await?.money.currency))
     }
 
     /// Parses the value of `--amount`. It connects only if `text` has a currency code.

@@ -85,7 +85,7 @@ fn check_killed_batch_pays_nobody_twice(devnet: &Devnet, directory: &Path) {
         .collect();
     fs::write(
         directory.join("payouts.csv"),
-        format!("To;Amount\r\n{rows}"),
+        format!("To;Amount (smallest units)\r\n{rows}"),
     )
     .unwrap();
     let arguments = "pay --from chain/accounts/2.key --batch payouts.csv --json";

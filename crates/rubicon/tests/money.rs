@@ -198,7 +198,7 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
     // One payroll is signed by two sets of signers, and both copies are submitted.
     write_file(
         "payroll.csv",
-        format!("to,amount\n{recipient},1000\n{recipient},2000"),
+        format!("to,amount (smallest units)\n{recipient},1000\n{recipient},2000"),
     );
     for (index, signer) in [(1, &second), (2, &third)] {
         write_file("payroll.json", devnet.run_client(&format!("pay --account {account} --batch payroll.csv --prepare --signer {first} --signer {signer}")));

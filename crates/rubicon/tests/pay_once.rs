@@ -59,7 +59,11 @@ fn interrupt_batch(devnet: &Devnet, directory: &Path, account_index: u64) -> Str
         read_address(directory, account_index),
     );
     let rows = format!("{},2\n", create_address(account_index)).repeat(300);
-    fs::write(directory.join(&name), format!("to,amount\n{rows}")).unwrap();
+    fs::write(
+        directory.join(&name),
+        format!("to,amount (smallest units)\n{rows}"),
+    )
+    .unwrap();
     let pay = format!("pay --account {account} --batch {name}");
     let prepared = format!("{name}.json");
     let payments = devnet.run_client(&format!("{pay} --prepare --signer {account}"));
@@ -127,7 +131,7 @@ fn check_fee_increase_stops_a_batch(devnet: &Devnet, directory: &Path) {
 fn check_overwritten_batch_is_refused(devnet: &Devnet, directory: &Path) {
     let recipient = create_address(0);
     let write_batch = |period| {
-        let text = format!("period,to,amount\n{period},{recipient},1000\n");
+        let text = format!("period,to,amount (smallest units)\n{period},{recipient},1000\n");
         fs::write(directory.join("salary.csv"), text).unwrap();
     };
     let pay = "pay --from chain/accounts/0.key --batch salary.csv";
@@ -152,11 +156,11 @@ fn check_copied_batch_needs_repeat(devnet: &Devnet, directory: &Path) {
     for (name, text) in [
         (
             "original.csv",
-            format!("to,amount,memo\n{recipient},5,=1+1\n{recipient},6,\n"),
+            format!("to,amount (smallest units),memo\n{recipient},5,=1+1\n{recipient},6,\n"),
         ),
         (
             "copy.csv",
-            format!("to;amount;memo\n{recipient};6;\n{recipient};5;=1+1\n"),
+            format!("to;amount (smallest units);memo\n{recipient};6;\n{recipient};5;=1+1\n"),
         ),
     ] {
         fs::write(directory.join(name), text).unwrap();
@@ -246,7 +250,10 @@ fn check_bounces_are_reported(devnet: &Devnet, directory: &Path) {
     );
     assert_eq!(result["status"], "bounced");
 
-    let text = format!("to,amount\n{closed},1000\n{},3\n", create_address(5));
+    let text = format!(
+        "to,amount (smallest units)\n{closed},1000\n{},3\n",
+        create_address(5)
+    );
     fs::write(directory.join("mixed.csv"), text).unwrap();
     for _ in 0..2 {
         let summary = parse_json(

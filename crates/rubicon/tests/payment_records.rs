@@ -29,6 +29,7 @@ fn records_survive_faults_and_identify_their_payments() {
             check_concurrent_commands_share_a_key,
             check_payments_of_another_batch_are_refused,
             check_dotted_names_have_separate_results,
+            check_only_a_begun_batch_may_be_ambiguous,
         ] {
             scope.spawn(move || check(devnet, directory));
         }
@@ -165,4 +166,28 @@ fn check_dotted_names_have_separate_results(devnet: &Devnet, directory: &Path) {
     }
     let results = fs::read_to_string(directory.join("pay.2026-05.results.csv")).unwrap();
     assert!(results.contains(",5,,settled,"), "{results}");
+}
+
+fn check_only_a_begun_batch_may_be_ambiguous(devnet: &Devnet, directory: &Path) {
+    let pay = format!("pay --account {} --batch", read_address(directory, 8));
+    // The unit is no part of a batch's identity, so release 0.5.0 wrote this journal for the text below.
+    write_batch(directory, "begun.csv", 8, 1500);
+    devnet.run_client(&format!("{pay} begun.csv --prepare"));
+    for (name, amount) in [("begun.csv", 1500), ("new.csv", 1)] {
+        fs::write(
+            directory.join(name),
+            format!("to,amount\n{},{amount}\n", create_address(8)),
+        )
+        .unwrap();
+    }
+    let from = "--from chain/accounts/8.key";
+    for _ in 0..2 {
+        devnet.run_failing_client(&format!("{pay} new.csv {from}"), "names no unit");
+        devnet.run_failing_client(&format!("{pay} new.csv {from} --dry-run"), "names no unit");
+        File::create(directory.join("new.csv.journal")).unwrap();
+    }
+    devnet.run_client(&format!("{pay} begun.csv {from}"));
+    assert_eq!(devnet.get_balance(&create_address(8)), "1500");
+    devnet.run_client(&format!("{pay} begun.results.csv {from} --repeat"));
+    assert_eq!(devnet.get_balance(&create_address(8)), "3000");
 }

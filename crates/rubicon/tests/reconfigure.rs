@@ -74,7 +74,11 @@ fn fee_and_limits_change_on_a_running_chain() {
 
     let recipient = create_address(0);
     let rows = String::from_iter((1..=3).map(|amount| format!("{recipient},{amount}\n")));
-    fs::write(directory.join("rows.csv"), format!("to,amount\n{rows}")).unwrap();
+    fs::write(
+        directory.join("rows.csv"),
+        format!("to,amount (smallest units)\n{rows}"),
+    )
+    .unwrap();
     devnet.run_client("pay --from chain/accounts/0.key --batch rows.csv");
 
     assert!(devnet.stop(Signal::TERM));

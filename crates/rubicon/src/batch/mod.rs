@@ -29,7 +29,7 @@ use crate::{
     output::{format_table, format_time, print_warning},
     send_arguments::SessionArguments,
     sender_state::get_recovery_epoch,
-    spreadsheet::{PAYOUTS, Row, Sheet, read_sheet},
+    spreadsheet::{MissingUnit, PAYOUTS, Row, Sheet, UncheckedUnits, read_sheet},
 };
 
 const RERUN_ADVICE: &str = "To finish, run the same file again, with other keys or --max-fee if needed; that pays nobody twice";
@@ -98,17 +98,42 @@ struct Preview {
 impl Batch {
     /// Reads and checks the file at `path`.
     pub fn read(path: &Path, is_repeat: bool, api: &ApiArguments) -> Result<Self> {
-        let sheet = read_sheet(path, &PAYOUTS, &|| api.fetch_currency())?;
+        let mut sheet = read_sheet(path, &PAYOUTS, &|| api.fetch_currency())?;
         ensure!(
             is_repeat || !is_results_file(&sheet),
             "{} has the results of a batch that was already run. To pay its rows again, add --repeat",
             path.display()
         );
-        Ok(Self {
+        // The amounts of a results file are in smallest units.
+        if is_results_file(&sheet) {
+            sheet.ambiguity.take_if(|error| error.is::<MissingUnit>());
+        }
+        let batch = Self {
             path: path.canonicalize()?,
             sheet,
             is_repeat,
-        })
+        };
+        if !batch.get_journal_path().exists() && !batch.has_unchecked_units() {
+            batch.check_ambiguity(&JournalState::default())?;
+        }
+        Ok(batch)
+    }
+
+    fn has_unchecked_units(&self) -> bool {
+        (self.sheet.ambiguity.as_ref()).is_some_and(|error| error.is::<UncheckedUnits>())
+    }
+
+    /// Fails if the file is ambiguous, unless an earlier release has begun to pay it. The journal in
+    /// `state` then shows how that release read the rows.
+    fn check_ambiguity(&self, state: &JournalState) -> Result<()> {
+        if let Some(error) = &self.sheet.ambiguity {
+            let path = self.path.display();
+            ensure!(!state.signings.is_empty(), "{path}: {error:#}");
+            print_warning(format_args!(
+                "{path} keeps the amounts of its first run; do not edit it. A new file like it is refused: {error:#}"
+            ));
+        }
+        Ok(())
     }
 
     /// Prints the rows, and what is known of earlier runs. Sends nothing and writes nothing.
@@ -127,7 +152,7 @@ impl Batch {
         });
         let chain = chain.inspect_err(|error| {
             eprintln!(
-                "warning: amounts are shown in smallest units, and the fee is unknown: {error:#}"
+                "warning: amounts are shown in smallest units, their unit is unchecked, and the fee is unknown: {error:#}"
             );
         });
         let (config, position) = chain.ok().unzip();
@@ -139,6 +164,9 @@ impl Batch {
             &source.list_signers(),
         )
         .with_context(|| self.describe_journal())?;
+        if config.is_some() || !self.has_unchecked_units() {
+            self.check_ambiguity(&state)?;
+        }
         state.apply_recovery(recovery_epoch.unwrap_or(0));
         let other_file = History::read_last_signing(&arguments.state, &sender, rows)?
             .filter(|_| state.signings.is_empty());
@@ -182,6 +210,7 @@ impl Batch {
                 &source.list_signers(),
             )
             .with_context(|| self.describe_journal())?;
+            self.check_ambiguity(journal.state())?;
             let payments = RowPayments {
                 chain_id,
                 sender,

@@ -216,14 +216,15 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
     spec.money.currency = arguments.money.get_currency();
     spec.money.validate()?;
     if let Some(path) = &arguments.balances {
-        let get_currency = || {
-            spec.money
-                .currency
-                .clone()
-                .context("--currency is not given")
-        };
-        let rows = read_sheet(path, &BALANCES, &get_currency)?.rows;
-        spec.opening_balances = rows.iter().map(|row| (row.recipient, row.amount)).collect();
+        let sheet = read_sheet(path, &BALANCES, &|| Ok(spec.money.currency.clone()))?;
+        if let Some(error) = sheet.ambiguity {
+            return Err(error.context(path.display().to_string()));
+        }
+        spec.opening_balances = sheet
+            .rows
+            .iter()
+            .map(|row| (row.recipient, row.amount))
+            .collect();
     }
     (arguments
         .money

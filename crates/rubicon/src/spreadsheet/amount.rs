@@ -7,8 +7,8 @@ use rubicon_types::Currency;
 
 const GROUP_SEPARATORS: [char; 7] = ['.', ',', '\'', ' ', '\u{a0}', '\u{202f}', '\u{2019}'];
 
-/// Returns the chain's currency.
-pub type CurrencySource<'a> = &'a dyn Fn() -> Result<Currency>;
+/// Returns the chain's currency, if it declares one.
+pub type CurrencySource<'a> = &'a dyn Fn() -> Result<Option<Currency>>;
 
 /// The context of a [`CurrencySource`]'s error, which is no fault of the amount.
 #[derive(Debug, thiserror::Error)]
@@ -21,7 +21,9 @@ pub fn fetch_named_currency(
     code: &str,
     get_currency: CurrencySource<'_>,
 ) -> Result<Currency> {
-    let currency = get_currency().context(UnknownCurrency)?;
+    let currency = get_currency()
+        .and_then(|currency| currency.context("the chain declares no currency"))
+        .context(UnknownCurrency)?;
     ensure!(
         code.eq_ignore_ascii_case(&currency.code),
         "{subject} is in {code}; the chain's currency is {}",
@@ -135,17 +137,29 @@ fn is_currency_name(text: &str) -> bool {
         || (text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_lowercase()))
 }
 
+/// Whether `text` is a whole number or a fraction, apart from a currency before or after it.
+pub fn is_number(text: &str) -> bool {
+    let number = text.trim_matches(|character: char| !character.is_ascii_digit());
+    let is_affix = |affix: &str| affix.is_empty() || is_currency_name(affix.trim());
+    (remove_grouping(number).is_some() || has_fraction(number))
+        && (text.split_once(number))
+            .is_some_and(|(prefix, suffix)| is_affix(prefix) && is_affix(suffix))
+}
+
 /// Whether `left,right` can also be read as one number, such as `1,500.00`, `12,50` or `12,5 EUR`.
-pub fn is_split_number(left: &str, right: &str) -> bool {
+/// A number without a code can have up to `decimals` digits after its decimal mark.
+pub fn is_split_number(left: &str, right: &str, decimals: usize) -> bool {
     let suffix = right.trim_start_matches(|character: char| character.is_ascii_digit());
     let whole = left.trim_start_matches(|character: char| !character.is_ascii_digit());
     let has_prefix = whole.len() < left.len();
     match right.len() - suffix.len() {
         0 => false,
-        // In currency units, a fraction can have any number of digits.
-        _ if is_currency_name(suffix.trim_start()) || (has_prefix && suffix.is_empty()) => true,
-        2 => suffix.is_empty(),
-        3 => whole.len() <= 3 && !suffix.starts_with(['-', '/']),
-        _ => false,
+        _ if remove_grouping(whole).is_none() => false,
+        // With a code, a fraction can have any number of digits.
+        _ if is_currency_name(suffix.trim_start()) => true,
+        3 if whole.len() <= 3 => !suffix.starts_with(['-', '/']),
+        digit_count => {
+            suffix.is_empty() && (has_prefix || digit_count == 2 || digit_count <= decimals)
+        }
     }
 }

@@ -1,12 +1,9 @@
-//! Reads payouts and opening balances as spreadsheets save them. Anything ambiguous is an error,
-//! never a guess:
-//!
-//! - Every line that contains an address is one row, or an error.
-//! - No row has more cells than the header.
-//! - An amount and the cell after it must not also read as one number.
-//! - An amount has one possible unit; see [`units`].
+//! Reads payouts and opening balances as spreadsheets save them. Every line that contains an address
+//! is one row, or an error. A file that can be read in two ways has a [`Sheet::ambiguity`].
 
+mod ambiguity;
 mod amount;
+mod currency_mentions;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -19,14 +16,15 @@ use csv::StringRecord;
 use rubicon_ledger::{MAX_REFERENCE_BYTES, check_recipient};
 use rubicon_types::{Address, Hash};
 
-pub use self::amount::parse_amount;
 use self::{
-    amount::{
-        CurrencySource, UnknownCurrency, fetch_named_currency, is_split_number,
-        parse_amount_with_default,
-    },
+    ambiguity::{check_amount_columns, check_cell_boundaries, check_encoding},
+    amount::{CurrencySource, UnknownCurrency, fetch_named_currency, parse_amount_with_default},
     records::{DELIMITERS, Record, read_records, remove_comments},
     units::{HeaderUnit, check_units, is_currency_column, select_code, split_header_unit},
+};
+pub use self::{
+    amount::parse_amount,
+    units::{MissingUnit, UncheckedUnits},
 };
 
 const RECIPIENT_NAMES: &[&str] = &["to", "address", "recipient"];
@@ -81,6 +79,9 @@ pub struct Sheet {
     pub rows: Vec<Row>,
     /// Covers the text that `rows` omits: titles, the header and the other columns.
     pub notes_hash: Hash,
+    /// Why the file may mean other rows than `rows`. It must then be refused, unless a journal shows
+    /// that payments for exactly `rows` are already signed.
+    pub ambiguity: Option<anyhow::Error>,
 }
 
 /// The index of each column.
@@ -136,8 +137,8 @@ fn parse_sheet(bytes: &[u8], schema: &Schema, get_currency: CurrencySource<'_>) 
         text = remove_comments(&text).into();
     }
     let (delimiter, columns, first_index) = find_layout(&text, schema)?;
-    let records: Vec<_> = read_records(&text, delimiter).collect();
-    let (headings, records) = records.split_at(first_index);
+    let all_records: Vec<_> = read_records(&text, delimiter).collect();
+    let (headings, records) = all_records.split_at(first_index);
     let other_cells = (records.iter())
         .flat_map(|record| record.cells.iter().enumerate())
         .filter_map(|(index, cell)| (!columns.is_read(index)).then_some(cell));
@@ -157,10 +158,18 @@ fn parse_sheet(bytes: &[u8], schema: &Schema, get_currency: CurrencySource<'_>) 
         let subject = format!("the column {:?}", amount_header.unwrap_or_default());
         fetch_named_currency(subject, code, get_currency)?;
     }
-    let rows = parse_rows(records, &columns, schema, get_currency)?;
-    check_units(headings, records, &columns, get_currency)?;
+    let column_names = Vec::from_iter(header.map(str::to_owned));
+    let rows = map_records(records, |record| {
+        parse_row(record, &columns, schema, get_currency)
+    })
+    .or_else(|error| check_encoding(&all_records).and(Err(error)))?;
+    let ambiguity = check_encoding(&all_records)
+        .and_then(|()| check_amount_columns(&column_names, &columns, schema))
+        .and_then(|()| check_cell_boundaries(records, delimiter, &columns, get_currency))
+        .and_then(|()| check_units(headings, records, &columns, get_currency));
     Ok(Sheet {
-        column_names: header.map(str::to_owned).collect(),
+        column_names,
+        ambiguity: ambiguity.err(),
         rows,
         notes_hash: Hash::of_value("rubicon/sheet-notes", &notes),
     })
@@ -243,18 +252,14 @@ fn parse_header(record: &StringRecord, schema: &Schema) -> Result<Option<Columns
     }))
 }
 
-fn parse_rows(
+/// Applies `read_record` to each of `records`. The error lists the rows for which it failed.
+fn map_records<T>(
     records: &[Record],
-    columns: &Columns,
-    schema: &Schema,
-    get_currency: CurrencySource<'_>,
-) -> Result<Vec<Row>> {
-    let is_next_column_numeric = is_next_column_numeric(records, columns.amount);
+    read_record: impl Fn(&Record) -> Result<T>,
+) -> Result<Vec<T>> {
     let (mut rows, mut errors) = (Vec::with_capacity(records.len()), Vec::new());
     for record in records {
-        let row = check_cells(record, columns, is_next_column_numeric)
-            .and_then(|()| parse_row(record, columns, schema, get_currency));
-        match row {
+        match read_record(record) {
             Ok(row) => rows.push(row),
             Err(error) if error.is::<UnknownCurrency>() => return Err(error),
             Err(error) => errors.push(format!("\n  row {}: {error}", record.number)),
@@ -271,21 +276,12 @@ fn parse_rows(
     }
 }
 
-/// Whether the column after the amounts has numbers of its own, such as invoice numbers: one in
-/// every row, and not only such as could continue the amount.
-fn is_next_column_numeric(records: &[Record], amount_index: usize) -> bool {
-    let mut pairs = (records.iter()).map(|record| {
-        (
-            record.get_cell(amount_index),
-            record.get_cell(amount_index + 1),
-        )
-    });
-    pairs.clone().all(|(_, next)| next.parse::<u128>().is_ok())
-        && pairs.any(|(amount, next)| !is_split_number(amount, next))
-}
-
-/// Checks that the record's division into cells is the only one that a person could read.
-fn check_cells(record: &Record, columns: &Columns, is_next_column_numeric: bool) -> Result<()> {
+fn parse_row(
+    record: &Record,
+    columns: &Columns,
+    schema: &Schema,
+    get_currency: CurrencySource<'_>,
+) -> Result<Row> {
     ensure!(
         record.count_address_lines() <= 1,
         "a quoted cell runs on into the next row; check for an unclosed quote"
@@ -296,31 +292,7 @@ fn check_cells(record: &Record, columns: &Columns, is_next_column_numeric: bool)
         record.cells.len(),
         columns.count
     );
-    let (amount, next) = (
-        record.get_cell(columns.amount),
-        record.get_cell(columns.amount + 1),
-    );
-    if !is_next_column_numeric && is_split_number(amount, next) {
-        let joined = format!("{amount},{next}");
-        ensure!(
-            !record.text.contains(&joined),
-            "{joined:?} could be one amount or two cells; write the amount in digits only, and \
-             either quote {next:?} or make the amount the last column"
-        );
-    }
-    Ok(())
-}
-
-fn parse_row(
-    record: &Record,
-    columns: &Columns,
-    schema: &Schema,
-    get_currency: CurrencySource<'_>,
-) -> Result<Row> {
     let reference = columns.reference.map_or("", |index| record.get_cell(index));
-    if reference.contains(char::REPLACEMENT_CHARACTER) {
-        bail!("reference {reference:?} is not UTF-8; save the file as \"CSV UTF-8\"");
-    }
     if reference.len() > MAX_REFERENCE_BYTES {
         bail!(
             "reference {reference:?} has {} bytes; the limit is {MAX_REFERENCE_BYTES}",

@@ -1,25 +1,30 @@
+use rubicon_types::Currency;
+
 use super::*;
 
 const RECIPIENT: Address = Address([9; 32]);
 
-fn get_currency() -> Result<rubicon_types::Currency> {
-    Ok(rubicon_types::Currency {
-        code: "EUR".into(),
-        decimals: 2,
-    })
+fn create_currency(code: &str, decimals: u8) -> Option<Currency> {
+    let code = code.into();
+    Some(Currency { code, decimals })
+}
+
+fn get_currency() -> Result<Option<Currency>> {
+    Ok(create_currency("EUR", 2))
 }
 
 fn parse_template(template: &str) -> Result<Vec<(usize, u64, String)>> {
-    parse_with_schema(template, &PAYOUTS)
+    parse_with_schema(template, &PAYOUTS, get_currency()?)
 }
 
-fn parse_with_schema(template: &str, schema: &Schema) -> Result<Vec<(usize, u64, String)>> {
-    let rows = parse_sheet(
-        template.replace('@', &RECIPIENT.to_string()).as_bytes(),
-        schema,
-        &get_currency,
-    )?
-    .rows;
+fn parse_with_schema(
+    template: &str,
+    schema: &Schema,
+    currency: Option<Currency>,
+) -> Result<Vec<(usize, u64, String)>> {
+    let text = template.replace('@', &RECIPIENT.to_string());
+    let sheet = parse_sheet(text.as_bytes(), schema, &|| Ok(currency.clone()))?;
+    let rows = sheet.ambiguity.map_or(Ok(sheet.rows), Err)?;
     assert!(rows.iter().all(|row| row.recipient == RECIPIENT));
     Ok(rows
         .into_iter()
@@ -30,22 +35,25 @@ fn parse_with_schema(template: &str, schema: &Schema) -> Result<Vec<(usize, u64,
 #[test]
 fn spreadsheet_layouts_give_the_same_payout() {
     for (template, number) in [
-        ("to,amount,reference\n@,1500,May", 2),
+        ("to,amount (cents),reference\n@,1500,May", 2),
         (
             "\u{feff}Address;Amount;Memo;;\r\n@;15,00 EUR;May;;\r\n;;;;\r\n",
             2,
         ),
         (
-            "sep=\t\r\nPayouts\r\n\r\n name \t REFERENCE \tamount\tto\r\n\r\nAda\tMay\t1 500\t @ ",
+            "sep=\t\r\nPayouts\r\n\r\n name \t REFERENCE \tamount (cents)\tto\r\n\r\nAda\tMay\t1 500\t @ ",
             6,
         ),
-        ("name,to,amount,reference\n\"Ada\nLovelace\",@,1500,May", 2),
+        (
+            "name,to,amount (cents),reference\n\"Ada\nLovelace\",@,1500,May",
+            2,
+        ),
         ("to,amount,reference\r\r\"@\",\"EUR 15.00\",\"May\"\r", 3),
     ] {
         let expected = [(number, 1500, "May".to_owned())];
         assert_eq!(parse_template(template).unwrap(), expected, "{template:?}");
     }
-    assert_eq!(parse_template("@,5\n@,6").unwrap().len(), 2);
+    assert_eq!(parse_template("@,5 EUR\n@,6 EUR").unwrap().len(), 2);
 }
 
 #[test]
@@ -63,7 +71,7 @@ fn balances_may_be_zero_and_have_comments_but_not_be_absent() {
     ] {
         let expected = [(number, balance, String::new())];
         assert_eq!(
-            parse_with_schema(template, &BALANCES).unwrap(),
+            parse_with_schema(template, &BALANCES, None).unwrap(),
             expected,
             "{template:?}"
         );
@@ -78,7 +86,7 @@ fn balances_may_be_zero_and_have_comments_but_not_be_absent() {
         ("address,balance\n", "no rows"),
         ("", "address and balance"),
     ] {
-        let message = parse_with_schema(template, &BALANCES)
+        let message = parse_with_schema(template, &BALANCES, None)
             .unwrap_err()
             .to_string();
         assert!(message.contains(expected), "{template:?}: {message}");
@@ -172,9 +180,9 @@ fn numeric_references_are_read_when_they_cannot_be_part_of_the_amounts() {
         "to,amount,reference\n@,250,\"101\"",
         "to,amount,reference\n@, 250, 101",
         "to;amount;reference\n@;250;101",
-        "to,amount,reference\n@,250,101\n@,5000,102",
+        "amount,reference,to\n250,101,@",
     ] {
-        let rows = parse_template(template).unwrap();
+        let rows = parse_with_schema(template, &PAYOUTS, None).unwrap();
         assert_eq!(rows[0], (2, 250, "101".to_owned()), "{template:?}");
     }
 }
@@ -182,7 +190,8 @@ fn numeric_references_are_read_when_they_cannot_be_part_of_the_amounts() {
 #[test]
 fn text_references_may_start_with_digits() {
     for reference in ["12 May", "5 months", "2027-05", "2027/17", "15th", "12月"] {
-        let rows = parse_template(&format!("to,amount,reference\n@,250,{reference}")).unwrap();
+        let rows =
+            parse_template(&format!("to,amount (cents),reference\n@,250,{reference}")).unwrap();
         assert_eq!(rows, [(2, 250, reference.to_owned())]);
     }
 }
@@ -211,7 +220,8 @@ fn notes_hash_covers_titles_and_other_columns_but_not_formatting() {
 #[test]
 fn recipient_that_anyone_can_sign_for_is_refused() {
     for schema in [&PAYOUTS, &BALANCES] {
-        let error = parse_with_schema(&format!("@,5\n{},5", Address([0; 32])), schema).unwrap_err();
+        let error =
+            parse_with_schema(&format!("@,5\n{},5", Address([0; 32])), schema, None).unwrap_err();
         assert!(error.to_string().contains("row 2"), "{error}");
     }
 }
@@ -263,7 +273,7 @@ fn declared_unit_applies_to_plain_amounts() {
             [1500, 2000],
         ),
         (
-            "MAY 2027\nto,amount,name,team\n@,1500,Bob,ENG\n@,20,Bob,OPS",
+            "MAY 2027\nto,amount (cents),name,team\n@,1500,Bob,ENG\n@,20,Bob,OPS",
             [1500, 20],
         ),
     ] {
@@ -321,12 +331,7 @@ fn unreachable_api_makes_no_row_invalid() {
 
 #[test]
 fn point_is_the_decimal_mark_of_a_currency_with_three_decimals() {
-    let get_currency = || {
-        Ok(rubicon_types::Currency {
-            code: "KWD".into(),
-            decimals: 3,
-        })
-    };
+    let get_currency = || Ok(create_currency("KWD", 3));
     for (text, expected) in [
         ("0.750 KWD", Some(750)),
         ("0,750 KWD", Some(750)),
@@ -342,5 +347,145 @@ fn point_is_the_decimal_mark_of_a_currency_with_three_decimals() {
             expected,
             "{text}"
         );
+    }
+}
+
+/// Checks that each template is refused with its text on a chain with `currency`.
+fn assert_refusals(currency: Option<Currency>, cases: &[(&str, &str)]) {
+    for (template, expected) in cases {
+        let outcome = parse_with_schema(template, &PAYOUTS, currency.clone());
+        let message = outcome.expect_err(template).to_string();
+        assert!(message.contains(expected), "{template:?}: {message}");
+    }
+}
+
+#[test]
+fn unit_is_required_exactly_if_the_chain_has_two() {
+    for template in ["to,amount\n@,1500", "@,1500"] {
+        assert_refusals(
+            create_currency("EUR", 2),
+            &[(template, "\"amount (EUR)\" or")],
+        );
+        for currency in [None, create_currency("JPY", 0)] {
+            assert_eq!(
+                parse_with_schema(template, &PAYOUTS, currency).unwrap()[0].1,
+                1500
+            );
+        }
+    }
+}
+
+#[test]
+fn foreign_currency_is_refused_whatever_the_header_declares() {
+    assert_refusals(
+        create_currency("USD", 2),
+        &[
+            (
+                "to,amount (minor units),PayoutCurrency\n@,4500,JPY",
+                "row 2 names JPY",
+            ),
+            (
+                "to,amount (cents),PayoutCurrency\n@,4500,BTC",
+                "row 2 names BTC",
+            ),
+            (
+                "to,amount (cents),unit\n@,1,USD\n@,2,JPY",
+                "row 3 names JPY",
+            ),
+            (
+                "Payroll in EUR\nto,amount (cents)\n@,300000",
+                "row 1 names EUR",
+            ),
+            ("Payroll in €\nto,amount (USD)\n@,3000", "row 1 names €"),
+            ("Payroll in C$\nto,amount\n@,3000 USD", "row 1 names C$"),
+        ],
+    );
+}
+
+#[test]
+fn named_subunit_must_be_the_smallest_unit() {
+    for decimals in [0, 6] {
+        let cases = [
+            "to,amount (cents)\n@,1500",
+            "to,amount (minor units)\n@,1500",
+        ];
+        assert_refusals(
+            create_currency("USD", decimals),
+            &cases.map(|template| (template, "implies 2 decimals")),
+        );
+    }
+}
+
+#[test]
+fn columns_and_rows_with_two_readings_are_refused() {
+    assert_refusals(
+        create_currency("USD", 2),
+        &[
+            (
+                "to,amount (USD),id,memo\n@,900,1041,May\n@,1,500,1042",
+                "row 3: \"1,500\" could be one",
+            ),
+            (
+                "to,amount,amount (cents)\n@,3 USD,300",
+                "could both be the amount",
+            ),
+            (
+                "to,amount (USD),reference\n@,1250,5",
+                "\"1250,5\" could be one",
+            ),
+            (
+                "to,gross,amount (USD),memo\n@,1,500,1200",
+                "\"1,500\" could be one",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn broken_quotes_are_refused() {
+    assert_refusals(
+        None,
+        &[
+            ("to,amount\n\"@\",\"25", "row 2: a quote is not closed"),
+            (
+                "to,amount\n@,\"12\"50",
+                "row 2: \"50\" follows a closing quote",
+            ),
+            ("to;amount;memo\n@;5;\"May\"\"\nTotal;5", "not closed"),
+        ],
+    );
+}
+
+#[test]
+fn undecodable_text_is_refused() {
+    let row = format!("\nto;amount (cents)\n{RECIPIENT};3000");
+    let bytes = [b"Payroll in \x80", row.as_bytes()].concat();
+    let error = parse_sheet(&bytes, &PAYOUTS, &get_currency)
+        .unwrap()
+        .ambiguity;
+    assert!(error.unwrap().to_string().contains("row 1 is not UTF-8"));
+}
+
+#[test]
+fn unreachable_api_skips_no_unit_check() {
+    let text = format!("Salaries in USDC\nto,amount\n{RECIPIENT},3000");
+    let sheet = parse_sheet(text.as_bytes(), &PAYOUTS, &|| bail!("timed out")).unwrap();
+    assert!(sheet.ambiguity.unwrap().is::<UncheckedUnits>());
+}
+
+#[test]
+fn files_with_one_reading_are_accepted() {
+    for template in [
+        "ALL STAFF, in US$\nto,amount (USD),name\n@,250,bob",
+        "to,amount (USD),id\n@,250,1041",
+        "to,amount (USD),id\n@,250.00,101",
+        "to,amount,id\n@,250 USD,101",
+        "to,id,amount (USD),memo\n@,7,250,Invoice 12",
+        "to,amount (USD),memo\n\"@\",\"250\" ,\"a \"\"b\"\", c\"\r\n",
+        "to,amount (USD),memo,note\n@,250,5\" disk,\"\"",
+        "to,amount (minor units),PayoutCurrency,CurrencyRate\n@,25000,usd,1.0",
+    ] {
+        let rows = parse_with_schema(template, &PAYOUTS, create_currency("USD", 2));
+        assert_eq!(rows.expect(template)[0].1, 25_000, "{template:?}");
     }
 }

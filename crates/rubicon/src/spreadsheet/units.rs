@@ -1,14 +1,16 @@
 //! The unit of a file's amounts. A unit is never guessed:
 //!
 //! - It is *declared* by the amount's own cell, a currency column, or the amount column's name.
-//! - Without a declaration, an amount is in smallest units, unless the file *implies* a currency.
-//!   Such a file is refused.
+//! - It must be declared if the chain has two units: a currency with decimals.
+//! - The file must name no other currency than the chain's.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use rubicon_types::Currency;
 
 use super::{
     Columns,
-    amount::{CurrencySource, fetch_named_currency, has_code, has_fraction, is_currency_symbol},
+    amount::{CurrencySource, fetch_named_currency, has_code, has_fraction},
+    currency_mentions::{is_foreign_currency, list_currency_mentions},
     records::Record,
 };
 
@@ -26,12 +28,23 @@ const CURRENCY_WORDS: [&str; 11] = [
     "valuta",
     "waluta",
 ];
-const SMALLEST_UNIT_NAMES: [&str; 3] = ["smallest units", "minor units", "cents"];
+
+/// The file's only ambiguity is that it names no unit.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct MissingUnit(String);
+
+/// The context of a [`CurrencySource`]'s error, for a file that has passed every other check.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot check the units without the chain's currency")]
+pub struct UncheckedUnits;
 
 /// The unit that the amount column's name declares.
 #[derive(Debug, PartialEq)]
 pub enum HeaderUnit {
     Smallest,
+    Minor,
+    Cents,
     Currency(String),
 }
 
@@ -45,10 +58,13 @@ pub fn split_header_unit<'a>(cell: &'a str, name: &str) -> Option<(&'a str, Head
     let words = (suffix.split(is_separator))
         .filter(|word| !word.is_empty() && !word.eq_ignore_ascii_case("in"));
     let unit = Vec::from_iter(words).join(" ");
-    Some(match SMALLEST_UNIT_NAMES.contains(&&*unit.to_lowercase()) {
-        true => (prefix, HeaderUnit::Smallest),
-        false => (prefix, HeaderUnit::Currency(unit)),
-    })
+    let unit = match &*unit.to_lowercase() {
+        "smallest units" => HeaderUnit::Smallest,
+        "minor units" => HeaderUnit::Minor,
+        "cents" => HeaderUnit::Cents,
+        _ => HeaderUnit::Currency(unit),
+    };
+    Some((prefix, unit))
 }
 
 /// Whether the column with the name `cell` holds each row's currency.
@@ -74,7 +90,7 @@ pub fn select_code<'a>(
         }
     }
     Ok(match &columns.header_unit {
-        Some(HeaderUnit::Smallest) => None,
+        Some(HeaderUnit::Smallest | HeaderUnit::Minor | HeaderUnit::Cents) => None,
         Some(HeaderUnit::Currency(code)) => Some(code),
         None => {
             ensure!(
@@ -88,85 +104,81 @@ pub fn select_code<'a>(
     })
 }
 
-/// Fails if a reader could take the amounts that have no code of their own to be in either unit.
+/// Fails if a reader could take an amount to be in another unit or currency.
 pub fn check_units(
     headings: &[Record],
     records: &[Record],
     columns: &Columns,
     get_currency: CurrencySource<'_>,
 ) -> Result<()> {
+    let currency = get_currency().context(UncheckedUnits)?;
+    let chain_code = currency.as_ref().map(|currency| currency.code.as_str());
+    let mentions = list_currency_mentions(headings, records, columns.amount, chain_code);
     let has_own_code = |record: &&Record| has_code(record.get_cell(columns.amount));
     let mut plain_records = records.iter().filter(|record| !has_own_code(record));
-    let (None, Some(plain)) = (&columns.header_unit, plain_records.clone().next()) else {
+    let plain = plain_records.clone().next();
+    if let Some(currency) = &currency {
+        let is_code_declared =
+            plain.is_none() || matches!(columns.header_unit, Some(HeaderUnit::Currency(_)));
+        for (number, name) in &mentions {
+            ensure!(
+                !is_foreign_currency(name, &currency.code, is_code_declared),
+                "row {number} names {name}, but the chain's currency is {0}. If every amount is in {0}, delete that text",
+                currency.code
+            );
+        }
+        check_subunit(columns, currency)?;
+    }
+    let (None, Some(plain)) = (&columns.header_unit, plain) else {
         return Ok(());
     };
-    let currency = get_currency().ok();
-    let chain_code = currency.as_ref().map(|currency| currency.code.as_str());
-    let has_one_unit = (currency.as_ref()).is_some_and(|currency| currency.decimals == 0);
+    // Payment processors export `1500,EUR` for 15.00 EUR, and payroll programs for 1500.00 EUR.
+    let has_column_unit = !columns.currencies.is_empty()
+        && plain_records.any(|record| has_fraction(record.get_cell(columns.amount)));
+    if has_column_unit || (currency.as_ref()).is_some_and(|currency| currency.decimals == 0) {
+        return Ok(());
+    }
+    let describe_error = |cause: &str| {
+        let (name, code) = (&columns.amount_name, chain_code.unwrap_or("CODE"));
+        format!(
+            "row {}: amount {:?} could be in currency units or smallest units, because {cause}. In the header row, name its column \"{name} ({code})\" or \"{name} (smallest units)\"",
+            plain.number,
+            plain.get_cell(columns.amount)
+        )
+    };
     let cause = if !columns.currencies.is_empty() {
-        // Payment processors export `1500,EUR` for 15.00 EUR, and payroll programs for 1500.00 EUR.
-        if has_one_unit || plain_records.any(|record| has_fraction(record.get_cell(columns.amount)))
-        {
-            return Ok(());
-        }
         "the file has a currency column and no amount with decimals".to_owned()
-    } else if let Some(other) = records.iter().find(has_own_code).filter(|_| !has_one_unit) {
+    } else if let Some(other) = records.iter().find(has_own_code) {
         format!(
             "row {} has {:?}",
             other.number,
             other.get_cell(columns.amount)
         )
+    } else if let Some((number, name)) = mentions.first() {
+        format!("row {number} names {name}")
+    } else if currency.is_some() {
+        bail!(MissingUnit(describe_error("the file names no unit")));
     } else {
-        let is_other_unit =
-            |(_, name): &(usize, &str)| !(has_one_unit && Some(*name) == chain_code);
-        let mentions = list_currency_mentions(headings, records, columns.count, chain_code);
-        match mentions.into_iter().find(is_other_unit) {
-            Some((number, name)) => format!("row {number} names {name}"),
-            None => return Ok(()),
-        }
+        return Ok(());
     };
-    let (name, code) = (&columns.amount_name, chain_code.unwrap_or("CODE"));
-    bail!(
-        "row {}: amount {:?} could be in currency units or smallest units, because {cause}. Name its column \"{name} ({code})\" or \"{name} (smallest units)\"",
-        plain.number,
-        plain.get_cell(columns.amount)
-    )
+    bail!(describe_error(&cause))
 }
 
-/// The row number and text of each currency that a title or the header names, and of one cell of
-/// each column that has only currencies or has `chain_code`.
-fn list_currency_mentions<'a>(
-    headings: &'a [Record],
-    records: &'a [Record],
-    column_count: usize,
-    chain_code: Option<&str>,
-) -> Vec<(usize, &'a str)> {
-    let is_currency = |text: &str| {
-        Some(text) == chain_code
-            || iso_currency::Currency::from_code(text).is_some()
-            || (text.chars().count() <= 3 && text.ends_with(is_currency_symbol))
+/// Fails if the header names a subunit of `currency` that is not the chain's smallest unit.
+fn check_subunit(columns: &Columns, currency: &Currency) -> Result<()> {
+    let Currency { code, decimals } = currency;
+    let subunit_decimals = match columns.header_unit {
+        Some(HeaderUnit::Cents) => Some(2),
+        Some(HeaderUnit::Minor) => {
+            iso_currency::Currency::from_code(code).and_then(iso_currency::Currency::exponent)
+        }
+        _ => None,
     };
-    let mut mentions = Vec::new();
-    for record in headings {
-        let words = (record.text)
-            .split(|character: char| !character.is_alphabetic() && !is_currency_symbol(character));
-        let is_chain_code =
-            |word: &str| chain_code.is_some_and(|code| code.eq_ignore_ascii_case(word));
-        let names = words.filter(|word| is_currency(word) || is_chain_code(word));
-        mentions.extend(names.map(|name| (record.number, name)));
+    let name = &columns.amount_name;
+    match subunit_decimals.filter(|&count| count != u16::from(*decimals)) {
+        Some(count) => bail!(
+            "the unit of the column {name:?} implies {count} decimals, but the chain's {code} has {decimals}. Convert the amounts, and name the column \"{name} ({code})\""
+        ),
+        None => Ok(()),
     }
-    for index in 0..column_count {
-        let mut cells = (records.iter())
-            .map(|record| (record.number, record.get_cell(index)))
-            .filter(|(_, cell)| !cell.is_empty());
-        // `Bob` is a name, but `bob` and `BOB` may be the currency of Bolivia.
-        let has_only_currencies = cells.clone().all(|(_, cell)| {
-            is_currency(cell)
-                || (!cell.contains(char::is_uppercase) && is_currency(&cell.to_uppercase()))
-        });
-        mentions.extend(cells.find(|(_, cell)| {
-            has_only_currencies || chain_code.is_some_and(|code| code.eq_ignore_ascii_case(cell))
-        }));
-    }
-    mentions
 }

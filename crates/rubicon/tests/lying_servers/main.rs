@@ -310,7 +310,11 @@ impl Scenario<'_> {
         let rows: String = (1..=20)
             .map(|amount| format!("{},{amount}\n", self.recipient))
             .collect();
-        fs::write(directory.join("rows.csv"), format!("to,amount\n{rows}")).unwrap();
+        fs::write(
+            directory.join("rows.csv"),
+            format!("to,amount (smallest units)\n{rows}"),
+        )
+        .unwrap();
         rubicon_client::write_key_file(&directory.join("payer.key"), &self.key).unwrap();
         let chain_id = self.honest.chain_id();
         let arguments =

@@ -227,7 +227,7 @@ fn shard_without_replicas_is_revived_from_the_archive() {
     chain.kill_nodes(&chain.list_nodes(RoleKind::Archiver));
     fs::write(
         chain.get_path("rows.csv"),
-        format!("{},4000", payee.address),
+        format!("to,amount (smallest units)\n{},4000", payee.address),
     )
     .unwrap();
     let pay_batch = format!(
