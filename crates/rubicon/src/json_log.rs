@@ -51,15 +51,11 @@ impl<T: Serialize + DeserializeOwned> JsonLog<T> {
         }
     }
 
-    /// Appends `entry`, which is durable after the next [`sync`](Self::sync).
+    /// Durably appends `entry`. So a power loss can damage only the last line.
     pub fn append(&mut self, entry: &T) -> io::Result<()> {
         let mut line = serde_json::to_vec(entry)?;
         line.push(b'\n');
-        self.file.write_all(&line)
-    }
-
-    /// Makes every appended entry durable.
-    pub fn sync(&self) -> io::Result<()> {
+        self.file.write_all(&line)?;
         self.file.sync_data()
     }
 
@@ -73,8 +69,13 @@ impl<T: Serialize + DeserializeOwned> JsonLog<T> {
     }
 }
 
-/// A line without its end was never synced, so nothing has acted on it.
+/// A last line without its end, or with the zeros of a lost page, was never synced, so nothing has
+/// acted on it.
 fn strip_torn_line(contents: &[u8]) -> &[u8] {
-    let last_end = contents.iter().rposition(|&byte| byte == b'\n');
-    &contents[..last_end.map_or(0, |index| index + 1)]
+    match contents.split_inclusive(|&byte| byte == b'\n').next_back() {
+        Some(line) if !line.ends_with(b"\n") || line.contains(&0) => {
+            &contents[..contents.len() - line.len()]
+        }
+        _ => contents,
+    }
 }

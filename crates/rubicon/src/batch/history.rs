@@ -145,7 +145,6 @@ impl History {
         };
         if self.signings.last() != Some(&signing) {
             self.log.append(&signing)?;
-            self.log.sync()?;
             self.signings.push(signing);
         }
         Ok(())

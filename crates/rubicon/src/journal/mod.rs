@@ -104,17 +104,15 @@ impl Journal {
     pub fn record_signing(&mut self, terms: Terms, rows: Vec<(usize, u64)>) -> Result<()> {
         // Until something is signed, the file has no header, and the batch may still be edited.
         self.write_header(Some(get_unix_time_ms()))?;
-        self.append_entry(Entry::Signing { terms, rows })?;
-        Ok(self.log.sync()?)
+        self.append_entry(Entry::Signing { terms, rows })
     }
 
     /// Durably adds an attempt to the only row. Call it before sending.
     pub fn record_payment(&mut self, payment: StoredPayment) -> Result<()> {
-        self.append_entry(Entry::Payment(payment.into()))?;
-        Ok(self.log.sync()?)
+        self.append_entry(Entry::Payment(payment.into()))
     }
 
-    /// Records a final status. Losing it only costs another proof, so it is not synced.
+    /// Durably records a final status.
     pub fn record_finished(
         &mut self,
         signing_index: usize,

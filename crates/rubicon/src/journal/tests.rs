@@ -100,3 +100,22 @@ fn rows_are_fixed_by_the_first_signing_and_a_torn_line_is_replaced() {
         ]
     );
 }
+
+#[test]
+fn only_the_last_line_may_have_lost_a_page() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal");
+    let (intact, torn) = (
+        "{\"recovered\":{\"epoch\":2}}\n",
+        "{\"sig\0\0\0\0[2,41]]}}\n",
+    );
+    std::fs::write(&path, [intact, torn].concat()).unwrap();
+    drop(Journal::open(&path, Some(IDENTITY), &[]).unwrap());
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), intact);
+    for successor in [intact, "{\"fin"] {
+        let contents = [intact, torn, successor].concat();
+        std::fs::write(&path, &contents).unwrap();
+        let error = Journal::open(&path, Some(IDENTITY), &[]).err().unwrap();
+        assert!(error.to_string().contains("line 2 is damaged"), "{error}");
+    }
+}
