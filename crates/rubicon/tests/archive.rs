@@ -120,7 +120,7 @@ fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
     let [payer, payee, other] =
         ["payer.key", "payee.key", "other.key"].map(|name| create_account(directory, name));
     let payouts: String = (1..=8_000)
-        .map(|amount| format!("{other},{amount},{amount}\n"))
+        .map(|amount| format!("{other};{amount};{amount}\n"))
         .collect();
     fs::write(directory.join("hosts.toml"), hosts).unwrap();
     fs::write(
@@ -130,7 +130,7 @@ fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
     .unwrap();
     fs::write(
         directory.join("payouts.csv"),
-        format!("to,amount,reference\n{payouts}"),
+        format!("to;amount;reference\n{payouts}"),
     )
     .unwrap();
     run_command(

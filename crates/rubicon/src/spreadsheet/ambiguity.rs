@@ -45,13 +45,22 @@ pub fn check_cell_boundaries(
     columns: &Columns,
     get_currency: CurrencySource<'_>,
 ) -> Result<()> {
+    // Where `12,50` is no valid amount, it may still be a mistyped one, unless the next column has
+    // numbers of its own.
+    let mut next_cells = records
+        .iter()
+        .map(|record| record.get_cell(columns.amount + 1));
+    let is_next_column_numeric = next_cells.clone().all(|cell| cell.parse::<u128>().is_ok())
+        && next_cells.any(|cell| cell.len() != 2);
     let check_record = |record: &Record| {
         check_quotes(record.text, delimiter)?;
         let decimals = match select_code(record, columns, get_currency)? {
             Some(code) => fetch_named_currency("the row", code, get_currency)?.decimals,
             None => 0,
         };
-        check_commas(record, columns, decimals.into())
+        check_commas(record, columns, |digit_count| {
+            digit_count <= decimals.into() || (digit_count == 2 && !is_next_column_numeric)
+        })
     };
     map_records(records, check_record).map(drop)
 }
@@ -81,14 +90,18 @@ fn check_quotes(mut text: &str, delimiter: char) -> Result<()> {
 
 /// A row may omit its last cells, so the number of cells cannot show that an unquoted comma has split
 /// a number. Such a comma before the recipient is harmless, because it would displace the address.
-fn check_commas(record: &Record, columns: &Columns, decimals: usize) -> Result<()> {
+fn check_commas(
+    record: &Record,
+    columns: &Columns,
+    is_fraction_length: impl Fn(usize) -> bool,
+) -> Result<()> {
     let could_next_be_amount = is_number(record.get_cell(columns.amount + 1));
     let indexes = (columns.recipient + 1..=columns.amount).rev();
     for index in indexes.filter(|&index| index == columns.amount || could_next_be_amount) {
         let (left, right) = (record.get_cell(index), record.get_cell(index + 1));
         let joined = format!("{left},{right}");
         ensure!(
-            !(is_split_number(left, right, decimals) && record.text.contains(&joined)),
+            !(is_split_number(left, right, &is_fraction_length) && record.text.contains(&joined)),
             "{joined:?} could be one number or two cells; write one number without the comma, or quote \
              {right:?}. A file with semicolons, or with the address as its last column, needs no quotes"
         );

@@ -147,8 +147,12 @@ pub fn is_number(text: &str) -> bool {
 }
 
 /// Whether `left,right` can also be read as one number, such as `1,500.00`, `12,50` or `12,5 EUR`.
-/// A number without a code can have up to `decimals` digits after its decimal mark.
-pub fn is_split_number(left: &str, right: &str, decimals: usize) -> bool {
+/// `is_fraction_length` says how many digits can follow the decimal mark of a number without a code.
+pub fn is_split_number(
+    left: &str,
+    right: &str,
+    is_fraction_length: impl Fn(usize) -> bool,
+) -> bool {
     let suffix = right.trim_start_matches(|character: char| character.is_ascii_digit());
     let whole = left.trim_start_matches(|character: char| !character.is_ascii_digit());
     let has_prefix = whole.len() < left.len();
@@ -158,8 +162,6 @@ pub fn is_split_number(left: &str, right: &str, decimals: usize) -> bool {
         // With a code, a fraction can have any number of digits.
         _ if is_currency_name(suffix.trim_start()) => true,
         3 if whole.len() <= 3 => !suffix.starts_with(['-', '/']),
-        digit_count => {
-            suffix.is_empty() && (has_prefix || digit_count == 2 || digit_count <= decimals)
-        }
+        digit_count => suffix.is_empty() && (has_prefix || is_fraction_length(digit_count)),
     }
 }

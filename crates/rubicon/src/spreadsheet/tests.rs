@@ -478,6 +478,7 @@ fn files_with_one_reading_are_accepted() {
     for template in [
         "ALL STAFF, in US$\nto,amount (USD),name\n@,250,bob",
         "to,amount (USD),id\n@,250,1041",
+        "to,amount (cents),id\n@,25000,10\n@,25000,9",
         "to,amount (USD),id\n@,250.00,101",
         "to,amount,id\n@,250 USD,101",
         "to,id,amount (USD),memo\n@,7,250,Invoice 12",
