@@ -6,7 +6,8 @@
 
 **Cause.** Smallest units were the default unless something in the file hinted at a currency.
 
-**Fix.** If the currency has decimals, a payout or balance file must name its unit. A results file is exempt, because its format defines the unit.
+**Fix.** If the currency has decimals, a payout file must name its unit. A results file is exempt, because its format defines the unit.
+The first version also required it of `genesis --balances`. That broke every script that creates a chain, although a genesis moves no money, so it was undone.
 
 **Test.** `unit_is_required_exactly_if_the_chain_has_two` in crates/rubicon/src/spreadsheet/tests.rs, and `check_only_a_begun_batch_may_be_ambiguous` in crates/rubicon/tests/payment_records.rs.
 

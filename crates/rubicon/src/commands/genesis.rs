@@ -14,7 +14,7 @@ use rubicon_types::{EpochConfig, VoteScheme};
 
 use crate::{
     money_arguments::MoneyArguments,
-    spreadsheet::{BALANCES, read_sheet},
+    spreadsheet::{BALANCES, MissingUnit, read_sheet},
 };
 
 /// The arguments of `rubicon genesis`.
@@ -217,8 +217,12 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
     spec.money.validate()?;
     if let Some(path) = &arguments.balances {
         let sheet = read_sheet(path, &BALANCES, &|| Ok(spec.money.currency.clone()))?;
-        if let Some(error) = sheet.ambiguity {
-            return Err(error.context(path.display().to_string()));
+        match sheet.ambiguity {
+            // Like every other amount of a genesis, a balance is in smallest units by default.
+            Some(error) if !error.is::<MissingUnit>() => {
+                return Err(error.context(path.display().to_string()));
+            }
+            _ => {}
         }
         spec.opening_balances = sheet
             .rows
