@@ -3,7 +3,7 @@
 //! A process that returns after a long absence compares its head with the validators' block at the
 //! same height. The summaries are in files outside the log, so pruning never copies them.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use rubicon_master::{BlockSummary, Finality, FinalityProof, ProvenBlock};
@@ -13,7 +13,7 @@ use rubicon_store::Store;
 use rubicon_types::{decode, encode};
 
 use crate::{
-    chain::Chain, committed::CommittedChain, message::ProviderRequest, record::MASTER_SHARD,
+    chain::Chain, committed::CommittedChain, message::ProviderRequest, node::MIN_RESPONSE_TIMEOUT, record::MASTER_SHARD,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -21,7 +21,6 @@ const FORMAT_VERSION: u8 = 1;
 const FILE_HEIGHT_COUNT: u64 = 256;
 /// About 40 MB, and 43 hours at one block per tick.
 const MAX_FILE_COUNT: usize = 1024;
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_REQUESTS: usize = 32;
 
 /// Summaries in ascending order. Each has a proof, unless a later entry's proof extends to it.
@@ -127,7 +126,7 @@ pub(crate) async fn fetch_ancestor(
             min_head_height,
         };
         let block: ProvenBlock = node
-            .request::<Option<_>>(validator, Channel::Provider, request, REQUEST_TIMEOUT)
+            .request::<Option<_>>(validator, Channel::Provider, request, MIN_RESPONSE_TIMEOUT)
             .await??;
         let verifier = node.members.finality.clone();
         let verify =

@@ -12,7 +12,7 @@ const CHECKPOINT_FORMAT_VERSION: u8 = 2;
 /// The shard number in the keys of the master chain's records.
 pub(crate) const MASTER_SHARD: u8 = 255;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum RecordKind {
     /// A `FinalMasterBlock`, keyed by its height.
     FinalBlock = 0,

@@ -1,6 +1,7 @@
 //! Confirms with validators that this process has the newest final block.
 
 use std::{
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -12,11 +13,10 @@ use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use rubicon_types::{TICK_MS, compute_quorum};
 use tokio::sync::Mutex;
 
-use crate::{chain::Chain, committed::CommittedChain};
+use crate::{chain::Chain, committed::CommittedChain, node::MIN_RESPONSE_TIMEOUT};
 
-/// How long to wait for one validator before asking all.
+/// How long to wait for one validator before asking all. Its later response still counts.
 const SINGLE_TIMEOUT: Duration = Duration::from_millis(250);
-const BROADCAST_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// One validator cannot confirm an older head, since it may have been cut off with this process.
 const MAX_HEAD_AGE_MS: u64 = TICK_MS + 100;
@@ -36,7 +36,7 @@ impl Refresher {
         let mut confirmed_round = self.confirmed_round.lock().await;
         while *confirmed_round <= earlier_count {
             let round = self.started_round_count.fetch_add(1, Ordering::SeqCst) + 1;
-            match confirm_with_one(chain).await || confirm_with_all(chain).await {
+            match confirm_head(chain).await {
                 true => *confirmed_round = round,
                 false => chain.node.runtime.sleep(RETRY_DELAY).await,
             }
@@ -44,10 +44,23 @@ impl Refresher {
     }
 }
 
+async fn confirm_head(chain: &Arc<Chain>) -> bool {
+    let mut single = pin!(confirm_with_one(chain));
+    let runtime = &chain.node.runtime;
+    match runtime.timeout(SINGLE_TIMEOUT, &mut single).await {
+        Some(is_confirmed) => is_confirmed || confirm_with_all(chain).await,
+        None => tokio::select! {
+            biased;
+            true = single => true,
+            is_confirmed = confirm_with_all(chain) => is_confirmed,
+        },
+    }
+}
+
 async fn confirm_with_one(chain: &Arc<Chain>) -> bool {
     chain
         .node
-        .request_update(chain.node.select_peer(), SINGLE_TIMEOUT)
+        .request_update(chain.node.select_peer(), MIN_RESPONSE_TIMEOUT)
         .await
         && has_recent_head(chain)
 }
@@ -61,7 +74,7 @@ async fn confirm_with_all(chain: &Arc<Chain>) -> bool {
     let validator_count = chain.node.members.validator_nodes.len();
     let required_count = validator_count - compute_quorum(validator_count) + 1;
     let requests: FuturesUnordered<_> = (0..validator_count as u16)
-        .map(|validator| chain.node.request_update(validator, BROADCAST_TIMEOUT))
+        .map(|validator| chain.node.request_update(validator, MIN_RESPONSE_TIMEOUT))
         .collect();
     let confirmations = requests.filter(|is_current| ready(*is_current));
     confirmations.take(required_count).count().await == required_count

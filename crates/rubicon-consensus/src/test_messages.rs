@@ -8,7 +8,7 @@ use rubicon_master::{
 use rubicon_types::{Hash, Header, Signature, decode, encode};
 
 use crate::message::{
-    ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest, Submission, TickMessage, Vote,
+    ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest, RecoveryQueryResponse, Submission, TickMessage, Vote,
 };
 
 /// Encodes a vote, or with `block` a proposal.
@@ -93,4 +93,11 @@ pub fn encode_update_request(height: u64) -> Vec<u8> {
         block_hash: Hash::ZERO,
         is_subscribing: true,
     })
+}
+
+/// If `payload` answers a recovery query, returns the same answer with a `stalled_ms` of 0.
+pub fn clear_reported_stall(payload: &[u8]) -> Option<Vec<u8>> {
+    let mut response: RecoveryQueryResponse = decode(payload).ok()?;
+    response.report.stalled_ms = 0;
+    Some(encode(&response))
 }

@@ -29,8 +29,9 @@ use crate::transport::{
 };
 use crate::{Identity, Lane};
 
-/// Shorter than the kernel's first SYN retransmission, so a healed partition is noticed sooner.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Above the longest supported round trip of 500 ms, and shorter than the kernel's first SYN
+/// retransmission, so a healed partition is noticed sooner.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// From a record's length to its last byte.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(10);

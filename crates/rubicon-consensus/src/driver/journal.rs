@@ -1,6 +1,6 @@
 //! A validator's log records above the last finalization: what a restart must not contradict.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -43,7 +43,7 @@ pub(crate) struct Journal {
     /// Views count from 1 in each epoch, so every key names the epoch.
     epoch_id: Hash,
     /// The records that pruning must copy forward, each with its view or height.
-    live_records: Vec<(RecordKind, u64, Bytes)>,
+    live_records: BTreeSet<(RecordKind, u64, Bytes)>,
     has_unreadable_record: bool,
 }
 
@@ -61,7 +61,7 @@ impl Journal {
             has_unreadable_record: false,
             epoch_id,
             store,
-            live_records: Vec::new(),
+            live_records: BTreeSet::new(),
         };
         let mut certificates: Vec<QuorumCertificate> = journal
             .load_records(records, RecordKind::Certificate, head.view)
@@ -145,12 +145,7 @@ impl Journal {
 
     /// Returns whether the record is new.
     fn track_record(&mut self, kind: RecordKind, height: u64, payload: Bytes) -> bool {
-        let record = (kind, height, payload);
-        let is_new = !self.live_records.contains(&record);
-        if is_new {
-            self.live_records.push(record);
-        }
-        is_new
+        self.live_records.insert((kind, height, payload))
     }
 
     /// Appends a record unless the log already holds it. It is durable after the next sync.

@@ -16,8 +16,11 @@ use crate::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a conclusive recovery query waits for the remaining peers.
+/// How long the first conclusive recovery query waits for the remaining peers. It doubles with each
+/// retry, because the fastest responders may include faulty ones.
 const GRACE_PERIOD: Duration = Duration::from_millis(150);
+/// Above the longest supported round trip.
+const MAX_GRACE_PERIOD: Duration = Duration::from_millis(600);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -48,8 +51,10 @@ pub(super) fn start_recovery_query(chain: &Arc<Chain>, store: Store, recovery: &
 
 impl QueryTask {
     async fn run(self) {
+        let mut grace_period = GRACE_PERIOD;
         while !self.chain.is_voting() {
-            let (mut query, candidates) = self.collect_responses().await;
+            let (mut query, candidates) = self.collect_responses(grace_period).await;
+            grace_period = (2 * grace_period).min(MAX_GRACE_PERIOD);
             let certificates = self.select_certificates(candidates);
             let views = (certificates.iter()).map(|entry| compute_entered_view(&entry.subject));
             query.highest_view = views.fold(self.view, u64::max);
@@ -108,7 +113,7 @@ impl QueryTask {
 
     /// Retries until the responders and this validator are a quorum. Also returns their unverified
     /// certificates.
-    async fn collect_responses(&self) -> (RecoveryQuery, Vec<QuorumCertificate>) {
+    async fn collect_responses(&self, grace_period: Duration) -> (RecoveryQuery, Vec<QuorumCertificate>) {
         let node = &self.chain.node;
         let validator_count = node.members.validator_nodes.len();
         let mut requests: FuturesUnordered<_> = (0..validator_count as u16)
@@ -132,7 +137,7 @@ impl QueryTask {
         }
         query.is_log_complete = !self.store.is_incomplete();
         let timeout = match query.is_conclusive(validator_count) {
-            true => GRACE_PERIOD,
+            true => grace_period,
             false => REQUEST_TIMEOUT,
         };
         let collect_remaining = async {

@@ -21,7 +21,7 @@ use rubicon_master::QuorumCertificate;
 
 use crate::{
     message::Vote,
-    node::Node,
+    node::{MIN_RESPONSE_TIMEOUT, Node},
     schedule::{Schedule, TERM_LENGTH},
 };
 use blocker::MutingBlocker;
@@ -71,12 +71,13 @@ impl Engine {
             timeout_retry: ENGINE_TIMEOUT,
             view_retention: ViewDelta::new(2),
             skip: SkipPolicy::Disabled,
-            fetch_timeout: NonZeroDuration::new_panic(Duration::from_millis(200)),
+            // The resolver discards a response that arrives later.
+            fetch_timeout: NonZeroDuration::new_panic(MIN_RESPONSE_TIMEOUT),
             fetch_retry_delay: Duration::from_millis(50),
             forward: ForwardPolicy::Disabled,
         };
-        let (votes, vote_receiver) = Input::new(&blocker);
-        let (certificates, certificate_receiver) = Input::new(&blocker);
+        let (votes, vote_receiver) = Input::new(node, &blocker);
+        let (certificates, certificate_receiver) = Input::new(node, &blocker);
         let context = EngineContext::new(node.runtime.clone());
         simplex::Engine::new(context, config).start(
             (DiscardingSender, vote_receiver),

@@ -32,6 +32,10 @@ pub(super) struct Subscription {
     deadline_ms: MonotonicMs,
     attempt: Option<Attempt>,
     attempt_count: u64,
+    /// When the last attempts started, newest first.
+    start_times_ms: [MonotonicMs; 4],
+    /// Of the last successful response, even a late one. It extends [`UPDATE_TIMEOUT_MS`].
+    round_trip_ms: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +71,8 @@ impl Subscription {
             deadline_ms: MonotonicMs::ZERO,
             attempt: None,
             attempt_count: 0,
+            start_times_ms: Default::default(),
+            round_trip_ms: 0,
         }
     }
 
@@ -78,6 +84,10 @@ impl Subscription {
         attempt_number: u64,
         is_current: bool,
     ) {
+        let index = (self.attempt_count - attempt_number) as usize;
+        if is_current && let Some(&started_at_ms) = self.start_times_ms.get(index) {
+            self.round_trip_ms = context.now.monotonic_ms - started_at_ms;
+        }
         let Some(attempt) = self
             .attempt
             .take_if(|_| attempt_number == self.attempt_count)
@@ -160,11 +170,13 @@ impl Subscription {
             Attempt::Substitution(candidate) | Attempt::Poll(candidate) => candidate,
         };
         let timeout_ms = match chain.is_synced() && context.is_clock_set {
-            true => UPDATE_TIMEOUT_MS,
+            true => (UPDATE_TIMEOUT_MS + self.round_trip_ms).min(SYNC_TIMEOUT_MS),
             false => SYNC_TIMEOUT_MS,
         };
         (self.attempt, self.deadline_ms) = (Some(attempt), context.schedule_timeout(timeout_ms));
         self.attempt_count += 1;
+        self.start_times_ms.rotate_right(1);
+        self.start_times_ms[0] = context.now.monotonic_ms;
         request_update(
             context,
             provider,

@@ -11,6 +11,7 @@ mod known_issues;
 mod migration;
 mod recovery;
 mod revisions;
+mod slow_links;
 mod tick_votes;
 mod versions;
 mod witnesses;

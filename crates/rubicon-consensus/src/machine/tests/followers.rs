@@ -407,3 +407,15 @@ fn only_a_collator_connects_to_each_of_the_next_six_leaders_in_turn() {
         );
     }
 }
+
+#[test]
+fn late_response_extends_the_timeout_of_later_renewals() {
+    let mut fixture = start_follower();
+    let (start_ms, late_request) = fixture.wait_for_subscription();
+    fixture.advance_to(start_ms + 499);
+    fixture.answer_update(late_request, &[]);
+    fixture.take_update_requests();
+    let (start_ms, _) = fixture.wait_for_subscription();
+    let (retry_ms, _) = fixture.wait_for_subscription();
+    assert!(retry_ms - start_ms > 499, "{start_ms} to {retry_ms} ms");
+}
