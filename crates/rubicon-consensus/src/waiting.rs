@@ -87,6 +87,13 @@ impl WaitReasons {
         }
     }
 
+    /// Clears the own reason if the witnesses caused it.
+    pub fn clear_witness_reason(&mut self) {
+        if let Some(WaitReason::LaterBlock { .. } | WaitReason::Archive) = self.own {
+            self.set_own_reason(None);
+        }
+    }
+
     pub fn record_report(
         &mut self,
         validator: u16,

@@ -77,16 +77,33 @@ impl QueryTask {
             }
             self.chain.node.runtime.sleep(SURVEY_INTERVAL).await;
         }
+        // A witness's finalization also ends an abstention, although its block may be missing.
+        while self.gate.get_later_block().is_some() && !self.chain.is_halted() {
+            self.wait_for_decision(true).await;
+            self.chain.node.runtime.sleep(SURVEY_INTERVAL).await;
+        }
+        self.chain.wait_reasons.lock().set_own_reason(None);
     }
 
     /// Returns whether the driver may act on `query`.
+    async fn check_witnesses(&self, query: &RecoveryQuery) -> bool {
+        let (chain, node) = (&self.chain, &self.chain.node);
+        let validator_count = node.members.validator_nodes.len();
+        // Voting ends the polling of witnesses, so it must not start during a wait for the time.
+        let mut states = chain.watch_state();
+        let clock = async { states.wait_for(|_| chain.is_clock_set()).await.is_ok() };
+        let is_usable = !query.is_conclusive(validator_count)
+            || (node.runtime.timeout(SURVEY_INTERVAL, clock).await).is_some();
+        (self.wait_for_decision(query.has_voting_peer(validator_count))).await && is_usable
+    }
+
+    /// Returns whether the witnesses allow the start.
     ///
     /// A witness's finalization is adopted like a peer's. The head then reaches it if this or any
     /// reachable validator has the block. Otherwise the logged certificate excludes a fork, even
     /// after a restart without that witness.
-    async fn check_witnesses(&self, query: &RecoveryQuery) -> bool {
+    async fn wait_for_decision(&self, are_peers_voting: bool) -> bool {
         let (chain, node) = (&self.chain, &self.chain.node);
-        let are_peers_voting = query.has_voting_peer(node.members.validator_nodes.len());
         let mut adopted_height = 0;
         while !chain.is_halted() {
             if let Some(block) = self.gate.get_later_block()
@@ -100,7 +117,10 @@ impl QueryTask {
                     .send_event(ConsensusEvent::FinalizationWitnessed(finalization));
             }
             match self.gate.decide_start(are_peers_voting, |_| false) {
-                Decision::Resume => return true,
+                Decision::Resume => {
+                    chain.wait_reasons.lock().clear_witness_reason();
+                    return true;
+                }
                 Decision::Pending => node.runtime.sleep(WITNESS_POLL_INTERVAL).await,
                 Decision::Wait(reason) => {
                     chain.wait_reasons.lock().set_own_reason(Some(reason));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rubicon_master::ProvenBlock;
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
@@ -11,26 +11,55 @@ use rubicon_types::{MonotonicMs, NodeId, Role, decode, encode};
 
 use super::{
     message::WitnessReport,
-    rules::{Decision, Findings},
+    rules::{Decision, Findings, REQUEST_TIMEOUT_MS},
 };
 use crate::{chain::Chain, epochs::install_epoch_starts};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(REQUEST_TIMEOUT_MS);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A witness that has reported is asked again, because it may have restarted with newer data.
+const REFRESH_INTERVAL_MS: u64 = 500;
 const MAX_RECENT_HEAD_AGE_MS: u64 = 60_000;
 
-/// Asks each witness until it has reported, or the validator has resumed.
+/// Polls each witness until the validator votes.
 pub(crate) struct StartGate {
     chain: Arc<Chain>,
-    started_at_ms: MonotonicMs,
+    witnesses: BTreeSet<NodeId>,
     reports: Mutex<Reports>,
 }
 
 struct Reports {
-    silent_witnesses: BTreeSet<NodeId>,
+    round: Round,
     is_archive_missing: bool,
     highest_block: Option<ProvenBlock>,
-    has_resumed: bool,
+    /// Since when the head has been below a reported block.
+    behind_since_ms: MonotonicMs,
+}
+
+/// The requests since the start, or since the operator's last confirmation.
+struct Round {
+    confirmation_count: u8,
+    started_at_ms: MonotonicMs,
+    silent_witnesses: BTreeSet<NodeId>,
+    /// The witnesses whose first request has neither succeeded nor failed.
+    pending_witnesses: BTreeSet<NodeId>,
+}
+
+impl Round {
+    fn new(chain: &Chain, witnesses: &BTreeSet<NodeId>) -> Self {
+        Self {
+            confirmation_count: count_confirmations(chain),
+            started_at_ms: chain.node.monotonic_ms(),
+            silent_witnesses: witnesses.clone(),
+            pending_witnesses: witnesses.clone(),
+        }
+    }
+}
+
+fn count_confirmations(chain: &Chain) -> u8 {
+    (chain.store.as_ref()).map_or(0, |store| {
+        u8::from(store.is_clock_confirmed()) + u8::from(store.is_start_confirmed())
+    })
 }
 
 impl StartGate {
@@ -40,15 +69,16 @@ impl StartGate {
         let witnesses =
             roles.filter(|(_, role)| !matches!(role, Role::Verifier { .. } | Role::Gateway));
         let is_archiver = |role| matches!(role, Role::Archiver { .. });
+        let ids = witnesses.clone().map(|(id, _)| id).collect();
         let gate = Arc::new(Self {
             chain: Arc::clone(chain),
-            started_at_ms: node.monotonic_ms(),
             reports: Mutex::new(Reports {
-                silent_witnesses: witnesses.clone().map(|(id, _)| id).collect(),
+                round: Round::new(chain, &ids),
                 is_archive_missing: witnesses.clone().any(|(_, role)| is_archiver(role)),
                 highest_block: None,
-                has_resumed: false,
+                behind_since_ms: node.monotonic_ms(),
             }),
+            witnesses: ids,
         });
         for (witness, role) in witnesses {
             let task = Arc::clone(&gate).poll_witness(witness, is_archiver(role));
@@ -63,18 +93,25 @@ impl StartGate {
         block.filter(|block| block.summary.height > self.chain.get_height())
     }
 
-    /// [`Decision::Resume`] is permanent. `is_held` says whether the validator will continue from
-    /// a later block although that is not its head.
+    /// Starts a new round if a confirmation has arrived.
+    fn lock_reports(&self) -> MutexGuard<'_, Reports> {
+        let mut reports = self.reports.lock();
+        if reports.round.confirmation_count != count_confirmations(&self.chain) {
+            reports.round = Round::new(&self.chain, &self.witnesses);
+        }
+        reports
+    }
+
+    /// Decides from the reports so far; a later report can revoke [`Decision::Resume`]. `is_held`
+    /// says whether the validator will continue from a later block although that is not its head.
     pub fn decide_start(
         &self,
         are_peers_voting: bool,
         is_held: impl Fn(&ProvenBlock) -> bool,
     ) -> Decision {
         let (chain, node) = (&self.chain, &self.chain.node);
-        let mut reports = self.reports.lock();
-        if reports.has_resumed {
-            return Decision::Resume;
-        }
+        let is_start_confirmed = chain.store.as_ref().is_some_and(Store::is_start_confirmed);
+        let mut reports = self.lock_reports();
         // The process is about to halt, or to enter a later epoch.
         if chain.is_halted() || chain.epochs.has_later_epoch() {
             return Decision::Pending;
@@ -84,35 +121,51 @@ impl StartGate {
             true => node.runtime.now_ms(),
             false => node.runtime.read_wall_clock_us() / 1000,
         };
+        let later_height = (reports.highest_block.as_ref())
+            .filter(|block| block.summary.height > head.height && !is_held(block))
+            .map(|block| block.summary.height);
+        let since_ms = match later_height {
+            Some(_) => reports.behind_since_ms,
+            None => reports.round.started_at_ms,
+        };
         let findings = Findings {
-            elapsed_ms: node.monotonic_ms() - self.started_at_ms,
-            later_height: (reports.highest_block.as_ref())
-                .filter(|block| block.summary.height > head.height && !is_held(block))
-                .map(|block| block.summary.height),
-            has_silent_witness: !reports.silent_witnesses.is_empty(),
+            elapsed_ms: node.monotonic_ms() - since_ms,
+            later_height,
+            has_silent_witness: !reports.round.silent_witnesses.is_empty(),
+            has_pending_request: !reports.round.pending_witnesses.is_empty(),
             is_archive_missing: reports.is_archive_missing,
             is_head_recent: head.height > 0
                 && now_ms.abs_diff(head.time_ms) <= MAX_RECENT_HEAD_AGE_MS,
             are_peers_voting,
-            is_start_confirmed: chain.store.as_ref().is_some_and(Store::is_start_confirmed),
+            is_start_confirmed,
         };
         let decision = findings.decide_start();
-        reports.has_resumed = decision == Decision::Resume;
+        // A head that was recent enough does not need the archive once it has aged.
+        reports.is_archive_missing &= decision != Decision::Resume;
         decision
     }
 
     async fn poll_witness(self: Arc<Self>, witness: NodeId, is_archiver: bool) {
-        while !self.reports.lock().has_resumed && !self.chain.is_halted() {
-            if let Some(lacks_chain) = self.request_report(witness).await {
-                let has_archive = is_archiver && !(lacks_chain && self.expects_archived_block());
-                let mut reports = self.reports.lock();
-                reports.silent_witnesses.remove(&witness);
+        let node = &self.chain.node;
+        let mut refresh_at_ms = MonotonicMs::ZERO;
+        while !self.chain.is_voting() && !self.chain.is_halted() {
+            let is_silent = (self.lock_reports().round.silent_witnesses).contains(&witness);
+            if is_silent || node.monotonic_ms() >= refresh_at_ms {
+                let confirmation_count = count_confirmations(&self.chain);
+                let lacks_chain = self.request_report(witness).await;
+                refresh_at_ms = node.monotonic_ms() + REFRESH_INTERVAL_MS;
+                let has_archive = is_archiver
+                    && lacks_chain.is_some_and(|lacks| !(lacks && self.expects_archived_block()));
+                let mut reports = self.lock_reports();
                 reports.is_archive_missing &= !has_archive;
-                if has_archive || !is_archiver {
-                    return;
+                if reports.round.confirmation_count == confirmation_count {
+                    reports.round.pending_witnesses.remove(&witness);
+                    if lacks_chain.is_some() {
+                        reports.round.silent_witnesses.remove(&witness);
+                    }
                 }
             }
-            self.chain.node.runtime.sleep(RETRY_INTERVAL).await;
+            node.runtime.sleep(RETRY_INTERVAL).await;
         }
     }
 
@@ -134,6 +187,10 @@ impl StartGate {
         if let Some(block) = &report.block {
             // A witness that has just started may know the start of that epoch at the next request.
             self.chain.epochs.verified.get_epoch(block.summary.epoch)?;
+            let highest = &self.reports.lock().highest_block;
+            if (highest.as_ref()).is_some_and(|highest| highest.summary == block.summary) {
+                return Some(report.lacks_chain);
+            }
         }
         let verifier = node.members.finality.clone();
         let verify = move || report.block.filter(|block| block.is_valid(&verifier));
@@ -144,12 +201,13 @@ impl StartGate {
             if height > head_height {
                 tracing::info!(%witness, height, head_height, "a witness shows a later final block");
             }
-            let highest = &mut self.reports.lock().highest_block;
-            if highest
-                .iter()
-                .all(|highest| highest.summary.height < height)
-            {
-                *highest = Some(block);
+            let mut reports = self.reports.lock();
+            let highest_height = (reports.highest_block.as_ref()).map(|block| block.summary.height);
+            if highest_height <= Some(head_height) {
+                reports.behind_since_ms = node.monotonic_ms();
+            }
+            if highest_height < Some(height) {
+                reports.highest_block = Some(block);
             }
         }
         Some(report.lacks_chain)

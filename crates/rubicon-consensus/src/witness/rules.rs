@@ -6,15 +6,19 @@ use crate::waiting::WaitReason;
 const WITNESS_TIMEOUT_MS: u64 = 2_000;
 /// Applies instead if the head is recent, so that a stopped witness hardly delays a restart.
 const RECENT_HEAD_TIMEOUT_MS: u64 = 500;
+/// Allows for the connection, its handshake and the request at the longest supported round trip.
+pub(super) const REQUEST_TIMEOUT_MS: u64 = 2_500;
 
 /// What a starting validator knows.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Findings {
-    /// The time since it first asked.
+    /// The time since it first asked or was last confirmed, or since it has had a `later_height`.
     pub elapsed_ms: u64,
     /// The height of a witness's final block that it lacks.
     pub later_height: Option<u64>,
     pub has_silent_witness: bool,
+    /// Whether the first request to a silent witness is still in progress.
+    pub has_pending_request: bool,
     /// Whether the chain has an archive, and no archiver has reported from it.
     pub is_archive_missing: bool,
     /// Whether its newest final block is from about the last minute.
@@ -43,8 +47,9 @@ impl Findings {
                 (Decision::Wait(WaitReason::Archive), WITNESS_TIMEOUT_MS)
             }
             None if !self.has_silent_witness => (Decision::Resume, 0),
+            None if self.is_head_recent && self.are_peers_voting => (Decision::Resume, 0),
+            None if self.has_pending_request => (Decision::Resume, REQUEST_TIMEOUT_MS),
             None if !self.is_head_recent => (Decision::Resume, WITNESS_TIMEOUT_MS),
-            None if self.are_peers_voting => (Decision::Resume, 0),
             None => (Decision::Resume, RECENT_HEAD_TIMEOUT_MS),
         };
         match self.elapsed_ms < timeout_ms {
@@ -76,9 +81,13 @@ mod tests {
             is_head_recent: true,
             ..unarchived
         };
+        let distant = Findings {
+            has_pending_request: true,
+            ..recent
+        };
         let running = Findings {
             are_peers_voting: true,
-            ..recent
+            ..distant
         };
         let stale = Findings {
             later_height: Some(9),
@@ -91,6 +100,7 @@ mod tests {
             (unarchived, 2_000, Decision::Wait(WaitReason::Archive)),
             (confirmed, 2_000, Decision::Resume),
             (recent, 500, Decision::Resume),
+            (distant, 2_500, Decision::Resume),
             (running, 0, Decision::Resume),
             (
                 stale,

@@ -37,6 +37,8 @@ pub struct Cluster {
     pub topology: Arc<Topology>,
     pub store_config: StoreConfig,
     pub disks: Vec<MemoryDisk>,
+    /// If set, processes start in a new boot, with this offset of the wall clock.
+    pub reboot_offset_ms: Option<i64>,
     processes: Vec<Option<Process>>,
     produces_headers: bool,
     pub observations: Arc<Mutex<Observations>>,
@@ -174,6 +176,7 @@ impl Cluster {
                 .inspect(|disk| confirm_start(disk).unwrap())
                 .collect(),
             processes: (0..node_count).map(|_| None).collect(),
+            reboot_offset_ms: None,
             produces_headers: true,
             observations,
             runtime,
@@ -270,6 +273,10 @@ impl Cluster {
 
     pub async fn start_node(&mut self, node: usize) {
         let simulated = SimulatedProcess::start(&self.context);
+        if let Some(offset_ms) = self.reboot_offset_ms {
+            simulated.set_boot_id(1);
+            simulated.set_clock_offset_ms(offset_ms);
+        }
         let runtime = simulated.runtime();
         let network = self.fabric.start_node(&runtime, NodeId(node as u16));
         let (genesis, topology) = (Arc::clone(&self.genesis), Arc::clone(&self.topology));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rubicon_consensus::Witness;
 use rubicon_master::{FinalityVerifier, ProvenBlock};
+use rubicon_network::simulated::LinkConditions;
 use rubicon_runtime::{SimulatedContext, SimulatedProcess, simulate};
 use rubicon_store::{Confirmation, MemoryDisk};
 use rubicon_types::{NodeId, Role};
@@ -250,5 +251,62 @@ fn confirmed_clock_does_not_start_restored_copies() {
         cluster.confirm_validators(Confirmation::Clock);
         cluster.start_nodes(&REPLICAS).await;
         cluster.check_wait(&VALIDATORS, "too many validators").await;
+    });
+}
+
+#[test]
+fn witness_counts_if_it_starts_or_gets_newer_data_before_the_confirmation() {
+    for has_reported_earlier in [false, true] {
+        simulate(1, |context| async move {
+            let mut cluster = Cluster::start_with_archive(context).await;
+            let old_block = ProvenBlock::from(&*cluster.fetch_block(0, 1).await);
+            let block = cluster.restore_images(&REPLICAS, 5_000).await;
+            cluster.disks = Vec::from_iter(cluster.disks.iter().map(MemoryDisk::create_backup));
+            let restored = has_reported_earlier.then(|| cluster.start_archiver(Some(old_block)));
+            cluster.start_nodes(&REPLICAS).await;
+            cluster.check_wait(&VALIDATORS, "too many validators").await;
+            restored.into_iter().for_each(|(process, _)| process.kill());
+            let _archiver = cluster.start_archiver(Some(block));
+            cluster.confirm_validators(Confirmation::Start);
+            cluster.check_wait(&VALIDATORS, "a witness holds").await;
+        });
+    }
+}
+
+#[test]
+fn witness_counts_if_it_starts_during_the_wait_for_the_time() {
+    simulate(1, |context| async move {
+        let mut cluster = Cluster::start_with_archive(context).await;
+        let old_block = ProvenBlock::from(&*cluster.fetch_block(0, 1).await);
+        cluster.sleep_ms(2_000).await;
+        let block = cluster.restore_images(&REPLICAS, 5_000).await;
+        cluster.reboot_offset_ms = Some(7_200_000);
+        let (restored, _) = cluster.start_archiver(Some(old_block));
+        cluster.start_nodes(&REPLICAS).await;
+        cluster.check_wait(&VALIDATORS, "waiting for the time").await;
+        restored.kill();
+        let _archiver = cluster.start_archiver(Some(block));
+        cluster.confirm_validators(Confirmation::Clock);
+        cluster.check_wait(&VALIDATORS, "a witness holds").await;
+    });
+}
+
+#[test]
+fn distant_witness_counts_although_the_head_is_recent() {
+    simulate(1, |context| async move {
+        let mut cluster = Cluster::start_with_archive(context).await;
+        cluster.sleep_ms(2_000).await;
+        let block = cluster.restore_images(&REPLICAS, 5_000).await;
+        let conditions = LinkConditions {
+            latency: Duration::from_millis(249),
+            ..LinkConditions::default()
+        };
+        for node in (0..4).map(NodeId) {
+            (cluster.fabric).set_link_conditions(node, ARCHIVER, conditions);
+            (cluster.fabric).set_link_conditions(ARCHIVER, node, conditions);
+        }
+        let _archiver = cluster.start_archiver(Some(block));
+        cluster.start_nodes(&REPLICAS).await;
+        cluster.check_wait(&VALIDATORS, "a witness holds").await;
     });
 }
