@@ -29,7 +29,7 @@ pub fn encode_master_object(
 pub fn decode_master_object(bytes: &[u8]) -> Vec<ArchivedMasterBlock> {
     let stored = decode_object(bytes).or_else(|_| decode(bytes));
     let object = MasterObject::unpack_entries(stored.unwrap_or_default());
-    let heights = (0..=object.get_last_height()).rev().take(16);
+    let heights = object.list_heights().into_iter().rev().take(16);
     heights
         .filter_map(|height| object.get_block(height))
         .collect()

@@ -8,6 +8,7 @@
 //! | [`Archiver`] | Copies final blocks to the archive, and acknowledges them to the replicas |
 
 mod archiver;
+mod backup;
 mod config;
 mod error;
 #[doc(hidden)]
@@ -29,6 +30,7 @@ mod tests;
 mod tip;
 
 pub use archiver::{Archiver, OpeningStateLoader};
+pub use backup::RestoreReport;
 pub use config::{ArchiveConfig, S3Config};
 pub use error::{ArchiveError, Result};
 pub use history::History;

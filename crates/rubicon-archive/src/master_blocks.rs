@@ -15,7 +15,7 @@ use rubicon_types::{Hash, Header, ShardId, merkle};
 use crate::{
     Result,
     shard_blocks::{derive_idle_position, is_idle},
-    stream::{EntryStatus, StreamObject, StreamWriter},
+    stream::{EntryStatus, Stream, StreamObject},
 };
 
 pub(crate) const MASTER_STREAM: &str = "master";
@@ -186,8 +186,8 @@ impl StreamObject for MasterObject {
         Self(entries)
     }
 
-    fn get_last_height(&self) -> u64 {
-        self.0.last().map_or(0, MasterEntry::get_height)
+    fn list_heights(&self) -> Vec<u64> {
+        self.0.iter().map(MasterEntry::get_height).collect()
     }
 
     fn compare_entry(&self, FullEntry { block, .. }: &FullEntry) -> EntryStatus {
@@ -203,10 +203,10 @@ impl StreamObject for MasterObject {
     }
 }
 
-impl StreamWriter {
+impl Stream {
     /// Appends ascending `entries`. No object spans a gap, which would break the hash chain that
     /// proves its reduced blocks.
-    pub async fn append_master_entries(&mut self, entries: &[FullEntry]) -> Result<()> {
+    pub async fn append_master_entries(&self, entries: &[FullEntry]) -> Result<()> {
         let is_child = |parent: &FullEntry, child: &FullEntry| {
             parent.block.block.height + 1 == child.block.block.height
         };

@@ -66,7 +66,8 @@ impl<A: Application> ArchiveReader<A> {
         )
     }
 
-    pub(crate) fn clear_cache(&self) {
+    /// Makes this reader and its clones read every object from the storage again.
+    pub fn clear_cache(&self) {
         self.0.master_streams.lock().clear();
         self.0.shard_streams.lock().clear();
     }
@@ -306,10 +307,14 @@ impl<A: Application> ArchiveReader<A> {
         let own_index = epochs.iter().rposition(|epoch| *epoch <= header.epoch);
         for &epoch in &epochs[own_index.unwrap_or(0)..] {
             let stream = format_block_stream(header.shard);
-            match self.read_shard_entry(epoch, stream, header.height).await {
-                Ok(Some(bytes)) if has_header(&bytes, header) => return Ok(Some(bytes)),
-                // An entry with another header belongs to a branch that an epoch start dropped.
-                Ok(_) => {}
+            // An entry with another header belongs to a branch that an epoch start dropped.
+            let is_expected = |bytes: &[u8]| has_header(bytes, header);
+            match self
+                .read_shard_entry(epoch, stream, header.height, is_expected)
+                .await
+            {
+                Ok(Some(bytes)) => return Ok(Some(bytes)),
+                Ok(None) => {}
                 Err(error @ ArchiveError::Invalid { .. }) => result = Err(error),
                 Err(error) => return Err(error),
             }
@@ -340,16 +345,16 @@ impl<A: Application> ArchiveReader<A> {
         epoch: u32,
         stream: String,
         height: u64,
+        is_expected: impl Fn(&[u8]) -> bool,
     ) -> Result<Option<Bytes>> {
         let reader = self.get_stream(&self.0.shard_streams, epoch, stream);
-        let Some(object) = reader.find_object(height).await? else {
-            return Ok(None);
+        let select = |object: &Arc<ShardObject>| {
+            object
+                .get_entry(height)
+                .filter(|bytes| is_expected(bytes))
+                .cloned()
         };
-        if let Some(bytes) = object.get_entry(height) {
-            return Ok(Some(bytes.clone()));
-        }
-        let late: Option<ShardObject> = reader.stream.read_late_object(height).await?;
-        Ok(late.and_then(|object| object.get_entry(height).cloned()))
+        reader.find_entry(height, select).await
     }
 
     async fn find_master_block(
@@ -379,10 +384,8 @@ impl<A: Application> ArchiveReader<A> {
         let mut result = Ok(None);
         for epoch in self.order_epochs(height) {
             match self.read_master_entry(epoch, height).await {
-                Ok(Some(found)) if !self.verifier().is_dropped(&found.0.summary) => {
-                    return Ok(Some(found));
-                }
-                Ok(_) => {}
+                Ok(Some(found)) => return Ok(Some(found)),
+                Ok(None) => {}
                 Err(error @ ArchiveError::Invalid { .. }) => result = Err(error),
                 Err(error) => return Err(error),
             }
@@ -396,14 +399,11 @@ impl<A: Application> ArchiveReader<A> {
         height: u64,
     ) -> Result<Option<(ArchivedMasterBlock, Arc<MasterObject>)>> {
         let reader = self.get_stream(&self.0.master_streams, epoch, MASTER_STREAM.to_owned());
-        let Some(object) = reader.find_object(height).await? else {
-            return Ok(None);
+        let select = |object: &Arc<MasterObject>| {
+            let block = object.get_block(height)?;
+            (!self.verifier().is_dropped(&block.summary)).then(|| (block, Arc::clone(object)))
         };
-        if let Some(block) = object.get_block(height) {
-            return Ok(Some((block, object)));
-        }
-        let late: Option<MasterObject> = reader.stream.read_late_object(height).await?;
-        Ok(late.and_then(|object| Some((object.get_block(height)?, Arc::new(object)))))
+        reader.find_entry(height, select).await
     }
 
     /// The first master block in `height..end_height` that lists a block of `shard`.

@@ -90,7 +90,8 @@ pub(crate) fn describe_block(header: &Header) -> String {
     format!("block {} of shard {}", header.height, header.shard)
 }
 
-/// The encoded blocks or traces of one object, each with its height, ascending. A lost block is empty.
+/// The encoded blocks or traces of one object, each with its height, ascending. A legacy object
+/// has an empty entry for a lost block.
 pub(crate) struct ShardObject(Vec<(u64, Bytes)>);
 
 impl ShardObject {
@@ -124,8 +125,9 @@ impl StreamObject for ShardObject {
         )
     }
 
-    fn get_last_height(&self) -> u64 {
-        self.0.last().map_or(0, Self::get_height)
+    fn list_heights(&self) -> Vec<u64> {
+        let entries = self.0.iter().filter(|(_, bytes)| !bytes.is_empty());
+        entries.map(Self::get_height).collect()
     }
 
     fn compare_entry(&self, (height, bytes): &Self::Entry) -> EntryStatus {

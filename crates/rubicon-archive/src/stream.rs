@@ -1,14 +1,25 @@
-//! Streams: the master chain's blocks, or one shard's, in objects named by their first height.
+//! Streams: the master chain's blocks, or one shard's, in objects named `FIRST-LAST-HASH`.
 //!
-//! An intact object is never replaced. It starts at the first entry that no earlier object holds,
-//! and ends before the next object. Concurrent writers therefore compete for the same name.
-//! An entry that an object's writer skipped as lost is stored in a *late* object of its own.
+//! A name determines its content, so copying objects between archives never replaces history.
+//! Objects may overlap and may skip heights, so a look-up tries every one that can hold its height.
+//! Versions up to 0.5.0 wrote *legacy* objects, named `FIRST`, and `late/HEIGHT` for skipped heights.
 
-use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use rubicon_types::Hash;
 
-use crate::{Archive, ArchiveError, Result, error::ignore_invalid, object::encode_object};
+use crate::{
+    Archive, ArchiveError, Result,
+    error::ignore_invalid,
+    object::{decode_object, encode_object},
+};
 
 /// The heights per directory. An object spans fewer, so a look-up lists at most two directories.
 pub(crate) const DIRECTORY_HEIGHTS: u64 = 4096;
@@ -25,8 +36,8 @@ pub(crate) trait StreamObject: Sized {
     fn get_height(entry: &Self::Entry) -> u64;
     fn pack_entries(entries: &[Self::Entry]) -> Self::Stored;
     fn unpack_entries(stored: Self::Stored) -> Self;
-    /// The height of the last entry; 0 if there is none.
-    fn get_last_height(&self) -> u64;
+    /// The heights of the entries that the object holds.
+    fn list_heights(&self) -> Vec<u64>;
     /// Compares `entry` with what the object holds at its height.
     fn compare_entry(&self, entry: &Self::Entry) -> EntryStatus;
 }
@@ -35,7 +46,7 @@ pub(crate) trait StreamObject: Sized {
 pub(crate) enum EntryStatus {
     /// The entry adds nothing to the object.
     Stored,
-    /// The object's writer skipped the entry as lost.
+    /// The object lacks the entry.
     Skipped,
     Conflicting,
 }
@@ -43,6 +54,38 @@ pub(crate) enum EntryStatus {
 /// The directory of everything that was written while `epoch` was the newest epoch.
 pub(crate) fn format_epoch_directory(epoch: u32) -> String {
     format!("epoch-{epoch}")
+}
+
+/// The last component of an object's name. Names sort by their first height.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ObjectName {
+    pub first_height: u64,
+    /// `None` for a legacy object.
+    pub last_height: Option<u64>,
+    text: String,
+}
+
+impl ObjectName {
+    pub fn parse(text: &str) -> Option<Self> {
+        let (first, last) = match Vec::from_iter(text.split('-'))[..] {
+            [first] => (first, None),
+            [first, last, hash] if hash.bytes().all(|byte| byte.is_ascii_hexdigit()) => {
+                (first, Some(last.parse().ok()?))
+            }
+            _ => return None,
+        };
+        Some(Self {
+            first_height: first.parse().ok()?,
+            last_height: last,
+            text: text.to_owned(),
+        })
+    }
+
+    /// The heights that the object may hold.
+    pub fn get_height_range(&self) -> RangeInclusive<u64> {
+        let max_height = self.first_height.saturating_add(DIRECTORY_HEIGHTS - 1);
+        self.first_height..=self.last_height.unwrap_or(u64::MAX).min(max_height)
+    }
 }
 
 #[derive(Clone)]
@@ -59,13 +102,18 @@ impl Stream {
         }
     }
 
-    /// The first heights of the objects that start in the directory of `height`, ascending.
+    /// The objects that start in the directory of `height`, ascending.
+    pub async fn list_names(&self, height: u64) -> Result<Vec<ObjectName>> {
+        let texts = (self.archive.list_objects(&self.format_directory(height))).await?;
+        let mut names = Vec::from_iter(texts.iter().filter_map(|text| ObjectName::parse(text)));
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// The first heights of those objects.
     pub async fn list_first_heights(&self, height: u64) -> Result<Vec<u64>> {
-        let names = self
-            .archive
-            .list_objects(&self.format_directory(height))
-            .await?;
-        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+        let names = self.list_names(height).await?;
+        Ok(names.iter().map(|name| name.first_height).collect())
     }
 
     /// A height in each directory of objects, descending.
@@ -78,191 +126,225 @@ impl Stream {
         Ok(heights)
     }
 
-    /// The highest first height of an object up to `height`, and the next one in that directory.
-    async fn find_neighbors(&self, height: u64) -> Result<(Option<u64>, Option<u64>)> {
-        let first_heights = self.list_first_heights(height).await?;
-        let (lower, higher) =
-            first_heights.split_at(first_heights.partition_point(|first| *first <= height));
-        let previous = match (lower.last(), height.checked_sub(DIRECTORY_HEIGHTS)) {
-            (None, Some(earlier)) => self.list_first_heights(earlier).await?.pop(),
-            (previous, _) => previous.copied(),
-        };
-        Ok((previous, higher.first().copied()))
-    }
-
-    /// The object at `first_height` with that height, if it reaches `height`.
-    pub async fn read_object<T: StreamObject>(
-        &self,
-        first_height: Option<u64>,
-        height: u64,
-    ) -> Result<Option<(u64, T)>> {
-        let Some(first_height) = first_height else {
-            return Ok(None);
-        };
-        let name = self.format_name(first_height);
-        let object = self.archive.read_value(&name).await?.map(T::unpack_entries);
-        let object = object.filter(|object| object.get_last_height() >= height);
-        Ok(object.map(|object| (first_height, object)))
-    }
-
-    /// The object whose range of heights includes `height`, with its first height.
-    async fn find_object<T: StreamObject>(&self, height: u64) -> Result<Option<(u64, T)>> {
-        let (previous, _) = self.find_neighbors(height).await?;
-        self.read_object(previous, height).await
-    }
-
-    fn format_late_name(&self, height: u64) -> String {
-        format!("{}/late/{height:012}", self.directory)
-    }
-
-    /// Makes `entry` durable, given the `object` at `first_height` whose range includes it.
-    async fn merge_entry<T: StreamObject>(
-        &self,
-        first_height: u64,
-        object: &T,
-        entry: &T::Entry,
-    ) -> Result<()> {
-        let height = T::get_height(entry);
-        let name = match object.compare_entry(entry) {
-            EntryStatus::Stored => return Ok(()),
-            EntryStatus::Conflicting => self.format_name(first_height),
-            EntryStatus::Skipped => {
-                let name = self.format_late_name(height);
-                let bytes = encode_object(&T::pack_entries(std::slice::from_ref(entry)));
-                let has_entry = |late: T| matches!(late.compare_entry(entry), EntryStatus::Stored);
-                if (self.archive)
-                    .create_or_repair_object::<T::Stored>(&name, bytes)
-                    .await?
-                    || self.read_late_object(height).await?.is_some_and(has_entry)
-                {
-                    return Ok(());
-                }
-                name
-            }
-        };
-        Err(ArchiveError::Conflict(format!(
-            "{name} has another block at height {height}"
-        )))
-    }
-
-    /// The late object for `height`, if there is one.
-    pub async fn read_late_object<T: StreamObject>(&self, height: u64) -> Result<Option<T>> {
-        let stored = self
-            .archive
-            .read_value(&self.format_late_name(height))
-            .await?;
+    /// Returns `None` if the object does not exist.
+    pub async fn read_object<T: StreamObject>(&self, name: &ObjectName) -> Result<Option<T>> {
+        let stored = self.archive.read_value(&self.format_name(name)).await?;
         Ok(stored.map(T::unpack_entries))
+    }
+
+    async fn read_late_object<T: StreamObject>(&self, height: u64) -> Result<Option<T>> {
+        let name = format!("{}/late/{height:012}", self.directory);
+        Ok(self.archive.read_value(&name).await?.map(T::unpack_entries))
+    }
+
+    /// Stores the object `bytes`, which spans `heights`. Returns `false` if it exists and is intact.
+    async fn write_object<T: StreamObject>(
+        &self,
+        heights: RangeInclusive<u64>,
+        bytes: Bytes,
+    ) -> Result<bool> {
+        let (first, last) = heights.into_inner();
+        let (directory, hash) = (self.format_directory(first), Hash::of(&bytes).to_string());
+        let name = format!("{directory}/{first:012}-{last:012}-{hash:.16}");
+        (self
+            .archive
+            .create_or_repair_object::<T::Stored>(&name, bytes))
+        .await
+    }
+
+    /// Like [`Self::write_object`], for the object `source_name` of another archive.
+    pub async fn copy_object<T: StreamObject>(
+        &self,
+        source_name: &str,
+        bytes: Bytes,
+    ) -> Result<bool> {
+        let stored = decode_object(&bytes)
+            .map_err(|reason| ArchiveError::new_invalid(source_name, reason))?;
+        let heights = T::unpack_entries(stored).list_heights();
+        match heights.first().zip(heights.last()) {
+            Some((&first, &last)) => self.write_object::<T>(first..=last, bytes).await,
+            None => Ok(false),
+        }
+    }
+
+    /// The objects that may hold one of `heights`. It omits the legacy objects that another one
+    /// follows below `heights`, and the previous directory if this one has a lower object.
+    async fn list_overlapping_names(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Result<Vec<ObjectName>> {
+        let (first, last) = heights.into_inner();
+        let mut names = self.list_names(first).await?;
+        if names.first().is_none_or(|name| name.first_height > first)
+            && let Some(earlier) = first.checked_sub(DIRECTORY_HEIGHTS)
+        {
+            names.splice(..0, self.list_names(earlier).await?);
+        }
+        if last / DIRECTORY_HEIGHTS > first / DIRECTORY_HEIGHTS {
+            names.extend(self.list_names(last).await?);
+        }
+        let nearest = names
+            .iter()
+            .rfind(|name| name.first_height <= first)
+            .cloned();
+        names.retain(|name| {
+            name.first_height <= last
+                && *name.get_height_range().end() >= first
+                && (name.last_height.is_some() || Some(name) >= nearest.as_ref())
+        });
+        Ok(names)
+    }
+
+    /// Makes the ascending `entries` durable. Those that the stream already holds are compared, and
+    /// usually not written again.
+    pub async fn append_entries<T: StreamObject>(&self, mut entries: &[T::Entry]) -> Result<()> {
+        while let Some(first_height) = entries.first().map(T::get_height) {
+            let end_height = first_height + DIRECTORY_HEIGHTS;
+            let batch;
+            (batch, entries) = entries
+                .split_at(entries.partition_point(|entry| T::get_height(entry) < end_height));
+            let stored_flags = self.compare_entries::<T>(batch).await?;
+            let mut rest = batch;
+            for flags in Vec::from_iter(stored_flags.chunk_by(bool::eq)) {
+                let run;
+                (run, rest) = rest.split_at(flags.len());
+                if !flags[0] {
+                    let bytes = encode_object(&T::pack_entries(run));
+                    self.write_object::<T>(get_height_range::<T>(run), bytes)
+                        .await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns for each of `entries` whether an intact object holds it.
+    async fn compare_entries<T: StreamObject>(&self, entries: &[T::Entry]) -> Result<Vec<bool>> {
+        let mut stored_flags = vec![false; entries.len()];
+        for name in self
+            .list_overlapping_names(get_height_range::<T>(entries))
+            .await?
+        {
+            let Some(object) = ignore_invalid(self.read_object::<T>(&name).await)? else {
+                continue;
+            };
+            for (entry, is_stored) in entries.iter().zip(&mut stored_flags) {
+                match object.compare_entry(entry) {
+                    EntryStatus::Stored => *is_stored = true,
+                    EntryStatus::Skipped => {}
+                    EntryStatus::Conflicting => {
+                        return Err(ArchiveError::Conflict(format!(
+                            "{} has another block at height {}",
+                            self.format_name(&name),
+                            T::get_height(entry)
+                        )));
+                    }
+                }
+            }
+        }
+        Ok(stored_flags)
     }
 
     fn format_directory(&self, height: u64) -> String {
         format!("{}/{:09}", self.directory, height / DIRECTORY_HEIGHTS)
     }
 
-    fn format_name(&self, first_height: u64) -> String {
-        format!("{}/{first_height:012}", self.format_directory(first_height))
+    fn format_name(&self, name: &ObjectName) -> String {
+        format!("{}/{}", self.format_directory(name.first_height), name.text)
     }
 }
 
-/// Appends consecutive runs of entries to a stream.
-pub(crate) struct StreamWriter {
-    stream: Stream,
-    /// The first height of the last object that this writer created, which it need not read.
-    created_height: Option<u64>,
-}
-
-impl StreamWriter {
-    pub fn new(stream: Stream) -> Self {
-        Self {
-            stream,
-            created_height: None,
-        }
-    }
-
-    /// Makes `entries` durable. Those that the stream already holds are compared, not written.
-    /// They must be above those of earlier calls.
-    pub async fn append_entries<T: StreamObject>(
-        &mut self,
-        mut entries: &[T::Entry],
-    ) -> Result<()> {
-        let stream = &self.stream;
-        while let Some(height) = entries.first().map(T::get_height) {
-            let count_below =
-                |end_height| entries.partition_point(|entry| T::get_height(entry) < end_height);
-            let (previous, mut next) = stream.find_neighbors(height).await?;
-            let previous = previous.filter(|_| previous != self.created_height);
-            if let Some((first_height, object)) =
-                ignore_invalid(stream.read_object::<T>(previous, height).await)?
-            {
-                let (stored, rest) =
-                    entries.split_at(count_below(object.get_last_height().saturating_add(1)));
-                for entry in stored {
-                    stream.merge_entry(first_height, &object, entry).await?;
-                }
-                entries = rest;
-                continue;
-            }
-            let max_end_height = height + DIRECTORY_HEIGHTS;
-            let directory_end_height = (height + 1).next_multiple_of(DIRECTORY_HEIGHTS);
-            if next.is_none() && count_below(directory_end_height) < entries.len() {
-                next = (stream.list_first_heights(max_end_height).await?)
-                    .first()
-                    .copied();
-            }
-            let end_height = next.unwrap_or(u64::MAX).min(max_end_height);
-            let (packed, rest) = entries.split_at(count_below(end_height));
-            let (name, bytes) = (
-                stream.format_name(height),
-                encode_object(&T::pack_entries(packed)),
-            );
-            if (stream.archive)
-                .create_or_repair_object::<T::Stored>(&name, bytes)
-                .await?
-            {
-                (entries, self.created_height) = (rest, Some(height));
-            } else if stream
-                .read_object::<T>(Some(height), height)
-                .await?
-                .is_none()
-            {
-                return Err(ArchiveError::new_invalid(
-                    name,
-                    format!("it lacks height {height}"),
-                ));
-            }
-        }
-        Ok(())
-    }
+/// `entries` must not be empty.
+fn get_height_range<T: StreamObject>(entries: &[T::Entry]) -> RangeInclusive<u64> {
+    T::get_height(&entries[0])..=T::get_height(&entries[entries.len() - 1])
 }
 
 /// Reads a stream through a cache of the objects that were used last.
 pub(crate) struct StreamReader<T> {
-    pub stream: Stream,
+    stream: Stream,
     /// The lock makes concurrent readers of one object download it once.
-    cache: tokio::sync::Mutex<VecDeque<(u64, Arc<T>)>>,
+    cache: tokio::sync::Mutex<ObjectCache<T>>,
+}
+
+struct ObjectCache<T> {
+    objects: VecDeque<Arc<T>>,
+    /// The heights in the legacy objects near the last look-up, by first height. Without them, each
+    /// look-up of a missing height would download all of these objects.
+    legacy_heights: BTreeMap<u64, Vec<u64>>,
 }
 
 impl<T: StreamObject> StreamReader<T> {
     pub fn new(stream: Stream) -> Self {
         Self {
             stream,
-            cache: Default::default(),
+            cache: tokio::sync::Mutex::new(ObjectCache {
+                objects: VecDeque::new(),
+                legacy_heights: BTreeMap::new(),
+            }),
         }
     }
 
-    /// The object whose range of heights includes `height`.
-    pub async fn find_object(&self, height: u64) -> Result<Option<Arc<T>>> {
-        let mut cache = self.cache.lock().await;
-        let index = (cache.iter())
-            .position(|(first, object)| (*first..=object.get_last_height()).contains(&height));
-        let (first_height, object) = match index.and_then(|index| cache.remove(index)) {
-            Some(cached) => cached,
-            None => match self.stream.find_object(height).await? {
-                Some((first_height, object)) => (first_height, Arc::new(object)),
-                None => return Ok(None),
-            },
-        };
-        cache.push_front((first_height, object.clone()));
-        cache.truncate(CACHED_OBJECT_COUNT);
-        Ok(Some(object))
+    /// The first result of `select` among the objects that may hold `height`. An object that cannot
+    /// be read is an error only if there is no such result.
+    pub async fn find_entry<R>(
+        &self,
+        height: u64,
+        select: impl Fn(&Arc<T>) -> Option<R>,
+    ) -> Result<Option<R>> {
+        let ObjectCache {
+            objects,
+            legacy_heights,
+        } = &mut *self.cache.lock().await;
+        for index in 0..objects.len() {
+            if let Some(entry) = select(&objects[index]) {
+                objects.swap(0, index);
+                return Ok(Some(entry));
+            }
+        }
+        legacy_heights.retain(|first, _| first.abs_diff(height) < 2 * DIRECTORY_HEIGHTS);
+        let (mut result, mut nearest, mut has_legacy_name) = (Ok(None), None, false);
+        for directory_height in [Some(height), height.checked_sub(DIRECTORY_HEIGHTS)]
+            .into_iter()
+            .flatten()
+        {
+            let mut names = self.stream.list_names(directory_height).await?;
+            names.retain(|name| name.first_height <= height);
+            nearest = nearest.or(names.last().cloned());
+            for name in names.into_iter().rev() {
+                let is_legacy = name.last_height.is_none();
+                has_legacy_name |= is_legacy;
+                let known_heights = legacy_heights.get(&name.first_height).filter(|_| is_legacy);
+                if !name.get_height_range().contains(&height)
+                    || known_heights.is_some_and(|heights| !heights.contains(&height))
+                {
+                    continue;
+                }
+                match self.stream.read_object::<T>(&name).await {
+                    Ok(Some(object)) => {
+                        if is_legacy {
+                            legacy_heights.insert(name.first_height, object.list_heights());
+                        }
+                        let object = Arc::new(object);
+                        if let Some(entry) = select(&object) {
+                            objects.push_front(object);
+                            objects.truncate(CACHED_OBJECT_COUNT);
+                            return Ok(Some(entry));
+                        }
+                    }
+                    Ok(None) => {}
+                    // A damaged legacy object is taken to end where the next object starts.
+                    Err(ArchiveError::Invalid { .. })
+                        if result.is_err() || (is_legacy && nearest.as_ref() != Some(&name)) => {}
+                    Err(error) => result = Err(error),
+                }
+            }
+        }
+        if has_legacy_name
+            && let Some(late) = self.stream.read_late_object(height).await?
+            && let Some(entry) = select(&Arc::new(late))
+        {
+            return Ok(Some(entry));
+        }
+        result
     }
 }

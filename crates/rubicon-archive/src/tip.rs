@@ -11,7 +11,7 @@ use crate::{
     ArchiveReader, ArchivedMasterBlock, Result,
     error::ignore_invalid,
     master_blocks::{MASTER_STREAM, MasterObject},
-    stream::{DIRECTORY_HEIGHTS, Stream, StreamObject},
+    stream::{DIRECTORY_HEIGHTS, ObjectName, Stream, StreamObject},
 };
 
 impl<A: Application> ArchiveReader<A> {
@@ -30,40 +30,45 @@ impl<A: Application> ArchiveReader<A> {
         );
         for epoch in epochs.into_iter().rev() {
             let stream = Stream::new(self.archive(), epoch, MASTER_STREAM);
-            'stream: for directory_height in stream.list_directory_heights().await? {
-                let first_heights = stream.list_first_heights(directory_height).await?;
-                for first_height in first_heights.into_iter().rev() {
-                    let min_height = tip.as_ref().map_or(1, |tip| tip.summary.height + 1);
-                    if first_height + DIRECTORY_HEIGHTS <= min_height {
-                        break 'stream;
-                    }
+            for directory_height in stream.list_directory_heights().await? {
+                let get_min_height = |tip: &Option<Arc<ArchivedMasterBlock>>| {
+                    tip.as_ref().map_or(1, |tip| tip.summary.height + 1)
+                };
+                if directory_height + 2 * DIRECTORY_HEIGHTS <= get_min_height(&tip) {
+                    break;
+                }
+                for name in stream.list_names(directory_height).await?.into_iter().rev() {
                     let mut result = self
-                        .find_last_block(&stream, first_height, min_height)
+                        .find_last_block(&stream, &name, get_min_height(&tip))
                         .await;
                     if skips_damaged_objects {
                         result = ignore_invalid(result);
                     }
-                    let block = result?;
-                    let is_done = block.is_some() || first_height <= min_height;
-                    tip = block.or(tip);
-                    if is_done {
-                        break 'stream;
-                    }
+                    tip = result?.or(tip);
                 }
             }
         }
         Ok(tip)
     }
 
-    /// The highest block from `min_height` within the range of the object at `first_height`.
+    /// The highest block from `min_height` within the range of the object `name`.
     async fn find_last_block(
         &self,
         stream: &Stream,
-        first_height: u64,
+        name: &ObjectName,
         min_height: u64,
     ) -> Result<Option<Arc<ArchivedMasterBlock>>> {
-        let object = stream.read_object::<MasterObject>(Some(first_height), min_height);
-        let last_height = (object.await?).map_or(0, |(_, object)| object.get_last_height());
+        let (first_height, mut last_height) = name.get_height_range().into_inner();
+        if name.last_height.is_none() && last_height >= min_height {
+            let mut result = stream.read_object::<MasterObject>(name).await;
+            // A damaged legacy object is taken to end below a block of another object.
+            if first_height < min_height {
+                result = ignore_invalid(result);
+            }
+            last_height = result?
+                .and_then(|object| object.list_heights().pop())
+                .unwrap_or(0);
+        }
         for height in (first_height.max(min_height)..=last_height).rev() {
             if let Some(block) = self.read_master_block(height).await? {
                 return Ok(Some(block));

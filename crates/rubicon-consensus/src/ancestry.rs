@@ -13,7 +13,8 @@ use rubicon_store::Store;
 use rubicon_types::{decode, encode};
 
 use crate::{
-    chain::Chain, committed::CommittedChain, message::ProviderRequest, node::MIN_RESPONSE_TIMEOUT, record::MASTER_SHARD,
+    chain::Chain, committed::CommittedChain, message::ProviderRequest, node::MIN_RESPONSE_TIMEOUT,
+    record::MASTER_SHARD,
 };
 
 const FORMAT_VERSION: u8 = 1;

@@ -8,7 +8,8 @@ use rubicon_master::{
 use rubicon_types::{Hash, Header, Signature, decode, encode};
 
 use crate::message::{
-    ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest, RecoveryQueryResponse, Submission, TickMessage, Vote,
+    ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest, RecoveryQueryResponse,
+    Submission, TickMessage, Vote,
 };
 
 /// Encodes a vote, or with `block` a proposal.

@@ -86,6 +86,7 @@ pub(crate) async fn wait_for_restored_block(database: &Database, history: &Histo
             let reader = history.reader().clone_without_cache();
             for height in [*heights.start(), *heights.end()] {
                 if is_archived(&reader, height).await == Ok(true) {
+                    history.reader().clear_cache();
                     return height;
                 }
             }

@@ -41,6 +41,8 @@ enum Command {
     NodeKey(commands::node_key::Arguments),
     /// Add an archiver to a deployment that has none.
     AddArchiver(commands::add_archiver::Arguments),
+    /// Add the objects of a backup to the archive.
+    RestoreArchive(commands::restore_archive::Arguments),
     /// Create the keys and files of a host that joins a running chain.
     Join(commands::join::Arguments),
     /// Run and supervise all of one host's processes.
@@ -126,6 +128,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Genesis(arguments) => commands::genesis::run(arguments),
         Command::NodeKey(arguments) => commands::node_key::run(arguments),
         Command::AddArchiver(arguments) => commands::add_archiver::run(arguments),
+        Command::RestoreArchive(arguments) => commands::restore_archive::run(arguments),
         Command::Join(arguments) => commands::join::run(arguments),
         Command::Host(arguments) => commands::host::run(arguments),
         Command::ConfirmStart(arguments) => commands::confirm_start::confirm_start(arguments),

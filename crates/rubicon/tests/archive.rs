@@ -179,6 +179,20 @@ fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
         !old_segments.iter().any(|path| path.exists())
     });
 
+    if archive_table.is_empty() {
+        chain_host.kill_nodes(&archivers).unwrap();
+        let chain_id = deployment.genesis.compute_chain_id();
+        let [objects, backup] = ["a/archive", "backup"]
+            .map(|root| directory.join(format!("{root}/{chain_id}/epoch-1")));
+        fs::create_dir_all(&backup).unwrap();
+        fs::rename(objects, backup).unwrap();
+        run_command(
+            directory,
+            "restore-archive backup --config a/nodes/archiver-0/config.toml",
+        );
+        chain_host.start_all().unwrap();
+    }
+
     indexer_host.start_all().unwrap();
     wait_until("the rebuilt statement has the payment", || {
         let output = create_command(directory, &format!("statement {payee} --json {api}"))

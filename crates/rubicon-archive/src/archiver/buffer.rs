@@ -103,21 +103,18 @@ impl Buffer {
             }
         }
         for (shard, height, bytes) in shard_blocks {
-            self.byte_count += bytes.as_ref().map_or(0, Bytes::len);
-            if bytes.is_none() {
+            let Some(bytes) = bytes else {
                 self.request_snapshot(shard, now_us);
-            }
-            // A lost block has an empty entry, so that all archivers derive the same object names.
+                continue;
+            };
+            self.byte_count += bytes.len();
             let entries = self.shard_entries.entry(shard).or_default();
-            entries.push((height, bytes.unwrap_or_default()));
+            entries.push((height, bytes));
         }
-        match master_block.full.clone() {
-            Some(block) => {
-                self.byte_count += borsh::object_length(&block).unwrap_or(0);
-                self.master_entries.push(FullEntry { block, state: None });
-            }
-            // Only the archive has reduced blocks, so it has the earlier ones too.
-            None => self.master_entries.clear(),
+        // Only the archive has reduced blocks.
+        if let Some(block) = master_block.full.clone() {
+            self.byte_count += borsh::object_length(&block).unwrap_or(0);
+            self.master_entries.push(FullEntry { block, state: None });
         }
         self.master_block_count += 1;
         self.progress.master_height = master_block.summary.height;

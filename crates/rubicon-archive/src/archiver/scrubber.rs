@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rubicon_engine::Application;
 use rubicon_types::{Header, ShardId, TICK_MS};
 
-use super::{Archiver, POLL_INTERVAL, writer::BlockWriter};
+use super::{Archiver, POLL_INTERVAL, writer::append_blocks};
 use crate::{
     ArchiveError, ArchiveReader, Result,
     history::{FAILURE_DELAY, Round},
@@ -271,9 +271,13 @@ impl<'a, A: Application> Pass<'a, A> {
     async fn write_refill(&mut self) -> Result<()> {
         let refill = std::mem::take(&mut self.refill);
         if refill.byte_count > 0 && self.is_current() {
-            BlockWriter::new(self.archiver, self.progress.epoch)
-                .write_blocks(&refill.shard_entries, &refill.master_entries)
-                .await?;
+            append_blocks(
+                self.reader.archive(),
+                self.progress.epoch,
+                &refill.shard_entries,
+                &refill.master_entries,
+            )
+            .await?;
         }
         (self.archiver.status).send_modify(|status| drop(status.damage.remove(&self.scope)));
         Ok(())

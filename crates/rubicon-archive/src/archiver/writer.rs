@@ -14,62 +14,40 @@ use super::{
     buffer::{Buffer, FetchedBlocks},
 };
 use crate::{
-    ArchiveError, ArchivedMasterBlock, History, Result, is_idle,
+    Archive, ArchiveError, ArchivedMasterBlock, History, Result, is_idle,
     master_blocks::{FullEntry, MASTER_STREAM},
     progress::ArchiveProgress,
     shard_blocks::{ShardObject, format_block_stream},
     snapshots::SnapshotId,
-    stream::{Stream, StreamWriter},
+    stream::Stream,
 };
 
 const MAX_CONCURRENT_WRITES: usize = 16;
 
-/// Appends to the streams of one archiver and epoch.
-pub(super) struct BlockWriter {
-    master_writer: StreamWriter,
-    shard_writers: BTreeMap<ShardId, StreamWriter>,
-}
-
-impl BlockWriter {
-    pub fn new(archiver: &Archiver<impl Application>, epoch: u32) -> Self {
-        let archive = archiver.history.archive();
-        let create_writer = |name: &str| StreamWriter::new(Stream::new(archive, epoch, name));
-        Self {
-            master_writer: create_writer(MASTER_STREAM),
-            shard_writers: (archiver.shards.iter())
-                .map(|shard| (shard, create_writer(&format_block_stream(shard))))
-                .collect(),
-        }
+/// Appends to the streams of `epoch`: the shard blocks before the master blocks that list them.
+pub(super) async fn append_blocks(
+    archive: &Archive,
+    epoch: u32,
+    shard_entries: &BTreeMap<ShardId, Vec<(u64, Bytes)>>,
+    master_entries: &[FullEntry],
+) -> Result<()> {
+    let mut writes = Vec::new();
+    for (&shard, entries) in shard_entries {
+        let stream = Stream::new(archive, epoch, &format_block_stream(shard));
+        writes.push(async move { stream.append_entries::<ShardObject>(entries).await }.boxed());
     }
-
-    /// Writes the shard blocks before the master blocks that list them.
-    pub async fn write_blocks(
-        &mut self,
-        shard_entries: &BTreeMap<ShardId, Vec<(u64, Bytes)>>,
-        master_entries: &[FullEntry],
-    ) -> Result<()> {
-        let mut writes = Vec::new();
-        for (shard, writer) in &mut self.shard_writers {
-            let entries = shard_entries.get(shard);
-            writes.extend(
-                entries.map(|entries| writer.append_entries::<ShardObject>(entries).boxed()),
-            );
-        }
-        stream::iter(writes)
-            .buffer_unordered(MAX_CONCURRENT_WRITES)
-            .try_collect::<()>()
-            .await?;
-        self.master_writer
-            .append_master_entries(master_entries)
-            .await
-    }
+    stream::iter(writes)
+        .buffer_unordered(MAX_CONCURRENT_WRITES)
+        .try_collect::<()>()
+        .await?;
+    let stream = Stream::new(archive, epoch, MASTER_STREAM);
+    stream.append_master_entries(master_entries).await
 }
 
 /// After an error it is dropped, and a new one resumes from the archive, as after a crash.
 pub(super) struct EpochWriter<'a, A> {
     archiver: &'a Archiver<A>,
     buffer: Buffer,
-    block_writer: BlockWriter,
     /// The state after the last buffered master block, or after a later one.
     state: Option<Arc<MasterState>>,
 }
@@ -100,7 +78,6 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         archiver.write_marker(lock, &progress).await?;
         Ok(Self {
             archiver,
-            block_writer: BlockWriter::new(archiver, progress.epoch),
             state,
             buffer: archiver.create_buffer(progress),
         })
@@ -200,9 +177,14 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         if let Some(state) = &self.state {
             self.buffer.attach_state(state.clone());
         }
-        self.block_writer
-            .write_blocks(&self.buffer.shard_entries, &self.buffer.master_entries)
-            .await?;
+        let (archive, buffer) = (self.archiver.history.archive(), &self.buffer);
+        append_blocks(
+            archive,
+            buffer.progress.epoch,
+            &buffer.shard_entries,
+            &buffer.master_entries,
+        )
+        .await?;
         self.commit_progress().await
     }
 

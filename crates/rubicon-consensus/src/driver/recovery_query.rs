@@ -133,7 +133,10 @@ impl QueryTask {
 
     /// Retries until the responders and this validator are a quorum. Also returns their unverified
     /// certificates.
-    async fn collect_responses(&self, grace_period: Duration) -> (RecoveryQuery, Vec<QuorumCertificate>) {
+    async fn collect_responses(
+        &self,
+        grace_period: Duration,
+    ) -> (RecoveryQuery, Vec<QuorumCertificate>) {
         let node = &self.chain.node;
         let validator_count = node.members.validator_nodes.len();
         let mut requests: FuturesUnordered<_> = (0..validator_count as u16)

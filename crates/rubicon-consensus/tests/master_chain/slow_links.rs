@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rubicon_consensus::{TERM_LENGTH, test_messages::clear_reported_stall};
-use rubicon_master::{QuorumCertificate, VoteSubject, ConsensusVerifier};
+use rubicon_master::{ConsensusVerifier, QuorumCertificate, VoteSubject};
 use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_runtime::simulate;
 use rubicon_store::RecordKey;
@@ -30,7 +30,12 @@ async fn restart_after_nullifications(
     cluster.start_all().await;
     for term in 0..term_count {
         let subject = VoteSubject::Nullify(1 + term * TERM_LENGTH);
-        let sign = |index: u16| (index, verifier.sign_vote(&derive_key(index.into()), &subject));
+        let sign = |index: u16| {
+            (
+                index,
+                verifier.sign_vote(&derive_key(index.into()), &subject),
+            )
+        };
         let certificate = QuorumCertificate {
             subject,
             signatures: (0..3).map(sign).collect(),

@@ -283,7 +283,9 @@ fn witness_counts_if_it_starts_during_the_wait_for_the_time() {
         cluster.reboot_offset_ms = Some(7_200_000);
         let (restored, _) = cluster.start_archiver(Some(old_block));
         cluster.start_nodes(&REPLICAS).await;
-        cluster.check_wait(&VALIDATORS, "waiting for the time").await;
+        cluster
+            .check_wait(&VALIDATORS, "waiting for the time")
+            .await;
         restored.kill();
         let _archiver = cluster.start_archiver(Some(block));
         cluster.confirm_validators(Confirmation::Clock);

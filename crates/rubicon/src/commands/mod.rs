@@ -25,6 +25,7 @@ pub mod pay;
 pub mod receipt;
 pub mod reconfigure;
 pub mod replay;
+pub mod restore_archive;
 pub mod sent;
 pub mod set_keys;
 pub mod sign;

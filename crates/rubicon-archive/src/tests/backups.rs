@@ -1,0 +1,135 @@
+//! Overlapping objects, and backups that are copied into a refilled archive.
+
+use std::ops::RangeInclusive;
+
+use super::*;
+
+const STREAM: &str = "shard-0/blocks";
+const DIRECTORY: &str = "epoch-1/shard-0/blocks/000000000";
+
+fn create_entries(heights: RangeInclusive<u64>) -> Vec<(u64, Bytes)> {
+    Vec::from_iter(heights.map(|height| (height, encode(&height).into())))
+}
+
+/// Writes as version 0.5.0 did. The first `lost_count` entries are empty.
+async fn write_legacy_object(archive: &Archive, heights: RangeInclusive<u64>, lost_count: usize) {
+    let name = format!("{DIRECTORY}/{:012}", heights.start());
+    let mut entries = create_entries(heights);
+    entries[..lost_count]
+        .iter_mut()
+        .for_each(|entry| entry.1.clear());
+    let bytes = encode_object(&ShardObject::pack_entries(&entries));
+    assert!(archive.create_object(&name, bytes).await.unwrap());
+}
+
+/// Checks both sequential reads and reads without a cache.
+async fn assert_entries_stored(reader: &ArchiveReader<PaymentsApplication>, last_height: u64) {
+    for (height, bytes) in create_entries(1..=last_height + 1) {
+        for reader in [reader, &reader.clone_without_cache()] {
+            let stored = reader.read_shard_entry(1, STREAM.into(), height, |_| true);
+            let expected = (height <= last_height).then(|| bytes.clone());
+            assert_eq!(stored.await, Ok(expected), "height {height}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn overlapping_legacy_objects_hide_no_block() {
+    let reader = create_reader();
+    for (heights, lost_count) in [(1..=3, 0), (2..=12, 4), (4..=6, 0), (7..=8, 0)] {
+        write_legacy_object(reader.archive(), heights, lost_count).await;
+    }
+    assert_entries_stored(&reader, 12).await;
+
+    let genesis_state = MasterState::genesis(reader.genesis());
+    let entries = extend_chain(reader.verifier(), &genesis_state, 600, 9);
+    for range in [0..9, 3..5] {
+        let name = format!("epoch-1/master/000000000/{:012}", range.start + 1);
+        let bytes = encode_object(&MasterObject::pack_entries(&entries[range]));
+        reader.archive().create_object(&name, bytes).await.unwrap();
+    }
+    assert_eq!(
+        reader
+            .read_tip(false)
+            .await
+            .unwrap()
+            .unwrap()
+            .summary
+            .height,
+        9
+    );
+    assert_blocks_stored(&reader, &entries).await;
+}
+
+#[tokio::test]
+async fn late_legacy_object_is_read() {
+    let reader = create_reader();
+    write_legacy_object(reader.archive(), 1..=3, 1).await;
+    let bytes = encode_object(&ShardObject::pack_entries(&create_entries(1..=1)));
+    let name = format!("epoch-1/{STREAM}/late/000000000001");
+    reader.archive().create_object(&name, bytes).await.unwrap();
+    assert_entries_stored(&reader, 3).await;
+}
+
+#[tokio::test]
+async fn copy_that_overwrites_objects_only_adds_blocks() {
+    let [backup, refilled] = [(); 2].map(|()| create_reader());
+    let mut refill_entries = create_entries(1..=9);
+    refill_entries.drain(1..4);
+    for (reader, entries) in [
+        (&backup, create_entries(1..=5)),
+        (&refilled, refill_entries),
+    ] {
+        let stream = Stream::new(reader.archive(), 1, STREAM);
+        stream
+            .append_entries::<ShardObject>(&entries)
+            .await
+            .unwrap();
+    }
+    for name in backup.archive().list_objects(DIRECTORY).await.unwrap() {
+        let name = format!("{DIRECTORY}/{name}");
+        let bytes = backup.archive().get_object(&name).await.unwrap().unwrap();
+        refilled
+            .archive()
+            .replace_object(&name, bytes)
+            .await
+            .unwrap();
+    }
+    assert_entries_stored(&refilled, 9).await;
+}
+
+#[tokio::test]
+async fn legacy_backup_is_restored_into_a_legacy_refill_with_the_same_names() {
+    let [backup, refilled] = [(); 2].map(|()| create_reader());
+    write_legacy_object(backup.archive(), 1..=2, 0).await;
+    write_legacy_object(backup.archive(), 3..=5, 0).await;
+    write_legacy_object(refilled.archive(), 1..=9, 4).await;
+    let damaged_name = format!("{DIRECTORY}/000000000006");
+    (backup
+        .archive()
+        .create_object(&damaged_name, Bytes::new())
+        .await)
+        .unwrap();
+    (backup
+        .archive()
+        .write_progress("a", &create_progress(2))
+        .await)
+        .unwrap();
+    for expected in [(2, 0, 1), (0, 2, 1)] {
+        let report = refilled
+            .archive()
+            .restore_backup(backup.archive())
+            .await
+            .unwrap();
+        assert_eq!(
+            (
+                report.added_count,
+                report.existing_count,
+                report.damage.len()
+            ),
+            expected
+        );
+        assert_entries_stored(&refilled, 9).await;
+    }
+    assert_eq!(refilled.read_progress().await, Ok(vec![0]));
+}
