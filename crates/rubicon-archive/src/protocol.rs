@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use rubicon_engine::Application;
 use rubicon_master::FinalMasterBlock;
+use rubicon_network::MAX_MESSAGE_BYTES;
 use rubicon_types::{Address, Hash, ShardId};
 
 pub use crate::progress::{ArchiveProgress, ShardProgress};
@@ -50,6 +52,39 @@ pub enum HistoryRequest {
         /// The offset of the chunk.
         offset: u64,
     },
+    /// Part of a block for which [`Self::Block`] got [`Answer::Oversized`]: `Vec<u8>`. The last
+    /// chunk is the one that is shorter than [`BLOCK_CHUNK_BYTES`].
+    BlockChunk {
+        /// The shard.
+        shard: ShardId,
+        /// The height.
+        height: u64,
+        /// The hash of the header.
+        hash: Hash,
+        /// The offset of the chunk.
+        offset: u32,
+    },
+}
+
+/// The size of every chunk of a block but the last.
+pub const BLOCK_CHUNK_BYTES: usize = MAX_MESSAGE_BYTES / 2;
+/// A block's commit record and its payments each fit one message.
+pub(crate) const MAX_BLOCK_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// Leaves room for the other fields of a [`HistoryResponse`].
+const MAX_UNCHUNKED_BLOCK_BYTES: usize = MAX_MESSAGE_BYTES - 64;
+
+impl HistoryRequest {
+    /// Answers a request for a block or for one of its chunks, given the whole encoded `block`.
+    pub fn create_block_answer(&self, block: Bytes) -> Answer<Bytes> {
+        match *self {
+            Self::BlockChunk { offset, .. } => {
+                let start = block.len().min(offset as usize);
+                Answer::Found(block.slice(start..block.len().min(start + BLOCK_CHUNK_BYTES)))
+            }
+            _ if block.len() > MAX_UNCHUNKED_BLOCK_BYTES => Answer::Oversized,
+            _ => Answer::Found(block),
+        }
+    }
 }
 
 /// A replica's newest known epoch, and its answer.
@@ -70,6 +105,8 @@ pub enum Answer<T> {
         /// It has nothing from the requested height to just below this one.
         next_height: u64,
     },
+    /// It has the block, which does not fit one message.
+    Oversized,
 }
 
 /// Part of `master_height:u64` followed by a shard's state snapshot.

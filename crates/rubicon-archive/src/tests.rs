@@ -31,7 +31,7 @@ fn create_key() -> SecretKey {
     SecretKey::from_seed(&[1; 32])
 }
 
-fn create_reader() -> ArchiveReader<PaymentsApplication> {
+pub(crate) fn create_reader() -> ArchiveReader<PaymentsApplication> {
     let config = EpochConfig {
         validators: vec![derive_validator_keys(&create_key())],
         collators: vec![create_key().public_key()],

@@ -36,7 +36,7 @@ use crate::{
     remote::RemoteArchive,
     storage::Backend,
 };
-use peers::{Peers, ReplicaSet};
+use peers::{MAX_REQUEST_TIMEOUT, Peers, REQUEST_TIMEOUT, ReplicaSet};
 
 /// The pause after a failed archive operation.
 pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
@@ -57,6 +57,9 @@ struct HistorySources<A> {
     topology: Arc<Topology>,
     reader: ArchiveReader<A>,
     peers: Peers,
+    /// The timeout of a request for a shard block. It doubles after a failed round with a timeout,
+    /// since a large block may need longer, and halves after a fast response.
+    block_timeout: Mutex<Duration>,
     /// The blocks of the last response from a replica.
     master_blocks: Mutex<BTreeMap<u64, Arc<ArchivedMasterBlock>>>,
     /// The last master state that was read for its revisions.
@@ -107,6 +110,7 @@ impl<A: Application> History<A> {
             runtime,
             topology,
             reader,
+            block_timeout: Mutex::new(REQUEST_TIMEOUT),
             master_blocks: Mutex::default(),
             revision_state: Mutex::default(),
             unheld_heights: Mutex::default(),
@@ -354,11 +358,24 @@ impl<A: Application> History<A> {
     ) -> Round<T> {
         let peers = &self.0.peers;
         let (mut lacking, mut lowest_height, mut is_pending) = (Vec::new(), u64::MAX, false);
+        let is_shard_block = matches!(search.request, HistoryRequest::Block { .. });
+        let timeout = match is_shard_block {
+            true => *self.0.block_timeout.lock(),
+            false => REQUEST_TIMEOUT,
+        };
+        let mut has_timed_out = false;
         for &peer in &replicas.nodes {
-            match peers.send_request(peer, &search.request).await {
+            let sent_at_us = self.0.runtime.monotonic_us();
+            let answer = peers.send_request(peer, &search.request, timeout).await;
+            let elapsed = Duration::from_micros(self.0.runtime.monotonic_us() - sent_at_us);
+            has_timed_out |= elapsed >= timeout;
+            match answer {
                 Some(Answer::Found(response)) => match verify(response).await {
                     Ok(value) => {
                         peers.record_success(peer);
+                        if is_shard_block && elapsed < timeout / 4 {
+                            *self.0.block_timeout.lock() = REQUEST_TIMEOUT.max(timeout / 2);
+                        }
                         return Round::Found(value);
                     }
                     Err(error) => {
@@ -373,9 +390,13 @@ impl<A: Application> History<A> {
                     continue;
                 }
                 Some(Answer::Pending) => is_pending = true,
-                None => {}
+                Some(Answer::Oversized) | None => {}
             }
             peers.record_failure(peer);
+        }
+        if is_shard_block && has_timed_out {
+            tracing::warn!(request = ?search.request, ?timeout, "no replica has sent the block within the timeout");
+            *self.0.block_timeout.lock() = MAX_REQUEST_TIMEOUT.min(2 * timeout);
         }
         let timeout = if search.is_v1 {
             V1_LOSS_TIMEOUT

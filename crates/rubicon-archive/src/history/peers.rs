@@ -12,9 +12,13 @@ use rubicon_types::{
     Topology, decode, encode,
 };
 
-use crate::protocol::{Answer, ArchiverReport, HistoryRequest, HistoryResponse};
+use crate::protocol::{
+    Answer, ArchiverReport, BLOCK_CHUNK_BYTES, HistoryRequest, HistoryResponse, MAX_BLOCK_BYTES,
+};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Allows for a full message at 1 MiB/s.
+pub(super) const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(80);
 /// Half of the time that a client gives an indexer to describe itself.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica that takes longer for a valid answer is asked last afterwards. It exceeds a tick,
@@ -154,15 +158,24 @@ impl Peers {
         &self,
         peer: NodeId,
         request: &HistoryRequest,
+        timeout: Duration,
     ) -> Option<Answer<T>> {
         let sent_at_us = self.runtime.monotonic_us();
-        let (epoch, answer) = self.exchange_messages(peer, request).await?;
+        let (epoch, mut answer) = self.exchange_messages(peer, request, timeout).await?;
+        if let Answer::Oversized = answer {
+            let block = self.download_chunks(peer, request, timeout).await?;
+            answer = Answer::Found(decode(&encode(&block)).ok()?);
+        }
         if self.runtime.monotonic_us() > sent_at_us + SLOW_RESPONSE_US {
             self.demote_peer(peer);
         }
         if epoch > self.verifier.latest_epoch().number() {
             let response = self
-                .exchange_messages::<Vec<ApprovedEpochStart>>(peer, &HistoryRequest::EpochStarts)
+                .exchange_messages::<Vec<ApprovedEpochStart>>(
+                    peer,
+                    &HistoryRequest::EpochStarts,
+                    timeout,
+                )
                 .await?;
             if let (_, Answer::Found(starts)) = response
                 && let Err(error) = self.verifier.add_epoch_starts(&starts)
@@ -179,17 +192,50 @@ impl Peers {
         })
     }
 
+    /// Downloads the block that `request` names. `None` if a request fails.
+    async fn download_chunks(
+        &self,
+        peer: NodeId,
+        request: &HistoryRequest,
+        timeout: Duration,
+    ) -> Option<Vec<u8>> {
+        let HistoryRequest::Block {
+            shard,
+            height,
+            hash,
+        } = *request
+        else {
+            return None;
+        };
+        let mut block = Vec::new();
+        while block.len() < MAX_BLOCK_BYTES {
+            let request = HistoryRequest::BlockChunk {
+                shard,
+                height,
+                hash,
+                offset: block.len() as u32,
+            };
+            let response = self.exchange_messages::<Vec<u8>>(peer, &request, timeout);
+            let (_, Answer::Found(chunk)) = response.await? else {
+                return None;
+            };
+            block.extend_from_slice(&chunk);
+            if chunk.len() < BLOCK_CHUNK_BYTES {
+                return Some(block);
+            }
+        }
+        None
+    }
+
     async fn exchange_messages<T: BorshDeserialize>(
         &self,
         peer: NodeId,
         request: &HistoryRequest,
+        timeout: Duration,
     ) -> Option<HistoryResponse<T>> {
-        let response = self.network.request(
-            peer,
-            Channel::History,
-            encode(request).into(),
-            REQUEST_TIMEOUT,
-        );
+        let response =
+            self.network
+                .request(peer, Channel::History, encode(request).into(), timeout);
         decode(&response.await.ok()?).ok()
     }
 
@@ -241,5 +287,58 @@ impl Peers {
                 .nodes
                 .iter()
                 .all(|node| lacking.contains(node) || is_gone(node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use rubicon_network::{MAX_MESSAGE_BYTES, simulated::Fabric};
+    use rubicon_runtime::{SimulatedContext, SimulatedProcess, simulate};
+
+    use super::*;
+    use crate::tests::create_reader;
+
+    const REPLICA: NodeId = NodeId(1);
+
+    /// Also returns the network of [`REPLICA`].
+    fn create_peers(context: &SimulatedContext) -> (Peers, Network) {
+        let (runtime, fabric) = (SimulatedProcess::start(context).runtime(), Fabric::new(2));
+        let [local, replica] = [NodeId(0), REPLICA].map(|id| fabric.start_node(&runtime, id));
+        (
+            Peers::new(runtime, local, create_reader().verifier().clone()),
+            replica,
+        )
+    }
+
+    #[test]
+    fn block_of_any_valid_size_is_downloaded() {
+        for byte_count in [MAX_MESSAGE_BYTES - 64, MAX_MESSAGE_BYTES, 126 << 20] {
+            simulate(1, |context| async move {
+                let (peers, replica) = create_peers(&context);
+                let pattern = Vec::from_iter(0..251_u8);
+                let block = Bytes::from(pattern.repeat(byte_count / 251 + 1)).slice(..byte_count);
+                let (mut requests, stored) = (replica.serve(Channel::History), block.clone());
+                peers.runtime.spawn("replica", async move {
+                    while let Some((_, payload, responder)) = requests.recv().await {
+                        let request: HistoryRequest = decode(&payload).unwrap();
+                        let answer = request.create_block_answer(stored.clone());
+                        responder.respond(encode(&(1_u32, answer)).into());
+                    }
+                });
+                let request = HistoryRequest::Block {
+                    shard: ShardId(0),
+                    height: 1,
+                    hash: Hash::ZERO,
+                };
+                let answer = peers
+                    .send_request::<Vec<u8>>(REPLICA, &request, REQUEST_TIMEOUT)
+                    .await;
+                assert!(
+                    matches!(answer, Some(Answer::Found(bytes)) if bytes == block),
+                    "{byte_count} bytes"
+                );
+            });
+        }
     }
 }

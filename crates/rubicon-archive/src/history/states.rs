@@ -8,7 +8,7 @@ use rubicon_master::{MasterState, StateProof};
 use rubicon_runtime::Priority;
 use rubicon_types::{Header, NodeId};
 
-use super::{History, RETRY_DELAY};
+use super::{History, RETRY_DELAY, peers::REQUEST_TIMEOUT};
 use crate::protocol::{Answer, HistoryRequest, SnapshotChunk, compute_max_snapshot_bytes};
 
 /// How long a snapshot's master block may take, since a Byzantine replica can name a future one.
@@ -44,7 +44,7 @@ impl<A: Application> History<A> {
     ) -> Option<Arc<MasterState>> {
         let peers = &self.0.peers;
         let state = match peers
-            .send_request::<StateProof>(peer, &HistoryRequest::MasterState)
+            .send_request::<StateProof>(peer, &HistoryRequest::MasterState, REQUEST_TIMEOUT)
             .await
         {
             Some(Answer::Found(proof)) => proof
@@ -139,7 +139,7 @@ impl<A: Application> History<A> {
             let Answer::Found(chunk) = self
                 .0
                 .peers
-                .send_request::<SnapshotChunk>(peer, &request)
+                .send_request::<SnapshotChunk>(peer, &request, REQUEST_TIMEOUT)
                 .await?
             else {
                 return None;

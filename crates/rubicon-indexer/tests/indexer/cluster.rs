@@ -76,7 +76,9 @@ impl Replica {
                 };
                 encode(&(epoch, self.blocks.get(&hash).map_or(absent, Answer::Found)))
             }
-            HistoryRequest::Snapshot { .. } => encode(&(epoch, Answer::<()>::Pending)),
+            HistoryRequest::Snapshot { .. } | HistoryRequest::BlockChunk { .. } => {
+                encode(&(epoch, Answer::<()>::Pending))
+            }
         }
     }
 }

@@ -95,6 +95,12 @@ async fn answer_request<'a>(
             shard,
             height,
             hash,
+        }
+        | HistoryRequest::BlockChunk {
+            shard,
+            height,
+            hash,
+            ..
         } => {
             let read = async {
                 let shard = &shards.get(&shard)?.chain.blocks;
@@ -102,7 +108,7 @@ async fn answer_request<'a>(
                 let is_final = shard.wait_if_next(height, timeout).await;
                 *slot = Some(process.service.acquire_slot(peer).await.ok()?);
                 match read_block(shard, height, hash).await {
-                    Some(bytes) => Some(Answer::Found(bytes)),
+                    Some(bytes) => Some(request.create_block_answer(bytes.into())),
                     None => is_final.then(|| Answer::Absent {
                         next_height: height + 1,
                     }),
