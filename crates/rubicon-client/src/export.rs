@@ -109,6 +109,7 @@ impl BlockFollower {
         }
         let (mut backoff, mut failure_duration) = (Backoff::default(), Duration::ZERO);
         while !self.is_complete() {
+            self.output.wait_for_capacity().await;
             let (start_height, start_time) = (self.request.from_height, Instant::now());
             let outcome = self.read_from_any_server().await;
             if self.request.from_height > start_height {
@@ -205,7 +206,9 @@ impl BlockFollower {
             if accumulated_delay > MAX_ACCUMULATED_DELAY {
                 return Err(describe("the blocks arrive slower than the chain grows"));
             }
-            self.output.wait_for_capacity().await;
+            if self.output.is_consumer_paused().await {
+                break;
+            }
             let height = self.request.from_height;
             let wait_start = self.is_known_final(height).then(Instant::now);
             let block = tokio::select! {

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use rubicon_api::response_budget::{charge_current_budget, get_current_budget};
 use rubicon_ledger::MAX_FORWARD_HOPS;
 use rubicon_types::{Address, ShardId, ShardSet};
 use tokio::time::timeout;
@@ -17,7 +18,7 @@ use crate::{
         PaymentLocator, PaymentTrace, PendingMessage, StatementPage, WatchAccountRequest,
         payment_locator::Hint,
     },
-    server::{Backoff, Server},
+    server::{Backoff, SUBSCRIPTION_WINDOW_BYTES, Server},
     subscription::Output,
 };
 
@@ -194,8 +195,11 @@ impl Client {
                 has_alternative: servers.len() > 1,
             };
             for server in servers.iter().cycle() {
-                match watch.forward_pages(server).await {
-                    Err(error) if !error.is_retryable() => return Err(error),
+                let outcome = watch.forward_pages(server).await;
+                let is_over_budget =
+                    get_current_budget().is_some_and(|budget| budget.is_exceeded());
+                match outcome {
+                    Err(error) if is_over_budget || !error.is_retryable() => return Err(error),
                     _ => watch.report_lag().await,
                 }
                 backoff.wait().await;
@@ -239,14 +243,32 @@ struct AccountWatch {
     has_alternative: bool,
 }
 
+/// Why a `WatchAccount` call ended without an error.
+enum CallEnd {
+    ConsumerPaused,
+    /// The server ended the stream, or lags and has an alternative.
+    ServerExhausted,
+}
+
 impl AccountWatch {
+    /// Reads from `server`, with no open call while the consumer is paused.
     async fn forward_pages(&mut self, server: &Server) -> Result<(), ClientError> {
+        self.output.wait_for_capacity().await;
+        while let CallEnd::ConsumerPaused = self.forward_call(server).await? {
+            // This covers the unread page, which was charged on arrival only if it is large.
+            charge_current_budget(SUBSCRIPTION_WINDOW_BYTES as usize)?;
+            self.output.wait_for_capacity().await;
+        }
+        Ok(())
+    }
+
+    async fn forward_call(&mut self, server: &Server) -> Result<CallEnd, ClientError> {
         let silence_timeout = match self.request.send_heartbeats {
             true => HEARTBEAT_TIMEOUT,
             false => Duration::MAX,
         };
         let describe_silence = |_| ClientError::new(Code::Unavailable, "the indexer is silent");
-        let mut stub = server.get_stream_stub();
+        let mut stub = server.get_subscription_stub();
         let response = timeout(silence_timeout, stub.watch_account(self.request.clone())).await;
         let mut pages = response.map_err(describe_silence)??.into_inner();
         while let Some(page) = timeout(silence_timeout, pages.message())
@@ -258,8 +280,11 @@ impl AccountWatch {
             if is_exhausted && self.has_alternative {
                 break;
             }
+            if self.output.is_consumer_paused().await {
+                return Ok(CallEnd::ConsumerPaused);
+            }
         }
-        Ok(())
+        Ok(CallEnd::ServerExhausted)
     }
 
     async fn forward_page(&mut self, mut page: StatementPage) {

@@ -18,6 +18,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(8);
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// A connection has at most 4,096 calls, whose windows must fit into its own.
+pub(crate) const SUBSCRIPTION_WINDOW_BYTES: u32 = CONNECTION_WINDOW_BYTES / 4096;
 /// Far above the stream window, so that an unread stream cannot stall its neighbours.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -32,6 +34,7 @@ pub(crate) struct Server {
     credential: CredentialInterceptor,
     call_stub: OnceLock<Stub>,
     stream_stub: OnceLock<Stub>,
+    subscription_stub: OnceLock<Stub>,
 }
 
 impl Server {
@@ -77,6 +80,7 @@ impl Server {
             credential: CredentialInterceptor::new(url),
             call_stub: OnceLock::new(),
             stream_stub: OnceLock::new(),
+            subscription_stub: OnceLock::new(),
         })
     }
 
@@ -85,9 +89,15 @@ impl Server {
         self.call_stub.get_or_init(|| self.open_stub()).clone()
     }
 
-    /// The shared connection for calls that stay open: single payments and subscriptions.
+    /// The shared connection for single payments, whose calls stay open.
     pub fn get_stream_stub(&self) -> Stub {
         self.stream_stub.get_or_init(|| self.open_stub()).clone()
+    }
+
+    /// The shared connection for account subscriptions.
+    pub fn get_subscription_stub(&self) -> Stub {
+        let open_stub = || self.open_stub_with_window(SUBSCRIPTION_WINDOW_BYTES);
+        self.subscription_stub.get_or_init(open_stub).clone()
     }
 
     /// A new connection.

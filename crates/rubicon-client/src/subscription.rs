@@ -1,11 +1,16 @@
 //! Subscriptions that resume after failures without gaps or repeats.
 
+use std::time::Duration;
+
 use futures::Stream;
 use rubicon_api::response_budget::{get_current_budget, run_with_budget};
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
 
 use crate::ClientError;
+
+/// How long a consumer may leave an item unread before it counts as paused.
+const CONSUMER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The items of a subscription. It ends after an error, and stops when dropped.
 #[derive(Debug)]
@@ -45,6 +50,12 @@ impl<T> Output<T> {
     /// Waits until the consumer has taken the previous item.
     pub async fn wait_for_capacity(&self) {
         drop(self.0.reserve().await);
+    }
+
+    /// Waits for capacity, and returns true if there is none within [`CONSUMER_TIMEOUT`]. The producer
+    /// must then end its call, which occupies buffers and permits that a gateway's clients share.
+    pub async fn is_consumer_paused(&self) -> bool {
+        (timeout(CONSUMER_TIMEOUT, self.wait_for_capacity()).await).is_err()
     }
 
     pub async fn send(&self, item: T) {

@@ -3,7 +3,9 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use rubicon_api::{Code, proto::ExportedBlock};
+use rubicon_api::{
+    ClientError, Code, proto::ExportedBlock, response_budget::charge_current_budget,
+};
 use rubicon_archive::{ArchiveError, ArchivedMasterBlock};
 use rubicon_types::{
     Address, BlockTrace, Header, Message, ShardId, TraceEvent, TracedSource, encode,
@@ -144,6 +146,7 @@ impl Export {
         });
         self.inbound.release_segments(&head);
         limit_caches(std::slice::from_mut(&mut self.inbound), MAX_CACHED_BYTES);
+        charge_current_budget(self.inbound.count_bytes()).map_err(ClientError::from)?;
         Ok(trace.map(|trace| trace.bytes))
     }
 

@@ -81,16 +81,8 @@ pub(crate) struct Inbound {
 
 /// Empties the largest of `caches` if together they exceed `max_bytes`.
 pub(crate) fn limit_caches(caches: &mut [Inbound], max_bytes: usize) {
-    /// Makes the empty segments of a stalled shard count.
-    const MIN_SEGMENT_BYTES: usize = 16 << 10;
-    let count_bytes = |cache: &Inbound| -> usize {
-        let segments = cache.segments.values().flatten();
-        segments
-            .map(|segment| segment.slices.count_bytes().max(MIN_SEGMENT_BYTES))
-            .sum()
-    };
-    if caches.iter().map(count_bytes).sum::<usize>() > max_bytes
-        && let Some(largest) = caches.iter_mut().max_by_key(|cache| count_bytes(cache))
+    if caches.iter().map(Inbound::count_bytes).sum::<usize>() > max_bytes
+        && let Some(largest) = caches.iter_mut().max_by_key(|cache| cache.count_bytes())
     {
         largest.segments.clear();
     }
@@ -102,6 +94,15 @@ impl Inbound {
             shard,
             segments: BTreeMap::new(),
         }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        /// Makes the empty segments of a stalled shard count.
+        const MIN_SEGMENT_BYTES: usize = 16 << 10;
+        let segments = self.segments.values().flatten();
+        segments
+            .map(|segment| segment.slices.count_bytes().max(MIN_SEGMENT_BYTES))
+            .sum()
     }
 
     pub fn add_segment(&mut self, master_height: u64, segment: InboundSegment) {

@@ -8,7 +8,7 @@ use rubicon_api::{
     proto::{self, IndexerState, PaymentStatus, payment_locator::Hint, rubicon_server::Rubicon},
 };
 use rubicon_ledger::SignedPayment;
-use rubicon_listener::{Limit, Permit};
+use rubicon_listener::Limit;
 use rubicon_types::{Address, Hash, ShardId, encode};
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -155,7 +155,6 @@ struct AccountWatch {
     exhausted_height: Option<u64>,
     /// The lag and gaps of the last page.
     reported: Option<(bool, Vec<proto::HistoryGap>)>,
-    _permit: Permit,
 }
 
 impl AccountWatch {
@@ -275,12 +274,10 @@ impl Rubicon for Indexer {
             sends_heartbeats: send_heartbeats,
             exhausted_height: None,
             reported: None,
-            _permit: self.0.limits.subscriptions.acquire_subscription()?,
         };
-        Ok(Response::new(Box::pin(stream::try_unfold(
-            watch,
-            AccountWatch::read_next_page,
-        ))))
+        let permit = self.0.limits.subscriptions.acquire_subscription()?;
+        let pages = stream::try_unfold(watch, AccountWatch::read_next_page);
+        Ok(Response::new(permit.attach(pages)))
     }
 
     async fn get_indexer_status(
@@ -334,20 +331,17 @@ impl Rubicon for Indexer {
         let heights =
             request.from_height.max(1)..=end_height.min(request.to_height.unwrap_or(u64::MAX));
         let export = Export::new(self.0.history.clone(), shard, heights, request.headers_only);
-        let state = (
-            self.clone(),
-            export,
-            self.0.limits.exports.acquire_subscription()?,
-        );
-        let blocks = stream::try_unfold(state, move |(indexer, mut export, permit)| async move {
+        let permit = self.0.limits.exports.acquire_subscription()?;
+        let state = (self.clone(), export);
+        let blocks = stream::try_unfold(state, move |(indexer, mut export)| async move {
             let running = indexer.0.limits.running_exports.acquire().await;
             indexer.0.forks.check_chain()?;
             let block = timeout(READ_TIMEOUT, export.read_next_block(request.include_proof)).await;
             let block =
                 block.map_err(|_| Status::unavailable("the archive did not answer in time"))??;
             drop(running);
-            Ok(block.map(|block| (block, (indexer, export, permit))))
+            Ok(block.map(|block| (block, (indexer, export))))
         });
-        Ok(Response::new(Box::pin(blocks)))
+        Ok(Response::new(permit.attach(blocks)))
     }
 }

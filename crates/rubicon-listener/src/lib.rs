@@ -3,7 +3,8 @@
 //! An [`Acceptor`] serves a router. It charges every request, body and response to the port's byte
 //! budgets, and also what a handler receives from other servers, so handlers need no accounting for those.
 //! It refuses a gRPC method that [`rubicon_api::METHOD_LIMITS`] lacks. A handler bounds anything else that it
-//! keeps with a [`Limit`], with [`Caller::reserve_bytes`] or with [`UnansweredPayments`].
+//! keeps with a [`Limit`], with [`Caller::reserve_bytes`] or with [`UnansweredPayments`]. It passes every
+//! response stream through [`Permit::attach`] or [`produce_in_task`].
 //!
 //! `docs/overload.md` states the limits, and who is refused or disconnected at one.
 
@@ -12,6 +13,7 @@ mod caller;
 mod connection;
 mod large_answer;
 mod limit;
+mod producer;
 mod request_body;
 mod response_body;
 mod shares;
@@ -22,5 +24,6 @@ pub use acceptor::{Acceptor, Peers, PortConfig, bind_listener};
 pub use caller::{Caller, WorkGuard};
 pub use connection::is_grpc_request;
 pub use limit::{Limit, Permit, report_refusal};
+pub use producer::produce_in_task;
 pub use tls::{Certificate, TlsConfig, TlsError};
 pub use unanswered::UnansweredPayments;

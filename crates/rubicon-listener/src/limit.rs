@@ -8,7 +8,7 @@ use rubicon_types::NodeId;
 use tonic::Status;
 
 use crate::{
-    Caller,
+    Caller, produce_in_task,
     shares::{Capacity, Priority, Shares},
 };
 
@@ -123,10 +123,18 @@ pub struct Permit {
 }
 
 impl Permit {
-    /// Holds the permit until `stream` is dropped. Each item counts as activity of the connection,
-    /// unless the permit is that of a subscription.
-    pub fn attach<S: Stream + Send + 'static>(self, stream: S) -> BoxStream<'static, S::Item> {
-        stream.inspect(move |_| self.record_progress()).boxed()
+    /// Like [`produce_in_task`], and holds the permit until the stream is dropped. Each message counts
+    /// as activity of the connection, unless the permit is that of a subscription.
+    pub fn attach<T, E>(
+        self,
+        messages: impl Stream<Item = Result<T, E>> + Send + 'static,
+    ) -> BoxStream<'static, Result<T, E>>
+    where
+        T: prost::Message + 'static,
+        E: From<Status> + Send + 'static,
+    {
+        let messages = produce_in_task(messages);
+        messages.inspect(move |_| self.record_progress()).boxed()
     }
 
     pub(crate) fn unit_count(&self) -> usize {

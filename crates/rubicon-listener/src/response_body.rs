@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use rubicon_api::response_budget::{self, ResponseBudget};
+use tonic::Status;
 
 use crate::{
     Caller, Permit,
@@ -18,6 +19,25 @@ use crate::{
 
 /// What a queued chunk occupies besides its data.
 const CHUNK_OVERHEAD_BYTES: usize = 512;
+
+/// Charges `data_bytes` of an unsent response to `large_answer` if they are large, and otherwise to `caller`.
+pub(crate) fn charge_response(
+    caller: &Caller,
+    large_answer: Option<&dyn ResponseBudget>,
+    mut data_bytes: usize,
+) -> Result<Permit, Status> {
+    let budget = &caller.connection.port.bytes;
+    if let Some(answer) = large_answer
+        && data_bytes >= MIN_LARGE_BYTES
+    {
+        answer.charge_message(data_bytes)?;
+        data_bytes = 0;
+    }
+    // A chunk of any size must fit, beside its predecessors that are being written.
+    let byte_count =
+        (COPY_COUNT * data_bytes + CHUNK_OVERHEAD_BYTES).min(budget.capacity().per_connection / 4);
+    budget.acquire_units(caller, byte_count, Priority::Required)
+}
 
 struct ChargedBytes {
     bytes: Bytes,
@@ -42,21 +62,10 @@ pub(crate) struct ResponseBody {
 
 impl ResponseBody {
     fn charge_frame(&self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, axum::Error> {
-        let budget = &self.caller.connection.port.bytes;
-        let mut data_bytes = frame.data_ref().map_or(0, Bytes::len);
-        if let Some(answer) = &self.large_answer
-            && data_bytes >= MIN_LARGE_BYTES
-        {
-            answer
-                .charge_message(data_bytes)
-                .map_err(axum::Error::new)?;
-            data_bytes = 0;
-        }
-        // A chunk of any size must fit, beside its predecessors that are being written.
-        let byte_count = (COPY_COUNT * data_bytes + CHUNK_OVERHEAD_BYTES)
-            .min(budget.capacity().per_connection / 4);
-        let permit = budget.acquire_units(&self.caller, byte_count, Priority::Required);
-        let _permit = permit.map_err(axum::Error::new)?;
+        let large_answer = self.large_answer.as_deref().map(|answer| answer as _);
+        let data_bytes = frame.data_ref().map_or(0, Bytes::len);
+        let _permit =
+            charge_response(&self.caller, large_answer, data_bytes).map_err(axum::Error::new)?;
         Ok(frame.map_data(|bytes| {
             Bytes::from_owner(ChargedBytes {
                 bytes,

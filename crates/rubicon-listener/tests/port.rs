@@ -1,6 +1,6 @@
 //! A port with small limits, and clients that all have one address.
 
-use std::{convert::Infallible, net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
 use axum::{
     Router,
@@ -262,7 +262,7 @@ async fn only_a_topology_key_signed_for_this_server_gets_reserved_capacity() {
     let exports = Limit::new("max_exports", 1);
     let export_blocks = async move || match exports.acquire_subscription() {
         Ok(permit) => Ok(Body::from_stream(
-            permit.attach(stream::pending::<Result<Bytes, Infallible>>()),
+            permit.attach(stream::pending::<Result<Bytes, tonic::Status>>()),
         )),
         Err(_) => Err(axum::http::StatusCode::TOO_MANY_REQUESTS),
     };

@@ -28,8 +28,8 @@ impl<A: Application> CollatorService<A> {
         let mut states = self.master.watch_state();
         states.mark_changed();
         let summaries = stream::unfold(
-            (self.master.clone(), states, Vec::new(), permit),
-            move |(master, mut states, sent_terms, permit)| async move {
+            (self.master.clone(), states, Vec::new()),
+            move |(master, mut states, sent_terms)| async move {
                 loop {
                     states.changed().await.ok()?;
                     let state = states.borrow_and_update().clone();
@@ -45,12 +45,12 @@ impl<A: Application> CollatorService<A> {
                                 proto::MasterSummary::from_state(&state, request.include_headers)
                             }
                         };
-                        return Some((Ok(summary), (master, states, terms, permit)));
+                        return Some((Ok(summary), (master, states, terms)));
                     }
                 }
             },
         );
-        Ok(summaries.boxed())
+        Ok(permit.attach(summaries))
     }
 
     pub(super) fn open_export_stream(

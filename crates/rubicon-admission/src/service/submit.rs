@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rubicon_api::proto::{self, Reason};
 use rubicon_engine::{Application, Executor};
-use rubicon_listener::{Caller, UnansweredPayments};
+use rubicon_listener::{Caller, UnansweredPayments, produce_in_task};
 use rubicon_types::encode;
 use tokio::sync::oneshot;
 use tonic::{Request, Status, Streaming, codegen::BoxStream};
@@ -54,9 +54,9 @@ impl<A: Application> CollatorService<A> {
                 (batch, state)
             }))
         });
-        Ok(responses
-            .and_then(move |batch| create_response(batch, prover.clone()).map(Ok))
-            .boxed())
+        Ok(produce_in_task(responses.and_then(move |batch| {
+            create_response(batch, prover.clone()).map(Ok)
+        })))
     }
 
     fn select_shard(&self, first: &proto::SubmitRequest) -> Result<u32, Status> {

@@ -16,7 +16,7 @@ use rubicon_client::proto::{
     ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
     GetMasterBlockRequest, GetMasterBlockResponse, GetStatementRequest, GetStatusRequest,
     MasterSummary, PaymentResult, PaymentStatus, Reason, StatementPage, SubmitPaymentRequest,
-    SubmitRequest, SubmitResponse, WatchRoutingRequest,
+    SubmitRequest, SubmitResponse, WatchAccountRequest, WatchRoutingRequest,
     rubicon_server::{Rubicon, RubiconServer},
 };
 use rubicon_ledger::{Action, PaymentContent, SignedPayment};
@@ -141,6 +141,7 @@ pub struct Collator {
     pub exports: Calls<ExportBlocksRequest, ExportedBlock>,
     pub accounts: Calls<GetAccountRequest, GetAccountResponse>,
     pub statements: Calls<GetStatementRequest, StatementPage>,
+    pub subscriptions: Calls<WatchAccountRequest, StatementPage>,
     pub statuses: Calls<GetStatusRequest, PaymentResult>,
 }
 
@@ -207,6 +208,13 @@ impl Rubicon for Collator {
         request: Request<ExportBlocksRequest>,
     ) -> Reply<BoxStream<ExportedBlock>> {
         Ok(Response::new(self.exports.add_call(request)))
+    }
+
+    async fn watch_account(
+        &self,
+        request: Request<WatchAccountRequest>,
+    ) -> Reply<BoxStream<StatementPage>> {
+        Ok(Response::new(self.subscriptions.add_call(request)))
     }
 
     async fn submit_payment(&self, request: Request<SubmitPaymentRequest>) -> Reply<PaymentResult> {
@@ -327,6 +335,7 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
             exports: Calls::new(),
             accounts: Calls::new(),
             statements: Calls::new(),
+            subscriptions: Calls::new(),
             statuses: Calls::new(),
         });
         collator.publish_summary(1, 0, 0);

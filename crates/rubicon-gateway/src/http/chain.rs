@@ -13,6 +13,7 @@ use rubicon_client::{
     json::{Amount, BlockJson, ChainStatusJson, SupplyJson},
     proto::{ExportBlocksRequest, ExportedBlock},
 };
+use rubicon_listener::produce_in_task;
 use rubicon_types::{Hash, MoneyConfig};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -177,7 +178,7 @@ pub(super) async fn export_blocks(
     Ok((
         [(CONTENT_TYPE, "application/jsonl")],
         to_height.map(|height| [(LAST_HEIGHT_HEADER, height)]),
-        Body::from_stream(lines),
+        Body::from_stream(produce_in_task(lines)),
     ))
 }
 

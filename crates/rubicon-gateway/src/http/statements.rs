@@ -132,7 +132,7 @@ pub(super) async fn get_statement_csv(
             (END_TIME_HEADER, end_time_ms),
         ],
         [(GAPS_HEADER, serde_json::json!(gaps).to_string())],
-        Body::from_stream(permit.attach(chunks.boxed())),
+        Body::from_stream(permit.attach(chunks)),
     ))
 }
 
@@ -182,7 +182,7 @@ pub(super) async fn watch_account(
     };
     let permit = gateway.0.limits.subscriptions.acquire_subscription()?;
     let pages = gateway.0.client.watch_account(request).into_stream();
-    let events = pages.map(|page| match page {
+    let events = permit.attach(pages).map(|page| match page {
         Ok(page) => {
             let page = StatementJson::from(&page);
             Event::default().id(&page.next_cursor).json_data(&page)
@@ -194,7 +194,7 @@ pub(super) async fn watch_account(
     // Without the header, nginx holds the events back in its buffer.
     Ok((
         [("x-accel-buffering", "no")],
-        Sse::new(permit.attach(events)).keep_alive(KeepAlive::default()),
+        Sse::new(events).keep_alive(KeepAlive::default()),
     ))
 }
 

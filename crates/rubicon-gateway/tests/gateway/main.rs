@@ -5,6 +5,7 @@ mod exports;
 mod known_issues;
 #[path = "../../../rubicon-client/tests/mock/mod.rs"]
 mod mock;
+mod paused_readers;
 mod resends;
 mod statements;
 
