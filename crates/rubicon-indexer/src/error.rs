@@ -4,6 +4,7 @@ use std::io;
 
 use rubicon_api::{ClientError, Code};
 use rubicon_types::Hash;
+use rustix::io::Errno;
 use tonic::Status;
 
 /// Why the indexer cannot start, continue or answer.
@@ -53,6 +54,32 @@ impl IndexerError {
     pub(crate) fn new_invalid_block(reason: impl ToString) -> Self {
         Self::InvalidBlock(reason.to_string())
     }
+
+    /// A full disk or a lack of file descriptors is no reason to delete the database. A truncated
+    /// file causes `InvalidInput`, from a seek to its trailer.
+    pub(crate) fn from_read_error(error: io::Error) -> Self {
+        use io::ErrorKind::{InvalidInput, NotFound};
+        let is_damage = error.raw_os_error().is_none()
+            || matches!(error.kind(), NotFound | InvalidInput)
+            || is_media_error(&error);
+        match is_damage {
+            true => Self::Damaged(error.to_string()),
+            false => Self::Io(error),
+        }
+    }
+
+    /// A failed write leaves the last checkpoint intact, and a rebuild could not write either.
+    pub(crate) fn from_flush_error(error: lsm_tree::Error) -> Self {
+        match error {
+            lsm_tree::Error::Io(error) if is_media_error(&error) => Self::Io(error),
+            other => other.into(),
+        }
+    }
+}
+
+/// Whether `error` reports a bad sector, or a checksum mismatch in the file system.
+fn is_media_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
 // `#[from]` would also make it the source, and the message would then be printed twice.
@@ -63,17 +90,9 @@ impl From<io::Error> for IndexerError {
 }
 
 impl From<lsm_tree::Error> for IndexerError {
-    /// A full disk or a lack of file descriptors is no reason to delete the database. A truncated
-    /// file causes `InvalidInput`, from a seek to its trailer.
     fn from(error: lsm_tree::Error) -> Self {
-        use io::ErrorKind::{InvalidInput, NotFound};
         match error {
-            lsm_tree::Error::Io(error)
-                if error.raw_os_error().is_some()
-                    && !matches!(error.kind(), NotFound | InvalidInput) =>
-            {
-                Self::Io(error)
-            }
+            lsm_tree::Error::Io(error) => Self::from_read_error(error),
             other => Self::Damaged(other.to_string()),
         }
     }

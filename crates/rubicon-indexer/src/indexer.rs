@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{FutureExt, future::FusedFuture};
 use rubicon_archive::OpeningStateLoader;
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, ShardSet};
@@ -133,12 +134,13 @@ impl Indexer {
             forks,
             ..
         } = &*self.0;
-        let mut shutdown = std::pin::pin!(shutdown);
+        let mut shutdown = std::pin::pin!(shutdown.fuse());
         tokio::select! {
             () = &mut shutdown => return Ok(()),
             result = v1::migrate_history(&config.data_directory, history.reader()) => result?,
         }
-        loop {
+        // The last checkpoint can find damage, after `shutdown` has completed.
+        while !shutdown.is_terminated() {
             let database = self.get_database();
             // A subscriber gets each entry once, so its balance must be known by then.
             let index_blocks = async {
@@ -170,6 +172,7 @@ impl Indexer {
                 Err(error) => return Err(error),
             }
         }
+        Ok(())
     }
 
     pub(crate) fn get_time_ms(&self) -> u64 {

@@ -3,6 +3,8 @@
 //! A checkpoint writes the tip to `index`, seals both memtables, and flushes `content` before
 //! `index`. A flush syncs new files and then renames one, so a power loss leaves either checkpoint.
 
+mod manifest;
+
 use std::{
     path::Path,
     sync::{Arc, Mutex, PoisonError},
@@ -19,6 +21,7 @@ use rubicon_master::FinalityVerifier;
 use rubicon_types::{ApprovedEpochStart, encode};
 use tokio::sync::{SetOnce, watch};
 
+pub(crate) use self::manifest::verify_manifest;
 use crate::{
     IndexerError,
     error::Result,
@@ -52,7 +55,7 @@ impl Database {
     /// Opens the database in `directory`, or creates it with `empty_tip`.
     pub fn open(directory: &Path, empty_tip: Tip, verifier: FinalityVerifier) -> Result<Self> {
         for name in ["index", "content"] {
-            check_current_file(&directory.join(name))?;
+            verify_manifest(&directory.join(name)).map_err(IndexerError::from_read_error)?;
         }
         let sequence_numbers = SequenceNumberCounter::default();
         let cache = Arc::new(Cache::with_capacity_bytes(CACHE_BYTES));
@@ -180,7 +183,7 @@ impl Database {
     /// Makes the sealed checkpoint durable. The next one must not be sealed before this returns.
     pub fn flush_checkpoint(&self) -> Result<()> {
         for tree in [&self.content, &self.index] {
-            tree.flush(&tree.get_flush_lock(), LATEST)?;
+            (tree.flush(&tree.get_flush_lock(), LATEST)).map_err(IndexerError::from_flush_error)?;
         }
         Ok(())
     }
@@ -200,20 +203,6 @@ impl Database {
             }
         }
         Ok(())
-    }
-}
-
-/// Without its `current` file a tree would open as a new one, whose first flush collides with the old tables.
-fn check_current_file(tree_directory: &Path) -> Result<()> {
-    let path = tree_directory.join("current");
-    let has_tables =
-        (tree_directory.join("tables").read_dir()).is_ok_and(|mut tables| tables.next().is_some());
-    match has_tables && !path.try_exists()? {
-        true => Err(IndexerError::Damaged(format!(
-            "{} is missing",
-            path.display()
-        ))),
-        false => Ok(()),
     }
 }
 

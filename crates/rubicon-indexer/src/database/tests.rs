@@ -1,6 +1,9 @@
+use std::{fs::File, os::unix::fs::FileExt};
+
 use rubicon_ledger::Outcome;
 use rubicon_master::derive_validator_keys;
 use rubicon_types::{Address, Charge, EpochConfig, Genesis, Hash, SecretKey, ShardId, SourceBlock};
+use rustix::io::Errno;
 
 use super::*;
 use crate::{
@@ -42,6 +45,19 @@ fn create_tip() -> Tip {
         shards: [(SHARD, shard)].into(),
         lost_blocks: Vec::new(),
     }
+}
+
+fn open_database(directory: &Path) -> Result<Database> {
+    let genesis = Genesis {
+        name: String::new(),
+        is_test_chain: true,
+        config: EpochConfig {
+            validators: vec![derive_validator_keys(&SecretKey::from_seed(&[1; 32]))],
+            ..EpochConfig::new(0)
+        },
+        shards: Vec::new(),
+    };
+    Database::open(directory, create_tip(), FinalityVerifier::new(&genesis))
 }
 
 /// One index row of each kind, for the block at `height`.
@@ -141,21 +157,7 @@ fn keys_and_rows_match_their_golden_bytes() {
 #[test]
 fn compaction_deletes_exactly_the_index_rows_of_expired_blocks() {
     let directory = tempfile::tempdir().unwrap();
-    let genesis = Genesis {
-        name: String::new(),
-        is_test_chain: true,
-        config: EpochConfig {
-            validators: vec![derive_validator_keys(&SecretKey::from_seed(&[1; 32]))],
-            ..EpochConfig::new(0)
-        },
-        shards: Vec::new(),
-    };
-    let database = Database::open(
-        directory.path(),
-        create_tip(),
-        FinalityVerifier::new(&genesis),
-    )
-    .unwrap();
+    let database = open_database(directory.path()).unwrap();
     database.insert_rows(
         &database.index,
         [create_index_rows(4), create_index_rows(5)].concat(),
@@ -171,4 +173,46 @@ fn compaction_deletes_exactly_the_index_rows_of_expired_blocks() {
     assert_eq!(rows.next().unwrap().0, TIP_KEY);
     assert_eq!(rows.next_back().unwrap().0, TIP_DETAILS_KEY);
     assert_eq!(Vec::from_iter(rows), create_index_rows(5));
+}
+
+#[test]
+fn flipped_bit_in_any_byte_of_a_manifest_is_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let database = open_database(directory.path()).unwrap();
+    for tree in [&database.index, &database.content] {
+        database.insert_rows(tree, create_index_rows(5));
+    }
+    database.seal_checkpoint();
+    database.flush_checkpoint().unwrap();
+    drop(database);
+    for name in ["index/v1", "content/v1"] {
+        let path = directory.path().join(name);
+        let file = File::options().write(true).open(&path).unwrap();
+        for (offset, byte) in (0..).zip(std::fs::read(&path).unwrap()) {
+            file.write_all_at(&[byte ^ 1], offset).unwrap();
+            let error = open_database(directory.path()).err();
+            assert!(
+                matches!(error, Some(IndexerError::Damaged(_))),
+                "{name} at offset {offset}: {error:?}"
+            );
+            file.write_all_at(&[byte], offset).unwrap();
+        }
+    }
+    open_database(directory.path()).unwrap();
+}
+
+#[test]
+fn unreadable_file_is_damage_but_a_failed_write_or_a_full_disk_is_not() {
+    let create_error = |errno: Errno| lsm_tree::Error::Io(errno.into());
+    assert!(matches!(
+        create_error(Errno::IO).into(),
+        IndexerError::Damaged(_)
+    ));
+    for error in [
+        IndexerError::from_flush_error(create_error(Errno::IO)),
+        create_error(Errno::NOSPC).into(),
+        create_error(Errno::MFILE).into(),
+    ] {
+        assert!(matches!(error, IndexerError::Io(_)), "{error}");
+    }
 }

@@ -30,7 +30,7 @@ use rubicon_types::{
     ShardId, SourceBlock, TraceWriter, TracedSource, decode, encode, varint,
 };
 
-use crate::IndexerError;
+use crate::{IndexerError, database::verify_manifest};
 
 const FORMAT_VERSION: u32 = 1;
 const MESSAGES_PER_PAGE: u32 = 32;
@@ -49,6 +49,9 @@ const HAS_EMITTED: u8 = 16;
 pub(super) enum ReadError {
     #[error(transparent)]
     Database(#[from] fjall::Error),
+    /// A manifest is damaged or unreadable.
+    #[error(transparent)]
+    Manifest(#[from] std::io::Error),
     /// A row is missing or malformed.
     #[error(transparent)]
     Row(#[from] DecodeError),
@@ -75,6 +78,12 @@ pub(super) struct HistoryDatabase {
 
 impl HistoryDatabase {
     pub fn open(directory: &Path, genesis: &Genesis) -> Result<Self> {
+        for entry in directory.join("keyspaces").read_dir()? {
+            let path = entry?.path();
+            if path.is_dir() {
+                verify_manifest(&path)?;
+            }
+        }
         let (database, chain_id) = (
             Database::builder(directory).open()?,
             genesis.compute_chain_id(),

@@ -202,3 +202,29 @@ async fn credit_whose_source_block_is_lost_is_left_out_and_reported_as_a_gap() {
     assert_eq!(entries, [(8, None)]);
     assert!(list_gaps(&page).contains(&(13, 13)));
 }
+
+#[tokio::test]
+async fn database_with_a_damaged_manifest_is_refused_unchanged() {
+    let fixture = Fixture::unpack().await;
+    let directory = fixture.directory.path().join(DATA_DIRECTORY);
+    let files = list_files(&directory.join("history"));
+    let manifest = (files.iter())
+        .filter(|file| file.with_file_name("current").exists())
+        .find(|file| {
+            file.file_name()
+                .unwrap()
+                .as_encoded_bytes()
+                .starts_with(b"v")
+        })
+        .unwrap();
+    let mut bytes = fs::read(manifest).unwrap();
+    // The last byte is one that lsm-tree does not read.
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(manifest, bytes).unwrap();
+    let config = fixture.cluster.create_config(&directory);
+    let indexer = rubicon_indexer::Indexer::open(config, fixture.cluster.create_history()).unwrap();
+    let wait_for_migration = wait_until(async || directory.join("history").is_file().then_some(()));
+    let error = indexer.follow_chain(wait_for_migration).await.unwrap_err();
+    assert!(error.to_string().contains("checksum"), "{error}");
+    assert_eq!(list_files(&directory.join("history")), files);
+}
