@@ -99,13 +99,15 @@ impl Reader<'_> {
             page.next_cursor = self.create_cursor(shard, location)?;
         }
         if entry_locations.is_empty() && request.reference.is_empty() {
-            let start = if request.newest_first {
-                range.end
-            } else {
-                range.start
+            let (start, time_ms) = match request.newest_first {
+                true => (range.end, request.to_time_ms),
+                false => (range.start, request.from_time_ms.or(request.to_time_ms)),
             };
-            page.opening_balance = self.compute_balance_before(&account, start)?;
-            page.closing_balance = page.opening_balance;
+            // A time selects the next stored block, which can be on the other side of a gap.
+            if time_ms.is_none() || !tip.gaps.iter().any(|gap| gap.overlaps_times(time_ms, None)) {
+                page.opening_balance = self.compute_balance_before(&account, start)?;
+                page.closing_balance = page.opening_balance;
+            }
         }
         self.add_balances(&account, request, &entry_locations, &mut page)?;
         Ok(page)

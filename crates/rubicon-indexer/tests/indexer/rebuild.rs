@@ -269,3 +269,38 @@ async fn gap_affects_only_its_times_and_is_filled_when_the_archive_returns() {
     .await;
     assert_eq!((page.entries[0].amount, page.gaps), (9, Vec::new()));
 }
+
+#[tokio::test]
+async fn empty_period_before_a_gap_does_not_get_the_balance_after_it() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    chain.run_ticks(2);
+    let config = create_hourly_config(&chain, directory.path());
+    chain.cluster.start_indexer(config).await.stop().await;
+    let before_ms = chain.time_ms;
+    chain.submit_payment(0, create_transfers(&[(1, 9)]));
+    chain.run_ticks(4);
+    chain.time_ms += 2 * HOUR_MS;
+    chain.run_ticks(3);
+    chain.cluster.archive_and_prune().await;
+    let config = create_hourly_config(&chain, directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let mut request = create_statement_request(1);
+    request.newest_first = true;
+    let get_page = async || client.get_statement(&request).await.unwrap();
+    crate::cluster::wait_until(async || get_page().await.closing_balance).await;
+    for (time_ms, expected) in [
+        (before_ms, None),
+        (chain.time_ms, Some(OPENING_BALANCE + 9)),
+    ] {
+        for newest_first in [false, true] {
+            let mut request = create_statement_request(1);
+            (request.from_time_ms, request.to_time_ms) = (Some(time_ms - 1), Some(time_ms));
+            request.newest_first = newest_first;
+            let page = client.get_statement(&request).await.unwrap();
+            assert_eq!(
+                (page.opening_balance, page.closing_balance, page.gaps),
+                (expected, expected, Vec::new())
+            );
+        }
+    }
+}
