@@ -102,6 +102,19 @@ async fn index_master_block(
     next: Prefetched,
 ) -> Result<()> {
     let (tip, master) = (database.get_tip(), &next.loaded.master);
+    let other_blocks = Vec::from_iter(
+        std::iter::zip(&master.headers, &next.loaded.blocks)
+            .filter(|(header, _)| !tip.shards.contains_key(&header.shard))
+            .filter_map(|(_, block)| block.clone()),
+    );
+    if !other_blocks.is_empty() {
+        let time_ms = master.summary.time_ms;
+        let job = database.run_job(move |reader| {
+            reader.write_references(&other_blocks, time_ms);
+            Ok(())
+        });
+        job.await?;
+    }
     let mut shard_indexers = Vec::new();
     limit_caches(inbounds, MAX_INBOUND_BYTES);
     for (((&shard, shard_tip), inbound), segment) in

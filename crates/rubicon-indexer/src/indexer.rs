@@ -283,6 +283,11 @@ impl IndexerConfig {
                 "it has other shards or a shorter retention window".to_owned(),
             ));
         }
+        if database.lacks_references()? {
+            return Err(IndexerError::Damaged(
+                "it lacks the references of other shards' payments".to_owned(),
+            ));
+        }
         database.update_tip(|tip| tip.retention_ms = expected.retention_ms);
         Ok(database)
     }

@@ -4,8 +4,8 @@ use borsh::BorshSerialize;
 use rubicon_api::proto::EntryKind;
 use rubicon_ledger::{Outcome, Payments, SignedPayment, Transfer, TransferKind, get_fee_pool};
 use rubicon_types::{
-    Address, BlockTrace, Hash, Message, QueueKey, SourceBlock, TraceEvent, TracedMessage,
-    TracedSource, build_outcome_tree, encode,
+    Address, BlockTrace, Message, QueueKey, SourceBlock, TraceEvent, TracedMessage, TracedSource,
+    build_outcome_tree, encode,
 };
 
 use crate::{
@@ -222,7 +222,11 @@ impl BlockWriter<'_, '_> {
             (TransferKind::Credit, 0) => EntryKind::Credit,
             (TransferKind::Credit, _) => EntryKind::Forward,
         };
-        let reference = self.find_reference(kind, key, &transfer.payment_id)?;
+        let id = &transfer.payment_id;
+        let reference = match kind {
+            EntryKind::Credit => self.traced.inbound.get_reference(key, id).to_vec(),
+            _ => self.reader.find_reference(id)?,
+        };
         let change = match self.account == get_fee_pool(self.traced.trace.header.shard) {
             true => 0,
             false => transfer.amount - emitted.map_or(0, |(_, amount)| amount),
@@ -242,17 +246,6 @@ impl BlockWriter<'_, '_> {
             reference,
             payment_id: transfer.payment_id,
             sender: transfer.sender,
-        })
-    }
-
-    /// A forward or bounce has a reference only if the debit of the payment `id` is stored here.
-    fn find_reference(&mut self, kind: EntryKind, key: QueueKey, id: &Hash) -> Result<Vec<u8>> {
-        Ok(match kind {
-            EntryKind::Credit => self.traced.inbound.get_reference(key, id).to_vec(),
-            _ => self
-                .reader
-                .find_debit(id)?
-                .map_or_else(Vec::new, |debit| debit.payment.reference().to_vec()),
         })
     }
 

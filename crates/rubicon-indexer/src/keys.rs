@@ -9,6 +9,8 @@
 //!           5 shard:u8 H(account reference) location    empty
 //!           6 shard:u8 H(account) location              the balance before the location
 //!           7 shard:u8 H(account) location              SlotRow of one key change
+//!           8 id[..16]                                  ReferenceRow
+//!           254                                         the master height up to which those rows are complete
 //!           255                                         GapDetails Vec<ApprovedEpochStart>
 //! content   master_height:u64                           FinalityProof
 //!           block 0 0:u32                               BlockRow
@@ -29,9 +31,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Address, Hash, ShardId, SourceBlock, decode};
 
 pub(crate) const TIP_KEY: [u8; 1] = [0];
+pub(crate) const REFERENCE_HEIGHT_KEY: [u8; 1] = [254];
 pub(crate) const TIP_DETAILS_KEY: [u8; 1] = [255];
 const BLOCK_TAG: u8 = 1;
 const PAYMENT_TAG: u8 = 2;
+pub(crate) const REFERENCE_TAG: u8 = 8;
 const ORDINAL_BITS: u32 = 24;
 pub(crate) const MAX_ORDINAL: u32 = (1 << ORDINAL_BITS) - 1;
 
@@ -116,6 +120,12 @@ pub(crate) fn encode_index_key(prefix: &[u8], location: Location) -> lsm_tree::S
 pub(crate) fn encode_payment_key(id: &Hash) -> [u8; 17] {
     let mut key = [PAYMENT_TAG; 17];
     key[1..].copy_from_slice(&id.0[..16]);
+    key
+}
+
+pub(crate) fn encode_reference_key(id: &Hash) -> [u8; 17] {
+    let mut key = encode_payment_key(id);
+    key[0] = REFERENCE_TAG;
     key
 }
 

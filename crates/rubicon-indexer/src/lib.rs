@@ -8,7 +8,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `indexer` | Opens, runs and rebuilds the database |
-//! | `follower`, `prefetch`, `source`, `inbound`, `ingest` | Turn final blocks into rows |
+//! | `follower`, `prefetch`, `source`, `inbound`, `ingest`, `references` | Turn final blocks into rows |
 //! | `fork`, `retention`, `balances` | Halt on a fork, expire old blocks, derive balances |
 //! | `gaps`, `dropped` | Track missing history, save the payments that a recovery undoes |
 //! | `database`, `checkpoints`, `keys`, `rows`, `tip` | Store rows |
@@ -35,6 +35,7 @@ mod keys;
 mod message_rows;
 mod prefetch;
 mod reader;
+mod references;
 mod retention;
 mod rows;
 mod scan;

@@ -25,6 +25,14 @@ pub(crate) struct BlockEntry {
     pub chain_time_ms: u64,
 }
 
+/// The reference of a payment of a shard that is not indexed.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReferenceRow<'a> {
+    /// The time of the payment's master block.
+    pub time_ms: u64,
+    pub reference: Cow<'a, [u8]>,
+}
+
 /// What the next block of a shard is planned from.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BlockHead {

@@ -18,16 +18,19 @@ use lsm_tree::{
 };
 use rubicon_api::Code;
 use rubicon_master::FinalityVerifier;
-use rubicon_types::{ApprovedEpochStart, encode};
+use rubicon_types::{ApprovedEpochStart, decode, encode};
 use tokio::sync::{SetOnce, watch};
 
 pub(crate) use self::manifest::verify_manifest;
 use crate::{
     IndexerError,
     error::Result,
-    keys::{TIP_DETAILS_KEY, TIP_KEY, encode_master_key, locate_index_row},
+    keys::{
+        REFERENCE_HEIGHT_KEY, REFERENCE_TAG, TIP_DETAILS_KEY, TIP_KEY, encode_master_key,
+        locate_index_row,
+    },
     reader::Reader,
-    rows::decode_row,
+    rows::{ReferenceRow, decode_row},
     tip::{GapDetails, Tip},
 };
 
@@ -120,6 +123,16 @@ impl Database {
         (self.get_tip().get_summary()).is_some_and(|summary| self.verifier.is_dropped(summary))
     }
 
+    /// Whether a release up to 0.5.0, which stored no other shards' references, indexed a part of the shards.
+    pub fn lacks_references(&self) -> Result<bool> {
+        let (tip, value) = (
+            self.get_tip(),
+            self.index.get(REFERENCE_HEIGHT_KEY, LATEST)?,
+        );
+        let master_height = value.as_deref().map_or(Ok(0), decode_row::<u64>)?;
+        Ok(tip.shards.len() < tip.shard_count.into() && master_height < tip.get_master_height())
+    }
+
     pub fn update_tip(&self, update: impl FnOnce(&mut Tip)) {
         self.tip.send_modify(|tip| update(Arc::make_mut(tip)));
     }
@@ -171,9 +184,13 @@ impl Database {
             tip.get_gap_details(),
             self.verifier.list_epoch_starts(),
         ));
+        let height_row = (
+            REFERENCE_HEIGHT_KEY.into(),
+            encode(&tip.get_master_height()).into(),
+        );
         self.insert_rows(
             &self.index,
-            vec![row, (TIP_DETAILS_KEY.into(), details.into())],
+            vec![row, height_row, (TIP_DETAILS_KEY.into(), details.into())],
         );
         self.content.rotate_memtable();
         self.index.rotate_memtable();
@@ -252,11 +269,14 @@ struct ExpiryFilter(Arc<Tip>);
 
 impl CompactionFilter for ExpiryFilter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let is_expired =
-            locate_index_row(item.key(), &item.value()?).is_some_and(|(shard, location)| {
-                (self.0.shards.get(&shard))
-                    .is_some_and(|tip| location.height() <= tip.expired_height)
-            });
+        let (tip, value) = (&self.0, item.value()?);
+        let is_expired = match item.key()[..] {
+            [REFERENCE_TAG, ..] => decode::<ReferenceRow<'_>>(&value)
+                .is_ok_and(|row| tip.get_time_ms().saturating_sub(row.time_ms) > tip.retention_ms),
+            _ => locate_index_row(item.key(), &value).is_some_and(|(shard, location)| {
+                (tip.shards.get(&shard)).is_some_and(|tip| location.height() <= tip.expired_height)
+            }),
+        };
         Ok(if is_expired {
             Verdict::Destroy
         } else {

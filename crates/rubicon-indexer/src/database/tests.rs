@@ -172,6 +172,7 @@ fn compaction_deletes_exactly_the_index_rows_of_expired_blocks() {
         .map(|row| lsm_tree::Guard::into_inner(row).unwrap());
     assert_eq!(rows.next().unwrap().0, TIP_KEY);
     assert_eq!(rows.next_back().unwrap().0, TIP_DETAILS_KEY);
+    assert_eq!(rows.next_back().unwrap().0, REFERENCE_HEIGHT_KEY);
     assert_eq!(Vec::from_iter(rows), create_index_rows(5));
 }
 

@@ -219,11 +219,7 @@ async fn indexers_with_one_shard_each_answer_like_one_with_both() {
     );
     assert_eq!(trace.result.unwrap().status(), PaymentStatus::Settled);
     for account in [payer, forwarder, closed] {
-        let mut expected = wait_for_balances(&expected_client, account).await;
-        if account == forwarder {
-            // Its indexer lacks the debit, from which a bounce gets its reference.
-            expected.entries.last_mut().unwrap().reference.clear();
-        }
+        let expected = wait_for_balances(&expected_client, account).await;
         assert_eq!(wait_for_balances(&client, account).await, expected);
     }
 }
