@@ -1,5 +1,7 @@
 //! Follows a payment through every credit, forward and bounce in the indexed shards.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use rubicon_api::{
     Code, parse_field,
@@ -12,13 +14,22 @@ use crate::{
     IndexerError,
     error::Result,
     evidence::StatusQuery,
-    keys::Location,
+    keys::{AccountIndex, Location},
     reader::{Order, Reader},
-    rows::{Emission, MessageBody},
+    rows::{Emission, MessageBody, SlotRow},
 };
 
-/// The most slots that one trace searches. A message waits for one slot per block of its account's backlog.
+/// The slots that are searched in order for one message, before a bisection skips its account's backlog.
+const SLOTS_BEFORE_BISECTION: usize = 8;
+/// The most slots that one trace searches in order after its bisections.
 const MAX_SEARCHED_SLOTS: usize = 16_384;
+
+#[derive(PartialEq, Eq)]
+enum SlotSearch {
+    Found(Location),
+    Absent,
+    OverBudget,
+}
 
 fn describe_pending(account: Address, source: SourceBlock, logical_time: u64) -> PendingMessage {
     PendingMessage {
@@ -91,7 +102,8 @@ impl Reader<'_> {
         Ok(trace)
     }
 
-    /// Where `account` executed the message `emission`, if that is stored here.
+    /// Where `account` executed the message `emission`, unless it has not or its shard is not indexed.
+    /// Fails if a gap or `slot_budget` leaves that undecided.
     fn find_transfer(
         &mut self,
         account: &Address,
@@ -104,17 +116,81 @@ impl Reader<'_> {
         };
         let first =
             self.search_blocks(shard, |block| block.master_height > emission.master_height)?;
-        let slots = self.list_slots(account, first..tip.get_locations().end, Order::OldestFirst);
-        for slot in slots.take(*slot_budget) {
+        let mut locations = first..tip.get_locations().end;
+        let mut found = self.search_slots(account, locations.clone(), emission, &mut {
+            SLOTS_BEFORE_BISECTION
+        })?;
+        if found == SlotSearch::OverBudget {
+            locations.start = self.skip_earlier_credits(account, locations.clone(), emission)?;
+            found = self.search_slots(account, locations, emission, slot_budget)?;
+        }
+        let may_be_in_gap =
+            (tip.gaps.last()).is_some_and(|gap| gap.last_height > emission.master_height);
+        match found {
+            SlotSearch::Found(location) => Ok(Some(location)),
+            SlotSearch::Absent if !may_be_in_gap => Ok(None),
+            SlotSearch::Absent => Err(IndexerError::new_request(
+                Code::OutOfRange,
+                format!("the message to {account} may have executed in unavailable blocks"),
+            )),
+            SlotSearch::OverBudget => Err(IndexerError::new_request(
+                Code::ResourceExhausted,
+                format!(
+                    "the trace exceeds {MAX_SEARCHED_SLOTS} slots; read the statement of {account}"
+                ),
+            )),
+        }
+    }
+
+    /// Searches the slots of `account` at `locations` in order.
+    fn search_slots(
+        &mut self,
+        account: &Address,
+        locations: Range<Location>,
+        emission: Emission,
+        slot_budget: &mut usize,
+    ) -> Result<SlotSearch> {
+        let shard = self.get_shard(account);
+        for slot in self.list_slots(account, locations, Order::OldestFirst) {
+            if *slot_budget == 0 {
+                return Ok(SlotSearch::OverBudget);
+            }
             *slot_budget -= 1;
             let (start, slot) = slot?;
-            if let Some((location, found)) =
-                self.search_slot(shard, start, slot.message_count, emission)?
-            {
-                return Ok((found == emission).then_some(location));
+            match self.search_slot(shard, start, slot.message_count, emission)? {
+                Some((location, found)) if found == emission => {
+                    return Ok(SlotSearch::Found(location));
+                }
+                Some(_) => break,
+                None => {}
             }
         }
-        Ok(None)
+        Ok(SlotSearch::Absent)
+    }
+
+    /// Bisects the credit slots of `account` at `locations` for a start that is not after `emission`.
+    fn skip_earlier_credits(
+        &mut self,
+        account: &Address,
+        mut locations: Range<Location>,
+        emission: Emission,
+    ) -> Result<Location> {
+        let shard = self.get_shard(account);
+        let prefix = self.encode_prefix(AccountIndex::CreditSlots, account);
+        while locations.start.next() < locations.end {
+            let middle = Location(locations.start.0.midpoint(locations.end.0));
+            let mut slots =
+                self.list_rows::<SlotRow>(&prefix, middle..locations.end, Order::OldestFirst);
+            if let Some((start, _)) = slots.next().transpose()?
+                && let MessageBody::Transfer(transfer) = self.read_message(shard, start)?.1.body
+                && transfer.emission <= emission
+            {
+                locations.start = start;
+            } else {
+                locations.end = middle;
+            }
+        }
+        Ok(locations.start)
     }
 
     /// The first internal message from `emission` on, in the slot at `start`.

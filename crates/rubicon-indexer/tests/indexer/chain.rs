@@ -60,19 +60,14 @@ fn encode_opening_state(shard: ShardId) -> Option<Bytes> {
     Some(bytes.into())
 }
 
-fn create_genesis(states: &[PaymentsState]) -> Genesis {
+fn create_genesis(states: &[PaymentsState], limits: Limits) -> Genesis {
     let describe_shard = |state: &PaymentsState| GenesisShard {
         state_root: state.final_header().state_root,
         account_count: state.final_header().account_count,
         supply: 0,
     };
     let config = EpochConfig {
-        // An account takes 500 credits per block, in several groups.
-        limits: Limits {
-            max_account_work: 2000,
-            max_slot_work: 1200,
-            ..Limits::default()
-        },
+        limits,
         validators: vec![derive_validator_keys(&get_key(VALIDATOR_KEY_INDEX))],
         collators: vec![PublicKey([1; 32])],
         shards: vec![
@@ -105,9 +100,19 @@ pub struct MockChain {
 }
 
 impl MockChain {
+    /// An account takes 500 credits per block, in several groups.
     pub async fn start() -> Self {
+        Self::start_with_limits(Limits {
+            max_account_work: 2000,
+            max_slot_work: 1200,
+            ..Limits::default()
+        })
+        .await
+    }
+
+    pub async fn start_with_limits(limits: Limits) -> Self {
         let states = Vec::from_iter((0..SHARD_COUNT).map(ShardId).map(create_opening_state));
-        let genesis = create_genesis(&states);
+        let genesis = create_genesis(&states, limits);
         Self {
             master_state: MasterState::genesis(&genesis),
             cluster: Cluster::start(genesis, Arc::new(encode_opening_state)).await,

@@ -9,6 +9,7 @@ mod known_issues;
 mod migration;
 mod rebuild;
 mod statements;
+mod traces;
 
 use std::path::{Path, PathBuf};
 
